@@ -15,7 +15,10 @@ order at its grant, before the append. A reader in between sees the new rows and
 To hide that, the append would have to wait, or the reader, or the update would be refused for as long as the model runs. The first two
 break other promises, and the third refuses ordinary work.
 
-**Cost.** A transaction that depends on a length can be `Refused` with no fault, and must be run again. Records and batches have one more field.
+A batch takes its locks part by part, so it has that place only if the array still had the same length at its last part's grant. Without this
+condition, one part missed an appended row while a later part saw what had been committed with it. If that length is no longer known, the batch is refused.
 
-**Tests.** In `tests/regressions/test_directory.py`: `test_transactions_that_update_all_that_they_depend_on_are_serializable` and the five after it,
-of which two show what is not refused. `lengths.rs` checks which indexes are reported.
+**Cost.** A transaction that depends on a length can be `Refused` with no fault, and must be run again. Records have one more field, and batches two.
+
+**Tests.** In `tests/regressions/test_directory.py`: `test_transactions_that_update_all_that_they_depend_on_are_serializable` and the seven after it,
+of which three show what is not refused. `lengths.rs` checks which indexes are reported.

@@ -12,7 +12,16 @@ Its single copy then failed on the view, of which MPICH takes no notice.
 - While no MPI is loaded, `dlsym` goes through a stub that notices the first lookup of an MPI call.
 - An address that was looked up before the program connected cannot be taken back. So a single copy of MPICH's that fails now stops the program with the remedy.
 
-**Tests.** `test_mpi_called_through_ctypes_is_right_or_stops`, `tests/regressions/test_mpi_lookups.py`, and the `ctypes` cases of `test_exchanges`.
+The first form of this fix brought two bugs of its own:
+
+- A receive that was looked up after connecting went into a wrapper's copy, and a wait from before never stored it. Now `python/saltpan/_mpi.py` repoints the
+  functions that `ctypes` libraries have kept, and a commit is refused while a receive into one of its views has not been seen to complete.
+  With a bare address and a spilled array, or before the commit, the old bytes can still be read. That is CL18, which is open.
+- A program at a fixed address that takes the address of `dlsym` has a stub for it, which led our own back to itself. Its references are left alone.
+
+**Tests.** `test_mpi_called_through_ctypes_is_right_or_stops`, `tests/regressions/test_mpi_lookups.py`, the `ctypes` cases of `test_exchanges`,
+and `test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym`.
 
 **Cost.** Connecting scans the relocations of all libraries, also in a program without MPI. Without `saltpan exec`, so does the first view after a
-library has been loaded. The stub is in assembly, for x86-64 and AArch64, and the latter has not been run.
+library has been loaded. A Python program with MPI searches its objects once. A commit looks through the pending requests, for which the
+interface of the preloaded library is now number 4. The stub is in assembly, for x86-64 and AArch64, and the latter has not been run.

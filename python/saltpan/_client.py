@@ -3,7 +3,7 @@
 import json
 import os
 
-from saltpan import _forecast, _native
+from saltpan import _forecast, _mpi, _native
 from saltpan.errors import Error, Unavailable
 
 
@@ -19,6 +19,7 @@ class Client:
         self._native, self._pid = _native.Connection(dir, node), os.getpid()
         self.id = self._native.pool_id
         _forecast.install()
+        _mpi.look_up_again()
 
     @property
     def node(self) -> int:

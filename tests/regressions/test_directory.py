@@ -374,6 +374,29 @@ def test_an_update_in_place_commits_beside_an_append(pool, index, in_batch):
     assert a[:].tolist() == [1, 1, 100]
 
 
+def test_a_batch_does_not_come_both_before_an_append_and_after_it(pool):
+    """Its first part misses the new row, and its second sees what was committed with that."""
+    a, b = (pool.create(name, 1, "i8") for name in "ab")
+    with pytest.raises(saltpan.Refused), pool.batch() as batch:  # noqa: PT012
+        with pool.transaction(a.update(), batch=batch) as (rows,):
+            rows += 1
+        with pool.transaction(a.append(1), b.update()) as (row, other):
+            row[:] = other[:] = 100
+        with pool.transaction(b.update(), batch=batch) as (other,):
+            other *= 2
+    assert (a[:].tolist(), b[0]) == ([0, 100], 100)
+
+
+def test_a_batch_that_has_all_its_locks_commits_beside_an_append(pool):
+    a = pool.create("a", (1, 2), "i8")
+    with pool.batch() as batch:
+        for column in range(2):
+            with pool.transaction(a.update(np.s_[:, column]), batch=batch) as (y,):
+                y += 1
+        _grow(pool, "a")
+    assert a[:].tolist() == [[1, 1], [100, 100]]
+
+
 def test_an_update_with_a_start_and_a_stop_does_not_depend_on_the_length(pool):
     a = pool.create("a", 2, "i8")
     with pool.transaction(a.update(np.s_[1:2]), a.append(1)) as (last, row):

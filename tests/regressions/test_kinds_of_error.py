@@ -10,7 +10,6 @@ from saltpan import housekeeping
 from standins import MIB, noise
 
 
-@pytest.mark.open_bug("CL17")
 def test_a_child_that_is_forked_after_its_node_died_gets_sigbus_from_a_view(start_pool):
     """SIGSEGV says that the program is at fault, and names neither the array nor the bytes."""
     stand_ins = start_pool(3)

@@ -24,6 +24,9 @@ def connect():
 def call(function, *words):
     assert function(*map(ctypes.c_ssize_t, words)) == 0
 
+def by_address(function):  # As a C program would keep it.
+    return ctypes.CFUNCTYPE(ctypes.c_int)(ctypes.cast(function, ctypes.c_void_p).value)
+
 def report(array):
     os.write(1, b"right\\n" if (array[10] == (rank - 1) % 3 + 1).all() else b"wrong\\n")
 """
@@ -39,7 +42,9 @@ def start():
     at = ctypes.addressof
     call(mpi.MPI_Cart_create, WORLD, 1, at(size), at(is_periodic), 0, at(ring))
     exchange = mpi.MPI_Neighbor_alltoall
-if sys.argv[1] == "first":
+    if sys.argv[1] == "first address":
+        exchange = by_address(exchange)
+if sys.argv[1].startswith("first"):
     start()
 array = connect()
 with array.update() as x:
@@ -62,10 +67,56 @@ def test_mpi_may_be_loaded_through_ctypes_under_an_open_view(stand_ins, public_d
     assert (job.returncode, job.stdout) == (0, "right\n" * 3)
 
 
-def test_a_call_that_was_looked_up_before_connecting_is_right_or_stops(stand_ins, public_dir):
-    job = run(MPICH, stand_ins, public_dir, _RING, "first")
+@pytest.mark.parametrize("when", ["first", "first address"])
+def test_a_call_that_was_looked_up_before_connecting_is_right_or_stops(stand_ins, public_dir, when):
+    job = run(MPICH, stand_ins, public_dir, _RING, when)
     assert "wrong" not in job.stdout
     assert job.stdout == "right\n" * 3 or "connect first" in job.stdout
+
+
+# The receive is looked up after the program has connected, and the wait before.
+_EARLY_WAIT = """
+WORLD, LONG = 0x44000000, 0x4C000807
+mpi = ctypes.CDLL(os.environ["MPI4PY_LIBMPI"])
+call(mpi.MPI_Init, 0, 0)
+wait = by_address(mpi.MPI_Wait) if sys.argv[1] == "address" else mpi.MPI_Wait
+array = connect()
+def exchange(x):
+    request = ctypes.addressof(kept := ctypes.c_int())
+    call(mpi.MPI_Irecv, x[10].ctypes.data, COUNT, LONG, (rank - 1) % 3, 0, WORLD, request)
+    call(mpi.MPI_Send, x[2].ctypes.data, COUNT, LONG, (rank + 1) % 3, 0, WORLD)
+    call(wait, request, 1)
+    return x
+try:
+    if sys.argv[2] == "view":
+        with array.update() as x:
+            exchange(x)
+        report(array)
+    else:
+        report(exchange(np.full(array.shape, rank + 1)))
+except saltpan.Refused:
+    os.write(1, b"refused\\n")
+call(mpi.MPI_Finalize)
+"""
+
+
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
+def test_a_wait_of_ctypes_from_before_connecting_stores_the_message(stand_ins, public_dir, preload):
+    job = run(MPICH, stand_ins, public_dir, _EARLY_WAIT, "ctypes", "view", preload=preload)
+    assert (job.returncode, job.stdout) == (0, "right\n" * 3)
+
+
+def test_a_view_is_not_committed_without_the_message_that_it_was_to_receive(stand_ins, public_dir):
+    job = run(MPICH, stand_ins, public_dir, _EARLY_WAIT, "address", "view")
+    assert job.stdout in ("right\n" * 3, "refused\n" * 3)
+
+
+@pytest.mark.open_bug("CL18")
+@pytest.mark.usefixtures("all_spilled")
+def test_a_wait_by_an_address_from_before_connecting_loses_no_message(stand_ins, public_dir):
+    """The message stays in the wrapper's copy, and a spilled array has no commit to refuse."""
+    job = run(MPICH, stand_ins, public_dir, _EARLY_WAIT, "address", "spill")
+    assert "wrong" not in job.stdout
 
 
 @pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)

@@ -72,10 +72,10 @@ def finish(program, seconds=60):
 def run_c(stand_ins, public_dir):
     """Compiles a C program, and runs it under `saltpan exec` on node 0."""
 
-    def run(source, *args, seconds=20, **env):
+    def run(source, *args, seconds=20, options=(), **env):
         program = public_dir / "program"
         program.with_suffix(".c").write_text(C_PRELUDE + textwrap.dedent(source))
-        flags = stand_ins.command("flags").stdout.split()
+        flags = [*stand_ins.command("flags").stdout.split(), *options]
         build = ["cc", "-O1", "-w", program.with_suffix(".c"), *flags, "-pthread", "-o", program]
         subprocess.run(build, check=True)
         with subprocess.Popen(
@@ -279,6 +279,30 @@ def test_a_fork_that_cannot_make_stores_wait_gives_no_wrong_values(run_c):
         }
     """
     assert run_c(RECORDS + source, seconds=60, SALTPAN_HEAP="0") in ("right", "stopped")
+
+
+@pytest.mark.open_bug("CL19")
+def test_an_older_fork_handler_may_wait_for_a_thread_that_allocates(run_c):
+    """A large allocation waits for the fork, with no limit, and the handler for the allocation."""
+    source = r"""
+        static volatile int is_asked;
+        static void *volatile allocated;
+        static void await_thread(void) { for (is_asked = 1; !allocated;) usleep(99); }
+        static void add_handler(void) { pthread_atfork(await_thread, NULL, NULL); }
+        __attribute__((section(".preinit_array"), used)) static void *early = add_handler;
+        static void *allocate(void *unused) {
+            while (!is_asked) usleep(99);
+            return allocated = malloc(2 << 20);
+        }
+        int main(void) {
+            connect_without_privilege();
+            pthread_t thread;
+            pthread_create(&thread, NULL, allocate, NULL);
+            if (fork() == 0) _exit(0);
+            puts("forked");
+        }
+    """
+    assert run_c(source, seconds=8, SALTPAN_HEAP="0") == "forked"
 
 
 @pytest.mark.parametrize("is_written", [1, 0], ids=["written", "left_alone"])
@@ -579,6 +603,35 @@ def test_a_page_that_is_dropped_behind_the_librarys_back_is_no_hang(stand_ins, u
     assert program.stdout.read() == "0\n" or "saltpan exec" in program.stderr.read()
 
 
+@pytest.mark.open_bug("CL20")
+def test_a_block_that_is_dropped_behind_the_librarys_back_keeps_no_old_bytes(run_c):
+    """A whole block is shared memory, whose bytes outlast its pages."""
+    source = r"""
+        #include <sys/syscall.h>
+        int main(void) {
+            connect_without_privilege();
+            char *buffer = aligned_alloc(4096, 4 << 20);
+            memset(buffer, 1, 4 << 20);
+            int has_failed = syscall(SYS_madvise, buffer, 4096, MADV_DONTNEED) != 0;
+            printf("%d\n", *(volatile char *)buffer == has_failed);
+        }
+    """
+    assert run_c(source, SALTPAN_HEAP="0") == "1"
+
+
+def test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym(run_c):
+    """Every library then calls `dlsym` through the program's stub, the preloaded one included."""
+    source = r"""
+        #include <dlfcn.h>
+        int main(void) {
+            void *(*volatile find)(void *, const char *) = dlsym;
+            connect_without_privilege();
+            printf("%d\n", find(RTLD_DEFAULT, "puts") != NULL);
+        }
+    """
+    assert run_c(source, options=["-fno-pie", "-no-pie"]) == "1"
+
+
 # Signals.
 
 
@@ -689,6 +742,29 @@ def test_aio_reads_a_whole_file_into_what_malloc_gave(run_c, public_dir, heap):
         }
     """
     assert run_c(source, public_dir / "input", SALTPAN_HEAP=heap) == f"0 {32 * MIB}"
+
+
+@pytest.mark.parametrize("faults", ["user", "signal"])
+def test_aio_into_what_malloc_gave_may_end_with_a_signal_that_is_blocked(run_c, faults):
+    """No thread of the library's may take it in the program's place, and die of it."""
+    source = r"""
+        #include <sys/signalfd.h>
+        int main(void) {
+            sigset_t awaited;
+            sigemptyset(&awaited);
+            sigaddset(&awaited, SIGUSR1);
+            sigprocmask(SIG_BLOCK, &awaited, NULL);
+            connect_without_privilege();
+            struct aiocb request = {open("/dev/zero", O_RDONLY), 0, 0, malloc(16 << 20), 16 << 20};
+            request.aio_sigevent.sigev_notify = SIGEV_SIGNAL;
+            request.aio_sigevent.sigev_signo = SIGUSR1;
+            aio_read(&request);
+            struct signalfd_siginfo taken;
+            read(signalfd(-1, &awaited, 0), &taken, sizeof taken);
+            printf("%zd\n", aio_return(&request));
+        }
+    """
+    assert run_c(source, SALTPAN_HEAP="0", SALTPAN_FAULTS=faults) == str(16 * MIB)
 
 
 @pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])

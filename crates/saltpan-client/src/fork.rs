@@ -131,7 +131,8 @@ extern "C" fn in_child() {
         // too.
         let _ = unsafe {
             match in_child {
-                InChild::Forbidden => mapping::forbid(start..end),
+                InChild::Forbidden => mapping::poison(start..end, Rights::ReadWrite)
+                    .or_else(|_| mapping::forbid(start..end)),
                 InChild::ReadOnly => mapping::protect(start..end, Rights::Read),
             }
         };

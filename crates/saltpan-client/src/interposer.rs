@@ -94,3 +94,7 @@ pub(crate) fn add_span(addresses: Range<usize>) {
 pub(crate) fn remove_span(start: usize) {
     interface().inspect(|it| (it.remove_span)(start));
 }
+
+pub(crate) fn is_receiving(addresses: Range<usize>) -> bool {
+    interface().is_some_and(|it| (it.is_receiving)(addresses.start, addresses.end))
+}

@@ -269,8 +269,9 @@ impl Transaction {
             return Ok(Committed { version: self.version, appended_at: Vec::new() });
         }
         let link = &open.session.link;
+        let received = open.check_received();
         let flushed = open.freeze_views(deadline - COMMIT_RESERVE, |_| true);
-        if let Err(error) = flushed.and_then(|()| open.remote.check()) {
+        if let Err(error) = received.and(flushed).and_then(|()| open.remote.check()) {
             link.queue(Call::Abort { txn }, drop);
             link.flush();
             return Err(as_refusal(error));
@@ -330,6 +331,21 @@ impl Open {
                 "{bytes} bytes at offset {packed_offset} do not fit in a range of {len} bytes"
             ))),
         }
+    }
+
+    /// MPI receives into a copy, which reaches a view only when a wrapper sees the request complete.
+    fn check_received(&self) -> Result<()> {
+        let is_receiving = |view: &View| {
+            let start = view.as_ptr().addr();
+            crate::interposer::is_receiving(start..start + view.len())
+        };
+        let mut views = self.ranges.iter().filter_map(|range| range.view.try_read().ok());
+        if views.any(|view| view.as_ref().is_some_and(is_receiving)) {
+            let remedy = "MPI was still receiving into one of its views; complete the request \
+                first, by a call that was looked up after the program connected";
+            return Err(Error::Refused(remedy.into()));
+        }
+        Ok(())
     }
 
     fn writes(&self) -> bool {

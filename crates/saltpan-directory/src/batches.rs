@@ -43,6 +43,8 @@ pub(crate) struct Batch {
     pub replaced_bytes: u64,
     /// For each array, the least length that an `update` range of its records depends on.
     pub lengths: BTreeMap<ArrayId, SeenLength>,
+    /// The first and the last version at which one of its staged parts got its locks.
+    pub grants: Option<(Version, Version)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +79,18 @@ impl Batch {
             outlines: BTreeMap::new(),
             replaced_bytes: 0,
             lengths: BTreeMap::new(),
+            grants: None,
         }
+    }
+
+    pub fn note_grant(&mut self, version: Version) {
+        let (first, last) = self.grants.unwrap_or((version, version));
+        self.grants = Some((first.min(version), last.max(version)));
+    }
+
+    /// When it had all its locks, unless it got them at once.
+    pub fn later_grant(&self) -> Option<Version> {
+        self.grants.filter(|(first, last)| first < last).map(|(_, last)| last)
     }
 
     pub fn depend_on(&mut self, seen: SeenLength) {

@@ -14,7 +14,7 @@ use crate::bounce::PIECE_BYTES;
 use crate::next::{Next, interpose};
 use crate::spans;
 use crate::staging::Staging;
-use crate::support::lock;
+use crate::support::{die, lock};
 
 /// In place of the scheduling policy, which the C library sets in every request that it is given.
 const SUBSTITUTED: c_int = -0x5A17;
@@ -110,6 +110,22 @@ unsafe fn submit_list(mode: c_int, list: &[*mut Request], event: *mut Event) -> 
     }
 }
 
+/// Returns when the C library has done with a request.
+unsafe fn await_end(request: *mut Request) {
+    type Error = unsafe extern "C" fn(*mut Request) -> c_int;
+    type Suspend = unsafe extern "C" fn(*const *mut Request, c_int, *const timespec) -> c_int;
+    static NEXT: [Next; 2] = [Next::new("aio_error\0"), Next::new("aio_suspend\0")];
+    let [Some(error), Some(suspend)] = NEXT.each_ref().map(Next::address_anywhere) else {
+        die("the C library has no aio_suspend")
+    };
+    // SAFETY: they have these types, and the request has been submitted.
+    unsafe {
+        while std::mem::transmute::<usize, Error>(error)(request) == EINPROGRESS {
+            std::mem::transmute::<usize, Suspend>(suspend)(&request, 1, std::ptr::null());
+        }
+    }
+}
+
 fn fail(error: c_int) -> c_int {
     // SAFETY: it is this thread's own.
     unsafe { *libc::__errno_location() = error };
@@ -162,22 +178,42 @@ unsafe fn substitute(original: *mut Request, operation: c_int, list: Option<Arc<
             _listed: Unfinished::new(request.file),
             _list_end: list,
         }));
-        let (value, kind, function) = (own.cast(), libc::SIGEV_THREAD, Some(finish as _));
-        (*own).request.event = Event { value, kind, function, ..std::mem::zeroed() };
-        if submit_list(LIO_NOWAIT, &[&raw mut (*own).request], std::ptr::null_mut()) == 0 {
-            return 0;
+        (*own).request.event = Event { kind: libc::SIGEV_NONE, ..std::mem::zeroed() };
+        if submit_list(LIO_NOWAIT, &[&raw mut (*own).request], std::ptr::null_mut()) != 0 {
+            let error = *libc::__errno_location();
+            drop(Box::from_raw(own));
+            return end_with(error);
         }
-        let error = *libc::__errno_location();
-        drop(Box::from_raw(own));
-        end_with(error)
+        let address = own.expose_provenance();
+        if !spawn_without_signals(move || finish(std::ptr::with_exposed_provenance_mut(address))) {
+            finish(own);
+        }
+        0
     }
 }
 
-/// The C library calls this, on a thread of its own, when a substitute has ended.
-unsafe extern "C" fn finish(own: *mut c_void) {
+/// Says whether the thread has started. One that the C library starts for a notice takes every
+/// signal, also those that the program has blocked in order to wait for them.
+fn spawn_without_signals(work: impl FnOnce() + Send + 'static) -> bool {
+    // SAFETY: zeroed sets are valid, and this thread gets its mask back.
+    unsafe {
+        let (mut blocked, mut before) = (std::mem::zeroed(), std::mem::zeroed());
+        libc::sigfillset(&mut blocked);
+        // A view's faults may come as this one.
+        libc::sigdelset(&mut blocked, libc::SIGSEGV);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &blocked, &mut before);
+        let has_started = std::thread::Builder::new().spawn(work).is_ok();
+        libc::pthread_sigmask(libc::SIG_SETMASK, &before, std::ptr::null_mut());
+        has_started
+    }
+}
+
+/// Waits for a substitute to end, and then ends the program's request.
+unsafe fn finish(own: *mut Substitute) {
     // SAFETY: `substitute` made it. The original is in progress until its error is stored.
     unsafe {
-        let Substitute { request, original, copy, _list_end, _listed } = *Box::from_raw(own.cast());
+        await_end(&raw mut (*own).request);
+        let Substitute { request, original, copy, _list_end, _listed } = *Box::from_raw(own);
         if copy.is_some() && request.operation == LIO_READ && request.result > 0 {
             (*original).buffer.copy_from(request.buffer, request.result as usize);
         }

@@ -27,13 +27,14 @@ mod waits;
 use saltpan_proto::preload::{Client, Interface};
 
 /// What the client library looks up.
-#[unsafe(export_name = "saltpan_preload_3")]
+#[unsafe(export_name = "saltpan_preload_4")]
 pub static INTERFACE: Interface = Interface {
     connect,
     add_span,
     remove_span: spans::remove,
     start_spilling: heap::start_spilling,
     keep_on_heap: heap::keep_on_heap,
+    is_receiving: mpi::is_receiving,
 };
 
 extern "C" fn connect(client: Client) {

@@ -21,6 +21,10 @@ static SPANS: [Span; MAX_SPANS] =
 /// No later entry has ever been used.
 static USED: AtomicUsize = AtomicUsize::new(0);
 
+/// No span has ever lain outside these. Every lock is looked for, and most are outside too.
+static LOWEST: AtomicUsize = AtomicUsize::new(usize::MAX);
+static HIGHEST: AtomicUsize = AtomicUsize::new(0);
+
 impl Span {
     pub fn end(&self) -> usize {
         self.end.load(SeqCst)
@@ -37,6 +41,8 @@ pub extern "C" fn add(start: usize, end: usize) {
         return;
     }
     remove(start);
+    LOWEST.fetch_min(start, SeqCst);
+    HIGHEST.fetch_max(end, SeqCst);
     let claim = |span: &Span| span.start.compare_exchange(0, start, SeqCst, SeqCst).is_ok();
     if let Some(at) = SPANS.iter().position(claim) {
         SPANS[at].end.store(end, SeqCst);
@@ -60,7 +66,10 @@ pub fn starting_at(address: usize) -> Option<&'static Span> {
 pub fn contain(bytes: *const c_void, len: usize) -> bool {
     let (first, end) = (bytes.addr(), bytes.addr().saturating_add(len));
     let holds = |span: &Span| end <= span.end() && (1..=first).contains(&span.start.load(SeqCst));
-    len > 0 && used().iter().any(holds)
+    len > 0
+        && first >= LOWEST.load(SeqCst)
+        && end <= HIGHEST.load(SeqCst)
+        && used().iter().any(holds)
 }
 
 /// Whether some of these addresses lie in a span.

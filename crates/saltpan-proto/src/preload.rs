@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_void};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
-pub const SYMBOL: &CStr = c"saltpan_preload_3";
+pub const SYMBOL: &CStr = c"saltpan_preload_4";
 
 /// Smaller allocations never spill, and are not counted one by one. A map of one degree is larger.
 pub const LARGE_BYTES: usize = 128 << 10;
@@ -53,6 +53,8 @@ pub struct Interface {
     pub start_spilling: extern "C" fn(spiller: &'static Spiller),
     /// Sets whether this thread's allocations must stay on the heap, and returns what that was.
     pub keep_on_heap: extern "C" fn(keep: bool) -> bool,
+    /// Whether MPI was asked to receive at some of these addresses, and has not been seen to finish.
+    pub is_receiving: extern "C" fn(start: usize, end: usize) -> bool,
 }
 
 /// The client's functions for large allocations. None changes `errno` unless it fails.

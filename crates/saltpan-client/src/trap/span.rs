@@ -1,9 +1,7 @@
 //! The addresses of one view.
 
 use std::ops::Range;
-use std::os::fd::AsFd;
 
-use rustix::fs::MemfdFlags;
 use rustix::io::Result as SystemResult;
 
 use super::{Fault, Mechanism, Trap};
@@ -41,7 +39,9 @@ impl Span {
         }
         let mapping = match fenced {
             // SAFETY: their old owner is the parent's, and is never dropped here.
-            Some(start) => Ok(unsafe { Mapping::adopt(start..start + bytes) }),
+            Some(start) => unsafe {
+                mapping::forbid(start..start + bytes).map(|()| Mapping::adopt(start..start + bytes))
+            },
             None => Mapping::anonymous(bytes, Rights::None),
         };
         let mapping = mapping.and_then(|mapping| trap.arm(mapping, rights)).map_err(|error| {
@@ -180,9 +180,8 @@ impl Span {
 
     /// Makes every access to a part raise SIGBUS, as it does beyond the end of a file.
     pub(crate) fn poison(&self, part: Range<usize>) -> SystemResult<()> {
-        let empty = rustix::fs::memfd_create("saltpan-unreachable", MemfdFlags::CLOEXEC)?;
         // SAFETY: the part is this span's.
-        unsafe { mapping::place(self.own(part.clone()), Some((empty.as_fd(), 0)), self.rights) }?;
+        unsafe { mapping::poison(self.own(part.clone()), self.rights) }?;
         mapping::hide_from_children(part)
     }
 

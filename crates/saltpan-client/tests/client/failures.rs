@@ -260,7 +260,7 @@ fn hazard_8_a_forked_child_sees_no_zeros_keeps_no_locks_and_can_connect_anew() {
                 };
                 load(&view, word);
             })();
-            assert_eq!(libc::WTERMSIG(status), libc::SIGSEGV);
+            assert_eq!(libc::WTERMSIG(status), libc::SIGBUS);
         }
         let anew = fork(|| {
             assert!(matches!(txn.commit(), Err(Error::Unavailable(why)) if why.contains("fork")));

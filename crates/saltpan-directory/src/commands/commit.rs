@@ -31,7 +31,7 @@ impl Directory {
         self.check_record(&commit, &mut new, budget)?;
         let changes = commit.writes.iter().filter(|write| !write.is_empty());
         let changes = changes.map(|write| (write.array, write.appended_rows.is_some()));
-        self.check_lengths(&commit.lengths, changes)?;
+        self.check_lengths(&commit.lengths, changes, None)?;
         match self.shares().check_flash_room(&commit, budget) {
             Err(_) if !budget.is_spent() && self.shares().should_await_collection(&commit) => {
                 return Ok(Attempt::Crowded);
@@ -84,11 +84,13 @@ impl Directory {
     /// arrays that it changes, each with whether by an append.
     ///
     /// One that appends nothing may rewrite the rows of an array that has grown behind them: that is
-    /// the same as if it had come before the append. See journal/bug-DIR8-update-and-append.md.
+    /// the same as if it had come before the append. A batch must have had all its locks by then, which
+    /// it got by its `later_grant`. See journal/bug-DIR8-update-and-append.md.
     pub(crate) fn check_lengths<'a>(
         &self,
         lengths: impl IntoIterator<Item = &'a SeenLength>,
         changes: impl Iterator<Item = (ArrayId, bool)> + Clone,
+        later_grant: Option<Version>,
     ) -> Result<()> {
         let mut changed = None;
         for seen in lengths {
@@ -101,8 +103,12 @@ impl Directory {
                 let arrays = BTreeSet::from_iter(changes.clone().map(|(array, _)| array));
                 (arrays, changes.clone().any(|(_, appends)| appends))
             });
-            let goes_first =
-                rows > seen.rows && !seen.is_from_end && !*appends && arrays.contains(&array.id);
+            let was_as_seen = |version| array.epoch(version).is_some_and(|it| it.rows == seen.rows);
+            let goes_first = rows > seen.rows
+                && !seen.is_from_end
+                && !*appends
+                && arrays.contains(&array.id)
+                && later_grant.is_none_or(was_as_seen);
             if !goes_first && !arrays.is_empty() {
                 return Err(Error::Refused(format!(
                     "array {:?} has gone from {} to {rows} rows, so its update range now means other rows; run it again, or give that range a start and a stop",

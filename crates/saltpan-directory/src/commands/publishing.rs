@@ -118,7 +118,8 @@ impl Directory {
                 false => staged.map.live.entries() > 0,
             })
         });
-        self.check_lengths(batch.lengths.values(), changes.map(|it| (it.target, it.appends)))?;
+        let changes = changes.map(|it| (it.target, it.appends));
+        self.check_lengths(batch.lengths.values(), changes, batch.later_grant())?;
         // The batch's own user has been paying all along.
         for (&owner, &(data_bytes, memory_bytes)) in
             growth.iter().filter(|it| *it.0 != batch.user.uid)

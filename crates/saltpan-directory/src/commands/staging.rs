@@ -120,6 +120,8 @@ impl Directory {
         }
         if let Some(batch) = self.batches.get_mut(id) {
             lengths.into_iter().for_each(|seen| batch.depend_on(seen));
+            let granted = self.locks.get(txn).and_then(|request| request.granted);
+            granted.into_iter().for_each(|version| batch.note_grant(version));
         }
         let ids = self.list(series, &new);
         let appended_at = self.write_staged(id, &user, writes, continues_append);

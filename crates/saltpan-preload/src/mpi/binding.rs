@@ -30,7 +30,8 @@ pub fn rebind() {
         }
         None => {
             let hook = |name: &CStr, _| (name == c"dlsym").then_some(dlsym as *const () as usize);
-            loaded::rebind(|_| true, hook);
+            // If the program has a stub for `dlsym`, this library's own calls go through that.
+            loaded::rebind(|library| !library.contains(libc::dlsym as *const () as usize), hook);
         }
     }
     LOADED_BEFORE.store(count, SeqCst);

@@ -194,6 +194,12 @@ impl Mirror {
         }
     }
 
+    /// Whether it may have bytes that have yet to be stored at some of these addresses.
+    pub fn is_receiving(&self, addresses: &Range<usize>) -> bool {
+        let mut due = self.entries.iter().filter(|it| it.is_loaded).map(|it| it.part.bounds());
+        self.is_received && due.any(|it| it.start < addresses.end && addresses.start < it.end)
+    }
+
     /// Whether MPI may be using some of it.
     pub fn is_active(&self) -> bool {
         self.entries.iter().any(|entry| entry.is_loaded)

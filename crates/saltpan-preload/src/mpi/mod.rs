@@ -18,3 +18,4 @@ mod signature;
 mod windows;
 
 pub use self::binding::rebind;
+pub use self::pending::is_receiving;

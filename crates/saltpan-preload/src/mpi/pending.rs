@@ -57,6 +57,11 @@ pub fn is_empty() -> bool {
     lock(&PENDING).is_empty()
 }
 
+pub extern "C" fn is_receiving(start: usize, end: usize) -> bool {
+    let all: Vec<_> = lock(&PENDING).values().flatten().cloned().collect();
+    all.iter().any(|operation| operation.any(|mirror| mirror.is_receiving(&(start..end))))
+}
+
 pub fn insert(key: Key, operation: Arc<Operation>) {
     let mut pending = lock(&PENDING);
     let operations = pending.entry(key).or_default();
