@@ -229,11 +229,13 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
+| [ST5](bug-ST5-outbox-held-by-stuck-work.md) | Work that could not get on held the outbox, and its node's commits stalled |
 | [ST6](bug-ST6-drain-and-open-transactions.md) | `drain` returned while other nodes' open transactions needed the node |
 | [ST7](bug-ST7-lost-bytes-of-old-versions.md) | `status` said `healthy` while a snapshot's bytes were lost |
 | [ST8](bug-ST8-rebalancing-and-domains.md) | Rebalancing never ended once racks were uneven |
 | [ST12](bug-ST12-only-node-of-a-third-domain.md) | The only node of a third domain was a single point of failure |
 | [ST14](bug-ST14-failed-sync-without-direct-io.md) | Without direct I/O, a failed sync could be reported to the wrong write |
+| [ST15](bug-ST15-open-transaction-and-new-domains.md) | A transaction that was open while the domains changed was acknowledged unspread |
 
 The designs and checks that several of them share:
 

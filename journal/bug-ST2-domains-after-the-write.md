@@ -19,4 +19,4 @@ for it: an extent that already shares a domain gets its shard back in the domain
 waits for status to say that all is well, and destroys the shards of two domains.
 
 **Cost.** One more kind of task in the protocol; no format changes. Old data is rewritten, and takes the flash that new data would: three copies in a pool of three domains.
-A transaction that is open while the domains change commits where it has placed its shards, and is under-protected until it is spread.
+A transaction that is open while the domains change [spreads its own extents](bug-ST15-open-transaction-and-new-domains.md).

@@ -12,7 +12,7 @@ points beyond the pool's mean. With the limit of spreading, five nodes that had 
 Repair still narrows up to all of the flash: protection comes first, and writes may be refused until the nodes are back.
 
 **Tests.** `test_storage.py::a_pool_takes_writes_again_after_nodes_have_rebooted`, `directory::narrow_stripes_are_widened_when_flash_is_short_and_not_before`,
-`directory::a_pool_that_narrowing_has_filled_to_the_brim_returns_to_its_layout`.
+`directory::a_pool_that_narrowing_has_filled_to_the_brim_returns_to_its_layout`, `engine::widening_under_faults_loses_nothing`.
 
 **Cost.** Heartbeats say how their node cuts extents. Data that was narrowed is written once more, as is data from when the pool was smaller. While any node is a third
 full, the leader looks at about 8,000 extents a second.

@@ -203,11 +203,9 @@ def check_that_a_write_commits_in_time(stand_ins, node):
 
 
 @pytest.mark.parametrize("writers", [2, 3], ids=["control", "three"])
-@pytest.mark.open_bug("ST5")
 def test_slow_writers_do_not_hold_up_another_commit_of_their_user(start_pool, writers):
-    """Today an extent keeps its room in the outbox for as long as it grows every 100 ms, unless
-    another user waits. Three such writers stop every other large write of their user on that
-    node."""
+    """If an extent kept its room in the outbox for as long as it grew, three such writers would
+    stop every other large write of their user on that node."""
     stand_ins = start_pool(8)
     stand_ins.connect().create("a", (writers, 64 * MIB), "u1")
     stand_ins.connect().create("b", 12 * MIB, "u1")
@@ -225,12 +223,11 @@ def test_slow_writers_do_not_hold_up_another_commit_of_their_user(start_pool, wr
 
 
 @pytest.mark.parametrize("retired", [False, True], ids=["control", "retired"])
-@pytest.mark.open_bug("ST5")
 def test_a_transaction_that_has_lost_its_shards_does_not_hold_up_its_nodes_other_commits(
     start_pool, retired
 ):
-    """Today its top-up takes the node's whole outbox, and keeps it while it tries for a minute,
-    again and again, to read from drained nodes that are switched off: those never count as down."""
+    """Its top-up tries for a minute, again and again, to read from drained nodes that are switched
+    off. It must not keep the node's outbox meanwhile."""
     stand_ins = start_pool(8)
     stand_ins.connect().create("a", 480 * MIB, "u1")
     stand_ins.connect().create("b", 12 * MIB, "u1")

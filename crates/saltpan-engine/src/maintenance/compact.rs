@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use saltpan_codec::Grain;
@@ -18,11 +19,13 @@ use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{
     Compressor, ExtentBuffer, FetchError, Limits, Location, Placed, Protection, Protector, Route,
-    Urgency, fetch, finish, incarnations_of,
+    Urgency, fetch_for, finish, incarnations_of,
 };
 use crate::transaction::TilePart;
 
 const FETCHED_AT_ONCE: usize = 16;
+/// Writers may be waiting for its room in the outbox. The leader hands a failed task out again.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 /// Some bytes of the array, and where the first of them lies now. Written zeros lie nowhere.
 type Run = (Range<u64>, Option<Arc<Location>>, u64);
@@ -243,7 +246,7 @@ async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
     // Made only as they are started: a fetch takes kilobytes, and a window may need 100,000.
     let fetches = stream::iter(batches).map(|batch| async move {
         let route = Route::direct(Urgency::Ahead);
-        (fetch(node, &batch.location, batch.span.clone(), &route).await, batch)
+        (fetch_for(PATIENCE, node, &batch.location, batch.span.clone(), &route).await, batch)
     });
     let mut fetches = fetches.buffered(FETCHED_AT_ONCE);
     let mut packed = Buffer::new(len as usize);

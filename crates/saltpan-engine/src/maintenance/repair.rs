@@ -57,9 +57,8 @@ pub(super) async fn reprotect(
 
 async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Result<Placed> {
     let (payer, protection) = (Payer::Repair, goal.protection);
-    let _room = node.outbox.reserve(payer, protection.bytes_in_flight(extent.stored_len())).await;
-    let bytes = fetch_whole(node, &Location::new(extent.clone()), true).await;
-    let bytes = bytes.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
+    let whole = fetch_whole(node, &Location::new(extent.clone()), true, (payer, protection)).await;
+    let (bytes, _room) = whole.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
 
     let mut placed = Placed::listed(extent);
     placed.vacate(|id| goal.vacate.contains(&id) || !node.roster.is_up(id));

@@ -92,6 +92,15 @@ impl TaskRunner {
 
 async fn run(node: &Arc<Node>, task: Task) {
     let result = match task {
+        Task::Reprotect { extents, scratch, vacate, prefer: Some(taker) } => {
+            // A shard that went elsewhere, or was cut narrower, would only have to move again.
+            let members = node.roster.membership();
+            let shun = members.members.keys().copied().filter(|&id| id != taker).collect();
+            let (protection, vacate) = (Protection::of(scratch), Vec::from_iter(vacate));
+            let layout = extents.first().map(|extent| extent.layout);
+            let goal = Goal { protection, layout, vacate, shun, prefer: Some(taker) };
+            repair::reprotect(node, extents, goal).await
+        }
         Task::Reprotect { extents, scratch, vacate, prefer } => {
             let (protection, vacate) = (Protection::of(scratch), Vec::from_iter(vacate));
             let goal = Goal { protection, layout: None, shun: vacate.clone(), vacate, prefer };

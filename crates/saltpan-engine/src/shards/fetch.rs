@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_proto::BLOCK_BYTES;
+use saltpan_proto::share::Payer;
 use saltpan_runtime::Buffer;
 use tokio::time::Instant;
 
@@ -12,7 +14,8 @@ use super::encoded::UNDECODABLE;
 use super::frame_index::FrameIndex;
 use super::peer::Failure;
 use super::reader::{Reader, refresh};
-use super::{Encoded, Location, Route, Urgency};
+use super::{Encoded, Location, Protection, Route, Urgency};
+use crate::budget::Reservation;
 use crate::calls::{Backoff, COLLECTED, KEEP_TRYING_FOR};
 use crate::node::Node;
 
@@ -36,7 +39,18 @@ pub(crate) async fn fetch(
     bytes: Range<u64>,
     route: &Route<'_>,
 ) -> Result<Encoded, FetchError> {
-    let mut retry = Retry::new(bytes.clone());
+    fetch_for(KEEP_TRYING_FOR, node, location, bytes, route).await
+}
+
+/// As [`fetch`], but it makes no new attempt after `patience`.
+pub(crate) async fn fetch_for(
+    patience: Duration,
+    node: &Arc<Node>,
+    location: &Arc<Location>,
+    bytes: Range<u64>,
+    route: &Route<'_>,
+) -> Result<Encoded, FetchError> {
+    let mut retry = Retry { give_up: Instant::now() + patience, ..Retry::new(bytes.clone()) };
     loop {
         let extent = location.extent();
         let reader = Reader { node, location, extent: &extent, route };
@@ -103,31 +117,47 @@ impl Retry {
     }
 }
 
-/// All of an extent as it is stored, in one buffer.
+/// All of an extent as it is stored, in one buffer, and the room in the outbox to place it again. While
+/// it waits for a part that cannot be read, it leaves that room to others.
 pub(crate) async fn fetch_whole(
     node: &Arc<Node>,
     location: &Arc<Location>,
     was_listed: bool,
-) -> Result<Bytes, FetchError> {
-    let extent = location.extent();
-    let mut whole = Buffer::new(extent.stored_len() as usize);
-    let reader = Reader { node, location, extent: &extent, route: &Route::direct(Urgency::Ahead) };
-    if extent.layout.data > 1 && reader.read_stripes(&mut whole).await.is_ok() {
+    (payer, protection): (Payer, Protection),
+) -> Result<(Bytes, Reservation), FetchError> {
+    let (route, mut retry) = (&Route::direct(Urgency::Ahead), None);
+    let room_bytes = protection.bytes_in_flight(location.extent().stored_len());
+    loop {
+        let room = node.outbox.reserve(payer, room_bytes).await;
+        let mut extent = location.extent();
+        let unread = match read_whole(&Reader { node, location, extent: &extent, route }).await {
+            Ok(bytes) => return Ok((bytes, room)),
+            Err(unread) => unread,
+        };
+        drop(room);
+        let retry = retry.get_or_insert_with(|| Retry { was_listed, ..Retry::new(0..extent.len) });
+        loop {
+            retry.after_failure(&Reader { node, location, extent: &extent, route }).await?;
+            extent = location.extent();
+            let reader = Reader { node, location, extent: &extent, route };
+            if reader.read(unread.clone()).await.is_ok() {
+                break;
+            }
+        }
+    }
+}
+
+/// One attempt. Fails with the first stored bytes that it could not read.
+async fn read_whole(reader: &Reader<'_>) -> Result<Bytes, Range<u64>> {
+    let stored_len = reader.extent.stored_len();
+    let mut whole = Buffer::new(stored_len as usize);
+    if reader.extent.layout.data > 1 && reader.read_stripes(&mut whole).await.is_ok() {
         return Ok(whole.freeze());
     }
     let mut rest = &mut whole[..];
-    for start in (0..extent.stored_len()).step_by(2 * BLOCK_BYTES as usize) {
-        let stored = start..extent.stored_len().min(start + 2 * BLOCK_BYTES);
-        let mut retry = Retry { was_listed, ..Retry::new(0..extent.len) };
-        let parts = loop {
-            let extent = location.extent();
-            let reader = Reader { extent: &extent, ..reader };
-            match reader.read(stored.clone()).await {
-                Ok(parts) => break parts,
-                Err(_) => retry.after_failure(&reader).await?,
-            }
-        };
-        for part in parts {
+    for start in (0..stored_len).step_by(2 * BLOCK_BYTES as usize) {
+        let stored = start..stored_len.min(start + 2 * BLOCK_BYTES);
+        for part in reader.read(stored.clone()).await.map_err(|_| stored)? {
             rest.split_off_mut(..part.len()).expect("it was made to fit").copy_from_slice(&part);
         }
     }

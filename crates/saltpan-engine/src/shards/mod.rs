@@ -31,7 +31,7 @@ pub(crate) use batch::{Batch, Route};
 pub(crate) use compressor::Compressor;
 pub use encoded::Encoded;
 pub(crate) use extent_buffer::{ExtentBuffer, Limits};
-pub(crate) use fetch::{FetchError, fetch, fetch_whole};
+pub(crate) use fetch::{FetchError, fetch, fetch_for, fetch_whole};
 pub(crate) use holder::PeerHandler;
 pub(crate) use location::Location;
 pub use peer::Urgency;

@@ -134,6 +134,10 @@ async fn protect_and_publish(
         range.write_set.finish().await;
     }
     txn.outgoing.landed().await?;
+    if !job.has_lapsed() {
+        // The directory takes holders that share a failure domain, so it is for the writer to spread them.
+        Box::pin(txn.outgoing.repair(&|_, _| false)).await?;
+    }
     let (mut unsent, mut staged_records) = (VecDeque::new(), 0);
     loop {
         if job.has_lapsed() && !Bug::NoFencing.is_planted() {

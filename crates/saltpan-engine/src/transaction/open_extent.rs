@@ -25,6 +25,8 @@ use crate::shards::{
 
 /// An extent that has not grown for this long gives its room up to writers who wait.
 const IDLE_AFTER: Duration = Duration::from_millis(100);
+/// So does one that is not full after this many such times, or would not be at its pace.
+const MOST_LOOKS: u64 = 20;
 
 pub(super) struct OpenExtent {
     id: ExtentId,
@@ -82,7 +84,7 @@ impl OpenExtent {
             stage,
             repairing: <_>::default(),
         });
-        node.host.spawn(seal_when_idle(Arc::downgrade(&extent)));
+        node.host.spawn(seal_when_idle(Arc::downgrade(&extent), capacity));
         extent
     }
 
@@ -210,11 +212,13 @@ impl OpenExtent {
         }
     }
 
-    /// Replaces or reconfirms the holders that are in `doubt`.
+    /// Replaces or reconfirms the holders that are in `doubt`, and replaces those that share a domain.
     pub async fn repair(&self, doubt: impl Fn(NodeId, Incarnation) -> bool) -> Result<()> {
         let _turn = self.repairing.lock().await;
         let Some((mut placed, location)) = self.located() else { return Ok(()) };
         placed.reconfirm(&self.txn.node, doubt).await;
+        let sharing = placed.sharing_holders(&self.txn.node);
+        placed.vacate(|holder| sharing.contains(&holder));
         self.top_up(placed, location, &[]).await
     }
 
@@ -234,9 +238,8 @@ impl OpenExtent {
     ) -> Result<()> {
         let (node, _placement) = (&self.txn.node, self.txn.note_placement());
         if !placed.is_full() {
-            let room_bytes = self.protection.bytes_in_flight(placed.extent.stored_len());
-            let _room = node.outbox.reserve(self.txn.payer, room_bytes).await;
-            let bytes = fetch_whole(node, &location, false).await.map_err(|_| {
+            let whole = fetch_whole(node, &location, false, (self.txn.payer, self.protection));
+            let (bytes, _room) = whole.await.map_err(|_| {
                 Error::Refused(
                     "too many of the nodes that held its writes were lost while it was open".into(),
                 )
@@ -263,18 +266,19 @@ impl OpenExtent {
     }
 }
 
-async fn seal_when_idle(extent: Weak<OpenExtent>) {
+async fn seal_when_idle(extent: Weak<OpenExtent>, capacity_bytes: u64) {
     let mut last_len = 0;
-    loop {
+    for looks in 1.. {
         sleep(IDLE_AFTER).await;
         let Some(extent) = extent.upgrade() else { return };
         let len = match &*extent.stage.lock() {
-            Stage::Filling(buffer, _) => buffer.len(),
+            Stage::Filling(buffer, _) => buffer.len() as u64,
             _ => return,
         };
-        // A trickle of bytes must not keep another user waiting.
+        // A slow writer must keep nobody waiting, and a quick one no other user.
+        let is_slow = looks >= MOST_LOOKS || len <= last_len + capacity_bytes / MOST_LOOKS;
         let (outbox, payer) = (&extent.txn.node.outbox, extent.txn.payer);
-        if (len == last_len && outbox.is_contended()) || outbox.is_wanted_by_others(payer) {
+        if (is_slow && outbox.is_contended()) || outbox.is_wanted_by_others(payer) {
             return extent.seal();
         }
         last_len = len;

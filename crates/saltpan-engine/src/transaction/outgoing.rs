@@ -76,11 +76,13 @@ impl Outgoing {
         self.extents.lock().len() as u64
     }
 
-    /// Replaces or reconfirms, in every extent, the holders that are in `doubt`.
+    /// Replaces or reconfirms, in every extent, the holders that are in `doubt`. Also spreads those
+    /// that were placed before the pool had its present failure domains.
     pub async fn repair(&self, doubt: &(dyn Fn(NodeId, Incarnation) -> bool + Sync)) -> Result<()> {
         let needs_it = |extent: &Arc<OpenExtent>| {
             extent.placed().is_some_and(|placed| {
                 placed.incarnations().any(|(id, incarnation)| doubt(id, incarnation))
+                    || !placed.sharing_holders(&self.node).is_empty()
             })
         };
         let extents: Vec<_> = self.extents().into_iter().filter(needs_it).collect();

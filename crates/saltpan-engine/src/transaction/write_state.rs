@@ -93,8 +93,9 @@ impl WriteState {
     }
 
     pub fn may_yet_commit(&self) -> bool {
+        let has_lease = self.node.lease.incarnation() == Some(self.id.incarnation);
         let state = self.state.lock();
-        state.failure.is_none() && (!state.ended || state.committing > 0)
+        has_lease && state.failure.is_none() && (!state.ended || state.committing > 0)
     }
 
     /// Must come before any holder is chosen.

@@ -93,8 +93,8 @@ pub struct HeartbeatReply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Task {
-    /// Give these extents, which are of one series and on one set, a full set of holders that are `Up`, other than `vacate`. Place new shards
-    /// on `prefer` if possible. This is repair, drain and rebalancing.
+    /// Give these extents, which are of one series and on one set, a full set of holders that are `Up`, other than `vacate`. This is repair and drain.
+    /// With `prefer` it is rebalancing: the shards go to that node as they are, or stay.
     Reprotect {
         extents: Vec<Extent>,
         scratch: bool,

@@ -182,7 +182,8 @@ impl Candidates<'_> {
         })
     }
 
-    /// As [`Self::fill`], but each new holder need only be in a domain that has the fewest so far.
+    /// As [`Self::fill`], but each new holder need only be in a domain that has the fewest so far. They
+    /// are never all in one, since a holder that is replaced may only have been away.
     pub fn fill_sharing(&self, kept: &[Option<NodeId>], near: NodeId) -> Option<Vec<NodeId>> {
         let mut chosen: Vec<_> = kept.iter().flatten().copied().collect();
         let mut choose = || {
@@ -196,7 +197,18 @@ impl Candidates<'_> {
             chosen.push(id);
             Some(id)
         };
-        kept.iter().map(|holder| holder.or_else(&mut choose)).collect()
+        let all: Option<Vec<_>> = kept.iter().map(|holder| holder.or_else(&mut choose)).collect();
+        all.filter(|all| self.count_domains(all.iter().copied()) > 1)
+    }
+
+    /// Those of `holders` that are in the failure domain of an earlier one, if enough domains are up to
+    /// keep all apart.
+    pub fn sharing(&self, holders: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+        let (by_domain, mut taken) = (self.has_enough_domains(), BTreeSet::new());
+        let sharing: Vec<_> =
+            holders.filter(|&id| !taken.insert(self.domain(id, by_domain))).collect();
+        let is_avoidable = !sharing.is_empty() && self.layout(Protection::Saved, 1).is_some();
+        if is_avoidable { sharing } else { Vec::new() }
     }
 
     /// How many failure domains these nodes are in, or how many they are if domains do not count.

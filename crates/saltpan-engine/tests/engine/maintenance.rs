@@ -1,0 +1,183 @@
+//! Drains, rebalancing and failure domains, beside open transactions and faults.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use saltpan_engine::{Config, Engine, Transaction};
+use saltpan_proto::directory::NodeState;
+use saltpan_proto::{Intent, NodeId};
+use saltpan_runtime::fake::World;
+use tokio::time::sleep;
+
+use crate::pool::{Node, Pool, begin, create, operator, read};
+
+const SLAB_BYTES: usize = 900 << 10;
+const WITHIN: Duration = Duration::from_secs(9);
+
+fn contents(slab: usize) -> Vec<u8> {
+    (0..SLAB_BYTES).map(|at| ((at + slab) % 251) as u8).collect()
+}
+
+async fn write(engine: &Engine, slab: usize) -> Transaction {
+    let txn = begin(engine, Intent::Write, slab * SLAB_BYTES..(slab + 1) * SLAB_BYTES).await;
+    let txn = txn.unwrap();
+    txn.write(0, &[(0, &contents(slab))]).await.unwrap();
+    txn
+}
+
+async fn wait_s(seconds: u64) {
+    sleep(Duration::from_secs(seconds)).await;
+}
+
+async fn state(asked: &Node, node: usize) -> NodeState {
+    asked.engine.status().await.nodes[node].state
+}
+
+/// Two racks of four, and node 8 in a domain of its own.
+fn in_racks(config: Config) -> Config {
+    Config { domain: format!("rack {}", config.node.0 / 4), ..config }
+}
+
+#[test]
+fn a_transaction_that_is_open_when_a_third_domain_returns_commits_in_three() {
+    for pause_s in [0, 5] {
+        World::run(pause_s, async |world| {
+            let (pool, nodes) = Pool::found(world, 9, in_racks).await;
+            let engine = &nodes[0].engine;
+            create(engine, 30 * SLAB_BYTES).await;
+            nodes[8].host.kill();
+            wait_s(15).await;
+            let txn = begin(engine, Intent::Write, 0..30 * SLAB_BYTES).await.unwrap();
+            txn.write(0, &[(0, &contents(0).repeat(30))]).await.unwrap();
+            wait_s(5).await;
+            let returned = pool.start(8).await;
+            while state(&nodes[0], 8).await != NodeState::Up {
+                sleep(Duration::from_millis(10)).await;
+            }
+            wait_s(pause_s).await;
+            txn.commit(WITHIN).await.unwrap();
+            assert!(returned.store.shard_count() > 0, "the third domain has no copy");
+            assert_eq!(engine.status().await.directory.unwrap().under_protected_bytes, 0);
+            let reader = begin(&returned.engine, Intent::Read, 0..30 * SLAB_BYTES).await.unwrap();
+            assert!(read(&reader).await.unwrap() == contents(0).repeat(30));
+        });
+    }
+}
+
+#[test]
+fn repair_never_gathers_all_copies_in_one_domain() {
+    World::run(0, async |world| {
+        let (pool, mut nodes) = Pool::found(world, 9, in_racks).await;
+        create(&nodes[0].engine, 8 * SLAB_BYTES).await;
+        for (slab, node) in nodes[..8].iter().enumerate() {
+            write(&node.engine, slab).await.commit(WITHIN).await.unwrap();
+        }
+        nodes[8].host.kill();
+        wait_s(40).await;
+        let status = nodes[0].engine.status().await;
+        let voters = status.nodes[..4].iter().filter(|it| it.report.as_ref().unwrap().voter);
+        let rack = if voters.count() < 3 { 0..4 } else { 4..8 };
+        nodes[rack.clone()].iter().for_each(|node| node.host.kill());
+        wait_s(40).await;
+        nodes.splice(rack.clone(), join_all(rack.map(|number| pool.start(number))).await);
+        wait_s(60).await;
+
+        let mut racks = BTreeMap::<_, BTreeSet<_>>::new();
+        for (number, node) in nodes[..8].iter().enumerate() {
+            for key in node.store.keys() {
+                racks.entry(key.name.extent).or_default().insert(number / 4);
+            }
+        }
+        assert!(racks.len() >= 8 && racks.values().all(|it| it.len() == 2), "{racks:?}");
+    });
+}
+
+#[test]
+fn a_transaction_whose_lease_has_ended_holds_up_no_drain() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 8, |config| config).await;
+        create(&nodes[0].engine, SLAB_BYTES).await;
+        let _doomed = write(&nodes[7].engine, 0).await;
+        wait_s(1).await;
+        let holder = (1..7).find(|&it| nodes[it].store.shard_count() > 0).unwrap();
+        (0..7).for_each(|other| pool.cut(7, other));
+        wait_s(40).await;
+        pool.heal();
+        wait_s(10).await;
+        nodes[0].engine.drain(&operator(), NodeId(holder as u32)).await.unwrap();
+        wait_s(10).await;
+        assert_eq!(state(&nodes[0], holder).await, NodeState::Drained);
+    });
+}
+
+#[test]
+fn rebalancing_moves_nothing_for_a_node_that_cannot_take_shards() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 7, |config| config).await;
+        let status = nodes[0].engine.status().await;
+        let new = status.nodes.iter().rfind(|it| !it.report.as_ref().unwrap().voter).unwrap().id;
+        let engine = &nodes[0].engine;
+        engine.drain(&operator(), new).await.unwrap();
+        wait_s(5).await;
+        create(engine, 32 * SLAB_BYTES).await;
+        let txn = begin(engine, Intent::Write, 0..32 * SLAB_BYTES).await.unwrap();
+        txn.write(0, &[(0, &contents(0).repeat(32))]).await.unwrap();
+        txn.commit(WITHIN).await.unwrap();
+        let held_bytes = async || engine.status().await.directory.unwrap().held_bytes;
+        let before = held_bytes().await;
+
+        pool.disks[new.0 as usize].set_full(true);
+        engine.undrain(&operator(), new).await.unwrap();
+        wait_s(60).await;
+        assert_eq!(held_bytes().await, before);
+        pool.disks[new.0 as usize].set_full(false);
+        wait_s(60).await;
+        assert!(held_bytes().await[&new] > 0);
+    });
+}
+
+/// Repair narrows the stripes while two of five nodes are away. Widening then meets a power cut, or two
+/// nodes that stop, beside a reader that knows only where the bytes were before.
+#[test]
+fn widening_under_faults_loses_nothing() {
+    const SLABS: usize = 24;
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let configure = |config| Config { shard_bytes: 256 << 10, ..config };
+            let (pool, mut nodes) = Pool::with_flash(world, 5, 40 << 20, configure).await;
+            create(&nodes[0].engine, SLABS * SLAB_BYTES).await;
+            for slab in 0..SLABS {
+                write(&nodes[slab % 5].engine, slab).await.commit(WITHIN).await.unwrap();
+            }
+            let all = Vec::from_iter((0..SLABS).flat_map(contents));
+            let old = begin(&nodes[0].engine, Intent::Read, 0..all.len()).await.unwrap();
+            assert!(read(&old).await.unwrap() == all);
+            nodes[3..].iter().for_each(|node| node.host.kill());
+            wait_s(30).await;
+            nodes.splice(3.., join_all((3..5).map(|number| pool.start(number))).await);
+            let is_coded = |node: &Node| node.store.keys().iter().any(|key| key.name.data > 1);
+            assert!(!is_coded(&nodes[0]), "repair has not narrowed everything");
+            while !is_coded(&nodes[0]) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(Duration::from_millis(seed * 7)).await;
+            let struck =
+                if seed % 2 == 0 { 0..5 } else { 1 + seed as usize % 3..3 + seed as usize % 3 };
+            for number in struck.clone() {
+                nodes[number].host.kill();
+                pool.disks[number].cut_power();
+            }
+            nodes.splice(struck.clone(), join_all(struck.map(|number| pool.start(number))).await);
+            wait_s(60).await;
+            assert!(seed % 2 == 0 || read(&old).await.unwrap() == all, "seed {seed}");
+            let status = nodes[0].engine.status().await.directory.unwrap();
+            assert_eq!(status.under_protected_bytes, 0, "seed {seed}");
+            assert!(status.held_bytes.values().all(|&it| it < 16 << 20), "{:?}", status.held_bytes);
+            nodes[1..3].iter().for_each(|node| node.host.kill());
+            wait_s(5).await;
+            let reader = begin(&nodes[4].engine, Intent::Read, 0..all.len()).await.unwrap();
+            assert!(read(&reader).await.unwrap() == all, "seed {seed}");
+        });
+    }
+}
