@@ -160,6 +160,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CON7](bug-CON7-log-never-compacted.md) | The log of a pool that was often restarted was never compacted |
 | [CON10](bug-CON10-two-leaders-in-one-term.md) | Two recovery polls could lead to two leaders in one term |
 | [CON13](bug-CON13-flash-that-fails.md) | A voter whose flash failed passed for one with an empty disk |
+| [CON14](bug-CON14-polls-in-turn.md) | Voters that lagged could hold recovery polls in turn for ever |
 | [DIR7](bug-DIR7-cycles-through-batches.md) | Two kinds of lock cycle through a batch waited for ever |
 | [DIR8](bug-DIR8-update-and-append.md) | `update` was not serializable against an append |
 | [DIR9](bug-DIR9-look-during-publishing.md) | A look for a change missed a commit that had returned |

@@ -22,6 +22,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const ASK_AFTER_TICKS: u64 = 40;
 /// With no leader for this long, the log that it has been waiting for may be gone for good.
 const START_OVER_AFTER_TICKS: u64 = 80;
+/// Unless a candidate has that log. A recovery poll takes 3 s, and voters that held theirs in turn
+/// would never all be there to elect it.
+const WAIT_FOR_CANDIDATE_TICKS: u64 = 240;
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why a replica stopped.
@@ -88,15 +91,20 @@ impl Election {
     fn tick_leaderless(
         &mut self,
         cx: &Context,
-        raft: &RaftNode,
+        raft: &mut RaftNode,
         state: &StateMachine,
     ) -> Result<(), Exit> {
         if raft.activity() != Activity::Leaderless {
-            self.leaderless_ticks = 0;
+            (self.leaderless_ticks, raft.has_heard_candidate) = (0, false);
             return Ok(());
         }
         self.leaderless_ticks += 1;
-        if self.leaderless_ticks > START_OVER_AFTER_TICKS && !raft.has_caught_up() {
+        let limit_ticks = if raft.has_heard_candidate {
+            WAIT_FOR_CANDIDATE_TICKS
+        } else {
+            START_OVER_AFTER_TICKS
+        };
+        if self.leaderless_ticks > limit_ticks && !raft.has_caught_up() {
             return Err(Exit::StartOver);
         }
         let is_due =

@@ -27,6 +27,8 @@ pub(super) struct RaftNode {
     /// See [`Conditions::min_last`].
     pub min_last: Position,
     pub match_indexes: MatchIndexes,
+    /// A candidate whose log reaches `min_last` has asked for a pre-vote since a leader was heard.
+    pub has_heard_candidate: bool,
     /// Whether its log was [intact](LogState::intact) when this run began.
     was_intact: bool,
 }
@@ -68,6 +70,7 @@ impl RaftNode {
             raw: RawNode::new(&config, log, &logger).map_err(io::Error::other)?,
             min_last: conditions.min_last,
             match_indexes: stored.match_indexes,
+            has_heard_candidate: false,
             was_intact: stored.intact,
         })
     }
@@ -172,6 +175,7 @@ impl RaftNode {
         // has the one before, and a recovery poll hears of that though the candidate is silent.
         if message.msg_type == MessageType::MsgRequestPreVote {
             self.advance_term(message.term.saturating_sub(1));
+            self.has_heard_candidate = true;
         }
         // The only errors are for messages from nodes outside the voter set.
         let _ = self.raw.step(message);
