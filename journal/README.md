@@ -200,6 +200,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS36](bug-DS36-not-found-for-a-hidden-name.md) | A restore whose node lost its lease raised `NotFound` for a hidden name |
 | [DS37](bug-DS37-a-moved-variable-brought-its-attributes.md) | A variable that was moved in gave a dataset another's global attributes |
 | [DS38](bug-DS38-broken-links-in-a-store.md) | A broken link in a Zarr store was imported as unwritten |
+| [DS40](bug-DS40-receipt-expires.md) | A delayed write was made again after a day |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K5](bug-K5-mpi-through-dlsym.md) | MPI through `ctypes` committed halos that never arrived |
 | [K7](bug-K7-commit-on-three-nodes.md) | A commit that only three nodes had recorded was confirmed |
@@ -227,6 +228,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC18](bug-SEC18-no-timer-no-work.md) | With no timer, an ended connection's input stayed |
 | [SEC19](bug-SEC19-compaction-kept-waiting.md) | A user who kept compaction waiting filled the pool |
 | [SEC20](bug-SEC20-a-restore-trusted-its-manifest.md) | An operator's restore trusted a user's manifest |
+| [SEC23](bug-SEC23-attribute-edit-fills-memory.md) | One edit to attributes got the directory's node killed |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |

@@ -8,3 +8,5 @@ program kept the view.
 **Fix.** The node aborts a transaction whose end call it turns away (`gateway/session/calls.rs`).
 
 **Test.** The gateway's `an_end_call_that_is_not_admitted_frees_its_locks`. **Cost.** None.
+
+**Also.** A commit that carries a revision was left out. The same test now sends one too.

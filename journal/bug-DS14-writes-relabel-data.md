@@ -7,8 +7,8 @@ appended to dates, read back as a day in 2025.
 
 **Fix.** Every coordinate that the write would leave in place is compared. A lone 0 is a label, unless it is out of order and the
 new label puts the whole coordinate in order. Numbers go into times only with their units. A region changes written labels of a
-coordinate that is no index only together with all the variables that it labels. In such a coordinate of integers, a 0 counts as
-unwritten until all of it has been written.
+coordinate that is no index only together with all the variables that it labels. In such a coordinate of integers, the directory
+is asked whether a 0 was written. It cannot tell for a long run of zeros in an array that has been resized, which is DS42 and open.
 
 **Tests.** `test_datasets.py`: `a_write_with_other_coordinates_*`, `a_region_at_the_label_zero_*`, `plain_numbers_*`.
 `test_files.py`: `a_lone_zero_*`, `regions_fill_in_*`, `undecoded_times_*`, `a_region_of_one_variable_*`,
@@ -17,3 +17,4 @@ unwritten until all of it has been written.
 **Cost.** Regions cannot fill in the last of a coordinate's integer zeros if that 0 is in order, or the labels have no order.
 Write such a coordinate whole. A region of only some variables computes its coordinates twice, and cannot replace placeholders
 other than the fill value.
+Zeros that a rewrite or a restore from a backup has copied count as written. `test_repeats.py` has `a_region_does_not_relabel_*`.

@@ -9,3 +9,6 @@
 **Tests.** In `tests/regressions/test_datasets.py`, `a_dask_task_that_was_given_up_cannot_overwrite_later_commits`.
 
 **Cost.** A name's length more in each chunk's commit.
+
+**Also.** An import that rewrites an array shares the longer copy with its own retry. One that woke after the retry had published it overwrote later commits.
+Each slab of the copy now commits only while the stored array exists unwritten. Test: `test_repeats.py::an_import_that_wakes_after_its_retry_overwrites_nothing`.

@@ -10,3 +10,6 @@ mark for a missing value cannot have one, and read as 0, as in Zarr.
 **Tests.** `test_files.py`: `a_template_of_an_imported_variable_*`.
 
 **Cost.** Arrays that were imported earlier keep their fill value of 0.
+
+**Integers without a mark.** Their 0 is the array's fill value, which is what a template promises. Any mark that the pool chose could be a real value, and would make xarray
+read the variable as floats. `test_repeats.py::a_template_of_integers_reads_as_it_does_in_zarr` compares the two, with and without a `_FillValue`.

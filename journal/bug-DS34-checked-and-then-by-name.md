@@ -9,3 +9,6 @@
 **Tests.** In `tests/regressions/test_late_changes.py`, `a_change_to_an_array_spares_one_that_has_taken_its_name`, `a_truncation_spares_a_dataset_that_has_taken_the_name` and `a_restore_under_a_new_name_replaces_nothing`.
 
 **Cost.** See [one commit](one-commit.md#what-it-cost).
+
+**Also.** An edit names the text that it replaces, so two that crossed on empty attributes, which a Rust program can leave, joined their texts. Empty ones now become `{}` first.
+Test: `test_repeats.py::edits_to_empty_attributes_that_cross_are_both_kept`.

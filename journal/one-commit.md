@@ -30,11 +30,11 @@ Every step but that commit changes only locks and hidden arrays. `Revision` in `
 
 A revision can make a *receipt*: an empty array under `.staging/`, kept for a day. A repeat finds it, or else cannot commit because its name is taken.
 
-- A delayed append or region leaves one.
+- A delayed append or region leaves one. Once that could have expired, [the arrays must show](bug-DS40-receipt-expires.md) that the write is harmless.
 - The delayed chunks of new variables commit one by one, each only while the receipt is absent. The last task makes it.
 - The chunks of a hidden array commit only while it has its hidden name.
 - An appending import deletes its receipt as its very last step, since importing the same files again may be meant. A run that finds one checks that the steps are still there,
-  warns, and adds nothing. A process that is killed after that step has finished, and cannot be told from one that exited.
+  warns, and adds nothing. A process that is killed after that step cannot be told from one that exited, so files without times are then appended again (DS41, open).
 
 ## Checks
 

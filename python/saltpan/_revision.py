@@ -9,13 +9,13 @@ import contextlib
 import json
 import operator
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Self
 
 from saltpan import _encoding, _native
 from saltpan._client import Client
 from saltpan.batch import Batch
-from saltpan.errors import AlreadyExists, Error, OutcomeUnknown, Refused, Unavailable
+from saltpan.errors import Error, OutcomeUnknown, Unavailable
 from saltpan.transaction import Transaction
 
 
@@ -126,14 +126,3 @@ class Revision:
 
 def _common_length(one: str, other: str) -> int:
     return len(os.path.commonprefix([one, other]))  # noqa: RUF071 (these are no paths)
-
-
-def once(pool: Any, receipt: str, write: Callable[[], object]) -> None:
-    """Make a write that commits only while `receipt` is absent. If it is there, all is done."""
-    if receipt in pool:
-        return
-    try:
-        write()
-    except (AlreadyExists, Refused, Unavailable, ValueError):
-        if receipt not in pool:
-            raise

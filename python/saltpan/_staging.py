@@ -149,11 +149,13 @@ class Stage:
             for source, now, (old, new) in zip(live, infos, pairs, strict=True):
                 # Appends take no lock, and locks go with their node.
                 self.revision.expect(now.id, now.name, entry=lock.version, bytes=lock.version)
+                # An import's retry shares the longer array, and may publish it meanwhile.
+                (fence := Revision(self.pool)).expect(now.id, now.name, bytes=lock.version)
                 if (tuple(now.shape), now.attrs) != (old.shape, old._describe().attrs):
                     raise Refused(f"{old.name!r} was changed or lengthened meanwhile; append again")
                 for slab in slabs(old.shape, old.dtype.itemsize, _COPIED_BYTES):
                     index = (*slab, *map(slice, old.shape[len(slab) :]))
-                    new[index] = convert(old, source[index])
+                    new._assign(fence.attach(new.write(index)), convert(old, source[index]))
             yield infos
 
     def clear(self) -> None:

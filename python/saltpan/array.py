@@ -396,6 +396,9 @@ class Array:
         self._check_live()
         while True:
             old, revision = self._describe(), Revision(self._client)
+            if not old.attrs:  # An edit names the text that it replaces, and any starts with this.
+                self._fill_empty_attrs()
+                continue
             values = _encoding.decode_attrs(old.attrs)
             edit(values)
             revision.set_attrs(old, new := _encoding.encode_attrs(values))
@@ -406,6 +409,25 @@ class Array:
                     raise
             else:
                 return _encoding.decode_attrs(new)
+
+    def _fill_empty_attrs(self) -> None:
+        """It means the same, so it does no harm to another array that has taken the name."""
+        try:
+            with Revision(self._client):
+                self._client._change("SetAttrs", name=self.name, attrs="{}", replacing="")
+        except Unavailable:
+            if not self._describe().attrs:
+                raise
+
+    def _has_changed(self, index: Any, since: int) -> bool:
+        """Whether a range has been written, or the length changed, after a version."""
+        try:
+            self.wait_for_change(index, since=since, timeout=0)
+        except Unavailable as error:
+            if "nothing changed in" not in str(error):
+                raise
+            return False
+        return True
 
     def _set_access(self, **access: int | None) -> None:
         revision = Revision(self._client)

@@ -110,11 +110,14 @@ def test_an_append_that_raises_unavailable_has_changed_nothing(extra, start_pool
     if "variable" in extra:
         new["depth"] = "x", np.arange(4.0)
 
+    killed = []
+
     def dying(method):
         def call(self, *args, **options):
             if self is pool and len(days_in(other)) > 1:
                 monkeypatch.undo()
                 stand_ins.kill(1)
+                killed.append(1)
             return method(self, *args, **options)
 
         return call
@@ -125,6 +128,7 @@ def test_an_append_that_raises_unavailable_has_changed_nothing(extra, start_pool
         write_dataset(new, "run", append_dim="time", pool=pool)
     except (saltpan.Unavailable, saltpan.Refused):
         write_dataset(new, "run", append_dim="time", pool=other)  # As the guide says.
+    assert killed
     assert days_in(other) == [0, 1]
 
 

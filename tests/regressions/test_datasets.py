@@ -280,6 +280,7 @@ def test_an_append_that_raises_unavailable_has_changed_nothing(start_pool, monke
         write_dataset(more, "d", append_dim="time", pool=elsewhere)
     except saltpan.OutcomeUnknown:
         pass
+    assert is_killed
     assert elsewhere.open("d/v")[:].tolist() == [0, 1, 2, 3]
 
 
@@ -345,9 +346,9 @@ def test_an_appending_import_that_is_killed_and_run_again_appends_once(
         sys.exit(saltpan.cli.main(sys.argv[1:]))
     """
     program = stand_ins.start(1, dies_once_its_rows_are_committed, *command)
-    if program.wait() != 0:
-        print(program.stderr.read())
-        stand_ins.command(*command, check=False)
+    assert program.wait() != 0
+    assert len(pool.open("d/v")) == 3, program.stderr.read()
+    stand_ins.command(*command, check=False)
     assert pool.open("d/v")[:].tolist() == [0, 1, 2]
 
 

@@ -89,7 +89,7 @@ class Join:
                 old = Summary.of(repr(self.name), stored, self.dim)
                 stem = f"{_staging.RESUMABLE_PREFIX}receipt-{key}-"
                 receipts += _staging.receipts(self.pool, stem)
-                if self._was_appended(receipts, old, files):
+                if self._was_appended(receipts, stored, old, files):
                     return [
                         f"{self.name}/{path}" for path in old.forms if path not in old.checksums
                     ]
@@ -143,9 +143,13 @@ class Join:
 
     def _is_imported(self) -> bool:
         """Whether the dataset ends with the files' values: the leader may have been quick."""
-        with contextlib.suppress(NotFound, SourceError), self.pool.snapshot(self.name) as snapshot:
-            stored = _dataset.from_arrays(self.name, snapshot.values())
-            later = 0
+        with contextlib.suppress(NotFound), self.pool.snapshot(self.name) as snapshot:
+            return self._are_stored(_dataset.from_arrays(self.name, snapshot.values()), 0)
+        return False
+
+    def _are_stored(self, stored: Dataset, later: int) -> bool:
+        """Whether the files' values are the end of a dataset, but for `later` steps."""
+        with contextlib.suppress(SourceError):
             for path in reversed(self.paths):
                 with self.reader.open(path) as file:
                     joined = [
@@ -213,10 +217,21 @@ class Join:
             for name in receipts:
                 self.pool.delete(name)
 
-    def _was_appended(self, receipts: Sequence[str], old: Summary, files: list[Summary]) -> bool:
+    def _was_appended(
+        self, receipts: Sequence[str], stored: Dataset, old: Summary, files: list[Summary]
+    ) -> bool:
         """Whether a run that was cut short has committed these files, and they are still there."""
-        if not any(old.holds(files, self.pool.open(name).attrs["start"]) for name in receipts):
+        starts = [self.pool.open(name).attrs["start"] for name in receipts]
+        if not (starts := [start for start in starts if old.holds(files, start)]):
             return False
+        last = old.length - sum(each.length for each in files)
+        if not old.labels and not any(self._are_stored(stored, last - at) for at in starts):
+            for name in receipts:
+                self.pool.delete(name)
+            raise ValueError(
+                f"a run that was cut short had appended these files to {self.name!r} at step "
+                f"{starts[0]}, which now has other values; look, and run it again to append them"
+            )
         warnings.warn(
             f"a run that was cut short had appended these files to {self.name!r} already, so "
             "nothing was added; another run would append them again",

@@ -9,16 +9,18 @@ from __future__ import annotations
 import contextlib
 import os
 from collections.abc import Hashable, Iterable, Mapping
+from functools import partial
 from typing import Any
 
 import xarray as xr
 
 from saltpan import _staging
-from saltpan._revision import Revision, once
+from saltpan._revision import Revision
 from saltpan.pool import Pool
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
+from saltpan.xarray._receipt import Receipt
 from saltpan.xarray._store import Mode, Region, SaltpanStore
-from saltpan.xarray._writer import Writer, new_receipt
+from saltpan.xarray._writer import Writer
 
 __all__ = ["SaltpanBackendEntrypoint", "SaltpanStore", "write_dataset", "write_datatree"]
 
@@ -84,15 +86,17 @@ def write_dataset(
                 revision.leave_receipt(receipt)
             return plan().commit(revision, compute=compute)
 
-    def append_once(receipt: str) -> None:
-        once(connection, receipt, lambda: write(compute=True, receipt=receipt))
+    def append_once(receipt: Receipt, lengths: Mapping[int, int]) -> None:
+        receipt.once(
+            lambda: write(compute=True, receipt=receipt.name), lambda: plan().lengths() == lengths
+        )
 
     is_chunked = any(each.chunks for each in dataset.variables.values())
     if append_dim is not None and is_chunked and not (compute or template):
         from dask.delayed import delayed
 
-        plan()  # Raises now what can be known now.
-        return delayed(append_once, pure=False)(new_receipt())
+        lengths = plan().lengths()  # Raises now what can be known now.
+        return delayed(partial(append_once, Receipt(connection), lengths), pure=False)()
     rest = write(compute=compute and not template)
     return None if template else rest
 

@@ -18,6 +18,7 @@ from xarray.coding import strings
 from saltpan import _dataset, _owners
 from saltpan._encoding import missing_element
 from saltpan._revision import Revision
+from saltpan.array import Array
 from saltpan.errors import Error, NotFound
 from saltpan.pool import Pool
 from saltpan.xarray import _coding
@@ -226,7 +227,9 @@ class SaltpanStore(WritableCFDataStore):
         labels, array = self._stored[name][index].values, self.pool.open(f"{self.name}/{name}")
         is_written = (labels != array.fill_value) & (labels == labels)
         if labels.dtype.kind in "iuf" and array.fill_value == 0:
-            is_written |= array._describe().written_bytes >= array.nbytes
+            is_other = source.codec.encode(source.variable.values) != labels
+            if _is_any_written(array, index, is_other & ~is_written):
+                return True
         if source.codec.characters is not None:
             is_written = is_written.any(-1)
         return not source.codec.matches(source.variable.values[is_written], labels[is_written])
@@ -364,6 +367,25 @@ class SaltpanStore(WritableCFDataStore):
             if self.mode != "r+" and self._append_dim is None and not self._region:
                 _owners.check_recipient(self.pool, stored.data._describe())
             plan.overwrite(stored, source, index)
+
+
+def _is_any_written(array: Array, index: tuple[slice, ...], chosen: Any) -> bool:
+    """Whether any of the chosen elements of a range has been written, if only with a zero."""
+    if not chosen.any():
+        return False
+    # Long runs of zeros take no flash. Only their versions tell, and any append hides those.
+    is_resized = array._has_changed(slice(0), 0)
+    if not (array.locate(index) if is_resized else array._has_changed(index, 0)):
+        return False
+    if chosen.all():
+        return True
+    axis = int(np.argmax(chosen.shape))
+    half, span = chosen.shape[axis] // 2, index[axis]
+    spans = slice(span.start, span.start + half), slice(span.start + half, span.stop)
+    return any(
+        _is_any_written(array, (*index[:axis], each, *index[axis + 1 :]), part)
+        for each, part in zip(spans, np.split(chosen, [half], axis), strict=True)
+    )
 
 
 def _is_monotonic(labels: Any) -> bool:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import secrets
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -15,12 +14,13 @@ from numpy.typing import NDArray
 
 from saltpan import _dataset, _encoding, _indexing, _owners, _staging
 from saltpan._dask import moving_off_a_dead_node
-from saltpan._revision import Revision, once
+from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import AlreadyExists, Error, NotFound, OutcomeUnknown, Refused, Unavailable
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 from saltpan.xarray._coding import Codec
+from saltpan.xarray._receipt import Receipt
 
 _SLAB_BYTES = 2 << 20
 """Encoding a slab and checking it takes several copies."""
@@ -65,6 +65,10 @@ class _Write:
         name = self.array.name if self.is_staged else None
         revision.expect(self.array._id, name, truncation=self.seen_at)
 
+    def is_untouched(self) -> bool:
+        """Whether its place is as it was found."""
+        return not self.array._has_changed(self.index, self.seen_at)
+
 
 @dataclass(frozen=True)
 class _Target:
@@ -78,7 +82,8 @@ class _Target:
     codec: Codec
     fence: Revision
     batch: str | None
-    receipt: str | None
+    receipt: Receipt | None
+    seen_at: int
 
     def __setitem__(self, index: Any, values: Any) -> None:
         pool, raw = self.array.pool, self.codec.encode(np.asarray(values))
@@ -89,7 +94,14 @@ class _Target:
             self.array._assign(write, raw)
             return
         with _written_in_part(pool):
-            once(pool, self.receipt, partial(self.array._assign, write, raw))
+            self.receipt.once(
+                partial(self.array._assign, write, raw), partial(self._reverts_nothing, index, raw)
+            )
+
+    def _reverts_nothing(self, index: Any, raw: NDArray[Any]) -> bool:
+        if not self.array._has_changed(index, self.seen_at):
+            return True
+        return bool(self.array[index].tobytes() == np.asarray(raw, self.array.dtype).tobytes())
 
 
 class Writer:
@@ -128,6 +140,10 @@ class Writer:
     def append(self, stored: _dataset.Variable, source: Source, axis: int) -> None:
         """Lengthen a stored variable."""
         self._appends.append((stored, source, axis))
+
+    def lengths(self) -> dict[int, int]:
+        """Of the stored variables that are to be lengthened, by their arrays' ids."""
+        return {old.data._id: old.shape[axis] for old, _, axis in self._appends}
 
     def commit(self, revision: Revision, *, compute: bool) -> Any:
         """Write it all in one commit. If not `compute`, leaves the Dask arrays to the result."""
@@ -303,7 +319,9 @@ def _open_batch(pool: Pool, revision: Revision, writes: Sequence[_Write]) -> Ite
         yield batch.id
 
 
-def _store(chunked: Sequence[_Write], batch: str | None = None, receipt: str | None = None) -> Any:
+def _store(
+    chunked: Sequence[_Write], batch: str | None = None, receipt: Receipt | None = None
+) -> Any:
     """With a `receipt`, it only returns the tasks."""
     if not chunked:
         return None
@@ -313,24 +331,21 @@ def _store(chunked: Sequence[_Write], batch: str | None = None, receipt: str | N
     for each in chunked:
         each.expect(fence := Revision(each.array.pool))
         if receipt:
-            fence.expect_absent(receipt)
+            fence.expect_absent(receipt.name)
         own_batch = None if each.is_staged else batch
-        targets.append(_Target(each.array, each.source.codec, fence, own_batch, receipt))
+        targets.append(
+            _Target(each.array, each.source.codec, fence, own_batch, receipt, each.seen_at)
+        )
     sources: Any = [each.source.variable.data for each in chunked]
     regions: Any = [each.index or None for each in chunked]
     return dask.array.store(sources, targets, lock=False, regions=regions, compute=not receipt)
-
-
-def new_receipt() -> str:
-    """A name for the array that says, for a day, that a delayed write has been made."""
-    return _staging.RESUMABLE_PREFIX + secrets.token_hex(16)
 
 
 def _delay(pool: Pool, writes: Sequence[_Write]) -> Any:
     """A `dask.delayed` that writes the Dask arrays once, after the new arrays have their names."""
     from dask.delayed import delayed
 
-    chunked, receipt = [each for each in writes if each.source.is_chunked], new_receipt()
+    chunked, receipt = [each for each in writes if each.source.is_chunked], Receipt(pool)
     published = [replace(each, is_staged=False) for each in chunked]
 
     def store_in_batch() -> None:
@@ -338,17 +353,20 @@ def _delay(pool: Pool, writes: Sequence[_Write]) -> Any:
             _store(published, batch=batch)
             for each in published:
                 each.expect(revision)
-            revision.leave_receipt(receipt)
+            revision.leave_receipt(receipt.name)
             revision.commit()
+
+    def is_unmade() -> bool:
+        return all(each.is_untouched() for each in published)
 
     def finish(*_: object) -> None:
         with _written_in_part(pool), contextlib.suppress(AlreadyExists):
             if chunked:
-                pool.create(receipt, 0, "u1", mode=0o600)
+                pool.create(receipt.name, 0, "u1", mode=0o600)
 
     # A batch ends in the process that opened it, so a delayed one is a single task.
     if not all(each.is_staged for each in chunked):
-        return delayed(partial(once, pool, receipt, store_in_batch), pure=False)()
+        return delayed(partial(receipt.once, store_in_batch, is_unmade), pure=False)()
     return delayed(finish, pure=False)(_store(published, receipt=receipt))
 
 

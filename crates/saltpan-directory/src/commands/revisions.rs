@@ -192,12 +192,13 @@ impl Directory {
             let (old_bytes, new_bytes) = weights.entry(array.access.owner).or_insert((0, 0));
             *old_bytes += weight_of_text(&array.attrs);
             *new_bytes += weight_of_text(&spec.attrs);
-            edited.insert(array.id, spec.attrs);
+            edited.insert(array.id, [head, new, tail]);
         }
         for (owner, (old_bytes, new_bytes)) in weights {
             self.shares().check_catalog_room(user, owner, old_bytes, new_bytes)?;
         }
-        Ok(edited)
+        // Only now are the texts kept: one short message can ask for a thousand of the longest.
+        Ok(edited.into_iter().map(|(id, parts)| (id, parts.concat())).collect())
     }
 }
 

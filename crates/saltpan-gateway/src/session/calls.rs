@@ -88,7 +88,9 @@ pub(super) fn reject(session: &Session, call: &Call, error: &Error) {
     {
         txn.poison(error);
     }
-    if let &Call::Commit { txn, .. } | &Call::Abort { txn } = call {
+    if let &Call::Commit { txn, .. } | &Call::CommitRevised { txn, .. } | &Call::Abort { txn } =
+        call
+    {
         writing::abort_unasked(session, txn, error);
     }
 }

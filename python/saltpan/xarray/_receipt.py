@@ -1,0 +1,39 @@
+"""Making a delayed write once, however often Dask runs it."""
+
+import secrets
+import time
+from collections.abc import Callable
+
+from saltpan._staging import RESUMABLE_PREFIX
+from saltpan.errors import AlreadyExists, Error, Refused, Unavailable
+from saltpan.pool import Pool
+
+_KEPT_S = 23 * 3600
+"""The directory keeps a receipt for a day. The rest is for clocks that differ."""
+
+
+class Receipt:
+    """The array that says that a delayed write has been made."""
+
+    def __init__(self, pool: Pool) -> None:
+        self.name = RESUMABLE_PREFIX + secrets.token_hex(16)
+        self._pool, self._expires_at = pool, time.time() + _KEPT_S
+
+    def once(self, write: Callable[[], object], is_harmless: Callable[[], bool]) -> None:
+        """Make a write that commits only while the receipt is absent. If it is there, all is done.
+
+        Once a receipt could have expired, `is_harmless` must show from the arrays themselves that
+        the write would neither double nor revert anything.
+        """
+        if self.name in self._pool:
+            return
+        if time.time() > self._expires_at and not is_harmless() and self.name not in self._pool:
+            raise Error(
+                "this delayed write is a day old and its dataset has changed, so it may have been "
+                "made already; look, and call `write_dataset` again if it is missing"
+            )
+        try:
+            write()
+        except (AlreadyExists, Refused, Unavailable, ValueError):
+            if self.name not in self._pool:
+                raise

@@ -1,0 +1,218 @@
+"""Writes that are repeated or wake late, a day on or beside their own retry."""
+
+import contextlib
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from saltpan import _staging, housekeeping
+from saltpan.pool import STAGING_PREFIX
+from saltpan.transfer import import_files
+from saltpan.xarray import write_dataset
+
+
+def rows(*values):
+    """It has no times, which would give a repeat away."""
+    return xr.Dataset({"v": ("time", np.array(values, "f8"))})
+
+
+def values(pool, name="d/v"):
+    return pool.open(name)[...].tolist()
+
+
+def pass_a_day(pool, monkeypatch):
+    """The directory has then deleted the receipts."""
+    for name in pool.list(STAGING_PREFIX):
+        with contextlib.suppress(saltpan.NotFound):
+            pool.delete(name)
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + 25 * 3600)
+
+
+DELAYED = {
+    "append": {"append_dim": "time"},
+    "region": {"region": {"time": slice(0, 2)}},
+    "new": {"mode": "w"},
+}
+
+
+def delayed(pool, kind):
+    write_dataset(rows(0, 0), "d", pool=pool)
+    return write_dataset(rows(5, 5).chunk(time=1), "d", compute=False, pool=pool, **DELAYED[kind])
+
+
+@pytest.mark.parametrize("kind", DELAYED)
+def test_a_delayed_write_is_not_made_again_after_a_day(pool, monkeypatch, kind):
+    later = delayed(pool, kind)
+    later.compute()
+    pool.open("d/v")[0] = 7
+    before = values(pool)
+    pass_a_day(pool, monkeypatch)
+    with pytest.raises(saltpan.Error, match="may have been made"):
+        later.compute(scheduler="sync")
+    assert values(pool) == before
+
+
+@pytest.mark.parametrize("kind", DELAYED)
+def test_a_delayed_write_may_wait_for_more_than_a_day(pool, monkeypatch, kind):
+    later = delayed(pool, kind)
+    pass_a_day(pool, monkeypatch)
+    later.compute()
+    later.compute()
+    assert values(pool) == [0, 0] * (kind == "append") + [5, 5]
+
+
+def test_a_job_of_several_days_may_store_a_chunk_again(pool, monkeypatch):
+    later = delayed(pool, "new")
+    pool.open("d/v")[0] = 5  # As a task does whose worker is then lost.
+    pass_a_day(pool, monkeypatch)
+    later.compute()
+    assert values(pool) == [5, 5]
+
+
+def append_file(pool, path):
+    import_files(pool, [path], "d", along="time", append=True)
+
+
+def test_an_import_that_wakes_after_its_retry_overwrites_nothing(pool, tmp_path, monkeypatch):
+    """Both use the same hidden arrays. The first has lost its locks, as on a frozen node."""
+    column = xr.Dataset({"v": (("x", "time"), [[1.0]])})
+    write_dataset(column, "d", pool=pool)
+    column.to_netcdf(tmp_path / "more.nc")
+    locks, locked, convert = [], _staging.locked, saltpan.transfer._joining.Join._convert
+
+    def noting(transaction):
+        locks.append(transaction)
+        return locked(transaction)
+
+    def convert_after_a_freeze(join, raw, source, *args):
+        if source == "'d'":
+            monkeypatch.undo()
+            for each in locks:
+                each._abandon()
+            append_file(pool, tmp_path / "more.nc")
+            pool.open("d/v")[0, 0] = 7
+        return convert(join, raw, source, *args)
+
+    monkeypatch.setattr(_staging, "locked", noting)
+    monkeypatch.setattr(saltpan.transfer._joining.Join, "_convert", convert_after_a_freeze)
+    with pytest.raises(saltpan.Error):
+        append_file(pool, tmp_path / "more.nc")
+    assert values(pool) == [[7, 1]]
+
+
+def append_and_die(pool, path, monkeypatch, *, has_receipt):
+    """It dies after its commit, just before or after it deletes its receipt."""
+    delete = pool.delete
+
+    def delete_or_die(name):
+        if not (has_receipt and "receipt" in name):
+            delete(name)
+        if "receipt" in name:
+            raise SystemExit
+
+    write_dataset(rows(1), "d", pool=pool)
+    rows(2).to_netcdf(path)
+    with monkeypatch.context() as patch, contextlib.suppress(SystemExit):
+        patch.setattr(pool, "delete", delete_or_die)
+        append_file(pool, path)
+
+
+def test_a_receipt_does_not_vouch_for_other_rows_in_the_same_place(pool, tmp_path, monkeypatch):
+    append_and_die(pool, path := tmp_path / "more.nc", monkeypatch, has_receipt=True)
+    housekeeping.truncate(pool, "d", 1, along="time")
+    write_dataset(rows(3), "d", append_dim="time", pool=pool)
+    with pytest.raises(ValueError, match="other values"):
+        append_file(pool, path)
+    append_file(pool, path)
+    assert values(pool) == [1, 3, 2]
+
+
+@pytest.mark.open_bug("DS41")
+def test_an_import_that_is_killed_as_it_exits_appends_once(pool, tmp_path, monkeypatch):
+    append_and_die(pool, path := tmp_path / "more.nc", monkeypatch, has_receipt=False)
+    with contextlib.suppress(ValueError):
+        append_file(pool, path)
+    assert values(pool) == [1, 2]
+
+
+def test_edits_to_empty_attributes_that_cross_are_both_kept(pool, monkeypatch):
+    """A Rust program may leave them empty, and every text starts with that."""
+    array, change = pool.create("a", 1), pool._change
+    change("SetAttrs", name="a", attrs="", replacing=None)
+
+    def cross(*args, **fields):
+        monkeypatch.undo()
+        array.attrs["other"] = 1
+        return change(*args, **fields)
+
+    monkeypatch.setattr(pool, "_change", cross)
+    array.attrs["own"] = 2
+    assert dict(pool.open("a").attrs) == {"other": 1, "own": 2}
+
+
+def test_attributes_that_do_not_fit_are_turned_down_before_they_are_built(start_pool):
+    """One message gives a text of 1 MiB to each of 900 arrays."""
+
+    def peak_kib():
+        status = Path(f"/proc/{stand_ins.status()['nodes'][0]['pid']}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0])
+
+    stand_ins = start_pool(1)
+    pool = stand_ins.connect(0)
+    places = [(pool.create(f"a{number}", 0).name, 1) for number in range(900)]
+    edit, before = {"places": places, "old": "", "new": " " * 1_000_000}, peak_kib()
+    with pytest.raises(saltpan.NoSpace):
+        pool._change("Revise", revision={"attrs": [edit]}, lengths=[])
+    assert peak_kib() - before < 200_000
+
+
+@pytest.mark.parametrize("is_appended", [False, True])
+@pytest.mark.parametrize("first", [[0], [0, 20]], ids=str)
+def test_a_region_does_not_relabel_a_zero_in_a_partly_written_coordinate(pool, first, is_appended):
+    whole = xr.Dataset({"u": ("x", np.ones(4)), "v": ("x", np.ones(4))})
+    whole = whole.assign_coords(lon=("x", [0, 20, 30, 40]))
+    write_dataset(whole.isel(x=slice(4 - 2 * is_appended)).chunk(), "d", template=True, pool=pool)
+    if is_appended:
+        write_dataset(whole.isel(x=[2, 3]).chunk(), "d", append_dim="x", template=True, pool=pool)
+
+    def write(name, labels):
+        region = {"x": slice(len(labels))}
+        part = whole[[name]].isel(region).assign_coords(lon=("x", labels))
+        write_dataset(part, "d", region=region, pool=pool)
+
+    write("u", first)
+    with pytest.raises(ValueError, match="'lon'"):
+        write("v", [10, 20, 30])
+    write("v", [0, 20, 30])
+    assert values(pool, "d/lon") == [0, 20, 30, 0]
+
+
+@pytest.mark.parametrize(
+    "is_appended", [False, pytest.param(True, marks=pytest.mark.open_bug("DS42"))]
+)
+def test_a_region_does_not_relabel_a_long_run_of_zeros(pool, is_appended):
+    """Such a run takes no flash."""
+    zeros = ("x", np.zeros(1 << 20, "i4"))
+    write_dataset(stored := xr.Dataset({"u": zeros, "v": zeros}, {"zone": zeros}), "d", pool=pool)
+    if is_appended:
+        write_dataset(stored.isel(x=[0]), "d", append_dim="x", pool=pool)
+    part = stored[["u"]].isel(x=[0]).assign_coords(zone=("x", [1]))
+    with pytest.raises(ValueError, match="'zone'"):
+        write_dataset(part, "d", region={"x": slice(1)}, pool=pool)
+
+
+@pytest.mark.parametrize("mark", [{}, {"_FillValue": -1}], ids=["unmarked", "marked"])
+def test_a_template_of_integers_reads_as_it_does_in_zarr(pool, tmp_path, mark):
+    """Every number may be a value, so only a mark that the user gives can mean "missing"."""
+    template, how = rows(3, 4).astype("i2").chunk(), {"encoding": {"v": mark}}
+    write_dataset(template, "d", template=True, pool=pool, **how)
+    template.to_zarr(tmp_path / "d.zarr", compute=False, zarr_format=2, **how)
+    found = xr.load_dataset("d", engine="saltpan", pool=pool)
+    assert pool.open("d/v").fill_value == mark.get("_FillValue", 0)
+    np.testing.assert_array_equal(found.v, [np.nan if mark else 0] * 2)
+    np.testing.assert_array_equal(found.v, xr.open_zarr(tmp_path / "d.zarr").v)
