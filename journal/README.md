@@ -152,6 +152,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL15](bug-CL15-end-call-not-admitted.md) | An end call that was not admitted kept its locks |
 | [CL16](bug-CL16-appending-a-large-view.md) | Appending a large view to a file could get the program killed |
 | [CL17](bug-CL17-sigbus-in-a-child.md) | A child that could not inherit a view got SIGSEGV from it |
+| [CL18](bug-CL18-early-addresses.md) | A wait through an address from before connecting left a spilled array's old values |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |

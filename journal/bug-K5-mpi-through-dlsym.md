@@ -16,7 +16,7 @@ The first form of this fix brought two bugs of its own:
 
 - A receive that was looked up after connecting went into a wrapper's copy, and a wait from before never stored it. Now `python/saltpan/_mpi.py` repoints the
   functions that `ctypes` libraries have kept, and a commit is refused while a receive into one of its views has not been seen to complete.
-  With a bare address and a spilled array, or before the commit, the old bytes can still be read. That is CL18, which is open.
+  With a bare address and a spilled array, or before the commit, the old bytes could still be read. That was [CL18](bug-CL18-early-addresses.md).
 - A program at a fixed address that takes the address of `dlsym` has a stub for it, which led our own back to itself. Its references are left alone.
 
 **Tests.** `test_mpi_called_through_ctypes_is_right_or_stops`, `tests/regressions/test_mpi_lookups.py`, the `ctypes` cases of `test_exchanges`,

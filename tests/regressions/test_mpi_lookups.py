@@ -111,12 +111,78 @@ def test_a_view_is_not_committed_without_the_message_that_it_was_to_receive(stan
     assert job.stdout in ("right\n" * 3, "refused\n" * 3)
 
 
-@pytest.mark.open_bug("CL18")
 @pytest.mark.usefixtures("all_spilled")
 def test_a_wait_by_an_address_from_before_connecting_loses_no_message(stand_ins, public_dir):
     """The message stays in the wrapper's copy, and a spilled array has no commit to refuse."""
     job = run(MPICH, stand_ins, public_dir, _EARLY_WAIT, "address", "spill")
     assert "wrong" not in job.stdout
+
+
+def run_with_fixed_code(stand_ins, dir, *args):
+    """The process may make no memory executable, so MPI's functions stay as they are."""
+    forbid = """
+if ctypes.CDLL(None).prctl(65, *map(ctypes.c_long, (1, 0, 0, 0))):  # PR_SET_MDWE
+    sys.exit("old kernel")
+"""
+    job = run(MPICH, stand_ins, dir, forbid + _EARLY_WAIT, *args)
+    if "old kernel" in job.stdout:
+        pytest.skip("this needs Linux 6.3")
+    return job
+
+
+@pytest.mark.parametrize(("kept", "outcome"), [("ctypes", "right"), ("address", "refused")])
+def test_an_early_wait_spoils_no_commit_where_code_is_fixed(stand_ins, public_dir, kept, outcome):
+    lines = run_with_fixed_code(stand_ins, public_dir, kept, "view").stdout.splitlines()
+    assert [line for line in lines if " UCX " not in line] == [outcome] * 3  # It changes code too.
+
+
+@pytest.mark.open_bug("CL21")
+@pytest.mark.usefixtures("all_spilled")
+def test_an_early_wait_loses_no_message_where_code_is_fixed(stand_ins, public_dir):
+    assert "wrong" not in run_with_fixed_code(stand_ins, public_dir, "address", "spill").stdout
+
+
+# Only the calls that are given a buffer are looked up after the program has connected.
+_EARLY_ADDRESSES = """
+from mpi4py import MPI
+mpi, world = ctypes.CDLL(os.environ["MPI4PY_LIBMPI"]), MPI.COMM_WORLD
+start, test, fence = map(by_address, (mpi.MPI_Start, mpi.PMPI_Test, mpi.MPI_Win_fence))
+window = MPI.Win.Allocate(8 * COUNT, comm=world)
+np.frombuffer(window.tomemory(), "i8")[:] = rank + 1
+array = connect()
+def exchange(x):
+    x[2] = 0
+    requests = world.Recv_init(x[10], (rank - 1) % 3), world.Send_init(x[2], (rank + 1) % 3)
+    x[2] = rank + 1
+    for request in requests:
+        call(start, MPI._addressof(request))
+    for request in requests:
+        is_done = ctypes.c_int()
+        while not is_done:
+            call(test, MPI._addressof(request), ctypes.addressof(is_done), MPI._addressof(status))
+        request.Free()
+    report(x)
+    x[10] = 0
+    call(fence, 0, window.handle)
+    window.Get(x[10], (rank - 1) % 3)
+    call(fence, 0, window.handle)
+    report(x)
+status = MPI.Status()
+exchange(np.ones(array.shape, "i8"))
+with array.update() as x:
+    exchange(x)
+window.Free()
+"""
+
+
+@pytest.mark.usefixtures("all_spilled")
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
+@pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)
+def test_early_addresses_start_and_complete_operations(library, stand_ins, public_dir, preload):
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    job = run(library, stand_ins, public_dir, _EARLY_ADDRESSES, preload=preload)
+    assert (job.returncode, job.stdout) == (0, "right\n" * 12)
 
 
 @pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)

@@ -13,7 +13,7 @@ pub fn note_redirection(wrapper: usize, function: usize) {
     lock(&REDIRECTED).push((wrapper, function));
 }
 
-fn behind_wrapper(found: *mut c_void) -> *mut c_void {
+pub fn behind_wrapper(found: *mut c_void) -> *mut c_void {
     let redirected = lock(&REDIRECTED);
     redirected.iter().find(|it| it.0 == found as usize).map_or(found, |it| it.1 as *mut c_void)
 }

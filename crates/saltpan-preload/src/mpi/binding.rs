@@ -25,6 +25,7 @@ pub fn rebind() {
     match loaded::find(c"PMPI_Comm_rank") {
         Some(in_mpi) => {
             loaded::redirect(wrapper_of, next::note_redirection);
+            super::entries::make_detours();
             loaded::rebind(|_| true, binding_of);
             loaded::rebind(|library| library.contains(in_mpi), |name, _| checked_copy_of(name));
         }

@@ -90,6 +90,9 @@ impl Call {
         pending::free_complete_orphans();
         let outlives_call =
             signature.request.or(signature.split_file).is_some() || signature.window.is_some();
+        if outlives_call {
+            super::entries::divert();
+        }
         let replace = |(buffer, parts)| {
             Mirror::replace(&mut arguments, signature, buffer, parts, outlives_call)
         };

@@ -19,7 +19,7 @@ pub type Words = [usize; 13];
 pub unsafe fn call(function: &Next, words: Words) -> c_int {
     type W = usize;
     type Function = unsafe extern "C-unwind" fn(W, W, W, W, W, W, W, W, W, W, W, W, W) -> c_int;
-    let Some(address) = function.address_anywhere() else {
+    let Some(address) = function.address_anywhere().map(super::entries::past_jump) else {
         let name = function.name();
         die(&format!("the program called {name}, but has no MPI library with that call"));
     };

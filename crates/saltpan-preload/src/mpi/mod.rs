@@ -10,10 +10,12 @@ mod abi;
 mod arguments;
 mod binding;
 mod calls;
+mod entries;
 mod intercept;
 mod library;
 mod mirror;
 mod pending;
+mod prologue;
 mod signature;
 mod windows;
 
