@@ -162,6 +162,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CON10](bug-CON10-two-leaders-in-one-term.md) | Two recovery polls could lead to two leaders in one term |
 | [CON13](bug-CON13-flash-that-fails.md) | A voter whose flash failed passed for one with an empty disk |
 | [CON14](bug-CON14-polls-in-turn.md) | Voters that lagged could hold recovery polls in turn for ever |
+| [DIR1](bug-DIR1-snapshot-goes-under-a-view.md) | Deleting, purging or closing a snapshot killed a reader that had just begun on it |
 | [DIR7](bug-DIR7-cycles-through-batches.md) | Two kinds of lock cycle through a batch waited for ever |
 | [DIR8](bug-DIR8-update-and-append.md) | `update` was not serializable against an append |
 | [DIR9](bug-DIR9-look-during-publishing.md) | A look for a change missed a commit that had returned |
@@ -203,6 +204,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS38](bug-DS38-broken-links-in-a-store.md) | A broken link in a Zarr store was imported as unwritten |
 | [DS40](bug-DS40-receipt-expires.md) | A delayed write was made again after a day |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
+| [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
 | [K5](bug-K5-mpi-through-dlsym.md) | MPI through `ctypes` committed halos that never arrived |
 | [K7](bug-K7-commit-on-three-nodes.md) | A commit that only three nodes had recorded was confirmed |
 | [K10](bug-K10-assured-versions.md) | A reader with a small quota stopped an owner from rewriting |

@@ -33,7 +33,6 @@ _READER = """
 
 @pytest.mark.parametrize("pause_s", [0, 2], ids=["at_once", "control_after_a_heartbeat"])
 @pytest.mark.parametrize("how", ["deleted", "purged", "closed"])
-@pytest.mark.open_bug("DIR1")
 def test_an_open_view_stays_readable_when_its_snapshot_goes(start_pool, request, how, pause_s):
     """The version is collected without waiting for the readers' next heartbeats. So a view that is
     less than 0.4 s old loses its bytes, and its program dies of SIGBUS, with no fault anywhere."""

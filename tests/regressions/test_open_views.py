@@ -79,7 +79,6 @@ def test_setting_a_long_column_commits(start_pool, rows):
 
 @pytest.mark.parametrize("pause_s", [5, 0], ids=["5 s", "control"])
 @pytest.mark.parametrize("intent", ["read", "update"])
-@pytest.mark.open_bug("K4")
 def test_a_pause_of_its_node_does_not_kill_a_program(start_pool, intent, pause_s):
     """The node's lease ends after 2.5 s, and the bytes under its open views are collected at once.
     No data was lost and the pool is healthy again, but the program dies of SIGBUS."""

@@ -384,7 +384,6 @@ def test_a_writer_that_runs_out_of_room_gets_no_space(start_pool, unprivileged, 
 
 
 @pytest.mark.parametrize("again", ["y *= 2", "pass"], ids=["second_pass", "control"])
-@pytest.mark.open_bug("K4")
 def test_a_writer_whose_node_was_paused_gets_refused(start_pool, unprivileged, again):
     """The node loses its lease, and the open transaction's extents are collected. The program dies
     of SIGBUS half a minute after it comes back to its own writes, and cannot run it again."""

@@ -232,6 +232,7 @@ impl Directory {
                     attempt => attempt,
                 })
             }
+            Command::Barrier => Ok(Applied::Done),
             Command::Maintenance(maintenance) => Ok(self.maintenance(maintenance, budget)),
         }
     }
@@ -239,6 +240,10 @@ impl Directory {
     fn maintenance(&mut self, maintenance: Maintenance, budget: &StepBudget) -> Applied {
         match maintenance {
             Maintenance::Expire { node, incarnation } => self.expire(node, incarnation),
+            Maintenance::Lapse { node, incarnation } => self.lapse(node, incarnation),
+            Maintenance::Release { node, lapsed_at, keeps_shards } => {
+                self.release(node, lapsed_at, keeps_shards)
+            }
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 self.arrays.collect(horizon, &pins.into_iter().collect(), &mut self.series);

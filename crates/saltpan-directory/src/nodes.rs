@@ -22,6 +22,18 @@ pub(crate) struct NodeRecord {
     pub drain: Option<Version>,
     /// When it last came into service holding nothing. It is owed a share of older data.
     pub empty_at: Version,
+    pub lapse: Option<Lapse>,
+}
+
+/// What is kept for the programs of a node whose lease has ended in silence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lapse {
+    /// When it last lost its lease.
+    pub at: Version,
+    /// Whether the versions up to `at` are kept, because it has not reported its pins since.
+    pub keeps_versions: bool,
+    /// The shards of its transactions from this incarnation on are kept, unless they are closed.
+    pub keeps_shards_from: Incarnation,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +59,14 @@ impl Nodes {
     pub fn is_alive(&self, node: NodeId, incarnation: Incarnation) -> bool {
         self.last_incarnation(node) == incarnation
             && self.records.get(&node).is_some_and(|record| record.leased)
+    }
+
+    pub fn lapse(&self, node: NodeId) -> Option<Lapse> {
+        self.records.get(&node)?.lapse
+    }
+
+    pub fn lapses(&self) -> impl Iterator<Item = (NodeId, Lapse)> {
+        self.records.iter().filter_map(|(&node, record)| Some((node, record.lapse?)))
     }
 
     pub fn up(&self) -> impl Iterator<Item = (NodeId, &Member)> {

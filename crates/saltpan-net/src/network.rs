@@ -129,6 +129,11 @@ impl Network for TcpNetwork {
         self.link(to, lane).ok_or(Unreachable::NotSent)?.call(service, request).await
     }
 
+    async fn is_refused(&self, to: &str) -> bool {
+        let connected = tokio::net::TcpStream::connect(to).await;
+        connected.is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
+    }
+
     fn send(&self, to: &str, service: Service, message: Message) {
         if to == self.address {
             self.deliver_here(Lane::Control, service, message);

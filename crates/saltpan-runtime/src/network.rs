@@ -105,4 +105,9 @@ pub trait Network: Send + Sync + 'static {
     /// Sends a message on the control lane and wants no reply. Messages to one peer arrive in
     /// order, but any may be dropped.
     fn send(&self, to: &str, service: Service, message: Message);
+
+    /// Whether the machine at an address says that nothing listens there. It may take any time.
+    async fn is_refused(&self, _to: &str) -> bool {
+        false
+    }
 }

@@ -24,7 +24,7 @@ pub(super) enum Event {
     SnapshotSent { to: NodeId, delivered: bool },
     LeaderProbed { leader: NodeId, is_gone: bool },
     AdmissionChecked(Option<Admission>),
-    NodeProbed { node: NodeId, is_gone: bool },
+    NodeProbed { node: NodeId, is_gone: bool, has_exited: bool },
     WatermarkFlushed { node: NodeId, saved: u64 },
 }
 

@@ -224,8 +224,8 @@ impl Replica {
                 self.election.handle_leader_gone(cx, raft, &state.voter_set, leader);
             }
             (Event::AdmissionChecked(answer), _) => self.election.handle_admission(raft, answer)?,
-            (Event::NodeProbed { node, is_gone }, Some(leader)) => {
-                leader.handle_probed(cx, node, is_gone)
+            (Event::NodeProbed { node, is_gone, has_exited }, Some(leader)) => {
+                leader.handle_probed(cx, node, is_gone, has_exited)
             }
             (Event::WatermarkFlushed { node, saved }, Some(leader)) => {
                 leader.watermarks.handle_flushed(node, saved);

@@ -82,6 +82,8 @@ impl Agent {
                     most_data_shards: 1,
                     least_coded_bytes: 1,
                 },
+                has_lapsed_writers: false,
+                is_short_of_flash: false,
                 topped_up_for: Version(u64::MAX),
                 membership: self.control.last_membership().changed,
                 flash_latency: Duration::ZERO,

@@ -257,6 +257,11 @@ impl Array {
         (version < epoch.until).then_some(epoch)
     }
 
+    /// The starts of the epochs that began by `last`.
+    pub fn epochs_through(&self, last: Version) -> impl Iterator<Item = Version> {
+        self.epochs.range(..=last).map(|(&from, _)| from)
+    }
+
     /// Ends the newest epoch.
     pub fn close_epoch(&mut self, version: Version) {
         if let Some(mut newest) = self.epochs.last_entry() {

@@ -39,6 +39,11 @@ pub(crate) struct Arrays {
     overlaid: BTreeSet<ArrayId>,
     pub usage: Usage,
     pub holds: Holds,
+    /// No version up to this one is collected, since a silent node may be reading any of them.
+    pub kept_through: Option<Version>,
+    /// The old versions that snapshots have let go, each with when, and who pays. A reader's pin may not
+    /// have been reported yet, so they stay until every node has reported since.
+    let_go: BTreeMap<(ArrayId, Version), (Version, u32)>,
     /// The date of the entry that is being applied, in seconds since 1970. No promise depends on it.
     pub unix_s: u64,
     /// What the pinners of each array's old versions were charged at the last collection.
@@ -149,9 +154,21 @@ impl Arrays {
         self.with_old_versions.iter().filter_map(|&id| self.get(id))
     }
 
+    /// Notes that a snapshot of user `uid` no longer holds an array's `version`.
+    pub fn let_go(&mut self, array: ArrayId, version: Version, uid: u32, now: Version) {
+        if self.has_changed_since(Pin { array, version, uid }, now) {
+            self.let_go.insert((array, version), (now, uid));
+        }
+    }
+
+    /// From now on, a collection with an older horizon does nothing.
+    pub fn raise_horizon(&mut self, horizon: Version) {
+        self.horizon = self.horizon.max(horizon);
+    }
+
     /// Whether there is overwritten data that only a later horizon can free.
     pub fn awaits_horizon(&self) -> bool {
-        !self.with_garbage.is_empty() || self.holds.next_end().is_some()
+        !self.with_garbage.is_empty() || self.holds.next_end().is_some() || !self.let_go.is_empty()
     }
 
     pub fn count_with_old_versions(&self) -> usize {
@@ -167,7 +184,8 @@ impl Arrays {
                 || budget.is_spent()
                 || *array.pinners() != pinners(array, &pins)
         };
-        let drops_hold = self.holds.next_end().is_some_and(|end| end <= horizon);
+        let drops_hold = self.holds.next_end().is_some_and(|end| end <= horizon)
+            || self.let_go.values().any(|&(end, _)| end <= horizon);
         horizon >= self.horizon && (drops_hold || self.old().any(would_change))
     }
 
@@ -185,6 +203,7 @@ impl Arrays {
         }
         self.horizon = horizon;
         self.holds.collect(horizon);
+        self.let_go.retain(|_, &mut (end, _)| end > horizon);
         let budget = StepBudget::new(COLLECTION_STEPS, PUBLISHING);
         for _ in 0..self.with_old_versions.len() {
             let mut in_turn =
@@ -200,7 +219,7 @@ impl Arrays {
         }
     }
 
-    /// Those of the nodes' `pins` that are on an array, and those that batches hold.
+    /// Those of the nodes' `pins` that are on an array, and those that the directory holds itself.
     fn pins_on(
         &self,
         array: &Array,
@@ -211,7 +230,12 @@ impl Arrays {
         let at = |version, uid| Pin { array: array.id, version: Version(version), uid };
         let reported = pins.range(at(0, 0)..=at(u64::MAX, u32::MAX));
         let reported = reported.map(|pin| (pin.version, (pin.uid, Account::Pins)));
-        reported.chain(self.holds.on(array)).collect()
+        let let_go = self.let_go.range((array.id, Version(0))..=(array.id, Version(u64::MAX)));
+        let let_go = let_go.map(|(&(_, version), &(_, uid))| (version, (uid, Account::Snapshots)));
+        // The pool pays for these, since their programs may be dead and their job restarted.
+        let lapsed = self.kept_through.into_iter().flat_map(|last| array.epochs_through(last));
+        let lapsed = lapsed.map(|version| (version, (0, Account::Pins)));
+        reported.chain(self.holds.on(array)).chain(let_go).chain(lapsed).collect()
     }
 
     fn charge_pinners(&mut self, id: ArrayId) {

@@ -283,6 +283,7 @@ impl Directory {
         }
         for info in &snapshot.arrays {
             self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
+            self.arrays.let_go(info.id, snapshot.version, snapshot.owner, self.version);
         }
         self.recharge_snapshot(snapshot.owner, weight_of_snapshot(snapshot), 0);
         self.catalog.snapshots.remove(name);

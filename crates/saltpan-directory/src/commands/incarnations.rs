@@ -33,6 +33,10 @@ impl Directory {
             return Err(Error::BadValue(problem));
         }
         self.end_incarnation(node, last);
+        let known = self.nodes.membership.members.get(&node);
+        if known.is_some_and(|known| known.instance != member.instance) {
+            self.set_lapse(node, None);
+        }
         let incarnation = member.incarnation;
         self.outcomes.start_incarnation(node, incarnation);
         self.nodes.membership.members.insert(node, member);
@@ -81,6 +85,7 @@ impl Directory {
     pub(crate) fn expire(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.nodes.is_alive(node, incarnation) {
             self.end_incarnation(node, incarnation);
+            self.set_lapse(node, None);
             self.change_member(node, |state, record| {
                 record.leased = false;
                 if *state != NodeState::Drained {

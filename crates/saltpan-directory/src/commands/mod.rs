@@ -7,6 +7,7 @@ pub(crate) mod cuts;
 pub(crate) mod decide;
 pub(crate) mod drain;
 pub(crate) mod incarnations;
+pub(crate) mod lapses;
 pub(crate) mod locking;
 pub(crate) mod map_changes;
 pub(crate) mod overlays;

@@ -49,6 +49,9 @@ impl Directory {
         let mut charges = Vec::new();
         for snapshot in self.catalog.snapshots.values_mut() {
             if let Some(ids) = removed.get(&snapshot.version) {
+                for &id in ids {
+                    self.arrays.let_go(id, snapshot.version, snapshot.owner, self.version);
+                }
                 let old_bytes = weight_of_snapshot(snapshot);
                 snapshot.arrays.retain(|array| !ids.contains(&array.id));
                 charges.push((snapshot.owner, old_bytes, weight_of_snapshot(snapshot)));

@@ -66,7 +66,9 @@ impl Verdicts<'_> {
     fn is_closed(self, txn: TxnId) -> bool {
         let incarnation_ended = txn.incarnation <= self.nodes.last_incarnation(txn.node)
             && !self.nodes.is_alive(txn.node, txn.incarnation);
-        incarnation_ended || self.outcomes.is_closed(txn)
+        let is_kept =
+            self.nodes.lapse(txn.node).is_some_and(|it| it.keeps_shards_from <= txn.incarnation);
+        (incarnation_ended && !is_kept) || self.outcomes.is_closed(txn)
     }
 
     /// The shard's extent with `node` as one more holder, if it is lost and that would help. The bytes

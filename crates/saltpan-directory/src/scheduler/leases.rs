@@ -14,18 +14,23 @@ use crate::Directory;
 const LEASE: Duration = Duration::from_secs(4);
 /// A node that has been silent for this long is probed.
 const OVERDUE: Duration = Duration::from_millis(750);
-/// A node that was only paused or cut off finds its views' versions still there for this long.
-const PINS_OUTLAST_LEASE: Duration = Duration::from_secs(60);
-const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
+pub(super) const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
 /// A node finds what does not fit by asking for verdicts.
 const MAX_QUEUED_GARBAGE: usize = 32_768;
 const MAX_GARBAGE_IN_REPLY: usize = 4096;
+
+/// How a probe failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Probed {
+    Frozen,
+    Exited,
+}
 
 #[derive(Debug, Default)]
 struct NodeReport {
     incarnation: Incarnation,
     heard: Duration,
-    is_unreachable: bool,
+    probed: Option<Probed>,
     report: Option<Heartbeat>,
     garbage: VecDeque<Garbage>,
 }
@@ -34,8 +39,6 @@ struct NodeReport {
 pub(super) struct Leases {
     leases: BTreeMap<NodeId, NodeReport>,
     membership: Version,
-    /// The last pins of each node whose lease ended in silence, and until when they are kept.
-    lapsed: BTreeMap<NodeId, (Duration, Vec<(Pin, u32)>)>,
     /// Before when nothing more is to be proposed about a node.
     quiet_until: BTreeMap<NodeId, Duration>,
 }
@@ -47,12 +50,7 @@ impl Leases {
         if std::mem::replace(&mut self.membership, membership.changed) == membership.changed {
             return;
         }
-        let has_ended =
-            |&node: &_, it: &mut NodeReport| !directory.nodes.is_alive(node, it.incarnation);
-        for (node, lease) in self.leases.extract_if(.., has_ended) {
-            let report = lease.report.filter(|_| !lease.is_unreachable);
-            self.lapsed.extend(report.map(|it| (node, (now + PINS_OUTLAST_LEASE, it.pins))));
-        }
+        self.leases.retain(|&node, it| directory.nodes.is_alive(node, it.incarnation));
         for (&node, member) in &membership.members {
             if directory.nodes.is_alive(node, member.incarnation) {
                 let lease = NodeReport {
@@ -71,8 +69,7 @@ impl Leases {
         let is_latest =
             lease.report.as_ref().is_none_or(|last| heartbeat.sequence >= last.sequence);
         if is_latest {
-            self.lapsed.remove(&heartbeat.node);
-            (lease.heard, lease.is_unreachable, lease.report) = (now, false, Some(heartbeat));
+            (lease.heard, lease.probed, lease.report) = (now, None, Some(heartbeat));
         }
         is_latest
     }
@@ -83,19 +80,14 @@ impl Leases {
     }
 
     /// Counts only while the node is silent: otherwise the failed probe may be of its last incarnation.
-    pub fn note_unreachable(&mut self, now: Duration, node: NodeId) {
+    pub fn note_probed(&mut self, now: Duration, node: NodeId, probed: Probed) {
         if let Some(lease) = self.leases.get_mut(&node) {
-            lease.is_unreachable = now >= lease.heard + OVERDUE;
+            lease.probed = (now >= lease.heard + OVERDUE).then_some(probed);
         }
     }
 
     /// The leases and drains that should end.
     pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Maintenance> {
-        let is_tight = || {
-            directory.shares().is_flash_tight()
-                || directory.footprint_bytes() > directory.nodes.room_bytes / 2
-        };
-        self.lapsed.retain(|_, (until, _)| now < *until && !is_tight());
         let mut maintenance = Vec::new();
         for (&node, record) in &directory.nodes.records {
             let (lease, incarnation) =
@@ -104,17 +96,18 @@ impl Leases {
             let is_idle = |report: &Heartbeat| {
                 report.open_writers == 0 && Some(report.membership) >= record.drain
             };
-            let decision =
-                if lease.is_some_and(|lease| lease.is_unreachable || now >= lease.heard + LEASE) {
-                    Maintenance::Expire { node, incarnation }
-                } else if directory.is_emptied(node)
-                    && lease.is_none_or(|lease| lease.report.as_ref().is_some_and(is_idle))
-                    && self.topped_up_for() >= record.drain
-                {
-                    Maintenance::Drained { node, incarnation }
-                } else {
-                    continue;
-                };
+            let decision = if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
+                Maintenance::Expire { node, incarnation }
+            } else if lease.is_some_and(|it| it.probed.is_some() || now >= it.heard + LEASE) {
+                Maintenance::Lapse { node, incarnation }
+            } else if directory.is_emptied(node)
+                && lease.is_none_or(|lease| lease.report.as_ref().is_some_and(is_idle))
+                && self.topped_up_for() >= record.drain
+            {
+                Maintenance::Drained { node, incarnation }
+            } else {
+                continue;
+            };
             if self.quiet_until.get(&node).is_none_or(|&until| now >= until) {
                 self.quiet_until.insert(node, now + PROPOSE_AGAIN);
                 maintenance.push(decision);
@@ -139,6 +132,15 @@ impl Leases {
         })?
     }
 
+    /// The last heartbeat of a node that has a lease.
+    pub fn report(&self, node: NodeId) -> Option<&Heartbeat> {
+        self.leases.get(&node)?.report.as_ref()
+    }
+
+    pub fn is_any_short_of_flash(&self) -> bool {
+        self.leases.values().flat_map(|lease| &lease.report).any(|it| it.is_short_of_flash)
+    }
+
     /// Every pin that has been reported, with its node and process.
     pub fn pins(&self) -> impl Iterator<Item = (NodeId, Pin, u32)> {
         let reports = self.leases.values().filter_map(|lease| lease.report.as_ref());
@@ -152,10 +154,7 @@ impl Leases {
         for lease in self.leases.values() {
             horizon = horizon.min(lease.report.as_ref()?.horizon);
         }
-        // The pool pays for those, since their programs may be dead and their job restarted.
-        let lapsed =
-            self.lapsed.values().flat_map(|it| &it.1).map(|&(pin, _)| Pin { uid: 0, ..pin });
-        let pins = self.pins().map(|(_, pin, _)| pin).chain(lapsed).filter(|&pin| {
+        let pins = self.pins().map(|(_, pin, _)| pin).filter(|&pin| {
             pin.version < horizon && directory.arrays.has_changed_since(pin, directory.version())
         });
         Some((horizon, pins.filter(|_| !Bug::EarlyCollection.is_planted()).collect()))

@@ -4,6 +4,7 @@
 mod assignments;
 mod compaction;
 mod dispatcher;
+mod lapses;
 mod leases;
 mod overtaking;
 mod rebalancing;
@@ -19,7 +20,8 @@ use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::{ArrayId, NodeId, Version};
 
 use self::dispatcher::Dispatcher;
-use self::leases::Leases;
+use self::lapses::Lapses;
+use self::leases::{Leases, Probed};
 use self::overtaking::Overtaking;
 use self::slow_disks::SlowDisks;
 use crate::queries::status::MAX_LISTED;
@@ -53,6 +55,7 @@ pub struct Scheduler {
     /// There is overwritten data that the nodes' next reports may let go.
     awaits_reports: bool,
     leases: Leases,
+    lapses: Lapses,
     overtaking: Overtaking,
     dispatcher: Dispatcher,
     slow_disks: SlowDisks,
@@ -73,6 +76,7 @@ impl Scheduler {
             merges: BTreeMap::new(),
             awaits_reports: false,
             leases,
+            lapses: Lapses::default(),
             overtaking: Overtaking::default(),
             dispatcher: Dispatcher::new(directory),
             slow_disks: SlowDisks::default(),
@@ -138,9 +142,14 @@ impl Scheduler {
             .for_each(|(node, garbage)| self.leases.queue_garbage(*node, garbage));
     }
 
-    /// No voter can reach the node, so its lease need not run its full length.
+    /// No voter gets an answer from the node, so its lease need not run its full length.
+    pub fn handle_frozen(&mut self, now: Duration, node: NodeId) {
+        self.leases.note_probed(self.clock_at(now), node, Probed::Frozen);
+    }
+
+    /// Nothing listens at the node's address. Its lease ends, and nothing is kept for its programs.
     pub fn handle_unreachable(&mut self, now: Duration, node: NodeId) {
-        self.leases.note_unreachable(self.clock_at(now), node);
+        self.leases.note_probed(self.clock_at(now), node, Probed::Exited);
     }
 
     /// The nodes whose heartbeats are overdue: worth trying to connect to.
@@ -152,6 +161,7 @@ impl Scheduler {
     pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Maintenance> {
         let clock = self.advance(now, directory);
         let mut maintenance = self.leases.poll(clock, directory);
+        maintenance.extend(self.lapses.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.dispatcher.poll(clock, directory, &self.leases);
         self.awaits_reports = directory.arrays.awaits_horizon();

@@ -18,6 +18,7 @@ pub struct Leader {
     pub working: bool,
     pub pins: Vec<(u32, Pin)>,
     pub open_writers: u32,
+    pub has_lapsed_writers: bool,
     /// The nodes whose open transactions have shards on a node that is draining.
     pub topping_up: BTreeSet<u32>,
     pub log: Vec<Maintenance>,
@@ -38,6 +39,7 @@ impl Leader {
             working: true,
             pins: Vec::new(),
             open_writers: 0,
+            has_lapsed_writers: false,
             topping_up: BTreeSet::new(),
             log: Vec::new(),
             tasks: Vec::new(),
@@ -63,6 +65,8 @@ impl Leader {
             pins: pins.map(|&(_, pin)| (pin, 42)).collect(),
             open_writers: self.open_writers,
             membership: self.pool.directory.membership().changed,
+            has_lapsed_writers: self.has_lapsed_writers,
+            is_short_of_flash: false,
             topped_up_for: if self.topping_up.contains(&node) {
                 Version(0)
             } else {

@@ -84,9 +84,9 @@ fn hazard_3_a_new_leader_collects_only_once_every_node_with_a_lease_has_reported
     let heartbeat = leader.heartbeat(0);
     assert!(leader.log.len() == 1 && !leader.send(heartbeat).hurry, "a long reader causes no work");
 
-    // A dead node does not pin flash for ever, and if it wakes after a minute it gets an error.
+    // A dead node does not pin flash for ever, and if it wakes after five minutes it gets an error.
     leader.silent.insert(3);
-    leader.run_ms(63_000);
+    leader.run_ms(303_000);
     assert_eq!(leader.pool.state(3), NodeState::Down);
     assert!(leader.pool.map(array, pin.version, 0..100).is_ok());
     leader.run_ms(1500);

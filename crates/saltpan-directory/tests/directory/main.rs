@@ -5,6 +5,7 @@ mod batches;
 mod catalog;
 mod commits;
 mod costs;
+mod lapses;
 mod leader;
 mod leases;
 mod lengths;

@@ -28,7 +28,6 @@ fn commit(pool: &mut Pool, array: ArrayId, index: &Index, len: u64, first_node: 
 /// A collection may lack a pin that was taken since its node's last heartbeat. It must not matter
 /// that the snapshot which kept that version has been deleted meanwhile.
 #[test]
-#[should_panic(expected = "an open reader's version was collected")] // Known issue DIR1.
 fn a_deleted_snapshot_is_kept_until_every_node_has_reported_since() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[100]));

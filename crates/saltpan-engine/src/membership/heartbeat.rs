@@ -90,6 +90,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
     let tasks = TaskRunner::new(node.clone());
     let mut backoff = Backoff::new();
     for sequence in 1.. {
+        let report = node.pins.number_report();
         let (horizon, pins) = node.pins.report();
         let tasks_done = tasks.done();
         let membership = node.roster.membership();
@@ -100,6 +101,8 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             horizon,
             pins,
             open_writers: node.lease.open_writers.load(Ordering::Relaxed),
+            has_lapsed_writers: node.lease.has_writers_before(incarnation),
+            is_short_of_flash: node.lease.is_short_of_flash(node.host.now()),
             membership: membership.changed,
             topped_up_for: node.open_writes.topped_up_for(&membership),
             coding: node.config.coding(),
@@ -116,6 +119,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             return;
         }
         node.pins.observe(reply.version);
+        node.pins.note_answered(report);
         if let Some(membership) = reply.membership {
             node.roster.update(membership);
         }
@@ -129,10 +133,23 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
 
         let expects_garbage = node.lease.expects_garbage(node.host.now());
         let wanted = if reply.hurry && expects_garbage { COLLECTING } else { HURRIED };
-        let shortest = wanted.max(shortest_interval(node.roster.membership().members.len()));
-        sleep(shortest).await;
-        if !reply.hurry && !expects_garbage {
-            let _ = timeout(INTERVAL.saturating_sub(shortest), node.lease.news.notified()).await;
+        let least = shortest_interval(node.roster.membership().members.len());
+        let shortest = wanted.max(least);
+        let rest = async {
+            sleep(shortest).await;
+            if !reply.hurry && !expects_garbage {
+                let _ =
+                    timeout(INTERVAL.saturating_sub(shortest), node.lease.news.notified()).await;
+            }
+        };
+        let new_pins = async {
+            sleep(least).await;
+            node.lease.new_pins.notified().await;
+        };
+        tokio::select! {
+            biased;
+            () = rest => {}
+            () = new_pins => {}
         }
     }
 }

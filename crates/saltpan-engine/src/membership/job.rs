@@ -36,6 +36,7 @@ impl Job {
     pub async fn start_writer(node: &Arc<Node>, user: &User) -> Result<Self> {
         let mut job = Self::start(node, Some(user.uid)).await?;
         node.lease.open_writers.fetch_add(1, Ordering::Relaxed);
+        node.lease.writers.lock().insert(job.id);
         job.holds_up_drain = true;
         Ok(job)
     }
@@ -178,6 +179,7 @@ impl Drop for Job {
         if !*self.committed.get_mut() {
             self.insist(Command::Close { txn: self.id });
         }
+        self.node.lease.writers.lock().remove(&self.id);
         self.mark_ended();
     }
 }

@@ -1,14 +1,16 @@
 //! The incarnation that this node believes it is in. Nothing is safe because of that belief: the directory
 //! checks the incarnation named in every commit.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use saltpan_proto::Incarnation;
 use saltpan_proto::directory::LockOwner;
+use saltpan_proto::{Incarnation, TxnId};
 use tokio::sync::{Notify, watch};
 
 const HURRY_FOR: Duration = Duration::from_millis(500);
+const SHORT_OF_FLASH_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Lease {
@@ -16,10 +18,15 @@ pub(crate) struct Lease {
     incarnation: watch::Sender<Option<Incarnation>>,
     /// How many jobs that could commit are open.
     pub open_writers: AtomicU32,
+    /// The write transactions whose shards a view may still read. Ids sort by incarnation.
+    pub writers: parking_lot::Mutex<BTreeSet<TxnId>>,
     /// The threads whose last locks are being freed in the background, once for each job.
     pub releasing: watch::Sender<Vec<LockOwner>>,
     /// There is news for the leader.
     pub news: Notify,
+    /// A begin is waiting for its pins to be reported.
+    pub new_pins: Notify,
+    short_of_flash_until: parking_lot::Mutex<Duration>,
     /// Until when heartbeats come quickly, whatever the leader says.
     hurry_until: parking_lot::Mutex<Duration>,
 }
@@ -45,6 +52,22 @@ impl Lease {
 
     pub fn expects_garbage(&self, now: Duration) -> bool {
         now < *self.hurry_until.lock()
+    }
+
+    pub fn has_writers_before(&self, incarnation: Incarnation) -> bool {
+        self.writers.lock().first().is_some_and(|txn| txn.incarnation < incarnation)
+    }
+
+    /// Notes that a shard was turned down, so that the leader frees what it keeps for silent nodes.
+    pub fn note_short_of_flash(&self, now: Duration) {
+        let mut until = self.short_of_flash_until.lock();
+        if now >= std::mem::replace(&mut *until, now + SHORT_OF_FLASH_FOR) {
+            self.news.notify_one();
+        }
+    }
+
+    pub fn is_short_of_flash(&self, now: Duration) -> bool {
+        now < *self.short_of_flash_until.lock()
     }
 
     /// Waits until the node is in service.

@@ -3,6 +3,7 @@
 //!
 //! A begin does not know its version until the directory answers. So it first takes a *low watermark*,
 //! which holds every version from the newest known one on, and swaps that for a pin afterwards.
+//! That does not cover a begin on an older version, which waits until its pin has been reported.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltpan_proto::Version;
 use saltpan_proto::directory::Pin;
+use tokio::sync::watch;
 
 #[derive(Clone, Default)]
 pub(crate) struct Pins(Arc<Mutex<Table>>);
@@ -19,6 +21,11 @@ struct Table {
     newest_known: Version,
     low_watermarks: Counted<Version>,
     pins: Counted<(Pin, u32)>,
+    /// Those of the pins that every collection from now on respects.
+    secured: Counted<Pin>,
+    /// The number of the last report, and of the last one that the leader has answered.
+    last_report: u64,
+    answered: watch::Sender<u64>,
 }
 
 impl Pins {
@@ -44,7 +51,25 @@ impl Pins {
         let held: Vec<_> = pins.into_iter().map(|pin| (pin, pid)).collect();
         let mut table = self.0.lock();
         held.iter().for_each(|&pin| table.pins.add(pin));
-        Pinned { pins: self.clone(), held }
+        Pinned { pins: self.clone(), held, is_secured: false }
+    }
+
+    /// Must come before the [report](Self::report) that it numbers.
+    pub fn number_report(&self) -> u64 {
+        let mut table = self.0.lock();
+        table.last_report += 1;
+        table.last_report
+    }
+
+    pub fn note_answered(&self, report: u64) {
+        self.0.lock().answered.send_replace(report);
+    }
+
+    /// Ends when the leader has answered a report that was made after this call.
+    pub fn next_answer(&self) -> impl Future<Output = ()> + use<> {
+        let table = self.0.lock();
+        let (last, mut answered) = (table.last_report, table.answered.subscribe());
+        async move { drop(answered.wait_for(|&report| report > last).await) }
     }
 
     /// The horizon, and the pins that reach behind it. Later ones are safe without being named.
@@ -74,12 +99,32 @@ impl Drop for LowWatermark {
 pub(crate) struct Pinned {
     pins: Pins,
     held: Vec<(Pin, u32)>,
+    is_secured: bool,
+}
+
+impl Pinned {
+    /// Whether others hold the same versions, and have been [secured](Self::mark_secured).
+    pub fn is_covered(&self) -> bool {
+        let table = self.pins.0.lock();
+        self.held.iter().all(|(pin, _)| table.secured.0.contains_key(pin))
+    }
+
+    /// Notes that the leader knows of these pins, and that no collection without them is under way.
+    pub fn mark_secured(&mut self) {
+        if !std::mem::replace(&mut self.is_secured, true) {
+            let mut table = self.pins.0.lock();
+            self.held.iter().for_each(|&(pin, _)| table.secured.add(pin));
+        }
+    }
 }
 
 impl Drop for Pinned {
     fn drop(&mut self) {
         let mut table = self.pins.0.lock();
         self.held.iter().for_each(|pin| table.pins.remove(pin));
+        if self.is_secured {
+            self.held.iter().for_each(|(pin, _)| table.secured.remove(pin));
+        }
     }
 }
 

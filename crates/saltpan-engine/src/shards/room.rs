@@ -73,6 +73,16 @@ pub(crate) fn check_room(node: &Node, payer: Payer, bytes: u64) -> Result<(), Fa
 fn check(
     node: &Node,
     state: &mut State,
+    need: (Payer, ShardUse),
+    bytes: u64,
+) -> Result<(), Failure> {
+    check_shares(node, state, need, bytes)
+        .inspect_err(|_| node.lease.note_short_of_flash(node.host.now()))
+}
+
+fn check_shares(
+    node: &Node,
+    state: &mut State,
     (payer, shard_use): (Payer, ShardUse),
     bytes: u64,
 ) -> Result<(), Failure> {

@@ -81,6 +81,8 @@ pub enum Command {
     /// `Publish` and a revision: both happen, or neither. One that has edits is published in a single
     /// entry, so it is refused if that would be too costly.
     PublishRevised { txn: TxnId, revised: Box<Revised> },
+    /// Changes nothing. Once it is answered, all that the leader had proposed before has been applied.
+    Barrier,
 }
 
 /// The revision that comes with a commit.
@@ -114,6 +116,12 @@ pub enum Maintenance {
     DeleteAbandoned { lockfile: String },
     /// Goes on merging the commits that lie over an array's map into it.
     MergeOverlay { array: ArrayId },
+    /// `Expire`, of a node that may be running still. What its programs may read is kept: every
+    /// version that exists now, and the shards of its open transactions.
+    Lapse { node: NodeId, incarnation: Incarnation },
+    /// Stops keeping the versions for a node whose last lapse was at `lapsed_at`, and the shards too
+    /// unless it `keeps_shards`.
+    Release { node: NodeId, lapsed_at: Version, keeps_shards: bool },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

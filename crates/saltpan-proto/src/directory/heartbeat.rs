@@ -54,6 +54,10 @@ pub struct Heartbeat {
     pub pins: Vec<(Pin, u32)>,
     /// How many transactions that can commit are open on it. A drain waits for them.
     pub open_writers: u32,
+    /// Whether a write transaction of an earlier incarnation is still open on it.
+    pub has_lapsed_writers: bool,
+    /// Whether it has just turned a shard down for want of room.
+    pub is_short_of_flash: bool,
     /// The [`Membership::changed`] that it knows.
     pub membership: Version,
     /// Its open transactions have no shard, and will place none, on a node whose drain began by this

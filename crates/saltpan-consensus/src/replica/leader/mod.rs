@@ -119,10 +119,14 @@ impl Leadership {
         }
     }
 
-    pub fn handle_probed(&mut self, cx: &Context, node: NodeId, is_gone: bool) {
+    pub fn handle_probed(&mut self, cx: &Context, node: NodeId, is_gone: bool, has_exited: bool) {
         self.prober.handle_probed(cx, node);
         if let Some(scheduler) = self.scheduler.as_mut().filter(|_| is_gone) {
-            scheduler.handle_unreachable(cx.now(), node);
+            if has_exited {
+                scheduler.handle_unreachable(cx.now(), node);
+            } else {
+                scheduler.handle_frozen(cx.now(), node);
+            }
         }
     }
 
@@ -252,7 +256,9 @@ impl Leadership {
                 let caller = state.directory.lock_user(txn).map_or(Caller::Pool, Caller::User);
                 self.pipeline.queue_maintenance(caller, maintenance);
             }
-            Maintenance::Expire { .. } => self.unconfirmed.expiries.push(maintenance),
+            Maintenance::Expire { .. } | Maintenance::Lapse { .. } => {
+                self.unconfirmed.expiries.push(maintenance)
+            }
             // A drained node may be switched off, so it first leaves the voter set. This comes again.
             Maintenance::Drained { node, .. } if state.voter_set.contains(node) => {}
             _ => self.pipeline.stage(maintenance),

@@ -18,6 +18,7 @@ use crate::shared::Shared;
 const PROBE_SILENCE: Duration = Duration::from_millis(1500);
 /// How long the other voters have to reach a node that the leader could not.
 const SECOND_OPINION: Duration = Duration::from_millis(250);
+const REFUSED_WITHIN: Duration = Duration::from_millis(100);
 const PAUSE_TICKS: u64 = 4;
 
 /// The tick from which each node may be probed again.
@@ -31,7 +32,9 @@ impl Prober {
             *due = u64::MAX;
             let address = address.to_owned();
             cx.spawn(|shared| async move {
-                Event::NodeProbed { node, is_gone: is_gone(&shared, &address).await }
+                let is_gone = is_gone(&shared, &address).await;
+                let has_exited = is_gone && has_exited(&shared, &address).await;
+                Event::NodeProbed { node, is_gone, has_exited }
             });
         }
     }
@@ -54,4 +57,9 @@ async fn is_gone(shared: &Shared, address: &str) -> bool {
     let answers: FuturesUnordered<_> =
         relays.iter().map(|via| shared.answers_through(via, address)).collect();
     timeout(SECOND_OPINION, answers.any(std::future::ready)).await != Ok(true)
+}
+
+/// Whether a node's process is known to have ended. One that is frozen or cut off refuses nothing.
+async fn has_exited(shared: &Shared, address: &str) -> bool {
+    timeout(REFUSED_WITHIN, shared.network.is_refused(address)).await == Ok(true)
 }

@@ -1,0 +1,108 @@
+//! What is kept for the programs of a node that has fallen silent.
+
+use saltpan_directory::Scheduler;
+use saltpan_proto::directory::*;
+use saltpan_proto::*;
+
+use crate::leader::Leader;
+use crate::pool::*;
+
+const NODE: NodeId = NodeId(3);
+
+/// Node 3 has lost its lease, with an open write and a reader that it never reported.
+struct Paused {
+    leader: Leader,
+    pin: Pin,
+    shard: (NodeId, ShardKey),
+}
+
+impl Paused {
+    fn new() -> Self {
+        let mut pool = Pool::new(4);
+        let array = pool.create(spec("a", &[100]));
+        pool.write(array, 0..100);
+        let pin = Pin { array, version: pool.version(), uid: 1 };
+        let txn = pool.txn(3);
+        let shard = pool.extent(txn, 100, 1, &[0, 1, 2]).shards().next().expect("it has a holder");
+        let mut leader = Leader::new(pool);
+        leader.silent.insert(3);
+        leader.run_ms(1000);
+        leader.scheduler.handle_frozen(leader.now, NODE);
+        leader.run_ms(100);
+        assert_eq!(leader.pool.state(3), NodeState::Down);
+        leader.pool.write(array, 0..100);
+        Self { leader, pin, shard }
+    }
+
+    /// Whether the reader's version, and the writer's shard, are still there after so long.
+    fn kept_after_ms(&mut self, duration_ms: u64) -> (bool, bool) {
+        self.leader.run_ms(duration_ms);
+        let (pool, (node, key)) = (&self.leader.pool, self.shard);
+        let verdicts = pool.directory.query(&Query::Verdicts { node, shards: vec![key] });
+        (
+            pool.map(self.pin.array, self.pin.version, 0..100).is_ok(),
+            verdicts == Ok(Answer::Verdicts(vec![Verdict::Undecided])),
+        )
+    }
+
+    fn rejoin(&mut self) {
+        let pool = &mut self.leader.pool;
+        let instance = pool.directory.membership().members[&NODE].instance;
+        pool.must(Command::Rejoin { node: NODE, after: pool.incarnation(3), instance });
+        self.leader.silent.clear();
+    }
+}
+
+#[test]
+fn a_silent_nodes_bytes_are_kept_for_five_minutes_through_a_change_of_leader() {
+    let mut paused = Paused::new();
+    assert_eq!(paused.kept_after_ms(20_000), (true, true));
+    let leader = &mut paused.leader;
+    leader.pool.restore();
+    leader.scheduler = Scheduler::new(leader.now, &leader.pool.directory);
+    assert_eq!(paused.kept_after_ms(299_500), (true, true));
+    assert_eq!(paused.kept_after_ms(1500), (false, false));
+}
+
+#[test]
+fn versions_that_are_written_during_the_silence_are_collected() {
+    let mut paused = Paused::new();
+    let (array, later) = (paused.pin.array, paused.leader.pool.version());
+    paused.leader.pool.write(array, 0..100);
+    assert_eq!(paused.kept_after_ms(1000), (true, true));
+    assert!(paused.leader.pool.map(array, later, 0..100).is_err());
+}
+
+#[test]
+fn a_node_that_is_back_keeps_what_it_reports_for_as_long_as_it_does() {
+    let mut paused = Paused::new();
+    let horizon = paused.leader.pool.version();
+    paused.rejoin();
+    (paused.leader.pins, paused.leader.has_lapsed_writers) = (vec![(3, paused.pin)], true);
+    for _ in 0..2 {
+        assert_eq!(paused.kept_after_ms(310_000), (true, true));
+    }
+    paused.leader.has_lapsed_writers = false;
+    assert_eq!(paused.kept_after_ms(1000), (true, false));
+    paused.leader.pool.must(Command::Maintenance(Maintenance::Collect { horizon, pins: vec![] }));
+    assert_eq!(paused.kept_after_ms(0), (true, false), "a delayed collection lacks its pins");
+    paused.leader.pins.clear();
+    assert_eq!(paused.kept_after_ms(1000), (false, false));
+}
+
+#[test]
+fn nothing_is_kept_for_a_node_that_has_restarted() {
+    let mut paused = Paused::new();
+    paused.leader.pool.start(3);
+    paused.leader.silent.clear();
+    paused.leader.has_lapsed_writers = true;
+    assert_eq!(paused.kept_after_ms(500), (false, false));
+}
+
+#[test]
+fn nothing_is_kept_for_a_silent_node_once_another_is_short_of_flash() {
+    let mut paused = Paused::new();
+    let heartbeat = Heartbeat { is_short_of_flash: true, ..paused.leader.heartbeat(0) };
+    paused.leader.send(heartbeat);
+    assert_eq!(paused.kept_after_ms(500), (false, false));
+}

@@ -1,0 +1,40 @@
+//! Making a pin on an old version safe. Whatever kept that version may let go at any moment, and the
+//! leader collects by the reports that it has.
+
+use std::time::Duration;
+
+use saltpan_proto::directory::Command;
+use saltpan_proto::{Error, Result};
+use tokio::time::{sleep, timeout};
+
+use crate::membership::Pinned;
+use crate::node::{DIRECTORY_TIMEOUT, Node};
+
+/// A secured pin stays this long, so that a run of short reads of one version waits only once.
+const LINGER_FOR: Duration = Duration::from_millis(500);
+
+/// Afterwards, a version that the directory still has is kept for as long as the caller's own pins
+/// on it, which it must have taken already. Gives `pins` back, unless others had secured the same.
+pub(super) async fn secure(node: &Node, mut pins: Pinned) -> Result<Option<Pinned>> {
+    if pins.is_covered() {
+        return Ok(None);
+    }
+    let reported = async {
+        let answer = node.pins.next_answer();
+        node.lease.new_pins.notify_one();
+        answer.await;
+        // A collection that the leader had proposed by then may not have been applied yet.
+        node.submit(Command::Barrier).await
+    };
+    let why = "the pool's leader does not answer; see `saltpan status`";
+    timeout(DIRECTORY_TIMEOUT, reported).await.map_err(|_| Error::Unavailable(why.into()))??;
+    pins.mark_secured();
+    Ok(Some(pins))
+}
+
+pub(super) fn linger(node: &Node, secured: Pinned) {
+    node.host.spawn(async move {
+        sleep(LINGER_FOR).await;
+        drop(secured);
+    });
+}
