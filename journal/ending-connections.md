@@ -34,3 +34,6 @@ A signal does not hurry every close. A user who sends the last descriptors of hu
 new connections while the kernel frees those. Open connections go on. This is by reasoning, and was not tried. Nor was any kernel older than 6.16.
 
 **Later.** The node hung up first and gave the charge back a moment after, so a user at their limit who reconnected at once could be refused. `connections_that_say_nothing_are_bounded` caught that on a busy machine. The charge now goes first.
+
+**A test that stalled the others.** `a_workspace_that_is_slow_to_free_holds_up_nobody` starves 1,600 threads on one core. They then hold the lock on the process's mappings, for which the
+nodes of the tests beside it were seen to wait, and a commit of one of those ran out of time. So it runs in a process of its own.

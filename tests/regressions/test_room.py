@@ -112,3 +112,36 @@ def test_a_reader_with_a_small_quota_cannot_stop_an_owner_from_rewriting(start_p
                 with contextlib.suppress(saltpan.NoSpace):
                     held.enter_context(keep())
                     break
+
+
+@pytest.mark.parametrize("in_batch", [False, True], ids=["alone", "batch"])
+def test_a_reader_is_not_refused_for_a_version_that_it_has_let_go(
+    start_pool, second_user, in_batch
+):
+    """The flash has no room for it to keep two, and the directory hears of the first one's end only
+    from a later heartbeat."""
+    stand_ins, size = start_pool(8, "--flash", "128MiB"), 200 * MIB
+    stand_ins.command("quota", second_user, "1MiB")
+    array = stand_ins.connect().create("a", size, "u1")
+    array.chmod(0o644)
+    array[:] = noise(0, size)
+    with as_user(second_user):
+        reader = stand_ins.connect()
+    opened = reader.open("a")
+
+    def kept_bytes():
+        return stand_ins.status()["users"][str(second_user)]["old_version_bytes"]
+
+    def sweep(meanwhile):
+        with (
+            reader.batch() if in_batch else contextlib.nullcontext() as batch,
+            reader.transaction(opened.read(), batch=batch),
+        ):
+            meanwhile()
+
+    def rewrite():
+        array[:] = noise(1, size)
+        wait_until(lambda: kept_bytes() >= size, "the old version to be charged")
+
+    sweep(rewrite)
+    sweep(lambda: None)

@@ -253,6 +253,10 @@ impl Directory {
         let weight = weight_of_snapshot_of(&name, readable().map(|it| (&it.spec, &*it.attrs)));
         self.shares().check_catalog_room(user, user.uid, 0, weight)?;
         self.shares().check_flash(user, user.uid, 0)?;
+        // It would keep a version as a view does.
+        for (array, epoch) in readable().filter_map(|it| Some((it, it.epoch(self.version)?))) {
+            self.shares().check_may_pin(user, array, epoch)?;
+        }
         let arrays: Vec<_> = readable().map(|array| array.info(true)).collect();
         if arrays.is_empty() {
             return Err(Error::NotFound(format!(

@@ -33,10 +33,12 @@ impl Directory {
         let changes = changes.map(|write| (write.array, write.appended_rows.is_some()));
         self.check_lengths(&commit.lengths, changes, None)?;
         match self.shares().check_flash_room(&commit, budget) {
-            Err(_) if !budget.is_spent() && self.shares().should_await_collection(&commit) => {
+            Err(_)
+                if !budget.is_spent() && self.shares().should_await_collection(&commit, budget) =>
+            {
                 return Ok(Attempt::Crowded);
             }
-            checked => checked?,
+            checked => budget.check().and(checked)?,
         }
         if let Some(unprotected) =
             self.protection().unprotected(commit.txn, &commit.series, &new, &commit.incarnations)

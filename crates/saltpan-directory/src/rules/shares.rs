@@ -139,10 +139,20 @@ impl Shares<'_> {
                 && (added <= FEW_PIECES || replaced() >= 8 * added))
     }
 
-    /// Whether a commit's owner is over their share of flash while it has garbage that is about to go.
-    pub fn should_await_collection(self, commit: &Commit) -> bool {
-        let mut arrays = commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
-        arrays.any(|it| it.next_death().is_some() && !self.has_flash(it.access.owner, 0))
+    /// Whether a commit's owner is over their share of flash, or their quota, for garbage that is about to go.
+    pub fn should_await_collection(self, commit: &Commit, budget: &StepBudget) -> bool {
+        let arrays = || commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
+        let owners: BTreeSet<_> = arrays().map(|it| it.access.owner).collect();
+        arrays().any(|it| it.next_death().is_some() && !self.has_flash(it.access.owner, 0))
+            || owners.into_iter().any(|owner| self.may_soon_pay_less(owner, budget))
+    }
+
+    /// An old version strands dead bytes until it is collected, even if nobody keeps it.
+    fn may_soon_pay_less(self, owner: u32, budget: &StepBudget) -> bool {
+        let mut old = self.arrays.old().take_while(|_| budget.try_spend(1));
+        self.quota(owner).is_some()
+            && self.series.dead_bytes_of(owner).stranded > 0
+            && old.any(|it| it.access.owner == owner && it.next_death().is_some())
     }
 
     /// Whether writers may soon have to wait for the flash that dead bytes take.

@@ -190,6 +190,19 @@ fn a_reader_that_keeps_too_much_gets_no_more_where_the_owner_could_then_not_rewr
 }
 
 #[test]
+fn nor_does_it_get_one_more_by_a_snapshot() {
+    let mut pool = Pool::new(3);
+    let array = public(&mut pool, 250 * MIB);
+    pool.catalog(0, CatalogChange::SetQuota { uid: 7, bytes: Some(MIB) }).unwrap();
+    let pin = Pin { array, version: pool.version(), uid: 7 };
+    pool.write(array, 0..250 * MIB);
+    pool.collect(&[pin]);
+    assert!(matches!(pool.catalog(7, snapshot("kept", "public")), Err(Error::NoSpace(_))));
+    pool.collect(&[]);
+    pool.catalog(7, snapshot("kept", "public")).unwrap();
+}
+
+#[test]
 fn dead_bytes_that_compaction_has_not_freed_count_beyond_a_sweep_or_two() {
     let mut pool = Pool::new(3);
     pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(50 * MIB) }).unwrap();
@@ -202,6 +215,26 @@ fn dead_bytes_that_compaction_has_not_freed_count_beyond_a_sweep_or_two() {
         assert_eq!(paid_bytes.div_ceil(MIB), (sweep * 48).saturating_sub(100));
     }
     assert_eq!(pool.status().users[&1].at_limit, [Limit::Quota]);
+}
+
+#[test]
+fn an_append_waits_for_the_collection_of_an_old_version_that_strands_dead_bytes() {
+    let mut pool = Pool::new(3);
+    pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(50 * MIB) }).unwrap();
+    let (field, log) = (pool.create(spec("field", &[48 * MIB])), pool.create(spec("log", &[0])));
+    pool.write(field, 0..48 * MIB);
+    pool.write(field, 2..48 * MIB);
+    pool.collect(&[]);
+    let pin = Pin { array: field, version: pool.version(), uid: 1 };
+    pool.write(field, 1..2);
+    let append = Command::Commit(pool.append_record(log, 10));
+    assert!(matches!(pool.apply(append.clone()), Ok(Applied::Crowded)));
+    // No collection frees what a reader keeps, so that is not waited for.
+    pool.collect(&[pin]);
+    let refused = Command::Commit(pool.append_record(log, 10));
+    assert!(matches!(pool.apply(refused), Err(Error::NoSpace(_))));
+    pool.collect(&[]);
+    assert!(matches!(pool.apply(append), Ok(Applied::Committed(_))));
 }
 
 #[test]

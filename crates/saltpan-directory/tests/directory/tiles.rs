@@ -534,3 +534,17 @@ fn bytes_among_very_many_lost_tiles_stay_readable() {
         matches!(&lost, Err(Error::RangeLost { bytes, .. }) if *bytes == (150_000..150_001));
     assert!(is_named, "{:?}", lost.err());
 }
+
+#[test]
+#[should_panic(expected = "bug DIR12")] // Known issue DIR12.
+fn a_range_that_steps_over_very_many_lost_tiles_stays_readable() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[3, 120_000]));
+    for column in (0..120_000).step_by(2) {
+        write_tile(&mut pool, array, &Index(vec![Axis::ALL, Axis::At(column)]), 0..3, false);
+    }
+    (0..3).for_each(|node| pool.expire(node));
+    let intact = Axis::Slice { start: Some(1), stop: None, step: 2 };
+    let begun = pool.begin(array, Index(vec![Axis::ALL, intact]), None);
+    assert!(begun.is_ok(), "bug DIR12: {:?}", begun.err());
+}

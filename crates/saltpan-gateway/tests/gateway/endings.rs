@@ -6,6 +6,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -104,8 +105,26 @@ fn descriptors_that_are_slow_to_close_hold_up_nobody() {
     }
 }
 
+/// Runs the calling test again in a process of its own, unless this is that process.
+fn has_passed_apart() -> bool {
+    const APART: &str = "SALTPAN_TEST_APART";
+    if std::env::var_os(APART).is_some() {
+        return false;
+    }
+    let mut test = Command::new(std::env::current_exe().expect("it is running"));
+    test.args(["--exact", std::thread::current().name().expect("tests have names")]);
+    let output = test.env(APART, "1").output().expect("it starts");
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && printed.contains(" 1 passed;"), "{printed}");
+    true
+}
+
 #[test]
 fn a_workspace_that_is_slow_to_free_holds_up_nobody() {
+    // Its starved threads hold the lock on the process's mappings, which would stall other tests' nodes.
+    if has_passed_apart() {
+        return;
+    }
     let pool = start();
     let mut victim = pool.connect(0);
     let programs: Vec<_> = (0..ATTACKS).map(|_| pool.connect(0)).collect();
