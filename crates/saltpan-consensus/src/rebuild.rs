@@ -63,7 +63,7 @@ impl Order {
         let RecoveryPoll { view, reports } = poll;
         let is_better = |(other, report): &(&NodeId, &Report)| match report.is_rebuilding {
             true => (report.log_state.last, **other) > (self.last, node),
-            false => report.log_state.last > self.last && view.committed > self.last,
+            false => report.log_state.last > self.last,
         };
         if poll.has_live_quorum() || reports.values().any(|it| it.activity > Activity::Leaderless) {
             Some("the directory is running".into())

@@ -81,8 +81,17 @@ pub(crate) fn may_be_copy(view: &PoolView, other: &Standing) -> bool {
     other.history().branch_from(view.history()).is_some() && is_elsewhere(view, other)
 }
 
+/// A copy's new nodes have no address on record. But old disks and those that a rebuild gave up must
+/// hear nodes that they do not know.
 fn is_elsewhere(view: &PoolView, other: &Standing) -> bool {
-    view.membership.members.get(&other.node).is_some_and(|it| it.address != other.address)
+    match view.membership.members.get(&other.node) {
+        Some(member) => member.address != other.address,
+        None => {
+            view.voter_set.voters.len() > MOST_VOTERS_OF_OLD_DISKS
+                && view.committed.epoch() == other.committed.epoch()
+                && !view.voter_set.contains(other.node)
+        }
+    }
 }
 
 /// Whether a branch had the right to leave out commits that this node knows of.

@@ -53,6 +53,8 @@ pub struct Pool {
     pub ledger: Arc<Mutex<Ledger>>,
     /// The first so many nodes are the seeds.
     pub seeds: usize,
+    /// Where each node will next start.
+    pub addresses: Vec<String>,
     /// Node K is in domain K % this.
     domains: usize,
 }
@@ -78,6 +80,7 @@ impl Pool {
             nodes,
             ledger: Arc::default(),
             seeds: size.min(VOTERS),
+            addresses: (0..size).map(address).collect(),
             domains,
         };
         let founder = &pool.nodes[0];
@@ -87,8 +90,29 @@ impl Pool {
     }
 
     pub fn config(&self, node: usize) -> Config {
-        let seeds = (0..self.seeds).map(address).collect();
-        Config { pool: PoolId(7), node: NodeId(node as u32), address: address(node), seeds }
+        let (address, seeds) =
+            (self.addresses[node].clone(), self.addresses[..self.seeds].to_vec());
+        Config { pool: PoolId(7), node: NodeId(node as u32), address, seeds }
+    }
+
+    /// Its disks as they are now, on other machines of the same network. None of those runs yet.
+    pub fn copy(&self) -> Self {
+        let copy = |node: &Node| {
+            let (disk, host) = (FakeDisk::new(&self.world), self.world.boot());
+            disk.roll_back(&node.disk.copy());
+            host.kill();
+            Node { disk, host, agent: Arc::default() }
+        };
+        Self {
+            world: self.world.clone(),
+            rng: self.world.rng(),
+            network: self.network.clone(),
+            nodes: self.nodes.iter().map(copy).collect(),
+            ledger: Arc::new(Mutex::new(self.ledger.lock().fork())),
+            seeds: self.seeds,
+            addresses: self.addresses.iter().map(|address| format!("copy-of-{address}")).collect(),
+            domains: self.domains,
+        }
     }
 
     /// Starts a node, killing it first if it runs.

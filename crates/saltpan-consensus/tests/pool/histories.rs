@@ -1,7 +1,8 @@
 //! Two histories of one pool's directory: neither wins merely by being heard.
 
 use saltpan_consensus::{Freshness, inspect, rebuild};
-use saltpan_proto::directory::Query;
+use saltpan_proto::directory::{Applied, Command, Query};
+use saltpan_proto::{Outcome, TxnId};
 use saltpan_runtime::fake::{DiskImage, World};
 use tokio::time::sleep;
 
@@ -231,5 +232,249 @@ fn when_two_pools_meet_one_halts_and_the_operator_can_still_choose_it() {
         }
         pool.start_all(pool.all()).await;
         pool.await_health(seconds(20)).await;
+    });
+}
+
+fn move_node(pool: &mut Pool, node: usize) {
+    pool.kill(node);
+    pool.addresses[node].push('+');
+}
+
+#[test]
+fn a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss() {
+    for_seeds(0..4, async |world| {
+        let size = [3, 4, 5, 7, 9][world.rng().index(5)];
+        let mut pool = Pool::up(world, size).await;
+        // Most voters must be there, and a pool of five waits for all five.
+        let most_away = if size == 5 { 0 } else { 2.min((size - 1) / 2) };
+        let away = pool.choose(pool.rng.index(most_away + 1), pool.all());
+        for _ in 0..[2, 5, 24][pool.rng.index(3)] {
+            let rest = pool.all_but(&away);
+            let count = if pool.rng.percent(70) { size } else { 1 + pool.rng.index(size) };
+            let cut = pool.choose(count, rest.clone());
+            pool.cut_power(&[&cut[..], &away].concat());
+            if away.len() < 2 && size > 4 && pool.rng.percent(20) {
+                let node = pool.choose(1, cut.clone())[0];
+                move_node(&mut pool, node);
+            }
+            pool.start_all(cut).await;
+            if pool.rng.percent(30) {
+                sleep(pool.rng.millis(0..500)).await;
+                continue;
+            }
+            pool.await_that(seconds(30), "a leader", || pool.leader().is_some()).await;
+            sleep(pool.rng.millis(0..[10, 100, 3000][pool.rng.index(3)])).await;
+        }
+        if pool.rng.percent(50) {
+            pool.cut_power(&pool.all());
+        }
+        pool.start_all(pool.all_but(&pool.running())).await;
+        pool.await_health(seconds(30)).await;
+    });
+}
+
+#[test]
+fn a_rebuild_is_carried_out_if_the_old_directory_waits_for_ever_for_a_voter_that_moved() {
+    for_seeds(0..4, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        pool.ledger.lock().is_closed = true;
+        sleep(seconds(4)).await;
+        let mut lost = pool.choose(5, pool.voters());
+        let survivors = lost.split_off(2);
+        pool.cut_power(&pool.all());
+        move_node(&mut pool, survivors[0]);
+        pool.start_all(pool.all_but(&lost)).await;
+        sleep(seconds(10)).await;
+        assert!(pool.why_stopped().await.is_some());
+        pool.cut_power(&pool.all());
+        order_rebuild(&pool, survivors[pool.rng.index(3)]).await;
+        pool.start_all(pool.all_but(&lost)).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+/// Neither survivor knows that the last entry of the longer log was committed.
+#[test]
+fn a_rebuild_is_not_carried_out_on_the_survivor_with_the_shorter_log() {
+    for_seeds(0..6, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.ledger.lock().is_closed = true;
+        sleep(seconds(4)).await;
+        let leader = pool.leader().unwrap();
+        let survivors = pool.choose(2, pool.all_but(&[leader]));
+        pool.kill(survivors[0]);
+        pool.write(leader, seconds(1)).await.unwrap();
+        sleep(seconds(1) / 20).await;
+        pool.cut_power(&pool.all());
+        for &node in &survivors {
+            pool.cut_power(&survivors);
+            order_rebuild(&pool, node).await;
+            pool.start_all(survivors.clone()).await;
+            sleep(seconds(8)).await;
+        }
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+#[test]
+fn power_cuts_in_the_middle_of_a_rebuild_lose_nothing() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        pool.ledger.lock().is_closed = true;
+        sleep(seconds(4)).await;
+        let mut lost = pool.choose(5, pool.voters());
+        let node = lost.split_off(3)[0];
+        pool.cut_power(&pool.all());
+        order_rebuild(&pool, node).await;
+        for _ in 0..4 {
+            pool.all_but(&lost).into_iter().for_each(|node| pool.start(node));
+            let started = pool.world.now();
+            while files(&pool, node, "directory-replaced").is_empty() {
+                assert!(pool.world.now() < started + seconds(10));
+                sleep(seconds(1) / 1000).await;
+            }
+            sleep(pool.rng.millis(0..[10, 50, 3100][pool.rng.index(3)])).await;
+            pool.cut_power(&pool.all());
+        }
+        pool.start_all(pool.all_but(&lost)).await;
+        pool.await_health(seconds(20)).await;
+        pool.start_all(lost).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+/// A stopped pool of nodes 0 to 6, and a running copy that lacks node 6, and has five new nodes as voters.
+async fn grow_a_copy(world: World) -> (Pool, Pool) {
+    let mut pool = Pool::found(world, 12, 12).await;
+    pool.cut_power(&pool.all());
+    for nodes in [0..5, 5..7] {
+        pool.start_all(nodes.collect()).await;
+        pool.await_health(seconds(10)).await;
+    }
+    sleep(seconds(1)).await;
+    pool.cut_power(&pool.all());
+    let mut copy = pool.copy();
+    copy.ledger.lock().is_closed = true;
+    copy.start_all(copy.all_but(&[6])).await;
+    for node in 0..6 {
+        copy.await_health(seconds(20)).await;
+        copy.kill(node);
+    }
+    copy.await_health(seconds(20)).await;
+    copy.start_all((0..6).collect()).await;
+    copy.await_health(seconds(20)).await;
+    (pool, copy)
+}
+
+#[test]
+fn a_copy_that_has_outgrown_the_original_halts_none_of_its_nodes() {
+    for_seeds(0..3, async |world| {
+        let (mut pool, _copy) = grow_a_copy(world).await;
+        pool.start_all((0..7).collect()).await;
+        sleep(seconds(10)).await;
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn the_new_nodes_of_a_copy_do_not_capture_an_original_that_has_not_run_since() {
+    for_seeds(0..3, async |world| {
+        let (mut pool, mut copy) = grow_a_copy(world).await;
+        copy.cut_power(&copy.all());
+        pool.start(6);
+        copy.start_all(copy.all_but(&[6])).await;
+        sleep(seconds(10)).await;
+        copy.cut_power(&copy.all());
+        pool.start_all((0..6).collect()).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+/// Its disk and its seeds are those of a pool of one, which must be able to restart.
+#[test]
+#[should_panic(expected = "failed on seeds")] // Known issue CON15.
+fn an_old_founder_that_is_its_own_seed_does_not_answer_before_the_pool_is_back() {
+    for_seeds(0..1, async |world| {
+        let (mut pool, images) = grow(world, 1).await;
+        pool.cut_power(&pool.all());
+        pool.nodes[0].disk.roll_back(&images[0]);
+        start_apart(&mut pool, &[0]);
+        sleep(seconds(10)).await;
+        assert!(pool.why_stopped().await.is_some(), "it answers from the old directory");
+    });
+}
+
+/// All that it has and hears is as if it were the one survivor.
+#[test]
+#[should_panic(expected = "failed on seeds")] // Known issue REC6.
+fn a_node_that_is_rebuilt_while_it_is_cut_off_runs_no_directory() {
+    for_seeds(0..1, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        order_rebuild(&pool, 0).await;
+        start_apart(&mut pool, &[0]);
+        sleep(seconds(15)).await;
+        assert!(!pool.voters().contains(&0), "it runs a second directory");
+    });
+}
+
+/// It sees a pool that has moved without it.
+#[test]
+#[should_panic(expected = "failed on seeds")] // Known issue REC8.
+fn a_node_of_the_original_that_runs_alone_does_not_join_a_copy() {
+    for_seeds(0..1, async |world| {
+        let mut pool = Pool::up(world, 7).await;
+        let node = pool.all_but(&pool.voters())[0];
+        pool.cut_power(&pool.all());
+        let mut copy = pool.copy();
+        pool.ledger = copy.ledger.clone();
+        pool.start(node);
+        copy.start_all(copy.all_but(&[node])).await;
+        sleep(seconds(15)).await;
+        assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
+    });
+}
+
+/// What `outcome` would say on this node.
+async fn outcome(pool: &Pool, node: usize, txn: TxnId) -> Outcome {
+    let ask = async move |it: Agent| it.control.submit(Command::Refuse { txn }, seconds(9)).await;
+    let Ok(Ok(Applied::Outcome(outcome))) = pool.on(node, ask).await else { panic!("no outcome") };
+    outcome
+}
+
+/// Makes a commit while one voter is cut off, there or elsewhere. The others say what became of it,
+/// and are lost. The directory is rebuilt on that voter, and says it again.
+async fn outcomes_across_a_rebuild(world: World, is_made_there: bool) -> [Outcome; 2] {
+    let mut pool = Pool::up(world, 5).await;
+    pool.ledger.lock().is_closed = true;
+    sleep(seconds(4)).await;
+    let leader = pool.leader().unwrap();
+    let other = pool.all_but(&[leader])[0];
+    let (survivor, lost) = if is_made_there { (leader, other) } else { (other, leader) };
+    set_apart(&pool, &[survivor]);
+    let txn = pool.agent(leader).unwrap().next_txn().unwrap();
+    assert_eq!(pool.write(leader, seconds(1)).await.is_err(), is_made_there);
+    let txn = TxnId { sequence: txn.sequence + 1, ..txn };
+    let before = outcome(&pool, lost, txn).await;
+    pool.cut_power(&pool.all());
+    order_rebuild(&pool, survivor).await;
+    start_apart(&mut pool, &[survivor]);
+    [before, outcome(&pool, survivor, txn).await]
+}
+
+#[test]
+#[should_panic(expected = "failed on seeds")] // Known issue REC9.
+fn a_commit_that_was_refused_stays_refused_through_a_rebuild() {
+    for_seeds(0..1, async |world| {
+        let [before, after] = outcomes_across_a_rebuild(world, true).await;
+        assert_eq!(before, after);
+    });
+}
+
+#[test]
+#[should_panic(expected = "failed on seeds")] // Known issue REC9.
+fn a_commit_that_a_rebuild_gave_up_is_not_called_refused() {
+    for_seeds(0..1, async |world| {
+        let [before, after] = outcomes_across_a_rebuild(world, false).await;
+        assert_ne!(after, Outcome::Refused, "it was {before:?}");
     });
 }

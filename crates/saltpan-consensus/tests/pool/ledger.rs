@@ -25,6 +25,11 @@ impl Ledger {
         self.next_number
     }
 
+    /// For a copy of the pool, whose new arrays get other names.
+    pub fn fork(&self) -> Self {
+        Self { next_number: self.next_number + 1_000_000, ..Self::default() }
+    }
+
     /// The names of the commands that have been begun so far.
     pub fn begun(&self) -> Vec<String> {
         (1..=self.next_number).map(|number| format!("a{number}")).collect()
