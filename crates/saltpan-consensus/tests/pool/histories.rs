@@ -343,6 +343,24 @@ fn power_cuts_in_the_middle_of_a_rebuild_lose_nothing() {
     });
 }
 
+#[test]
+fn a_rebuild_waits_for_room_to_set_the_log_aside() {
+    for_seeds(0..2, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.ledger.lock().is_closed = true;
+        sleep(seconds(4)).await;
+        pool.cut_power(&pool.all());
+        order_rebuild(&pool, 0).await;
+        pool.nodes[0].disk.set_full(true);
+        pool.start(0);
+        sleep(seconds(15)).await;
+        assert!(pool.voters().is_empty() && files(&pool, 0, "directory-replaced").is_empty());
+        pool.nodes[0].disk.set_full(false);
+        pool.await_health(seconds(20)).await;
+        assert_eq!(files(&pool, 0, "directory-replaced").len(), 1);
+    });
+}
+
 /// A stopped pool of nodes 0 to 6, and a running copy that lacks node 6, and has five new nodes as voters.
 async fn grow_a_copy(world: World) -> (Pool, Pool) {
     let mut pool = Pool::found(world, 12, 12).await;
