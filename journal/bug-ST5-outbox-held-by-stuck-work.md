@@ -10,7 +10,10 @@ its room for as long as it grew, unless another user waited.
 makes no new attempt after 0.5 s, and the leader hands it out again. While anyone waits for room, an extent is sealed if it has been open for 2 s, or would not
 be full in 2 s at the pace of the last 100 ms.
 
-**Tests.** `engine::a_repair_that_cannot_reach_its_shards_does_not_stall_its_nodes_writes`,
+One that would be large enough to be coded by then only shrinks to 1.75 MiB, and gives the rest of its room up. At first it was sealed too: four writers of 2 MB/s
+on one stand-in made 142 extents where they had made 8, and their data took 2.9 times its size in flash, not 1.34.
+
+**Tests.** `engine::slow_writers_that_share_the_outbox_still_have_their_data_coded`, `engine::a_repair_that_cannot_reach_its_shards_does_not_stall_its_nodes_writes`,
 `test_storage.py::a_transaction_that_has_lost_its_shards_does_not_hold_up_its_nodes_other_commits`, `test_storage.py::slow_writers_do_not_hold_up_another_commit_of_their_user`.
 Compaction's part has no test of its own.
 

@@ -63,6 +63,15 @@ impl ExtentBuffer {
         self.len == self.max_len || self.room_for(1) < self.block_bytes.max(1)
     }
 
+    /// Frees its memory beyond `stored_bytes`, unless it needs that already. Says whether it has.
+    pub fn limit_to(&mut self, stored_bytes: u64) -> bool {
+        let fits = self.used() as u64 + Extent::index_bytes(self.len as u64) < stored_bytes;
+        if fits {
+            self.buffer.truncate(stored_bytes as usize);
+        }
+        fits
+    }
+
     /// Takes as much of `bytes` as it will, and says where that went.
     pub fn append(&mut self, bytes: &[u8]) -> Range<u64> {
         let (start, at) = (self.len, self.used());

@@ -69,8 +69,8 @@ impl OpenExtent {
         (most_bytes, most_stored_bytes): (u64, u64),
     ) -> Arc<Self> {
         let node = &txn.node;
-        let capacity =
-            planned_extent_bytes(node, protection).min(most_bytes).min(most_stored_bytes);
+        let planned = planned_extent_bytes(node, protection);
+        let capacity = planned.min(most_bytes).min(most_stored_bytes);
         let bytes = protection.bytes_in_flight(capacity);
         let room = node.timed("outbox_wait_us", node.outbox.reserve(txn.payer, bytes)).await;
         let compress_from_bytes = node.config.compress_from_bytes();
@@ -84,7 +84,7 @@ impl OpenExtent {
             stage,
             repairing: <_>::default(),
         });
-        node.host.spawn(seal_when_idle(Arc::downgrade(&extent), capacity));
+        node.host.spawn(seal_when_idle(Arc::downgrade(&extent), capacity, planned));
         extent
     }
 
@@ -129,6 +129,19 @@ impl OpenExtent {
             self.seal();
         }
         taken
+    }
+
+    /// Gives up all its room but what a stripe of full width needs. False if it has that much already.
+    fn shrink(&self) -> bool {
+        let Stage::Filling(buffer, room) = &mut *self.stage.lock() else { return false };
+        let coding = self.txn.node.config.coding();
+        let stored_bytes = coding.least_coded_bytes * (u64::from(coding.most_data_shards) + 1) / 2;
+        let has_shrunk = buffer.limit_to(stored_bytes);
+        if has_shrunk {
+            let needed = self.protection.bytes_in_flight(stored_bytes) as usize;
+            drop(room.split(room.num_permits().saturating_sub(needed)));
+        }
+        has_shrunk
     }
 
     /// Takes no more bytes, and starts placing the extent.
@@ -266,7 +279,7 @@ impl OpenExtent {
     }
 }
 
-async fn seal_when_idle(extent: Weak<OpenExtent>, capacity_bytes: u64) {
+async fn seal_when_idle(extent: Weak<OpenExtent>, capacity_bytes: u64, planned_bytes: u64) {
     let mut last_len = 0;
     for looks in 1.. {
         sleep(IDLE_AFTER).await;
@@ -275,11 +288,22 @@ async fn seal_when_idle(extent: Weak<OpenExtent>, capacity_bytes: u64) {
             Stage::Filling(buffer, _) => buffer.len() as u64,
             _ => return,
         };
+        let (node, payer) = (&extent.txn.node, extent.txn.payer);
+        let is_slow_for = |bytes| looks >= MOST_LOOKS || len <= last_len + bytes / MOST_LOOKS;
+        // One that is sealed too small to be coded takes over twice the flash, so it shrinks instead.
+        let likely_len = len + (len - last_len) * MOST_LOOKS.saturating_sub(looks);
+        let may_shrink = likely_len > len
+            && likely_len.min(capacity_bytes) >= node.config.least_coded_bytes
+            && is_slow_for(planned_bytes);
         // A slow writer must keep nobody waiting, and a quick one no other user.
-        let is_slow = looks >= MOST_LOOKS || len <= last_len + capacity_bytes / MOST_LOOKS;
-        let (outbox, payer) = (&extent.txn.node.outbox, extent.txn.payer);
-        if (is_slow && outbox.is_contended()) || outbox.is_wanted_by_others(payer) {
+        if node.outbox.is_wanted_by_others(payer) {
             return extent.seal();
+        }
+        if node.outbox.is_contended() {
+            let has_shrunk = may_shrink && extent.shrink();
+            if !has_shrunk && is_slow_for(capacity_bytes) {
+                return extent.seal();
+            }
         }
         last_len = len;
     }

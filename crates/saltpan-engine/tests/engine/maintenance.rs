@@ -8,7 +8,7 @@ use saltpan_engine::{Config, Engine, Transaction};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::{Intent, NodeId};
 use saltpan_runtime::fake::World;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::pool::{Node, Pool, begin, create, operator, read};
 
@@ -178,6 +178,43 @@ fn widening_under_faults_loses_nothing() {
             wait_s(5).await;
             let reader = begin(&nodes[4].engine, Intent::Read, 0..all.len()).await.unwrap();
             assert!(read(&reader).await.unwrap() == all, "seed {seed}");
+        });
+    }
+}
+
+/// More of them than the outbox has room for, at 2 MB/s each. Copies would take three times the flash.
+#[test]
+fn slow_writers_that_share_the_outbox_still_have_their_data_coded() {
+    const STEP_BYTES: usize = 40_000;
+    const ROW_BYTES: usize = 200 * STEP_BYTES;
+    for (writers, compress) in [(4, false), (16, false), (16, true)] {
+        World::run(0, async |world| {
+            let (_pool, nodes) = Pool::found(world, 8, move |it| Config { compress, ..it }).await;
+            let engine = &nodes[0].engine;
+            create(engine, writers * ROW_BYTES).await;
+            // Noise, and a fifth that compresses.
+            let byte = |at: usize| match at % 50_000 {
+                0..10_000 => 1,
+                _ => xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()) as u8,
+            };
+            let row = &Vec::from_iter((0..ROW_BYTES).map(byte));
+            let write_slowly = async |number: usize| {
+                let bytes = number * ROW_BYTES..(number + 1) * ROW_BYTES;
+                let txn = begin(engine, Intent::Write, bytes).await.unwrap();
+                for (step, bytes) in row.chunks(STEP_BYTES).enumerate() {
+                    let (runs, started) = ([((step * STEP_BYTES) as u64, bytes)], Instant::now());
+                    txn.write(0, &runs).await.unwrap();
+                    assert!(started.elapsed() < Duration::from_secs(3), "a write stalled");
+                    sleep(Duration::from_millis(20)).await;
+                }
+                txn.commit(WITHIN).await.unwrap();
+            };
+            join_all((0..writers).map(write_slowly)).await;
+            let held_bytes = engine.status().await.directory.unwrap().held_bytes;
+            let ratio = held_bytes.values().sum::<u64>() as f64 / (writers * ROW_BYTES) as f64;
+            assert!(ratio < 1.5, "{writers} writers' data takes {ratio:.2} times its size");
+            let reader = begin(&nodes[3].engine, Intent::Read, 0..writers * ROW_BYTES).await;
+            assert!(read(&reader.unwrap()).await.unwrap() == row.repeat(writers));
         });
     }
 }
