@@ -19,3 +19,5 @@ they wait for a node to return, or for the operator to drain the dead ones. Lost
 
 **Tests.** `test_a_commit_that_no_fourth_node_has_recorded_is_kept_or_not_acknowledged`; `with_any_two_nodes_down_the_others_commit_also_after_earlier_losses`;
 `a_node_that_is_down_is_waited_for_until_four_watermarks_say_so`; `a_commit_is_not_confirmed_until_a_fourth_node_has_recorded_it`, which replaces a test that demanded the confirmation after 1 s.
+The history checker's last episode destroys all but three nodes, and then overwrote the lost ranges with those three alone, which is this very bug. It now reads as before, and
+starts one node with an empty disk before it overwrites.

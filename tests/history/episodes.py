@@ -247,7 +247,21 @@ class Nemesis:
             raise TroubleError("status lists no lost bytes, with only three nodes left")
         client = self.client(survivors[0])
         unread = [tile for tile in audit.pieces() if not audit.read(client, tile)]
+        self._replace(victims[0], survivors[0])
         for tile in unread:
             client.run(Plan([Step("write", tile, (0, len(tile.rows)))], timeout_s=30))
         if not unread or not all(audit.read(client, tile) for tile in audit.pieces()):
             raise TroubleError(f"overwriting {len(unread)} lost ranges did not heal them")
+
+    def _replace(self, node: int, via: int) -> None:
+        """Starts a node with an empty disk: three nodes of a larger pool confirm no commit."""
+        cluster = self._cluster
+        shutil.rmtree(cluster.flash(node))
+        cluster.start(node)
+
+        def is_up() -> bool:
+            status = cluster.status(via)
+            return bool(status) and status["nodes"][node]["state"] == "up"
+
+        if not wait_until(is_up, _RECOVERY_LIMIT_S):
+            raise TroubleError(f"node {node} did not join the three that were left")
