@@ -245,6 +245,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 The designs and checks that several of them share:
 
+- [Pages of a spill that are dropped with the library unaware](dropped-pages.md)
 - [Two histories of one directory](histories.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [One change to a dataset is one commit](one-commit.md)

@@ -618,6 +618,32 @@ def test_a_block_that_is_dropped_behind_the_librarys_back_keeps_no_old_bytes(run
     assert run_c(source, SALTPAN_HEAP="0") == "1"
 
 
+@pytest.mark.parametrize("mib", [8, 400], ids=["mapped", "evicted"])
+@pytest.mark.parametrize(
+    "faults", ["user", pytest.param("signal", marks=pytest.mark.open_bug("CL20"))]
+)
+def test_old_bytes_are_never_read_from_pages_that_were_dropped(
+    stand_ins, unprivileged, monkeypatch, faults, mib
+):
+    if tuple(map(int, os.uname().release.split(".")[:2])) < (5, 19):
+        pytest.skip("the kernel cannot watch shared memory")
+    code = f"""
+        import ctypes, os
+        array = np.zeros(400 << 20, "u1")
+        array[: {mib} << 20] = 1
+        page = ctypes.c_void_p(array[2 << 20 :].ctypes.data)
+        os.write(1, b"dropping\\n")
+        assert ctypes.CDLL(None).madvise(page, ctypes.c_size_t(4096), 4) == 0
+        os.write(1, b"%d\\n" % array[2 << 20])
+    """
+    monkeypatch.setenv("SALTPAN_FAULTS", faults)
+    program = stand_ins.start(0, code, uid=unprivileged, preload=False)
+    program.wait(60)
+    printed = program.stdout.read()
+    has_stopped = printed == "dropping\n" and "saltpan exec" in program.stderr.read()
+    assert has_stopped or printed == "dropping\n0\n"
+
+
 def test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym(run_c):
     """Every library then calls `dlsym` through the program's stub, the preloaded one included."""
     source = r"""

@@ -46,7 +46,8 @@ impl Pager {
         let (events, inbox) = mpsc::channel();
         let server = server::Server::new(Arc::clone(link), Arc::clone(stalls), events.clone());
         let trap = Trap::get()?;
-        let descriptors: Vec<_> = link.descriptors().into_iter().chain(trap.descriptor()).collect();
+        let descriptors: Vec<_> =
+            link.descriptors().into_iter().chain(trap.descriptors()).collect();
         crate::descriptor::spawn_with("saltpan-pager", &descriptors, move || server.run(&inbox))?;
         let wake = events.clone();
         link.memory.watch_room(move || drop(wake.send(Event::RoomChanged)));
@@ -60,10 +61,11 @@ impl Pager {
         let rights = if spec.writable { Rights::ReadWrite } else { Rights::Read };
         let lead = (spec.range.grid.lead - pages.start) as usize;
         let fenced = inherited.map(|address| address - lead);
+        let trap = if spec.opened.is_none() { self.trap.for_temporaries() } else { self.trap };
         let reserve = || {
             let faults = self.events.clone();
             let route = move |fault| drop(faults.send(Event::Fault { view, fault }));
-            Span::reserve(self.trap, (pages.end - pages.start) as usize, fenced, rights, route)
+            Span::reserve(trap, (pages.end - pages.start) as usize, fenced, rights, route)
         };
         // A vast view that was dropped a moment ago may not have given up its addresses yet.
         let span = reserve().or_else(|error| {

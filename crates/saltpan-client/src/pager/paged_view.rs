@@ -215,7 +215,7 @@ impl PagedView {
     /// unmapping them, and many threads can do it at once. Each call interrupts every processor that
     /// runs the program.
     fn depopulate(&self, blocks: &[Range<u64>]) {
-        if blocks.len() < 2 * UNMAPS_OF_THREAD {
+        if blocks.len() < 2 * UNMAPS_OF_THREAD || self.backing.span.is_watched() {
             return;
         }
         let adjacent = blocks.chunk_by(|a, b| a.end == b.start);

@@ -56,6 +56,12 @@ pub(super) fn open_descriptor(is_wanted: bool) -> Result<OwnedFd> {
     full.map_or_else(|| through_call(UserfaultfdFlags::from_bits_retain(USER_MODE_ONLY)), Ok)
 }
 
+pub(super) fn open_for_polling() -> Result<OwnedFd> {
+    let flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::NONBLOCK;
+    // SAFETY: the descriptor does nothing until addresses are registered with it.
+    unsafe { mm::userfaultfd(flags | UserfaultfdFlags::from_bits_retain(USER_MODE_ONLY)) }
+}
+
 /// Whether `/proc` shows this process's threads, by their own numbers, and where they wait.
 fn can_check() -> bool {
     let (process, thread) = (std::process::id(), rustix::thread::gettid().as_raw_nonzero());

@@ -3,6 +3,7 @@
 //! One listener thread serves the whole process. It only passes each fault on to the view's pager,
 //! and takes no lock that is held across a system call, so it is always there to listen.
 
+mod drops;
 mod kernel_faults;
 mod signal;
 mod span;
@@ -13,6 +14,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Instant;
 
+use self::drops::Drops;
 use self::signal::Signals;
 pub(crate) use self::span::{Shown, Span};
 use self::userfault::Userfault;
@@ -73,6 +75,9 @@ pub(crate) struct Trap {
     mechanism: Mechanism,
     /// By the start of each span: its end, and where its faults go.
     routes: Mutex<BTreeMap<usize, (usize, Route)>>,
+    /// Temporaries have a trap that has `drops`, since each of the library's own then takes longer.
+    of_temporaries: Option<&'static Trap>,
+    drops: Option<Drops>,
 }
 
 impl Trap {
@@ -84,23 +89,28 @@ impl Trap {
         CURRENT.get(is_usable, Self::start).clone()
     }
 
+    pub(crate) fn for_temporaries(&'static self) -> &'static Self {
+        self.of_temporaries.unwrap_or(self)
+    }
+
     /// What a thread needs to use it.
-    pub(crate) fn descriptor(&self) -> Option<&PrivateFd> {
-        match &self.mechanism {
-            Mechanism::Userfault(userfault) => Some(userfault.descriptor()),
-            Mechanism::Signal(_) => None,
-        }
+    pub(crate) fn descriptors(&self) -> Vec<&PrivateFd> {
+        let Mechanism::Userfault(userfault) = &self.mechanism else { return Vec::new() };
+        let mut all = self.of_temporaries.map_or(Vec::new(), Self::descriptors);
+        all.push(userfault.descriptor());
+        all.extend(self.drops.iter().map(|drops| drops.watcher.descriptor()));
+        all
     }
 
     /// Whether this thread can use it.
     pub(crate) fn is_open(&self) -> bool {
-        self.descriptor().is_none_or(|descriptor| descriptor.get().is_ok())
+        self.descriptors().iter().all(|descriptor| descriptor.get().is_ok())
     }
 
     fn start() -> Result<&'static Self> {
         // Were the program able to close the userfaultfd for good, its views would read as zeros.
         let userfault = |kernel_faults| match background::can_keep_descriptors() {
-            true => Userfault::open(kernel_faults).map(Mechanism::Userfault),
+            true => Userfault::open(kernel_faults, false).map(Mechanism::Userfault),
             false => Err(rustix::io::Errno::PERM),
         };
         let signal = || Signals::install().map(Mechanism::Signal);
@@ -116,17 +126,36 @@ impl Trap {
             }
         };
         let mechanism = mechanism.map_err(|error| system_error("catch page faults", error))?;
-        let trap: &Self = Box::leak(Box::new(Self { mechanism, routes: Mutex::default() }));
-        crate::descriptor::spawn_with("saltpan-faults", trap.descriptor().as_slice(), || {
-            trap.listen()
-        })?;
+        let of_temporaries = match mechanism {
+            Mechanism::Userfault(_) => Self::start_for_temporaries(),
+            Mechanism::Signal(_) => None,
+        };
+        Self { mechanism, routes: Mutex::default(), of_temporaries, drops: None }.spawn()
+    }
+
+    fn start_for_temporaries() -> Option<&'static Self> {
+        let drops = Some(Drops::new(Userfault::open_watcher().ok()?));
+        let userfault = Userfault::open(kernel_faults::are_caught(), true).ok()?;
+        let mechanism = Mechanism::Userfault(userfault);
+        Self { mechanism, routes: Mutex::default(), of_temporaries: None, drops }.spawn().ok()
+    }
+
+    fn spawn(self) -> Result<&'static Self> {
+        let trap: &Self = Box::leak(Box::new(self));
+        crate::descriptor::spawn_with("saltpan-faults", &trap.descriptors(), || trap.listen())?;
+        if let Some(drops) = &trap.drops {
+            crate::descriptor::spawn_with("saltpan-drops", &trap.descriptors(), || drops.watch())?;
+        }
         Ok(trap)
     }
 
     fn listen(&'static self) {
         loop {
             let heard = match &self.mechanism {
-                Mechanism::Userfault(userfault) => userfault.listen(|fault| self.route(fault)),
+                Mechanism::Userfault(userfault) => userfault.listen(
+                    |fault| self.route(fault),
+                    |dropped| self.drops.iter().for_each(|it| it.check(dropped.clone())),
+                ),
                 Mechanism::Signal(signals) => {
                     signals.listen(|fault| self.route(fault));
                     Ok(())

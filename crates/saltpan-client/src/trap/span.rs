@@ -82,7 +82,9 @@ impl Span {
             }
             let all = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
             mapping::hide_from_children(all.clone())?;
-            mapping::ignore_recency(all);
+            mapping::ignore_recency(all.clone());
+            // An older kernel refuses, and drops then go unnoticed.
+            let _ = self.trap.drops.as_ref().map(|drops| drops.watcher.watch(all));
         }
         Ok(())
     }
@@ -115,6 +117,11 @@ impl Span {
             Mechanism::Userfault(userfault) => userfault.write_protects || !self.is_writable(),
             Mechanism::Signal(_) => true,
         }
+    }
+
+    /// Whether dropping the pages of a mapped block would stop the program.
+    pub(crate) fn is_watched(&self) -> bool {
+        self.trap.drops.is_some()
     }
 
     /// Whether each installed part takes entries in the kernel's list of mappings.
@@ -167,6 +174,7 @@ impl Span {
     /// Makes installed parts trap again. Their page tables stay.
     pub(crate) fn uninstall(&self, parts: &[Range<usize>]) -> SystemResult<()> {
         for part in parts.iter().map(|part| self.own(part.clone())) {
+            self.trap.drops.iter().for_each(|drops| drops.expect(part.clone()));
             // SAFETY: the part is this span's. Dropping fails if the program has locked its memory.
             if !self.copies_take_mappings() && unsafe { mapping::drop_pages(part.clone()) }.is_ok()
             {

@@ -15,6 +15,7 @@ use crate::mapping::{self, Mapping, Rights};
 // From linux/userfaultfd.h, whose structures are all arrays of 64-bit words.
 const API: u64 = 0xAA;
 const FEATURE_EVENT_REMAP: u64 = 1 << 2;
+const FEATURE_EVENT_REMOVE: u64 = 1 << 3;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_WRITE_PROTECT: u64 = 1;
 const FEATURE_EXACT_ADDRESS: u64 = 1 << 11;
@@ -24,6 +25,7 @@ const COPY_DONT_WAKE: u64 = 1;
 const WRITE_PROTECT_ON: u64 = 1;
 const WRITE_PROTECT_DONT_WAKE: u64 = 1 << 1;
 const EVENT_PAGEFAULT: u8 = 0x12;
+const EVENT_REMOVE: u8 = 0x15;
 const MESSAGE_BYTES: usize = 32;
 const IOCTL_API: libc::Ioctl = libc::_IOWR::<[u64; 3]>(API as u32, 0x3F);
 const IOCTL_REGISTER: libc::Ioctl = libc::_IOWR::<[u64; 4]>(API as u32, 0x00);
@@ -40,15 +42,41 @@ pub(super) struct Userfault {
 
 impl Userfault {
     /// Asks for remap events because without them a mapping that is moved stops being caught.
-    pub(super) fn open(with_kernel_faults: bool) -> Result<Self> {
-        Self::negotiate(PrivateFd::open(|| kernel_faults::open_descriptor(with_kernel_faults))?)
+    pub(super) fn open(with_kernel_faults: bool, reports_drops: bool) -> Result<Self> {
+        let descriptor = PrivateFd::open(|| kernel_faults::open_descriptor(with_kernel_faults))?;
+        let drops = if reports_drops { FEATURE_EVENT_REMOVE } else { 0 };
+        Self::negotiate(descriptor, FEATURE_EVENT_REMAP | drops)
+    }
+
+    /// One whose only events are drops.
+    pub(super) fn open_watcher() -> Result<Self> {
+        Self::negotiate(PrivateFd::open(kernel_faults::open_for_polling)?, FEATURE_EVENT_REMOVE)
+    }
+
+    /// Has drops reported, and catches no access. For shared memory this needs Linux 5.19.
+    pub(super) fn watch(&self, addresses: Range<usize>) -> Result<()> {
+        let (start, bytes) = (addresses.start as u64, addresses.len() as u64);
+        self.control(IOCTL_REGISTER, &mut [start, bytes, MODE_WRITE_PROTECT, 0])
+    }
+
+    /// Leaves the event unread, and so its thread waiting. Returns whether there is one.
+    pub(super) fn await_event(&self) -> bool {
+        let mut entry =
+            libc::pollfd { fd: self.descriptor.number(), events: libc::POLLIN, revents: 0 };
+        // SAFETY: the call writes to one entry.
+        while unsafe { libc::poll(&mut entry, 1, -1) } < 0 {
+            if std::io::Error::last_os_error().kind() != std::io::ErrorKind::Interrupted {
+                return false;
+            }
+        }
+        entry.revents & libc::POLLIN != 0
     }
 
     /// Takes as many of the optional features as the kernel has.
-    fn negotiate(descriptor: PrivateFd) -> Result<Self> {
+    fn negotiate(descriptor: PrivateFd, events: u64) -> Result<Self> {
         let userfault = Self { descriptor, write_protects: false };
         let ask = |optional: u64| {
-            let mut api = [API, FEATURE_EVENT_REMAP | FEATURE_THREAD_ID | optional, 0];
+            let mut api = [API, events | FEATURE_THREAD_ID | optional, 0];
             userfault.control(IOCTL_API, &mut api).map(|()| api[1] & optional)
         };
         let granted = ask(FEATURE_WRITE_PROTECT | FEATURE_EXACT_ADDRESS)
@@ -108,7 +136,11 @@ impl Userfault {
     }
 
     /// Waits for some faults. Reading a remap event is all that it needs.
-    pub(super) fn listen(&'static self, mut caught: impl FnMut(Fault)) -> Result<()> {
+    pub(super) fn listen(
+        &'static self,
+        mut caught: impl FnMut(Fault),
+        dropped: impl Fn(Range<usize>),
+    ) -> Result<()> {
         let mut messages = [0; 16 * MESSAGE_BYTES];
         let bytes = rustix::io::read(self.descriptor.get()?, &mut messages)?;
         for message in messages[..bytes].as_chunks::<MESSAGE_BYTES>().0 {
@@ -118,6 +150,9 @@ impl Userfault {
                 kernel_faults::check(address, thread);
                 let waker = Waker::Userfault(self);
                 caught(Fault { address, thread, since: Instant::now(), waker });
+            } else if message[0] == EVENT_REMOVE {
+                let word = |nth: usize| usize::from_ne_bytes(message.as_chunks().0[nth]);
+                dropped(word(1)..word(2));
             }
         }
         Ok(())
