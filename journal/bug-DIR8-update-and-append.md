@@ -13,7 +13,7 @@ One case still commits: the transaction appends nothing, its rows have not moved
 `with a.update() as y: y += 1` beside a model that appends. It held its locks from its grant to its commit, so among writers it has its place in the
 order at its grant, before the append. A reader in between sees the new rows and the old values, as it would if the index had been `[:n]`.
 To hide that, the append would have to wait, or the reader, or the update would be refused for as long as the model runs. The first two
-break other promises, and the third refuses ordinary work.
+break other promises, and the third refuses ordinary work. So this stays open, as DIR13.
 
 A batch takes its locks part by part, so it has that place only if the array still had the same length at its last part's grant. Without this
 condition, one part missed an appended row while a later part saw what had been committed with it. If that length is no longer known, the batch is refused.

@@ -20,7 +20,7 @@ Nothing is kept once another process has joined as the node, or if its machine r
 that its open transactions had sent. Versions that are written later are collected as usual. The pool pays for the old versions; the shards count against their writer.
 A dead node's lease ends one TCP connection later, a frozen or cut-off one's at most 0.1 s later. The heartbeat has two new fields, the log two new entries, and the directory's snapshot two new fields.
 
-**What is left.**
+**What is left** is K13, which is open.
 
 - A firewall that answers for a running node with a refusal makes it look ended.
 - Any user's refused shard ends the keeping, even one that the freed room would not have let in.

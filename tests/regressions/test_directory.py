@@ -396,6 +396,17 @@ def test_a_batch_that_has_all_its_locks_commits_beside_an_append(pool):
     assert a[:].tolist() == [[1, 1], [100, 100]]
 
 
+@pytest.mark.open_bug("DIR13", strict=True)
+def test_a_reader_agrees_with_the_order_of_an_update_in_place_and_an_append(pool):
+    """The update leaves the new row alone, so it came first. Yet a reader saw the row without it."""
+    a = pool.create("a", 1, "i8")
+    with a.update() as y:
+        y += 1
+        _grow(pool, "a")
+        between = a[:].tolist()
+    assert (between, a[:].tolist()) != ([0, 100], [1, 100])
+
+
 def test_an_update_with_a_start_and_a_stop_does_not_depend_on_the_length(pool):
     a = pool.create("a", 2, "i8")
     with pool.transaction(a.update(np.s_[1:2]), a.append(1)) as (last, row):

@@ -106,3 +106,17 @@ fn nothing_is_kept_for_a_silent_node_once_another_is_short_of_flash() {
     paused.leader.send(heartbeat);
     assert_eq!(paused.kept_after_ms(500), (false, false));
 }
+
+/// The node still gets its begins answered, but its heartbeats count only once it has joined again.
+#[test]
+#[should_panic(expected = "was collected")] // Known issue K13.
+fn a_read_that_begins_between_the_end_of_a_lease_and_the_next_join_keeps_its_version() {
+    let mut paused = Paused::new();
+    let array = paused.pin.array;
+    let begun = paused.leader.pool.begin(array, Index::default(), None).expect("it is there");
+    paused.leader.pool.write(array, 0..100);
+    paused.leader.run_ms(1000);
+    paused.rejoin();
+    let page = paused.leader.pool.map(array, begun.version, 0..100);
+    assert!(page.is_ok(), "an open reader's version was collected");
+}
