@@ -24,6 +24,19 @@ The loosened test blamed a late answer from the node. But with six copies on two
 falling from 91 MiB to 55 in the second sweep. A view of 60 MiB asked for itself and for all its read-ahead besides, which came to just over the 100 that the node had, and a node grants all or nothing.
 Read-ahead within a view that is kept whole needs no room of its own, so it now asks for an eighth more at most. The first form then passed 144 of 144.
 
+## With the fixes to the listed bugs
+
+These were checked by reading. Their first forms were not run again.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The history checker's last episode | One of the five destroyed nodes starts with an empty disk before the lost ranges are overwritten | **The first form was wrong**: it had three nodes of eight confirm commits, and they cannot tell five dead nodes from five that are cut off, which is [K7](bug-K7-commit-on-three-nodes.md). The new one is as strict. Status and every read are still judged with three nodes, an empty disk brings back no lost byte, every range must still heal, and the node must join. It is the runbook's step. |
+| `a_workspace_that_is_slow_to_free_holds_up_nobody` | Runs in a process of its own | As strict: its node, attack and bound are the same, and the child must report that one test passed. |
+| Two appends and an import that are killed (DS4, DS8); `an_end_call_that_is_not_admitted_frees_its_locks` | Assert that the kill happened; a third kind of end call | Stricter. |
+| `a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss` | Only a minority stays away, and in a pool of five none | Fair: it demands a leader, which no minority may elect, and after a power cut a pool of five [waits for all five](audit.md). The form without that cap was never committed. |
+| The record checker's judge | Leaps between versions are shortened; saved datasets, appends and deaths have more rules | Stricter. Versions keep their order and their equalities, and only leaps of over 2^24 change. |
+| Its auditor and its mutations | Names that are not read are skipped; only calls that ended are spoiled | As strict: the same arrays are read, and each mutation must still be caught. |
+
 ## Earlier
 
 | Test | Verdict |
