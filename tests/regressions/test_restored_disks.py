@@ -80,6 +80,28 @@ def test_disks_restored_to_before_the_pool_grew_destroy_nothing(first_nodes, hea
         assert np.array_equal(read, data)
 
 
+@pytest.mark.parametrize("first_nodes", [1, 2])
+@pytest.mark.parametrize("size", [1000, 20 * MIB])
+def test_a_write_that_is_open_while_the_pool_grows_is_saved(first_nodes, size):
+    """Its extents had too few spares for the larger pool, and it was refused."""
+    data, first = noise(0, size), range(first_nodes)
+    with machines(6) as cluster:
+        for config in (cluster.dir / "conf").iterdir():
+            config.write_text(re.sub(r'(seeds = \["[^"]*").*', r"\1]", config.read_text()))
+        cluster.start(*first)
+        wait_until(
+            lambda: cluster.is_protected(frozenset(range(first_nodes, 6))), "the first nodes"
+        )
+        array = saltpan.connect(cluster.dir, node=0).create("a", size, "u1")
+        with array.write().copying() as transaction:
+            transaction.write_from(data)
+            time.sleep(1)
+            cluster.start(*range(first_nodes, 6))
+            wait_until(cluster.is_protected, "the pool to grow")
+        cluster.kill(0, 1)
+        assert np.array_equal(read_once_available(cluster.dir, 5, "a"), data)
+
+
 def test_sound_nodes_do_not_answer_from_a_restored_founders_old_directory():
     """All eight nodes are up, and each says that a committed array does not exist."""
     with machines(8) as cluster:

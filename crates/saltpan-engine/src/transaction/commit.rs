@@ -20,7 +20,7 @@ use super::deferred_lock::{DeferredLock, await_grant};
 use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
 use crate::calls::unexpected;
-use crate::membership::{Job, LowWatermark, Pinned};
+use crate::membership::{Job, LowWatermark, Pinned, refresh_membership};
 use crate::shards::incarnations_of;
 
 /// The end of the time allowed is kept for getting the directory's last word.
@@ -174,9 +174,8 @@ async fn protect_and_publish(
                 (held.low_watermark, staged_records) = (next_low_watermark, staged_records + 1);
             }
             Ok(Ok(Applied::StaleHolders(stale))) if stale.is_empty() => {
-                return Err(Error::Refused(
-                    "the pool grew past two nodes while it was open; run it again".into(),
-                ));
+                add_spares(txn).await?;
+                unsent.clear();
             }
             Ok(Ok(Applied::StaleHolders(stale))) => {
                 txn.node.count("commits_topped_up", 1);
@@ -203,6 +202,19 @@ async fn protect_and_publish(
             Err(silence) => return Err(Error::Refused(silence.why)),
         }
     }
+}
+
+/// The directory wants more spares than the extents have: they were placed when the pool, as far as
+/// this node had heard, had under three nodes.
+async fn add_spares(txn: &Transaction) -> Result<()> {
+    refresh_membership(&txn.node).await?;
+    if !txn.outgoing.extents().iter().any(|extent| extent.lacks_spares()) {
+        return Err(Error::Refused(
+            "the pool's nodes changed while it was open; run it again".into(),
+        ));
+    }
+    txn.node.count("commits_topped_up", 1);
+    txn.outgoing.repair(&|_, _| false).await
 }
 
 /// Holds the writer back, which also gives compaction the quiet that it waits for.

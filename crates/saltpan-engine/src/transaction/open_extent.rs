@@ -3,6 +3,7 @@
 //! It stays whole in memory until all its holders have synced it. So a holder that fails is simply
 //! replaced, and no holder ever has part of a shard.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -243,6 +244,16 @@ impl OpenExtent {
         self.top_up(placed, location, nodes).await
     }
 
+    /// Whether it was placed with fewer spares than the pool now asks for.
+    pub fn lacks_spares(&self) -> bool {
+        let roster = &self.txn.node.roster;
+        self.placed().is_some_and(|placed| {
+            let due =
+                roster.with_candidates(&BTreeSet::new(), 0, |it| it.spares_due(self.protection));
+            placed.extent.layout.spare < due
+        })
+    }
+
     async fn top_up(
         &self,
         mut placed: Placed,
@@ -250,7 +261,7 @@ impl OpenExtent {
         shun: &[NodeId],
     ) -> Result<()> {
         let (node, _placement) = (&self.txn.node, self.txn.note_placement());
-        if !placed.is_full() {
+        if !placed.is_full() || self.lacks_spares() {
             let whole = fetch_whole(node, &location, false, (self.txn.payer, self.protection));
             let (bytes, _room) = whole.await.map_err(|_| {
                 Error::Refused(

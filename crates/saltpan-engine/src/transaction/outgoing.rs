@@ -77,13 +77,14 @@ impl Outgoing {
     }
 
     /// Replaces or reconfirms, in every extent, the holders that are in `doubt`. Also spreads those
-    /// that were placed before the pool had its present failure domains.
+    /// that were placed before the pool had its present failure domains, or its third node.
     pub async fn repair(&self, doubt: &(dyn Fn(NodeId, Incarnation) -> bool + Sync)) -> Result<()> {
         let needs_it = |extent: &Arc<OpenExtent>| {
-            extent.placed().is_some_and(|placed| {
-                placed.incarnations().any(|(id, incarnation)| doubt(id, incarnation))
-                    || !placed.sharing_holders(&self.node).is_empty()
-            })
+            extent.lacks_spares()
+                || extent.placed().is_some_and(|placed| {
+                    placed.incarnations().any(|(id, incarnation)| doubt(id, incarnation))
+                        || !placed.sharing_holders(&self.node).is_empty()
+                })
         };
         let extents: Vec<_> = self.extents().into_iter().filter(needs_it).collect();
         let repairs = stream::iter(extents).map(|extent| async move { extent.repair(doubt).await });
