@@ -242,6 +242,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST12](bug-ST12-only-node-of-a-third-domain.md) | The only node of a third domain was a single point of failure |
 | [ST14](bug-ST14-failed-sync-without-direct-io.md) | Without direct I/O, a failed sync could be reported to the wrong write |
 | [ST15](bug-ST15-open-transaction-and-new-domains.md) | A transaction that was open while the domains changed was acknowledged unspread |
+| [ST16](bug-ST16-refused-as-the-pool-grows.md) | A write was refused just after the pool had grown |
 
 The designs and checks that several of them share:
 
