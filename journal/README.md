@@ -203,6 +203,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS37](bug-DS37-a-moved-variable-brought-its-attributes.md) | A variable that was moved in gave a dataset another's global attributes |
 | [DS38](bug-DS38-broken-links-in-a-store.md) | A broken link in a Zarr store was imported as unwritten |
 | [DS40](bug-DS40-receipt-expires.md) | A delayed write was made again after a day |
+| [DS43](bug-DS43-batch-reads-a-hidden-version.md) | A batch read an array as it was while it was still being filled |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
 | [K5](bug-K5-mpi-through-dlsym.md) | MPI through `ctypes` committed halos that never arrived |

@@ -3,7 +3,6 @@
 import contextlib
 
 import numpy as np
-import pytest
 import xarray as xr
 
 import saltpan
@@ -11,7 +10,6 @@ from saltpan import _staging, housekeeping
 from saltpan.xarray import write_dataset
 
 
-@pytest.mark.open_bug("DS43")
 def test_a_batch_that_began_during_a_restore_does_not_read_the_unfilled_array(pool, monkeypatch):
     pool.create("a", 4)[:] = 1
     pool.create_snapshot("before")
@@ -35,7 +33,6 @@ def test_a_batch_that_began_during_a_restore_does_not_read_the_unfilled_array(po
     assert np.unique(copy[:]).tolist() in ([1], [2], [3])
 
 
-@pytest.mark.open_bug("DS43")
 def test_a_batch_that_began_during_a_save_does_not_read_the_unfilled_array(pool, monkeypatch):
     write_dataset(xr.Dataset({"v": ("x", [1.0])}), "d", pool=pool)
     batches, seen, create = [], [], _staging.Stage.create

@@ -57,6 +57,8 @@ pub(crate) struct Array {
     pub last_truncation: Version,
     /// When it was made, or last got a name, attributes or permissions.
     pub last_catalog_change: Version,
+    /// When it left the hidden name under which it was filled, if it had one.
+    pub published_at: Version,
     /// The date of its last write, or else of its making.
     pub modified_s: u64,
     /// For a batch's staging array, the array that its bytes are meant for. No user can open it.
@@ -88,6 +90,7 @@ impl Array {
             last_append: Version(0),
             last_truncation: Version(0),
             last_catalog_change: version,
+            published_at: Version(0),
             modified_s: 0,
             target: None,
             hidden: VecDeque::new(),

@@ -206,7 +206,13 @@ impl Directory {
         for (to, id) in targets {
             self.catalog.names.insert(to.clone(), id);
             self.catalog.touch(to, self.version);
-            self.edit_entry(id, |array| array.spec.name.clone_from(to));
+            let version = self.version;
+            self.edit_entry(id, |array| {
+                if array.spec.name.starts_with(STAGING_PREFIX) && !to.starts_with(STAGING_PREFIX) {
+                    array.published_at = version;
+                }
+                array.spec.name.clone_from(to);
+            });
         }
     }
 

@@ -141,9 +141,11 @@ impl Directory {
         Ok(begun)
     }
 
-    /// An open batch holds its version, so waiting would not bring an array that it lacks.
+    /// An open batch holds its version, so waiting would not bring an array that it lacks. One that was
+    /// still hidden then did not exist for its users, and may have been half filled.
     fn at_batch(&self, id: ArrayId, began: Version) -> Result<(&Array, Epoch)> {
-        self.at(id, began).map_err(|_| {
+        let found = self.at(id, began).ok().filter(|(array, _)| array.published_at <= began);
+        found.ok_or_else(|| {
             Error::NotFound(format!(
                 "array {:?} did not exist, or could not be read, when the batch began; declare it with update",
                 self.arrays.name(id)

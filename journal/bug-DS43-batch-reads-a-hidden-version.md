@@ -1,0 +1,12 @@
+# DS43: a batch read an array as it was while it was still being filled
+
+**How it showed.** The record checker, with seed 8402, saw a batch commit what it had computed from fill values. No fault is needed: the batch began during a restore or
+a `write_dataset`, and a part then opened the new array by its name.
+
+**Cause.** Parts read the version at which their batch began. The new array existed then, under a hidden name, and was empty or half filled.
+
+**Fix.** An array notes the version at which it leaves its hidden name. For a batch that began before, it is `NotFound`, like any array that was created later.
+
+**Cost.** One more field of an array in the directory's snapshot.
+
+**Tests.** `tests/regressions/test_staged_versions.py`.
