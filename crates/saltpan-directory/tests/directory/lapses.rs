@@ -120,3 +120,21 @@ fn a_read_that_begins_between_the_end_of_a_lease_and_the_next_join_keeps_its_ver
     let page = paused.leader.pool.map(array, begun.version, 0..100);
     assert!(page.is_ok(), "an open reader's version was collected");
 }
+
+/// No flash is short, and no commit has been refused.
+#[test]
+#[should_panic(expected = "was collected")] // Known issue K14.
+fn a_short_pause_keeps_a_readers_version_in_a_directory_that_is_over_half_full() {
+    let mut paused = Paused::new();
+    for tenths in [100, 18] {
+        let pool = &mut paused.leader.pool;
+        let (mut join, footprint_bytes) = (pool.join_command(2), pool.directory.footprint_bytes());
+        let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
+        *directory_bytes = footprint_bytes * tenths / 10;
+        pool.must(join);
+        pool.must(Command::Ready { node: NodeId(2), incarnation: pool.incarnation(2) });
+        let (is_kept, _) = paused.kept_after_ms(3000);
+        assert!(is_kept || tenths < 20, "a directory with ample room lost it");
+        assert!(is_kept, "a paused reader's version was collected");
+    }
+}
