@@ -9,6 +9,8 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 # Each pytest worker runs a whole pool, so more than a few only slow each other down.
 WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : 6)))
+# The regression tests have the machine to themselves, and mostly wait.
+REGRESSION_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 16 ? $(WORKERS) : 8)))
 # With few cores the suites take turns, or a compiler would starve the pools into missing deadlines.
 SUITES_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 8 ? 1 : 2)))
 DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
@@ -36,7 +38,7 @@ test-python: install
 
 # Many of these spin a node or fill its flash, so they do not run beside the others.
 test-regressions: install
-	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 tests/regressions
+	$(APART) $(BIN)/pytest -n $(REGRESSION_WORKERS) --dist worksteal --durations 10 tests/regressions
 
 # These time a victim's commits, which other tests on the same disk would delay, so they run alone.
 test-hostile: install
