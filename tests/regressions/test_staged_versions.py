@@ -3,10 +3,12 @@
 import contextlib
 
 import numpy as np
+import pytest
 import xarray as xr
 
 import saltpan
 from saltpan import _staging, housekeeping
+from saltpan.array import Array, Pin
 from saltpan.xarray import write_dataset
 
 
@@ -50,4 +52,29 @@ def test_a_batch_that_began_during_a_save_does_not_read_the_unfilled_array(pool,
             seen = view.tolist()
 
     assert batches
+    assert seen in ([], [1], [2])
+
+
+@pytest.mark.open_bug("DS44")
+def test_a_read_at_a_version_from_during_a_restore_does_not_see_the_unfilled_array(
+    pool, monkeypatch
+):
+    """C and Rust programs can name the version. The batch only keeps it."""
+    pool.create("a", 1)[:] = 1
+    pool.create_snapshot("before")
+    pool.open("a")[:] = 2
+    versions, seen, reflink = [], [], housekeeping._reflink
+
+    with contextlib.ExitStack() as stack:
+
+        def keep_the_version_first(*args):
+            versions.append(stack.enter_context(pool.batch()).version)
+            reflink(*args)
+
+        monkeypatch.setattr(housekeeping, "_reflink", keep_the_version_first)
+        housekeeping.restore_snapshot(pool, "before", "a")
+        then = Array(pool, pool._connection().open("a"), Pin(versions[0]))
+        with contextlib.suppress(saltpan.NotFound, saltpan.Unavailable):
+            seen = then[:].tolist()
+
     assert seen in ([], [1], [2])
