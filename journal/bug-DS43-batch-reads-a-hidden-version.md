@@ -1,6 +1,6 @@
 # DS43: a batch read an array as it was while it was still being filled
 
-**How it showed.** The record checker, with seed 8402, saw a batch commit what it had computed from fill values. No fault is needed: the batch began during a restore or
+**How it showed.** The record checker, with seed 8402, saw parts of two batches read fill values. A batch could commit what it computed from them. No fault is needed: the batch began during a restore or
 a `write_dataset`, and a part then opened the new array by its name.
 
 **Cause.** Parts read the version at which their batch began. The new array existed then, under a hidden name, and was empty or half filled.
