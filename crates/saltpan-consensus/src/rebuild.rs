@@ -175,9 +175,14 @@ pub(crate) fn new_epoch(
     let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
     let kept = kept_entries(contents, seen);
     for entry in kept.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal) {
-        if let Ok(Record::Command(command, allowance)) = codec::decode(&entry.data) {
-            let _ = directory.apply_within(Version(entry.index), command, allowance);
-        }
+        let version = Version(entry.index);
+        let _ = match codec::decode(&entry.data) {
+            Ok(Record::Command(command, steps)) => directory.apply_within(version, command, steps),
+            Ok(Record::Format4Command(command, steps)) => {
+                directory.replay_format_4(version, command, steps)
+            }
+            Ok(Record::Admit(_)) | Err(_) => continue,
+        };
     }
     // Every node must join again: what it holds, and what it has open, may be ahead of this log.
     for (node, member) in directory.membership().members.clone() {

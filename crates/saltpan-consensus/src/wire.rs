@@ -221,10 +221,12 @@ pub(crate) enum Activity {
 /// An ordinary entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
-    /// With the steps that applying it may take.
-    Command(Command, u64),
+    /// A `Command` that format 4 logged. It is applied by the rules of that time.
+    Format4Command(Command, u64),
     /// Changes nothing. Its commit proves that the leader led after the node asked to be admitted.
     Admit(NodeId),
+    /// With the steps that applying it may take.
+    Command(Command, u64),
 }
 
 #[cfg(test)]

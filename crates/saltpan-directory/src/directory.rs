@@ -30,6 +30,9 @@ pub struct Directory {
     pub(crate) locks: Locks,
     pub(crate) batches: Batches,
     pub(crate) outcomes: Outcomes,
+    /// Set while an entry is applied that format 4 logged. It must come out as it did then.
+    #[serde(skip)]
+    pub(crate) replays_format_4: bool,
 }
 
 impl Serialize for Directory {
@@ -127,6 +130,7 @@ impl Directory {
             locks: self.locks.frozen(),
             batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
+            replays_format_4: false,
         })
     }
 
@@ -138,6 +142,19 @@ impl Directory {
     /// [`Self::apply_within`] the largest allowance.
     pub fn apply(&mut self, version: Version, command: Command) -> (Result<Applied>, Effects) {
         self.apply_within(version, command, u64::MAX)
+    }
+
+    /// [`Self::apply_within`], by the rules under which format 4 logged the entry.
+    pub fn replay_format_4(
+        &mut self,
+        version: Version,
+        command: Command,
+        allowance: u64,
+    ) -> (Result<Applied>, Effects) {
+        self.replays_format_4 = true;
+        let outcome = self.apply_within(version, command, allowance);
+        self.replays_format_4 = false;
+        outcome
     }
 
     /// Applies the log entry `version`, which must be later than all before it, in about `allowance`
