@@ -10,7 +10,7 @@ replaces are moved to a page nearby, through which the wrappers call. The jumps 
 bytes alone since connecting, so only a thread that bypasses them could be in the middle of one.
 
 A function stays as it is on AArch64, where the process may not make memory executable, or if it begins with an instruction that `prologue.rs` does not know.
-A view's commit is then refused, but a spill keeps its old values. That is CL21, which is open. MPICH 4.0 and 5.0 and Open MPI 4.1 have no such function on x86-64.
+That was [CL21](bug-CL21-code-that-stays.md). MPICH 4.0 and 5.0 and Open MPI 4.1 have no such function on x86-64.
 
 **Tests.** `test_a_wait_by_an_address_from_before_connecting_loses_no_message` and `test_early_addresses_start_and_complete_operations`.
 

@@ -118,28 +118,49 @@ def test_a_wait_by_an_address_from_before_connecting_loses_no_message(stand_ins,
     assert "wrong" not in job.stdout
 
 
-def run_with_fixed_code(stand_ins, dir, *args):
+def run_with_fixed_code(stand_ins, dir, *args, code=_EARLY_WAIT, preload=False):
     """The process may make no memory executable, so MPI's functions stay as they are."""
     forbid = """
 if ctypes.CDLL(None).prctl(65, *map(ctypes.c_long, (1, 0, 0, 0))):  # PR_SET_MDWE
     sys.exit("old kernel")
 """
-    job = run(MPICH, stand_ins, dir, forbid + _EARLY_WAIT, *args)
+    job = run(MPICH, stand_ins, dir, forbid + code, *args, preload=preload)
     if "old kernel" in job.stdout:
         pytest.skip("this needs Linux 6.3")
     return job
 
 
-@pytest.mark.parametrize(("kept", "outcome"), [("ctypes", "right"), ("address", "refused")])
-def test_an_early_wait_spoils_no_commit_where_code_is_fixed(stand_ins, public_dir, kept, outcome):
-    lines = run_with_fixed_code(stand_ins, public_dir, kept, "view").stdout.splitlines()
-    assert [line for line in lines if " UCX " not in line] == [outcome] * 3  # It changes code too.
+def reports(job):
+    return [line for line in job.stdout.splitlines() if " UCX " not in line]  # It changes code too.
 
 
-@pytest.mark.open_bug("CL21")
+@pytest.mark.parametrize("kept", ["ctypes", "address"])
+def test_an_early_wait_spoils_no_commit_where_code_is_fixed(stand_ins, public_dir, kept):
+    assert reports(run_with_fixed_code(stand_ins, public_dir, kept, "view")) == ["right"] * 3
+
+
 @pytest.mark.usefixtures("all_spilled")
 def test_an_early_wait_loses_no_message_where_code_is_fixed(stand_ins, public_dir):
-    assert "wrong" not in run_with_fixed_code(stand_ins, public_dir, "address", "spill").stdout
+    assert reports(run_with_fixed_code(stand_ins, public_dir, "address", "spill")) == ["right"] * 3
+
+
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
+def test_a_column_beyond_memory_is_received_where_code_is_fixed(stand_ins, public_dir, preload):
+    """It spans too much to be pinned."""
+    code = """
+from mpi4py import MPI
+mpi, world = ctypes.CDLL(os.environ["MPI4PY_LIBMPI"]), MPI.COMM_WORLD
+wait, status = by_address(mpi.MPI_Wait), MPI.Status()
+connect()
+x = np.zeros((100, COUNT), "i8")
+column = MPI.LONG.Create_vector(100, 1000, COUNT).Commit()
+request = world.Irecv([x, 1, column], (rank - 1) % 3)
+world.Send(np.full(100 * 1000, rank + 1), (rank + 1) % 3)
+call(wait, MPI._addressof(request), MPI._addressof(status))
+report(x[:, :1000].T)
+"""
+    job = run_with_fixed_code(stand_ins, public_dir, code=code, preload=preload)
+    assert reports(job) == ["right"] * 3 or "use a blocking call" in job.stdout  # With RDMA.
 
 
 # Only the calls that are given a buffer are looked up after the program has connected.
@@ -183,6 +204,13 @@ def test_early_addresses_start_and_complete_operations(library, stand_ins, publi
         pytest.skip(f"{library} is not installed")
     job = run(library, stand_ins, public_dir, _EARLY_ADDRESSES, preload=preload)
     assert (job.returncode, job.stdout) == (0, "right\n" * 12)
+
+
+@pytest.mark.usefixtures("all_spilled")
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
+def test_early_addresses_work_where_code_is_fixed(stand_ins, public_dir, preload):
+    job = run_with_fixed_code(stand_ins, public_dir, code=_EARLY_ADDRESSES, preload=preload)
+    assert (job.returncode, reports(job)) == (0, ["right"] * 12)
 
 
 @pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)

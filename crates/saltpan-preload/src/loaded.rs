@@ -295,18 +295,20 @@ pub fn redirect(wrapper_of: impl Fn(&CStr) -> Option<usize>, note: impl Fn(usize
     }
 }
 
-/// Stores some bytes at each of some addresses in libraries' code.
-pub fn overwrite(changes: impl Iterator<Item = (usize, Vec<u8>)>) {
+/// Stores some bytes at each of some addresses in libraries' code. Returns whether it could.
+pub fn overwrite(mut changes: impl Iterator<Item = (usize, Vec<u8>)>) -> bool {
     let libraries = objects();
-    for (start, bytes) in changes {
-        let Some(library) = libraries.iter().find(|it| it.contains(start)) else { continue };
+    changes.all(|(start, bytes)| {
+        let Some(library) = libraries.iter().find(|it| it.contains(start)) else { return false };
         for slot in (start / 8 * 8..start + bytes.len()).step_by(8) {
             // SAFETY: it is an aligned word of the library's.
             let old = unsafe { (slot as *const [u8; 8]).read_volatile() };
             let new = |at: usize| *bytes.get((slot + at).wrapping_sub(start)).unwrap_or(&old[at]);
             library.store(slot, usize::from_ne_bytes(std::array::from_fn(new)));
         }
-    }
+        // SAFETY: they are bytes of the library's.
+        bytes == unsafe { slice::<u8>(start..start + bytes.len()) }
+    })
 }
 
 /// Replaces the pointers that a library has to one of its own functions.

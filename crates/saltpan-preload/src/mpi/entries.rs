@@ -5,9 +5,11 @@
 //! Such a function's first instructions are moved to a `Detour`, through which the wrappers call it.
 //! They are overwritten with a jump only when a mirror first outlives its call. By then the threads
 //! that come through a wrapper no longer run them.
+//!
+//! Where that cannot be done, no call may count on passing a wrapper: see `lending`.
 
 use std::ffi::{CString, c_void};
-use std::sync::{Once, OnceLock};
+use std::sync::OnceLock;
 
 use saltpan_proto::PAGE_BYTES;
 
@@ -47,12 +49,14 @@ pub fn past_jump(function: usize) -> usize {
     found.map_or(function, |nth| all[nth].address + MOVED_AT)
 }
 
-/// Has each function begin with a jump to its wrapper.
-pub fn divert() {
-    static DIVERTED: Once = Once::new();
-    let Some(detours) = DETOURS.get() else { return };
+/// Has each function begin with a jump to its wrapper. Returns whether they all do.
+pub fn divert() -> bool {
+    static ARE_DIVERTED: OnceLock<bool> = OnceLock::new();
+    let Some(detours) = DETOURS.get() else { return false };
     let jump = |it: &Detour| Some((it.function, prologue::jump(it.function, it.address)?));
-    DIVERTED.call_once(|| loaded::overwrite(detours.iter().filter_map(jump)));
+    *ARE_DIVERTED.get_or_init(|| {
+        loaded::overwrite(detours.iter().filter_map(jump)) && detours.len() == wrapped().len()
+    })
 }
 
 /// Each function with its wrapper. One that has both names gets that of the `PMPI` one, behind

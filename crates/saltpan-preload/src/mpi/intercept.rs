@@ -8,6 +8,7 @@ use saltpan_proto::preload::MPI_SETTINGS;
 use super::abi::abi;
 use super::arguments::{Arguments, Part};
 use super::binding::rebind;
+use super::lending::lend;
 use super::library::{self, Words, is_complete};
 use super::mirror::{Mirror, hull};
 use super::pending::{self, Key, Operation};
@@ -90,15 +91,17 @@ impl Call {
         pending::free_complete_orphans();
         let outlives_call =
             signature.request.or(signature.split_file).is_some() || signature.window.is_some();
-        if outlives_call {
-            super::entries::divert();
-        }
+        let may_be_bypassed = outlives_call && !super::entries::divert();
+        let (lent, in_views): (Vec<_>, Vec<_>) = in_views.into_iter().partition(|(buffer, _)| {
+            may_be_bypassed && (buffer.is_received || signature.is_persistent)
+        });
+        let pins = lent.iter().filter_map(|(_, parts)| lend(self.next.name(), parts)).collect();
         let replace = |(buffer, parts)| {
             Mirror::replace(&mut arguments, signature, buffer, parts, outlives_call)
         };
         let mirrors = in_views.into_iter().map(replace).collect();
         let is_partitioned = matches!(signature.buffers[0].shape, Shape::Partitioned { .. });
-        let operation = Operation::new(mirrors, signature.is_persistent, is_partitioned);
+        let operation = Operation::new(mirrors, pins, signature.is_persistent, is_partitioned);
         operation.each(|mirror| mirror.load(|_| true));
         let result = self.forward(&arguments);
         // MPICH 4 does a persistent collective's local copies already when it is set up.
@@ -255,7 +258,8 @@ impl Call {
     fn free_request(&self, arguments: &Arguments) -> c_int {
         let request = arguments.listed_handle(0, 0);
         let operations = pending::take(Key::Request(request)..=Key::Request(request));
-        if !operations.iter().any(|it| it.any(Mirror::is_active)) || is_complete(request) {
+        let may_be_active = |it: &Operation| it.any(Mirror::is_active) || it.has_pins();
+        if !operations.iter().any(|it| may_be_active(it)) || is_complete(request) {
             operations.iter().for_each(|operation| operation.finish());
             return self.forward(arguments);
         }

@@ -1,8 +1,8 @@
 //! MPI on views and spills.
 //!
 //! MPI may hand a buffer to another process or to a network card, which need its pages to stay where
-//! they are. So it never sees the address of a view. It is given a `mirror` of each such buffer,
-//! which is `pending` until the operation is over. Only `windows` are given the view itself, pinned.
+//! they are. So it is given a `mirror` of each buffer in a view, which is `pending` until the
+//! operation is over. Only `windows` and `lending` give it the view itself, pinned.
 //!
 //! This is built without any MPI's header, and serves them all: see `abi`.
 
@@ -12,6 +12,7 @@ mod binding;
 mod calls;
 mod entries;
 mod intercept;
+mod lending;
 mod library;
 mod mirror;
 mod pending;

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use super::library::{is_complete, mpi};
 use super::mirror::Mirror;
+use crate::client::Pin;
 use crate::support::lock;
 
 /// What the program will name when it completes an operation.
@@ -23,6 +24,8 @@ pub enum Key {
 pub struct Operation {
     /// Empty once it is over for good.
     mirrors: Mutex<Vec<Mirror>>,
+    /// Likewise, for the buffers that have no mirror.
+    pins: Mutex<Vec<Pin>>,
     pub is_persistent: bool,
     pub is_partitioned: bool,
 }
@@ -32,8 +35,22 @@ static PENDING: Mutex<BTreeMap<Key, Vec<Arc<Operation>>>> = Mutex::new(BTreeMap:
 static ORPHANS: Mutex<Vec<(usize, Vec<Arc<Operation>>)>> = Mutex::new(Vec::new());
 
 impl Operation {
-    pub fn new(mirrors: Vec<Mirror>, is_persistent: bool, is_partitioned: bool) -> Arc<Self> {
-        Arc::new(Self { mirrors: Mutex::new(mirrors), is_persistent, is_partitioned })
+    pub fn new(
+        mirrors: Vec<Mirror>,
+        pins: Vec<Pin>,
+        is_persistent: bool,
+        is_partitioned: bool,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            mirrors: Mutex::new(mirrors),
+            pins: Mutex::new(pins),
+            is_persistent,
+            is_partitioned,
+        })
+    }
+
+    pub fn has_pins(&self) -> bool {
+        !lock(&self.pins).is_empty()
     }
 
     pub fn each(&self, work: impl FnMut(&mut Mirror)) {
@@ -49,6 +66,7 @@ impl Operation {
         self.each(|mirror| mirror.store(|_| true));
         if !self.is_persistent {
             lock(&self.mirrors).clear();
+            lock(&self.pins).clear();
         }
     }
 }
@@ -65,9 +83,13 @@ pub extern "C" fn is_receiving(start: usize, end: usize) -> bool {
 pub fn insert(key: Key, operation: Arc<Operation>) {
     let mut pending = lock(&PENDING);
     let operations = pending.entry(key).or_default();
+    if let Key::Request(_) = key {
+        // MPI has used the request again, so these are over, even if no wrapper saw that.
+        operations.iter().for_each(|operation| lock(&operation.pins).clear());
+    }
     // A one-sided call with a request has two keys, and the program may never use the second.
     if operations.len().is_power_of_two() {
-        operations.retain(|operation| operation.any(|_| true));
+        operations.retain(|operation| operation.any(|_| true) || operation.has_pins());
     }
     operations.push(operation);
 }

@@ -1,0 +1,29 @@
+//! Gives MPI a view itself, where the call that starts or completes the operation may pass no
+//! wrapper, and so could not load or store a mirror. See journal/bug-CL21-code-that-stays.md.
+
+use super::arguments::Part;
+use super::mirror::hull;
+use super::windows::has_remote_access;
+use crate::client::{self, Pin};
+use crate::spans;
+use crate::support::die;
+
+/// Keeps a buffer in memory for the call of this name. If there is no room, it is left to page faults,
+/// provided that whatever cannot wait for those fails loudly.
+pub fn lend(name: &str, parts: &[Part]) -> Option<Pin> {
+    let bounds = hull(parts.iter().map(Part::bounds));
+    // Programs often give a receive a count that runs past the end of an array.
+    let end = spans::end_of(bounds.start).map_or(bounds.end, |end| end.min(bounds.end));
+    let pin = client::pin(bounds.start..end);
+    // A read that meets a missing page looks like the end of the file.
+    let may_fall_short = name.contains("_File_") && !client::is_preloaded();
+    if pin.is_none() && (has_remote_access() || may_fall_short) {
+        die(&format!(
+            "MPI's code cannot be changed here, so the {} bytes of a view or a spilled array that \
+             {name} spans must stay in memory, and this node has no room; use a blocking call, a \
+             smaller part, or memory from MPI_Alloc_mem",
+            end - bounds.start
+        ));
+    }
+    pin
+}

@@ -1,0 +1,19 @@
+# CL21: where MPI's code could not be changed, an early address moved the wrong bytes
+
+**How it showed.** In a process that may make no memory executable, a receive into a spilled array was completed through an address of `MPI_Wait` from before
+connecting. The array kept its old values. `MPI_Start` sent old bytes in the same way.
+
+**Cause.** [CL18](bug-CL18-early-addresses.md)'s jumps could not be written, and the wrappers gave MPI a copy all the same. Nothing then loaded or stored it.
+
+**Fix.** `entries::divert` says whether every jump is in place. If not, `preload/mpi/lending.rs` gives MPI the view itself, pinned, for each buffer that a later call would
+have had to copy: those of receives that outlive their call, and of persistent requests. So it does not matter how the operation is completed. The pin ends when a wrapper
+sees the completion, or when MPI uses the request again.
+
+A buffer that spans more than can be pinned is left to page faults. MPI's own loads and stores wait for those, and a single copy or a socket fails loudly.
+A network card would not, nor would a file without `saltpan exec`, so there the program is stopped with the remedy.
+
+**Tests.** Those of `tests/regressions/test_mpi_lookups.py` that end in `where_code_is_fixed`.
+
+**Cost.** None where the jumps can be written. Elsewhere, AArch64 included, such a call brings all that its buffer spans into memory, also the gaps of a column.
+If that is over half of the node, it is stopped on a machine with RDMA, and a single copy of it fails, although a mirror would have served a program with no early address.
+A commit is not refused there while a receive is under way. Pins whose end no wrapper sees may last as long as the program.
