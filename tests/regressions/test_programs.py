@@ -661,7 +661,6 @@ def test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym(run_c):
 
 
 @pytest.mark.parametrize("place", ["in_a_call", "control"])
-@pytest.mark.open_bug("CL8")
 def test_a_signal_handler_may_read_a_view_while_its_thread_waits_in_a_call(run_c, pool, place):
     """A waiting thread holds the right to read the node's socket. Its handler faults, and the
     page's answer is never read: the program hangs for ever, and so do all its other faults."""
@@ -683,6 +682,34 @@ def test_a_signal_handler_may_read_a_view_while_its_thread_waits_in_a_call(run_c
         }
     """
     assert run_c(source, place) == "7"
+
+
+@pytest.mark.parametrize("faults", ["user", "signal"])
+def test_a_signal_handler_may_read_a_view_at_any_moment_of_a_call(run_c, pool, faults):
+    pool.create("a", 1 << 36, "u1", mode=0o644)
+    pool.create("b", MIB, "u1", mode=0o666)
+    source = r"""
+        static volatile char *x;
+        static volatile long ticks;
+        static void tick(int signal) {
+            ticks += 1 + x[ticks * ticks * 40503 % 65536 << 20];
+            ualarm(100 + ticks % 200, 0);
+        }
+        int main(void) {
+            connect_without_privilege();
+            saltpan_range range;
+            saltpan_txn *txn, *other;
+            x = view_of("a", &range, &txn);
+            signal(SIGALRM, tick);
+            for (tick(0); ticks < 1000;) {
+                view_of("b", &range, &other);
+                CHECK(saltpan_end(other));
+            }
+            signal(SIGALRM, SIG_IGN);
+            puts("done");
+        }
+    """
+    assert run_c(source, seconds=90, SALTPAN_FAULTS=faults) == "done"
 
 
 @pytest.mark.parametrize("faults", ["signal", "user"], ids=["signal", "control"])

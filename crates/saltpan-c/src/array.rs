@@ -133,7 +133,7 @@ unsafe extern "C" fn saltpan_open(
 
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_close(array: Option<Box<Array>>) {
-    drop(array);
+    saltpan_client::deferring_signals(|| drop(array));
 }
 
 #[unsafe(no_mangle)]

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_char, c_int};
 use std::mem::ManuallyDrop;
 
+use saltpan_client::deferring_signals;
 use saltpan_proto::{Error, Result};
 
 thread_local! {
@@ -14,7 +15,7 @@ thread_local! {
 
 /// Runs the body of a call, and turns its result into a `saltpan_status`.
 pub fn status(body: impl FnOnce() -> Result<()>) -> c_int {
-    let Err(error) = body() else { return 0 };
+    let Err(error) = deferring_signals(body) else { return 0 };
     let message = || c_string(&error.to_string());
     if LAST_ERROR.try_with(|last| last.replace(message())).is_err() {
         drop(LATE_ERROR.replace(Some(ManuallyDrop::new(message()))).map(ManuallyDrop::into_inner));

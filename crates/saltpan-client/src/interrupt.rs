@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use crate::{Error, Result};
+use crate::{Error, Result, deferral};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A waiting thread that has not looked at the time for this long was not running.
@@ -59,13 +59,14 @@ impl WaitLimit {
         Self { deadline: Some(deadline), next_check: None }
     }
 
-    /// How long to sleep before asking again, or why to stop. The check may run the program's own
-    /// code, so the caller must hold no lock that serves other threads.
+    /// How long to sleep before asking again, or why to stop. The check and signal handlers run the
+    /// program's own code, so the caller must hold no lock that serves other threads.
     pub(crate) fn next_sleep(&mut self) -> Result<Duration> {
+        deferral::run_due_handlers();
         let now = running_time();
         if self.next_check.is_some_and(|at| at <= now) {
             self.next_check = Some(now + CHECK_EVERY);
-            if CHECK.get().is_some_and(|check| check()) {
+            if CHECK.get().is_some_and(deferral::taking_signals) {
                 return Err(Error::Unavailable("the call was interrupted".into()));
             }
         }

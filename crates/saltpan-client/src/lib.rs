@@ -21,6 +21,7 @@ mod background;
 mod batch;
 mod changes;
 mod copy;
+mod deferral;
 mod descriptor;
 mod fd_table;
 mod fork;
@@ -47,6 +48,7 @@ mod wire;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use batch::Batch;
+pub use deferral::deferring_signals;
 pub use interrupt::set_interrupt_check;
 pub use pool::{BeginOptions, Pool, default_mode};
 pub use saltpan_proto::local::Hints;

@@ -21,7 +21,7 @@ use crate::descriptor::PrivateFd;
 use crate::interrupt::WaitLimit;
 use crate::memory::{CopyShare, Memory, Want};
 use crate::wire::{self, Inbox};
-use crate::{Error, NodeId, Result, lock, system_error};
+use crate::{Error, NodeId, Result, deferring_signals, lock, system_error};
 
 /// How often unused memory is handed back.
 const TICK: Duration = Duration::from_millis(200);
@@ -173,25 +173,27 @@ impl Link {
                 return Ok(answer);
             }
             let sleep = wait_limit.next_sleep().inspect_err(|_| self.flush())?;
-            let (Ok(_), Ok(mut inbox)) = (self.socket.get(), self.inbox.try_lock()) else {
-                self.flush();
-                match answers.recv_timeout(sleep) {
-                    Ok(answer) => return Ok(answer),
-                    Err(_) => continue,
-                }
-            };
-            self.set_caller_reads(true);
-            // The last reader may have delivered the answer just before it let go.
-            let answer = answers.try_recv().or_else(|_| {
-                wire::await_readable(&self.socket, sleep);
-                self.deliver(&mut inbox);
-                answers.try_recv()
-            });
-            self.set_caller_reads(false);
-            if let Ok(answer) = answer {
+            if let Some(answer) = deferring_signals(|| self.wait_once(answers, sleep)) {
                 return Ok(answer);
             }
         }
+    }
+
+    /// Sleeps until something comes, as the socket's reader if it has none.
+    fn wait_once<T>(&self, answers: &Receiver<T>, sleep: Duration) -> Option<T> {
+        let (Ok(_), Ok(mut inbox)) = (self.socket.get(), self.inbox.try_lock()) else {
+            self.flush();
+            return answers.recv_timeout(sleep).ok();
+        };
+        self.set_caller_reads(true);
+        // The last reader may have delivered the answer just before it let go.
+        let answer = answers.try_recv().or_else(|_| {
+            wire::await_readable(&self.socket, sleep);
+            self.deliver(&mut inbox);
+            answers.try_recv()
+        });
+        self.set_caller_reads(false);
+        answer.ok()
     }
 
     /// Takes in the answers that have come, unless another thread is doing that.

@@ -15,7 +15,7 @@ use saltpan_proto::PAGE_BYTES;
 pub use saltpan_proto::preload::LARGE_BYTES;
 
 use crate::view::pins::{discard, pin, unpin};
-use crate::{Pool, Result, interposer, mapping, preload};
+use crate::{Pool, Result, deferring_signals, interposer, mapping, preload};
 use saltpan_proto::preload::Client;
 
 type Address = *mut c_void;
@@ -41,7 +41,7 @@ pub fn allocate(
     may_spill: impl Fn() -> bool,
     on_heap: impl FnOnce() -> Address,
 ) -> Address {
-    preload::on_heap(|| {
+    let place = || {
         let growth = bytes.saturating_sub(heap::size_of(old).unwrap_or(0));
         let (reservation, spill_to) = if heap::is_negligible(bytes) {
             (None, None)
@@ -63,17 +63,18 @@ pub fn allocate(
         }
         drop(reservation);
         new
-    })
+    };
+    deferring_signals(|| preload::on_heap(place))
 }
 
 /// The size of the spill that starts at an address.
 pub fn size_of(address: Address) -> Option<usize> {
-    is_page(address).then(|| spills::size_of(address.addr()))?
+    is_page(address).then(|| deferring_signals(|| spills::size_of(address.addr())))?
 }
 
 /// Frees the spill that starts at an address, and says whether there was one.
 pub fn free(address: Address) -> bool {
-    is_page(address) && spills::free(address.addr())
+    is_page(address) && deferring_signals(|| spills::free(address.addr()))
 }
 
 /// The size of an allocation that [`allocate`] put on the heap.
