@@ -72,8 +72,8 @@ compaction) do not wait; witnesses hear of those within a tick.
 ## The fallback and later signal handlers
 
 Without userfaultfd, `faulthandler.enable()` after the first view killed the program at its next valid access. Each new view
-now puts our handler in front again, and passes real crashes on. One that is installed *inside* a transaction still kills it,
-loudly; only interposing on `sigaction` would cure that.
+now puts our handler in front again, and passes real crashes on. One that was installed *inside* a transaction still killed it,
+until [`sigaction` was wrapped](bug-CL11-the-fallback.md).
 
 ## Three columns filled the directory
 

@@ -65,7 +65,7 @@ handler passes the address to the same listener through a list and a futex. Ever
 It is not the slower one: it needs no remap event, and swept 64 MiB from the node's cache at
 3.95 GB/s against 2.56 (`examples/rates.rs`, one run each on a machine with a load of 45, so only a
 hint). It is still the fallback, because a program that installs its own SIGSEGV handler while it
-uses a view, or blocks the signal, then crashes on a valid access. Each new view puts ours in front again.
+uses a view, or blocks the signal, needs [the preloaded library's help](bug-CL11-the-fallback.md).
 
 The handler also sees stores to read-only views, and cannot portably tell them from loads. A second
 fault at the same address on the same mapping is taken for one. The first version did not ask for

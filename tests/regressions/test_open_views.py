@@ -162,7 +162,6 @@ def test_a_program_whose_arrays_spill_may_import_afterwards(start_pool, first):
 # ---- The fallback without userfaultfd
 
 
-@pytest.mark.open_bug("CL11")
 def test_a_signal_handler_that_is_installed_under_an_open_view_kills_nothing(
     stand_ins, monkeypatch
 ):

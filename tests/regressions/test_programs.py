@@ -713,7 +713,6 @@ def test_a_signal_handler_may_read_a_view_at_any_moment_of_a_call(run_c, pool, f
 
 
 @pytest.mark.parametrize("faults", ["signal", "user"], ids=["signal", "control"])
-@pytest.mark.open_bug("CL11")
 def test_a_thread_that_blocks_all_signals_may_use_a_view(run_c, pool, faults):
     """Where userfaultfd is forbidden, such a thread's first fault kills the program with SIGSEGV
     and no message. Workers are often started so, to leave signals to one thread."""
@@ -736,7 +735,6 @@ def test_a_thread_that_blocks_all_signals_may_use_a_view(run_c, pool, faults):
 
 
 @pytest.mark.parametrize("faults", ["signal", "user"], ids=["signal", "control"])
-@pytest.mark.open_bug("CL11")
 def test_a_crash_reporter_may_be_installed_once_an_array_has_spilled(
     stand_ins, unprivileged, faults
 ):
@@ -753,8 +751,50 @@ def test_a_crash_reporter_may_be_installed_once_an_array_has_spilled(
     assert int(finish(stand_ins.start(0, code, uid=unprivileged))) == 400 << 8
 
 
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
+def test_a_later_handler_gets_real_crashes_and_no_faults(stand_ins, unprivileged, preload):
+    code = """
+        import ctypes, faulthandler, signal, subprocess, threading
+        os.environ["SALTPAN_FAULTS"] = "signal"
+        array = np.zeros(400 << 20, "u1")
+        faulthandler.enable()
+        faulthandler.disable()
+        array[10 << 20] = 1
+        faulthandler.enable()
+        subprocess.run("true")  # Its child resets the handlers, in memory that it shares.
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        thread = threading.Thread(target=lambda: print(array[:: 10 << 20].sum()))
+        thread.start()
+        thread.join()
+        ctypes.string_at(8)
+    """
+    program = stand_ins.start(0, code, uid=unprivileged, preload=preload)
+    assert program.wait(60) == -signal.SIGSEGV
+    assert program.stdout.read() == "1\n"
+    assert program.stderr.read().count("Fatal Python error: Segmentation fault") == 1
+
+
+def test_a_handler_that_blocks_all_signals_may_use_a_view(run_c, pool):
+    pool.create("a", 64 * MIB, "u1", mode=0o644)[:] = 7
+    source = r"""
+        static volatile char *x;
+        static void report(int signal) { printf("%d\n", x[40 << 20]); }
+        int main(void) {
+            struct sigaction action = {.sa_handler = report};
+            sigfillset(&action.sa_mask);
+            sigaction(SIGUSR1, &action, NULL);
+            connect_without_privilege();
+            saltpan_range range;
+            saltpan_txn *txn;
+            x = view_of("a", &range, &txn);
+            signal(SIGSEGV, SIG_DFL);
+            raise(SIGUSR1);
+        }
+    """
+    assert run_c(source, SALTPAN_FAULTS="signal") == "7"
+
+
 @pytest.mark.parametrize("second", ["saltpan.connect()", "pool"], ids=["two", "control"])
-@pytest.mark.open_bug("CL11")
 def test_two_connections_of_one_program_share_its_mappings(start_pool, unprivileged, second):
     """Each connection's pager takes up to two thirds of `vm.max_map_count`. Where userfaultfd is
     forbidden, one column read through each of two connections kills the program."""

@@ -58,6 +58,8 @@ fn defer() {
         libc::sigfillset(&mut blocked);
         SYNCHRONOUS.into_iter().for_each(|signal| _ = libc::sigdelset(&mut blocked, signal));
         libc::pthread_sigmask(libc::SIG_BLOCK, &blocked, &mut own);
+        // The call may open a view whose faults come by this signal.
+        libc::sigdelset(&mut own, libc::SIGSEGV);
         DEFERRED.set(Some((own, Instant::now())));
     }
 }

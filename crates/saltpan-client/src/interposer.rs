@@ -95,6 +95,10 @@ pub(crate) fn remove_span(start: usize) {
     interface().inspect(|it| (it.remove_span)(start));
 }
 
+pub(crate) fn keep_fault_handler() {
+    interface().inspect(|it| (it.keep_fault_handler)());
+}
+
 pub(crate) fn is_receiving(addresses: Range<usize>) -> bool {
     interface().is_some_and(|it| (it.is_receiving)(addresses.start, addresses.end))
 }

@@ -3,7 +3,7 @@
 //! The kernel does not wait for a view's pages on behalf of an unprivileged user, and cannot pin
 //! them for a device or another process. So `syscalls`, `stdio`, `aio` and `mpi` copy a view's bytes
 //! through `staging` buffers of ordinary memory. `heap` sends large allocations to the node, and
-//! `waits` and `advice` let those be used like any others.
+//! `waits` and `advice` let those be used like any others. `signals` serves the fallback on SIGSEGV.
 //!
 //! The library is in every process that a job starts, shells and compilers included. It does nothing
 //! until the client library, in the same process, tells it of `spans` or starts it spilling.
@@ -17,6 +17,7 @@ mod heap;
 mod loaded;
 mod mpi;
 mod next;
+mod signals;
 mod spans;
 mod staging;
 mod stdio;
@@ -27,7 +28,7 @@ mod waits;
 use saltpan_proto::preload::{Client, Interface};
 
 /// What the client library looks up.
-#[unsafe(export_name = "saltpan_preload_4")]
+#[unsafe(export_name = "saltpan_preload_5")]
 pub static INTERFACE: Interface = Interface {
     connect,
     add_span,
@@ -35,6 +36,7 @@ pub static INTERFACE: Interface = Interface {
     start_spilling: heap::start_spilling,
     keep_on_heap: heap::keep_on_heap,
     is_receiving: mpi::is_receiving,
+    keep_fault_handler: signals::keep_fault_handler,
 };
 
 extern "C" fn connect(client: Client) {

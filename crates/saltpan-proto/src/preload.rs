@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_void};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
-pub const SYMBOL: &CStr = c"saltpan_preload_4";
+pub const SYMBOL: &CStr = c"saltpan_preload_5";
 
 /// Smaller allocations never spill, and are not counted one by one. A map of one degree is larger.
 pub const LARGE_BYTES: usize = 128 << 10;
@@ -55,6 +55,9 @@ pub struct Interface {
     pub keep_on_heap: extern "C" fn(keep: bool) -> bool,
     /// Whether MPI was asked to receive at some of these addresses, and has not been seen to finish.
     pub is_receiving: extern "C" fn(start: usize, end: usize) -> bool,
+    /// Has the handlers for SIGSEGV that the program sets from now on run behind the client's, which
+    /// is about to be installed.
+    pub keep_fault_handler: extern "C" fn(),
 }
 
 /// The client's functions for large allocations. None changes `errno` unless it fails.

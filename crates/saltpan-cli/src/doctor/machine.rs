@@ -30,7 +30,7 @@ pub fn userfaultfd() -> Finding {
     match saltpan_client::fault_mechanism() {
         Ok("userfaultfd") => Good("flat views use it".into()),
         Ok(_) => Warning(
-            "flat views fall back on a SIGSEGV handler, which programs must then leave alone; \
+            "flat views fall back on a SIGSEGV handler, which programs need `saltpan exec` to keep; \
              allow the userfaultfd system call in the seccomp filter, or upgrade the kernel"
                 .into(),
         ),

@@ -10,6 +10,7 @@ mod batch;
 mod event;
 mod hold;
 mod load_control;
+mod map_share;
 mod paged_view;
 mod parallel;
 mod server;

@@ -189,8 +189,7 @@ impl Trap {
     }
 }
 
-/// The mechanism that flat views use in this process: `"userfaultfd"`, or else `"signal"`, which
-/// needs the program to leave the SIGSEGV handler alone while it uses a view.
+/// The mechanism that flat views use in this process: `"userfaultfd"`, or else `"signal"`.
 pub fn fault_mechanism() -> Result<&'static str> {
     Ok(match Trap::get()?.mechanism {
         Mechanism::Userfault(_) => "userfaultfd",

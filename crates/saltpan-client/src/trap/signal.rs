@@ -13,11 +13,16 @@ use rustix::io::{Errno, Result};
 use rustix::thread::futex;
 
 use super::{Fault, Waker};
-use crate::fork;
+use crate::{fork, interposer};
 
 const ASLEEP: u32 = 0;
 const RESUME: u32 = 1;
 const DISOWN: u32 = 2;
+
+unsafe extern "C" {
+    /// The C library's `sigaction`, under a name that the preloaded library does not wrap.
+    fn __sigaction(signal: c_int, new: *const libc::sigaction, old: *mut libc::sigaction) -> c_int;
+}
 
 /// A fault, on the stack of the thread that waits in the handler.
 struct Report {
@@ -49,17 +54,22 @@ impl Signals {
     pub(super) fn install() -> Result<Self> {
         REPORTS.store(std::ptr::null_mut(), Ordering::SeqCst);
         GENERATION.store(fork::generation(), Ordering::SeqCst);
+        interposer::keep_fault_handler();
         Self.come_first()?;
         Ok(Self)
     }
 
-    /// Puts the handler in front of whichever the program has installed meanwhile.
+    /// Puts the handler in front of whichever the program has installed past the preloaded
+    /// library, and lets this thread take the signal.
     pub(super) fn come_first(&self) -> Result<()> {
         let ours = handle as *const () as usize;
         // SAFETY: a zeroed `sigaction` is valid, and `handle` is safe in a signal handler.
         unsafe {
+            let mut faults = std::mem::zeroed();
+            libc::sigaddset(&mut faults, libc::SIGSEGV);
+            libc::pthread_sigmask(libc::SIG_UNBLOCK, &faults, std::ptr::null_mut());
             let mut action: libc::sigaction = std::mem::zeroed();
-            libc::sigaction(libc::SIGSEGV, std::ptr::null(), &mut action);
+            __sigaction(libc::SIGSEGV, std::ptr::null(), &mut action);
             if action.sa_sigaction == ours {
                 return Ok(());
             }
@@ -70,7 +80,7 @@ impl Signals {
             // Another signal's handler may interrupt this one, and touch a view in its turn.
             action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER;
             libc::sigemptyset(&mut action.sa_mask);
-            match libc::sigaction(libc::SIGSEGV, &action, std::ptr::null_mut()) {
+            match __sigaction(libc::SIGSEGV, &action, std::ptr::null_mut()) {
                 0 => Ok(()),
                 _ => Err(Errno::INVAL),
             }
@@ -176,7 +186,7 @@ fn run(
             }
             Some(action) => std::mem::transmute::<usize, Plain>(action.sa_sigaction)(signal),
             None => {
-                libc::signal(signal, libc::SIG_DFL);
+                __sigaction(signal, &std::mem::zeroed(), std::ptr::null_mut());
                 libc::raise(signal);
             }
         }
