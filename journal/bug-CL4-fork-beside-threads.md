@@ -10,7 +10,7 @@ write-protected, and threads that touch them wait. A new view waits too. The for
 A thread that waits may have a lock that another fork handler wants. So the library adds its handlers when it is loaded, which makes them run after
 the program's own. Two cases remain in which stores cannot be stopped:
 
-- A handler that is older still waits for such a thread. After 5 s the thread is let go, unless it makes a large allocation or opens a view: then both wait for ever, which is CL19, and open.
+- A handler that is older still waits for such a thread. After 5 s the thread is let go. Under `saltpan exec` [none is older](bug-CL19-older-fork-handlers.md).
 - The bytes are pinned, so the kernel must go on reaching them.
 
 In both, the parent compares the view with its snapshot after the fork, and tells the child through shared memory. If it has changed, the child prints

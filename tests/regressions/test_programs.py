@@ -265,6 +265,14 @@ def test_a_forked_child_sees_a_view_that_another_thread_is_writing(run_c, pool, 
     assert printed.split() == ["right"] * 10
 
 
+# Adds a handler that is older even than the preloaded library's, as any is without `saltpan exec`.
+PAST_THE_LIBRARY = r"""
+    #include <dlfcn.h>
+    #define OF(version) dlvsym(RTLD_DEFAULT, "__register_atfork", "GLIBC_" version)
+    #define pthread_atfork(...) ((int (*)())(OF("2.3.2") ?: OF("2.17")))(__VA_ARGS__, NULL)
+"""
+
+
 def test_a_fork_that_cannot_make_stores_wait_gives_no_wrong_values(run_c):
     """This handler is older than the library's, so it runs while stores wait. It waits for one."""
     source = r"""
@@ -278,10 +286,10 @@ def test_a_fork_that_cannot_make_stores_wait_gives_no_wrong_values(run_c):
             fork_beside_records(1);
         }
     """
-    assert run_c(RECORDS + source, seconds=60, SALTPAN_HEAP="0") in ("right", "stopped")
+    assert run_c(PAST_THE_LIBRARY + RECORDS + source, seconds=60, SALTPAN_HEAP="0") == "stopped"
+    assert run_c(RECORDS + source, seconds=60, SALTPAN_HEAP="0") == "right"
 
 
-@pytest.mark.open_bug("CL19")
 def test_an_older_fork_handler_may_wait_for_a_thread_that_allocates(run_c):
     """A large allocation waits for the fork, with no limit, and the handler for the allocation."""
     source = r"""
@@ -303,6 +311,7 @@ def test_an_older_fork_handler_may_wait_for_a_thread_that_allocates(run_c):
         }
     """
     assert run_c(source, seconds=8, SALTPAN_HEAP="0") == "forked"
+    assert run_c(PAST_THE_LIBRARY + source, seconds=60, SALTPAN_HEAP="0") == "forked"
 
 
 @pytest.mark.parametrize("is_written", [1, 0], ids=["written", "left_alone"])

@@ -9,13 +9,14 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::mem::ManuallyDrop;
-use std::ops::Range;
-use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering};
-use std::sync::{Mutex, MutexGuard, Once, OnceLock};
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, Once, OnceLock, TryLockError};
 
 use crate::fd_table::{Entry, FdTable};
+use crate::fork_gate::{self, Gate, Passage};
 use crate::mapping::{self, Rights};
-use crate::{Error, Result, lock};
+use crate::{Error, Result, background, interposer, lock};
 
 /// What a child must not have.
 pub(crate) struct ForkState {
@@ -34,7 +35,31 @@ pub(crate) enum InChild {
 
 static WITHHELD: Mutex<ForkState> =
     Mutex::new(ForkState { descriptors: FdTable::new(), spans: BTreeMap::new() });
+/// A fork has this in place of the lock on `WITHHELD`.
+static TO_WITHHELD: Gate = Gate::new();
+static TURN: Gate = Gate::new();
 static GENERATION: AtomicU64 = AtomicU64::new(0);
+/// The preloaded library runs the handlers, as the process's oldest.
+static ARE_HANDLERS_OLDEST: AtomicBool = AtomicBool::new(false);
+
+pub(crate) struct LockedState {
+    state: MutexGuard<'static, ForkState>,
+    _passage: Option<Passage>,
+}
+
+impl Deref for LockedState {
+    type Target = ForkState;
+
+    fn deref(&self) -> &ForkState {
+        &self.state
+    }
+}
+
+impl DerefMut for LockedState {
+    fn deref_mut(&mut self) -> &mut ForkState {
+        &mut self.state
+    }
+}
 
 /// Something that a parent prepares just before a fork, and that its child takes over.
 pub(crate) trait Inheritance {
@@ -58,9 +83,9 @@ pub(crate) type Inheritances = Vec<Box<dyn Inheritance>>;
 
 /// What the forking thread has from its first handler to its last.
 struct Forking {
-    state: MutexGuard<'static, ForkState>,
+    passage: Passage,
     inheritances: Inheritances,
-    turn: MutexGuard<'static, ()>,
+    turn: Passage,
     signals: Option<DeferredSignals>,
 }
 
@@ -80,50 +105,90 @@ pub(crate) fn generation() -> u64 {
     GENERATION.load(Ordering::Relaxed)
 }
 
-/// No fork happens while this is held.
-pub(crate) fn fork_state() -> MutexGuard<'static, ForkState> {
+/// No fork happens while this is held. If an overdue one does, its child is stopped.
+pub(crate) fn fork_state() -> LockedState {
     add_handlers();
-    lock(&WITHHELD)
+    let _passage = TO_WITHHELD.enter_unless_overdue();
+    LockedState { state: lock(&WITHHELD), _passage }
 }
 
-/// No fork is even being prepared while this is held.
-pub(crate) fn between_forks() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    lock(&TURN)
+/// No fork is even being prepared while this is held. `None` if one is overdue.
+pub(crate) fn between_forks() -> Option<Passage> {
+    TURN.enter_unless_overdue()
 }
 
 extern "C" fn add_handlers() {
     static HANDLERS: Once = Once::new();
+    extern "C" fn before_unless_oldest() {
+        if !ARE_HANDLERS_OLDEST.load(Ordering::SeqCst) {
+            before();
+        }
+    }
     HANDLERS.call_once(|| {
         // These handlers allocate, so an allocator's must be older. It adds them at its first use.
         drop(std::hint::black_box(Box::new(0)));
         // SAFETY: the handlers are plain functions that last as long as the process.
-        unsafe { libc::pthread_atfork(Some(before), Some(in_parent), Some(in_child)) };
+        unsafe {
+            libc::pthread_atfork(Some(before_unless_oldest), Some(in_parent), Some(in_child))
+        };
     });
 }
 
+/// Has the handlers run nearer to the fork than any other library's, if that can be arranged. Each is
+/// then called twice, and does its work the first time.
+pub(crate) fn make_handlers_oldest() {
+    if interposer::preloaded().is_some_and(|it| (it.add_fork_handlers)(before, in_parent, in_child))
+    {
+        ARE_HANDLERS_OLDEST.store(true, Ordering::SeqCst);
+    }
+}
+
 extern "C" fn before() {
-    let turn = between_forks();
-    let signals = PREPARE.get().map(|_| DeferredSignals::new());
-    let inheritances = PREPARE.get().map_or(Vec::new(), |prepare| prepare());
-    inheritances.iter().for_each(|it| it.before_fork());
-    let state = lock(&WITHHELD);
-    FORKING.set(Some(ManuallyDrop::new(Forking { state, inheritances, turn, signals })));
+    let prepare = || {
+        let turn = TURN.enter();
+        let signals = PREPARE.get().map(|_| DeferredSignals::new());
+        let inheritances = PREPARE.get().map_or(Vec::new(), |prepare| prepare());
+        inheritances.iter().for_each(|it| it.before_fork());
+        let passage = TO_WITHHELD.enter();
+        // A thread may have passed the gate during an earlier fork.
+        drop(lock(&WITHHELD));
+        fork_gate::set_prepared(true);
+        ManuallyDrop::new(Forking { passage, inheritances, turn, signals })
+    };
+    FORKING.set(Some(FORKING.take().unwrap_or_else(prepare)));
 }
 
 extern "C" fn in_parent() {
     let Some(forking) = FORKING.take() else { return };
-    let Forking { state, inheritances, turn, signals } = ManuallyDrop::into_inner(forking);
-    drop(state);
+    let Forking { passage, inheritances, turn, signals } = ManuallyDrop::into_inner(forking);
+    fork_gate::set_prepared(false);
+    drop(passage);
     inheritances.into_iter().for_each(Inheritance::after_fork);
     drop((turn, signals));
 }
 
+/// The state, unless another thread was changing it at an overdue fork.
+fn inherited_state() -> MutexGuard<'static, ForkState> {
+    let cause =
+        "another library's fork handler waited for a thread that allocated or opened a view";
+    let remedy = "start the program with `saltpan exec`, or fork while other threads are idle";
+    let state = match WITHHELD.try_lock() {
+        Ok(state) => state,
+        Err(TryLockError::Poisoned(state)) => state.into_inner(),
+        Err(_) => background::die(&format!("a forked child cannot go on: {cause}; {remedy}")),
+    };
+    if fork_gate::is_overdue() {
+        background::warn(&format!("{cause}, which the child cannot touch; {remedy}"));
+    }
+    state
+}
+
 extern "C" fn in_child() {
-    GENERATION.fetch_add(1, Ordering::Relaxed);
     let Some(forking) = FORKING.take() else { return };
-    let Forking { state: mut fork_state, inheritances, turn, signals } =
-        ManuallyDrop::into_inner(forking);
+    GENERATION.fetch_add(1, Ordering::Relaxed);
+    let Forking { passage, inheritances, turn, signals } = ManuallyDrop::into_inner(forking);
+    let mut fork_state = inherited_state();
+    fork_gate::set_prepared(false);
     let kept: Vec<_> = inheritances.iter().map(|it| it.descriptor()).collect();
     fork_state.descriptors.close_all(&kept);
     for (start, (end, in_child)) in std::mem::take(&mut fork_state.spans) {
@@ -137,7 +202,7 @@ extern "C" fn in_child() {
             }
         };
     }
-    drop((fork_state, turn));
+    drop((fork_state, passage, turn));
     inheritances.into_iter().for_each(Inheritance::take_over);
     drop(signals);
 }

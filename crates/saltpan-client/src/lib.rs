@@ -25,6 +25,7 @@ mod deferral;
 mod descriptor;
 mod fd_table;
 mod fork;
+mod fork_gate;
 mod identity;
 mod interposer;
 mod interrupt;

@@ -45,6 +45,11 @@ pub extern "C" fn start_spilling(spiller: &'static Spiller) {
     }
 }
 
+/// If so, the allocator is the C library's.
+pub fn is_spilling() -> bool {
+    SPILLER.get().is_some()
+}
+
 pub extern "C" fn keep_on_heap(keep: bool) -> bool {
     KEEP_ON_HEAP.replace(keep)
 }

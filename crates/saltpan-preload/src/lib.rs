@@ -13,6 +13,7 @@ mod aio;
 mod bounce;
 mod callers;
 mod client;
+mod fork;
 mod heap;
 mod loaded;
 mod mpi;
@@ -37,6 +38,7 @@ pub static INTERFACE: Interface = Interface {
     keep_on_heap: heap::keep_on_heap,
     is_receiving: mpi::is_receiving,
     keep_fault_handler: signals::keep_fault_handler,
+    add_fork_handlers: fork::add_handlers,
 };
 
 extern "C" fn connect(client: Client) {

@@ -58,7 +58,13 @@ pub struct Interface {
     /// Has the handlers for SIGSEGV that the program sets from now on run behind the client's, which
     /// is about to be installed.
     pub keep_fault_handler: extern "C" fn(),
+    /// Makes these the process's oldest fork handlers, and says whether it could.
+    pub add_fork_handlers:
+        extern "C" fn(before: ForkHandler, in_parent: ForkHandler, in_child: ForkHandler) -> bool,
 }
+
+/// As `pthread_atfork` takes.
+pub type ForkHandler = extern "C" fn();
 
 /// The client's functions for large allocations. None changes `errno` unless it fails.
 #[repr(C)]

@@ -15,7 +15,7 @@ use saltpan_proto::PAGE_BYTES;
 pub use saltpan_proto::preload::LARGE_BYTES;
 
 use crate::view::pins::{discard, pin, unpin};
-use crate::{Pool, Result, deferring_signals, interposer, mapping, preload};
+use crate::{Pool, Result, deferring_signals, fork, interposer, mapping, preload};
 use saltpan_proto::preload::Client;
 
 type Address = *mut c_void;
@@ -28,6 +28,7 @@ pub fn start(pool: &Pool) -> Result<()> {
     interposer::connect(Client { pin, unpin, discard, node_memory_bytes, is_preloaded })?;
     claim::start(pool)?;
     malloc::install();
+    fork::make_handlers_oldest();
     Ok(())
 }
 

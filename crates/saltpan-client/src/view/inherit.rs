@@ -18,6 +18,7 @@ use saltpan_proto::local::{Call, Handle};
 use super::{Backing, Shared};
 use crate::fd_table::Entry;
 use crate::fork::{self, Inheritance, Inheritances, PerProcess};
+use crate::fork_gate::HOLD_LIMIT;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::mapping::{self, Mapping};
 use crate::pager::Paged;
@@ -29,8 +30,6 @@ use crate::{Error, Hints, Opened, Result, TxnId, background, lock, system_error}
 
 /// How long a fork waits for the node.
 const FORK_LIMIT: Duration = Duration::from_secs(60);
-/// How long threads wait for a fork that is prepared, and may itself be waiting for them.
-const HOLD_LIMIT: Duration = Duration::from_secs(5);
 const VERDICT_POLL: Duration = Duration::from_micros(100);
 
 /// This process's paged views, by address.
