@@ -126,6 +126,11 @@ def test_fortran_threads_share_the_module(build, stand_ins):
     assert stand_ins.command("exec", "--node", 0, "--", program).stdout.strip() == "ok"
 
 
+def test_a_fortran_view_may_go_to_an_undefined_pointer(build, stand_ins):
+    program = build("tests/native/undefined.f90", extra=["-fopenmp"])
+    assert stand_ins.command("exec", "--node", 0, "--", program).stdout.strip() == "ok"
+
+
 @pytest.mark.parametrize(("language", "suffix"), [("c", "c"), ("fortran", "f90")])
 def test_the_documents_snippet_runs(build, stand_ins, pool, tmp_path, language, suffix):
     document = (ROOT / "docs/c-and-fortran.md").read_text()

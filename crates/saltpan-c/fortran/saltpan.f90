@@ -52,7 +52,11 @@ module saltpan
 
   ! Points `x` at a range. Its type and rank must be the array's, and its bounds start at 1.
   interface saltpan_view
-    module procedure view_real32, view_real64, view_int8, view_int32, view_int64
+    module procedure view_f4_1, view_f4_2, view_f4_3, view_f4_4, view_f4_5, view_f4_6, view_f4_7
+    module procedure view_f8_1, view_f8_2, view_f8_3, view_f8_4, view_f8_5, view_f8_6, view_f8_7
+    module procedure view_i1_1, view_i1_2, view_i1_3, view_i1_4, view_i1_5, view_i1_6, view_i1_7
+    module procedure view_i4_1, view_i4_2, view_i4_3, view_i4_4, view_i4_5, view_i4_6, view_i4_7
+    module procedure view_i8_1, view_i8_2, view_i8_3, view_i8_4, view_i8_5, view_i8_6, view_i8_7
   end interface
 
   integer, parameter :: reading = 0, writing = 1, updating = 2, appending = 3
@@ -318,35 +322,7 @@ contains
     viewed = code == saltpan_ok
   end function
 
-  subroutine view_real32(txn, range, x, stat)
-    real(real32), pointer, intent(out) :: x(..)
-    character(*), parameter :: dtype = "f4"
-    include "saltpan_view.inc"
-  end subroutine
-
-  subroutine view_real64(txn, range, x, stat)
-    real(real64), pointer, intent(out) :: x(..)
-    character(*), parameter :: dtype = "f8"
-    include "saltpan_view.inc"
-  end subroutine
-
-  subroutine view_int8(txn, range, x, stat)
-    integer(int8), pointer, intent(out) :: x(..)
-    character(*), parameter :: dtype = "i1"
-    include "saltpan_view.inc"
-  end subroutine
-
-  subroutine view_int32(txn, range, x, stat)
-    integer(int32), pointer, intent(out) :: x(..)
-    character(*), parameter :: dtype = "i4"
-    include "saltpan_view.inc"
-  end subroutine
-
-  subroutine view_int64(txn, range, x, stat)
-    integer(int64), pointer, intent(out) :: x(..)
-    character(*), parameter :: dtype = "i8"
-    include "saltpan_view.inc"
-  end subroutine
+  include "saltpan_ranks.inc"
 
   ! Copies and pins take an offset and a length in bytes, within the packed range.
   subroutine saltpan_copy_out(txn, range, offset, to, bytes, stat)
