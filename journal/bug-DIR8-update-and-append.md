@@ -9,16 +9,9 @@ The result, `[0, 100, 1]`, is that of no serial order. On an empty array `update
 directory refuses the commit if that length has changed. A batch keeps the lengths of its parts, and is checked when it is published; no append
 can land on its arrays from then on.
 
-One case still commits: the transaction appends nothing, its rows have not moved, and it writes that very array. That is
-`with a.update() as y: y += 1` beside a model that appends. It held its locks from its grant to its commit, so among writers it has its place in the
-order at its grant, before the append. A reader in between sees the new rows and the old values, as it would if the index had been `[:n]`.
-To hide that, the append would have to wait, or the reader, or the update would be refused for as long as the model runs. The first two
-break other promises, and the third refuses ordinary work. So this stays open, as DIR13.
-
-A batch takes its locks part by part, so it has that place only if the array still had the same length at its last part's grant. Without this
-condition, one part missed an appended row while a later part saw what had been committed with it. If that length is no longer known, the batch is refused.
+At first an update in place still committed, which was [DIR13](bug-DIR13-update-beside-an-append.md).
 
 **Cost.** A transaction that depends on a length can be `Refused` with no fault, and must be run again. Records have one more field, and batches two.
 
-**Tests.** In `tests/regressions/test_directory.py`: `test_transactions_that_update_all_that_they_depend_on_are_serializable` and the seven after it,
-of which three show what is not refused. `lengths.rs` checks which indexes are reported.
+**Tests.** In `tests/regressions/test_directory.py`: `test_transactions_that_update_all_that_they_depend_on_are_serializable` and those after it,
+of which some show what is not refused. `lengths.rs` checks which indexes are reported.

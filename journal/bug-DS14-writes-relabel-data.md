@@ -8,7 +8,7 @@ appended to dates, read back as a day in 2025.
 **Fix.** Every coordinate that the write would leave in place is compared. A lone 0 is a label, unless it is out of order and the
 new label puts the whole coordinate in order. Numbers go into times only with their units. A region changes written labels of a
 coordinate that is no index only together with all the variables that it labels. In such a coordinate of integers, the directory
-is asked whether a 0 was written. It cannot tell for a long run of zeros in an array that has been resized, which is DS42 and open.
+is [asked whether a 0 was written](bug-DS42-long-runs-of-zeros.md).
 
 **Tests.** `test_datasets.py`: `a_write_with_other_coordinates_*`, `a_region_at_the_label_zero_*`, `plain_numbers_*`.
 `test_files.py`: `a_lone_zero_*`, `regions_fill_in_*`, `undecoded_times_*`, `a_region_of_one_variable_*`,

@@ -11,4 +11,4 @@
 **Cost.** Files whose only time variable repeats now need `--allow-repeats`. See also [one commit](one-commit.md#what-it-cost).
 
 **Also.** Without times, an import's receipt vouched for any rows in its place, so files that had been cut off again were skipped. The values are now compared, and if they
-differ the run raises once. Test: `test_repeats.py::a_receipt_does_not_vouch_for_other_rows_in_the_same_place`. A kill after the receipt is deleted is DS41, which is open.
+differ the run raises once. Test: `test_repeats.py::a_receipt_does_not_vouch_for_other_rows_in_the_same_place`. A kill after the receipt is deleted is [DS41](bug-DS41-import-killed-as-it-ends.md).

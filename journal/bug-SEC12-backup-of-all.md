@@ -11,5 +11,5 @@ The manifest names what was left out, and a restore warns of it. A name whose ar
 
 **Tests.** The two on backups in `regressions/test_security.py`, and `test_a_backup_says_what_it_left_out_*`, `test_a_restore_names_*` and `test_an_operator_backs_up_*` in `regressions/test_strangers.py`.
 
-**Cost.** Another user's very sparse array has to be backed up by its own name or its dataset's, and until it goes the backup of all exits with 1. The open bug SEC22 is another way to
-stop that backup: a snapshot copies every array's attributes, and one user may have more of those than there is room to copy.
+**Cost.** Another user's very sparse array has to be backed up by its own name or its dataset's, and until it goes the backup of all exits with 1. [SEC22](bug-SEC22-room-for-a-backup.md) was another way to
+stop that backup.

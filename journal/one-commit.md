@@ -34,7 +34,7 @@ A revision can make a *receipt*: an empty array under `.staging/`, kept for a da
 - The delayed chunks of new variables commit one by one, each only while the receipt is absent. The last task makes it.
 - The chunks of a hidden array commit only while it has its hidden name.
 - An appending import deletes its receipt as its very last step, since importing the same files again may be meant. A run that finds one checks that the steps are still there,
-  warns, and adds nothing. A process that is killed after that step cannot be told from one that exited, so files without times are then appended again (DS41, open).
+  warns, and adds nothing. A process that is killed after that step cannot be told from one that exited, so [a record stays](bug-DS41-import-killed-as-it-ends.md).
 
 ## Checks
 

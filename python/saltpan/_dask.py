@@ -1,12 +1,16 @@
-"""Letting a Dask computation outlive the node of one of its workers."""
+"""Letting a Dask computation outlive the node of one of its workers, and wait for locks."""
 
 import contextlib
 import sys
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar
 
 from saltpan._client import Client
 from saltpan.errors import OutcomeUnknown, Refused, Unavailable
+
+Begun = TypeVar("Begun")
+
+_HOLD_THREAD_S = 1
 
 
 @contextlib.contextmanager
@@ -29,6 +33,22 @@ def moving_off_a_dead_node(pool: Client) -> Iterator[None]:
         print(f"saltpan: closing this Dask worker: {error}", file=sys.stderr)
         worker.loop.add_callback(worker.close, executor_wait=False, reason="saltpan-node-gone")
         raise distributed.Reschedule from error
+
+
+def without_holding_a_thread(
+    begin: Callable[[float | None], Begun], timeout: float | None
+) -> Begun:
+    """Call `begin` with a timeout for its locks. A task that must wait gives its thread back.
+
+    The holder of those locks may be waiting for tasks of its own, which need a thread.
+    """
+    if _current_worker() is None or (timeout is not None and timeout <= _HOLD_THREAD_S):
+        return begin(timeout)
+    with contextlib.suppress(Unavailable):
+        return begin(_HOLD_THREAD_S)
+    with contextlib.suppress(AttributeError, KeyError):  # This thread is not one of the pool's.
+        sys.modules["distributed"].secede()
+    return begin(None if timeout is None else timeout - _HOLD_THREAD_S)
 
 
 def _current_worker() -> Any:

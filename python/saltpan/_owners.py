@@ -1,7 +1,8 @@
 """Whose arrays under a name are the dataset, given that anyone can make an array under any name.
 
 An owner *trusts* the operators, whoever may write one of their arrays there, and the colleagues
-whose dataset they have added to, which their own arrays record under "joins". Trust passes on.
+whose dataset they have added to, or who have added to theirs. Their own arrays record those under
+"joins". Trust passes on.
 Only what is trusted already is asked, so nothing that a stranger says or sets can let them in.
 
 A user with arrays under the name takes those that they trust; the others are *strangers*. Any other
@@ -142,6 +143,22 @@ def colleagues(pool: Client, dataset: Infos, *, is_replaced: bool) -> list[int]:
         owners = {it.owner for it in known if is_shared(it)}
     is_newcomer = all(it.owner != os.geteuid() for it in known)
     return [] if is_newcomer and _doubt(pool, known, owners) else sorted(owners - {os.geteuid()})
+
+
+def join(pool: Client, dataset: Infos, owners: Container[int]) -> None:
+    """Note in these colleagues' shared arrays that the caller adds to their dataset.
+
+    Only a user who may write an array can do that, and the note outlasts that right.
+    """
+
+    def note(attrs: dict[str, Any]) -> None:
+        layout = attrs.setdefault(LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
+        layout["joins"] = sorted({*layout.get("joins", ()), os.geteuid()})
+
+    for each in () if is_operator(pool) else dataset:
+        if each.owner in owners and is_shared(each) and os.geteuid() not in _joined(pool, each):
+            with contextlib.suppress(NotFound):
+                Array(pool, each)._edit_attrs(note)
 
 
 def replaceable(pool: Any, name: str, root: str) -> list[_native.ArrayInfo]:

@@ -1,6 +1,9 @@
-"""Keeps a restore from giving other coordinates to the newer variables that it leaves."""
+"""Keeps a restore, and the regions that are written after it, from changing labels."""
 
-from collections.abc import Mapping
+import json
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 import numpy as np
 
@@ -12,6 +15,26 @@ from saltpan.errors import NotFound, PermissionDenied, RangeLost
 from saltpan.pool import Pool
 
 _MEANING = ("units", "calendar", "scale_factor", "add_offset")
+_COORDINATES = re.compile(r'"coordinates": ("(?:[^"\\]|\\.)*")')
+_MOST_LABEL_BYTES = 64 << 30
+
+
+def write_zeros(infos: Sequence[Any], copies: Sequence[Array]) -> None:
+    """A restore passes over runs of zeros. In a coordinate they must count as labels afterwards."""
+    texts = {text for info in infos for text in _COORDINATES.findall(info.attrs)}
+    listed = {name.rpartition("/")[2] for text in texts for name in _words(text)}
+    for info, copy in zip(infos, copies, strict=True):
+        is_label = info.name.rpartition("/")[2] in listed and copy.dtype.kind in "iuf"
+        if is_label and not any(info.fill) and 0 < copy.nbytes <= _MOST_LABEL_BYTES:
+            with copy.write():
+                pass
+
+
+def _words(text: str) -> list[str]:
+    try:
+        return str(json.loads(text)).split()
+    except ValueError:  # Any program can write attributes.
+        return []
 
 
 def check(pool: Pool, restored: Mapping[str, Array]) -> None:

@@ -9,7 +9,7 @@ import operator
 import os
 import pwd
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 from numbers import Number
 from types import SimpleNamespace
@@ -40,11 +40,11 @@ LAYOUT_KEY = "_SALTPAN"
 
 
 class Pin:
-    """A version that a snapshot's arrays share, and the transaction that keeps it, if any."""
+    """A version that a snapshot's arrays share, and the transactions that keep it, if any."""
 
-    def __init__(self, version: int, transaction: _native.Transaction | None = None) -> None:
+    def __init__(self, version: int, transactions: Sequence[_native.Transaction] = ()) -> None:
         self.version = version
-        self.transaction = transaction
+        self.transactions = transactions
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Pin, (self.version,)
@@ -428,6 +428,12 @@ class Array:
                 raise
             return False
         return True
+
+    def _is_written(self, index: Any) -> bool:
+        """Whether any of a range has been written, if only with zeros."""
+        return self._client._connection().is_written(
+            self._id, _indexing.parse(index, self.ndim).axes
+        )
 
     def _set_access(self, **access: int | None) -> None:
         revision = Revision(self._client)

@@ -48,6 +48,9 @@ def _parser() -> argparse.ArgumentParser:
         "--along", metavar="DIM", help="join the files, in order, along this dimension"
     )
     load.add_argument("--append", action="store_true", help="add them to the end of NAME")
+    load.add_argument(
+        "--start", type=int, metavar="STEP", help="with --append, the length that NAME must have"
+    )
     for flag, text in {
         "--drop": "leave this variable out",
         "--recode": "with --append, rewrite this stored variable in a type that holds both",
@@ -179,7 +182,7 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     for variable, name, value in args.attr:
         options["attrs"][variable][name] = value
     if args.along:
-        flags = ("along", "append", "recode", "lossy", "allow_repeats", "helper")
+        flags = ("along", "append", "start", "recode", "lossy", "allow_repeats", "helper")
         options |= {flag: getattr(args, flag) for flag in flags}
         most = min(len(files) // _FILES_FOR_A_PROCESS, process_limit_bytes() // _PROCESS_BYTES)
         with contextlib.ExitStack() as stack:
@@ -193,7 +196,7 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
                 signal.signal(ending, signal.SIG_IGN)
         if args.helper:
             return "helped"
-    elif len(files) > 1 or args.append:
+    elif len(files) > 1 or args.append or args.start is not None:
         raise ValueError("say which dimension to join along, such as `--along time`")
     else:
         names = transfer.import_dataset(pool, files[0], args.name, **options)

@@ -214,6 +214,7 @@ def _restoring(
                 "fill": [*info.fill],
             }
             arrays.append(Array(pool, pool._connection().create(json.dumps(spec), 0o600)))
+        _relabelling.write_zeros(infos, arrays)
         yield arrays
         with pool.open(stage.lockfile).read().copying() as look:
             checked_at = look.version

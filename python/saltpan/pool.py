@@ -32,6 +32,7 @@ STAGING_PREFIX = ".staging"
 
 _SNAPSHOT_TIMEOUT_S = 60
 _SNAPSHOT_ATTEMPTS = 8
+_PINNED_AT_ONCE = 2048
 _TORN = "keep changing to be listed"
 """In the error of crates/saltpan-client/src/listing.rs."""
 _PASSING_PREFIX = ".passing"
@@ -251,7 +252,7 @@ class Pool(Client):
             return None
         ranges = [Array(self, info)._nothing() for info in listed]
         transaction = self._connection().begin(ranges, at, None)
-        pin = Pin(transaction.version, transaction)
+        pin = Pin(transaction.version, [transaction])
         return Snapshot(self, None, pin, transaction.describe([*listed]))
 
     def _pin_readable(
@@ -260,12 +261,33 @@ class Pool(Client):
         """Strangers' arrays that are closed, or too many, do not keep a user from their own."""
         try:
             return self._pin(listed, at)
-        except (PermissionDenied, ValueError):
-            strangers = _owners.strangers(self, listed)
-            if not (prefix.strip("/") and strangers) or _owners.is_operator(self):
+        except (PermissionDenied, Unavailable, ValueError) as error:
+            if isinstance(error, Unavailable) and len(listed) <= _PINNED_AT_ONCE:
                 raise
-        _owners.warn_of(strangers)
-        return self._pin(_owners.without_strangers(self, listed), at)
+            strangers = _owners.strangers(self, listed)
+            if prefix.strip("/") and strangers and not _owners.is_operator(self):
+                _owners.warn_of(strangers)
+                return self._pin_readable(prefix, _owners.without_strangers(self, listed), at)
+            if isinstance(error, PermissionDenied):
+                raise
+        return self._pin_many(listed, at)
+
+    def _pin_many(self, listed: Sequence[_native.ArrayInfo], at: int | None) -> Snapshot:
+        """They are too many for one transaction. A batch keeps its version of any number."""
+        connection, described = self._connection(), []
+        kept = [connection.batch()] if at is None else []
+        version = kept[0].version if at is None else at
+        with contextlib.ExitStack() as on_error:
+            on_error.callback(kept.clear)  # A traceback would keep them.
+            for start in range(0, len(listed), _PINNED_AT_ONCE):
+                part = [*listed[start : start + _PINNED_AT_ONCE]]
+                ranges = [Array(self, info)._nothing() for info in part]
+                kept.append(connection.begin(ranges, version, None))
+                described += kept[-1].describe(part)
+                if at is None:
+                    kept.pop()
+            on_error.pop_all()
+        return Snapshot(self, None, Pin(version, kept), described)
 
     def _snapshot_through_log(self, prefix: str, owners: Collection[int] | None) -> Snapshot | None:
         """A named snapshot is made in one log entry, so no other change can hold it up."""

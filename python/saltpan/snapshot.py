@@ -61,7 +61,7 @@ class Snapshot(Mapping[str, Array]):
 
     def close(self) -> None:
         """Let a nameless snapshot's version go."""
-        self._pin.transaction = None
+        self._pin.transactions = ()
 
     def __enter__(self) -> Self:
         return self

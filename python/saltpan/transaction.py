@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from saltpan import _native
 from saltpan._client import Client
+from saltpan._dask import without_holding_a_thread
 from saltpan._indexing import Axis, Index
 from saltpan.errors import Unavailable
 
@@ -242,9 +243,12 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self._begun, self._result = None, CommitResult()
         connection = self._pool._connection()
         at = next(iter(versions), None)
-        native = connection.begin(
-            self._ranges, at, self._timeout, self._batch, self._may_defer_lock
-        )
+
+        def begin(timeout: float | None) -> _native.Transaction:
+            return connection.begin(self._ranges, at, timeout, self._batch, self._may_defer_lock)
+
+        locks = any(each.intent in ("write", "update") for each in self._ranges)
+        native = without_holding_a_thread(begin, self._timeout) if locks else begin(self._timeout)
         try:
             self._begun = native.id, native.version, native.shapes
             self._open = _Open(native, connection)

@@ -456,7 +456,6 @@ def two_workers(stand_ins, threads):
 
 @pytest.mark.parametrize("count", [2, 6], ids=["control", "more than threads"])
 @pytest.mark.parametrize("kind", ["appends", "overlapping regions"])
-@pytest.mark.open_bug("DS16")
 def test_delayed_writes_that_are_computed_together_end(stand_ins, pool, kind, count):
     """One task holds the lock and waits for its chunks. The others take every thread to wait."""
     write_dataset(rows(0, 2), "d", pool=pool)

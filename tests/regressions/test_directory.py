@@ -363,7 +363,7 @@ def test_a_batch_is_refused_if_its_last_row_is_no_longer_the_last(pool, in_one_p
 
 
 @pytest.mark.parametrize("in_batch", [False, True])
-@pytest.mark.parametrize("index", [np.s_[...], np.s_[0:], np.s_[:2], np.s_[:9]], ids=str)
+@pytest.mark.parametrize("index", [np.s_[:2], np.s_[0:2]], ids=str)
 def test_an_update_in_place_commits_beside_an_append(pool, index, in_batch):
     a = pool.create("a", 2, "i8")
     with pool.batch() if in_batch else contextlib.nullcontext() as batch:
@@ -371,6 +371,21 @@ def test_an_update_in_place_commits_beside_an_append(pool, index, in_batch):
             y += 1
             _grow(pool, "a")
     assert a[:].tolist() == [1, 1, 100]
+
+
+@pytest.mark.parametrize("in_batch", [False, True])
+@pytest.mark.parametrize("index", [np.s_[...], np.s_[0:], np.s_[:9]], ids=str)
+def test_an_update_that_is_open_at_the_end_is_refused_beside_an_append(pool, index, in_batch):
+    a = pool.create("a", 2, "i8")
+    with pytest.raises(saltpan.Refused, match="a stop"):  # noqa: PT012
+        with pool.batch() if in_batch else contextlib.nullcontext() as batch:
+            with pool.transaction(a.update(index), batch=batch) as (y,):
+                y += 1
+                _grow(pool, "a")
+    assert a[:].tolist() == [0, 0, 100]
+    with a.update(index) as y:
+        y += 1
+    assert a[:].tolist() == [1, 1, 101]
 
 
 def test_a_batch_does_not_come_both_before_an_append_and_after_it(pool):
@@ -390,17 +405,16 @@ def test_a_batch_that_has_all_its_locks_commits_beside_an_append(pool):
     a = pool.create("a", (1, 2), "i8")
     with pool.batch() as batch:
         for column in range(2):
-            with pool.transaction(a.update(np.s_[:, column]), batch=batch) as (y,):
+            with pool.transaction(a.update(np.s_[:1, column]), batch=batch) as (y,):
                 y += 1
         _grow(pool, "a")
     assert a[:].tolist() == [[1, 1], [100, 100]]
 
 
-@pytest.mark.open_bug("DIR13", strict=True)
 def test_a_reader_agrees_with_the_order_of_an_update_in_place_and_an_append(pool):
     """The update leaves the new row alone, so it came first. Yet a reader saw the row without it."""
     a = pool.create("a", 1, "i8")
-    with a.update() as y:
+    with contextlib.suppress(saltpan.Refused), a.update() as y:
         y += 1
         _grow(pool, "a")
         between = a[:].tolist()

@@ -132,11 +132,42 @@ def test_a_receipt_does_not_vouch_for_other_rows_in_the_same_place(pool, tmp_pat
     assert values(pool) == [1, 3, 2]
 
 
-@pytest.mark.open_bug("DS41")
 def test_an_import_that_is_killed_as_it_exits_appends_once(pool, tmp_path, monkeypatch):
     append_and_die(pool, path := tmp_path / "more.nc", monkeypatch, has_receipt=False)
     with contextlib.suppress(ValueError):
         append_file(pool, path)
+    assert values(pool) == [1, 2]
+
+
+@pytest.mark.parametrize("has_times", [False, True])
+def test_files_are_appended_again_only_when_that_is_meant(stand_ins, pool, tmp_path, has_times):
+    """A command that has ended cannot be told from one that was killed as it ended."""
+
+    def run(*flags):
+        command = ["import", tmp_path / "more.nc", "d", "--along=time", "--append", *flags]
+        return stand_ins.command(*command, *["--allow-repeats"] * has_times, check=False)
+
+    more = rows(2).assign_coords({"time": [0]} if has_times else {})
+    write_dataset(more, "d", pool=pool)
+    more.to_netcdf(tmp_path / "more.nc")
+    assert run().returncode == 0
+    assert "`--start 2`" in run().stderr
+    assert [run("--start=2").returncode for _ in range(2)] == [0, 1]
+    assert values(pool) == [2, 2, 2]
+
+
+def test_a_program_appends_the_same_file_as_often_as_it_likes(pool, tmp_path):
+    write_dataset(rows(1), "d", pool=pool)
+    rows(2).to_netcdf(path := tmp_path / "more.nc")
+    for _ in range(3):
+        append_file(pool, path)
+    assert values(pool) == [1, 2, 2, 2]
+
+
+def test_files_that_were_cut_off_are_appended_again(pool, tmp_path, monkeypatch):
+    append_and_die(pool, path := tmp_path / "more.nc", monkeypatch, has_receipt=False)
+    housekeeping.truncate(pool, "d", 1, along="time")
+    append_file(pool, path)
     assert values(pool) == [1, 2]
 
 
@@ -192,9 +223,7 @@ def test_a_region_does_not_relabel_a_zero_in_a_partly_written_coordinate(pool, f
     assert values(pool, "d/lon") == [0, 20, 30, 0]
 
 
-@pytest.mark.parametrize(
-    "is_appended", [False, pytest.param(True, marks=pytest.mark.open_bug("DS42"))]
-)
+@pytest.mark.parametrize("is_appended", [False, True])
 def test_a_region_does_not_relabel_a_long_run_of_zeros(pool, is_appended):
     """Such a run takes no flash."""
     zeros = ("x", np.zeros(1 << 20, "i4"))
@@ -204,6 +233,34 @@ def test_a_region_does_not_relabel_a_long_run_of_zeros(pool, is_appended):
     part = stored[["u"]].isel(x=[0]).assign_coords(zone=("x", [1]))
     with pytest.raises(ValueError, match="'zone'"):
         write_dataset(part, "d", region={"x": slice(1)}, pool=pool)
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+def test_a_region_does_not_relabel_restored_zeros(pool, tmp_path, source):
+    zeros = ("x", np.zeros(1 << 16, "i4"))
+    write_dataset(stored := xr.Dataset({"u": zeros, "v": zeros}, {"zone": zeros}), "d", pool=pool)
+    if source == "snapshot":
+        pool.create_snapshot("s")
+        housekeeping.restore_snapshot(pool, "s")
+    else:
+        housekeeping.back_up(pool, "d", tmp_path / "backup")
+        housekeeping.restore_backup(pool, tmp_path / "backup", overwrite=True)
+    part = stored[["u"]].isel(x=[0]).assign_coords(zone=("x", [1]))
+    with pytest.raises(ValueError, match="'zone'"):
+        write_dataset(part, "d", region={"x": slice(1)}, pool=pool)
+
+
+def test_a_region_fills_in_labels_where_zeros_were_cut_off(pool):
+    zeros = ("x", np.zeros(1 << 16, "i4"))
+    write_dataset(stored := xr.Dataset({"u": zeros, "v": zeros}, {"zone": zeros}), "d", pool=pool)
+    for length in (1 << 15, 1 << 14):
+        housekeeping.truncate(pool, "d", length, along="x")
+    write_dataset(stored.chunk(), "d", append_dim="x", template=True, pool=pool)
+    part = stored[["u"]].assign_coords(zone=stored.zone + 1)
+    write_dataset(part, "d", region={"x": slice(1 << 14, None)}, pool=pool)
+    assert pool.open("d/zone")[:].sum() == 1 << 16
+    with pytest.raises(ValueError, match="'zone'"):
+        write_dataset(part.isel(x=[0]), "d", region={"x": slice(1)}, pool=pool)
 
 
 @pytest.mark.parametrize("mark", [{}, {"_FillValue": -1}], ids=["unmarked", "marked"])

@@ -3,7 +3,6 @@
 import contextlib
 
 import numpy as np
-import pytest
 import xarray as xr
 
 import saltpan
@@ -55,7 +54,6 @@ def test_a_batch_that_began_during_a_save_does_not_read_the_unfilled_array(pool,
     assert seen in ([], [1], [2])
 
 
-@pytest.mark.open_bug("DS44")
 def test_a_read_at_a_version_from_during_a_restore_does_not_see_the_unfilled_array(
     pool, monkeypatch
 ):
@@ -78,3 +76,12 @@ def test_a_read_at_a_version_from_during_a_restore_does_not_see_the_unfilled_arr
             seen = then[:].tolist()
 
     assert seen in ([], [1], [2])
+
+
+def test_a_snapshot_stays_readable_after_its_array_has_had_a_hidden_name(pool):
+    pool.create("a", 1)[:] = 1
+    snapshot = pool.create_snapshot("before")
+    with _staging.stage(pool, "a") as stage:
+        pool.rename({"a": stage.root})
+        pool.rename({stage.root: "a"})
+    assert snapshot["a"][:].tolist() == [1]

@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -302,7 +303,6 @@ def test_a_truncation_names_the_arrays_that_it_leaves_longer(be):
             housekeeping.truncate(pool, "d", 1, along="depth")
 
 
-@pytest.mark.open_bug("DS39", strict=True)
 def test_a_shared_dataset_that_is_made_read_only_keeps_its_colleagues_variables(be):
     share(be)
     with be(COLLEAGUE) as pool:
@@ -312,6 +312,21 @@ def test_a_shared_dataset_that_is_made_read_only_keeps_its_colleagues_variables(
     for uid in (OWNER, READER):
         with be(uid) as pool:
             assert sorted(opened(pool)) == ["salt", "temp"]
+
+
+def test_a_colleagues_variables_stay_when_the_dataset_is_closed_moved_and_restored(be):
+    share(be)
+    with be(COLLEAGUE) as pool:
+        write_dataset(OCEAN, "d", group="forecast", pool=pool)
+    with be(OWNER) as pool:
+        write_dataset(xr.Dataset(attrs={"title": "final"}), "d", mode="a", pool=pool)
+        pool.chmod("d/temp", 0o444)
+    with be(0) as pool:
+        pool.move("d", "e")
+        pool.create_snapshot("s", "e")
+        housekeeping.restore_snapshot(pool, "s")
+    with be(READER) as pool:
+        assert sorted(opened(pool, "e")) == ["forecast/temp", "temp"]
 
 
 @pytest.mark.open_bug("SEC21", strict=True)
@@ -372,7 +387,6 @@ def test_a_reader_restores_no_copy_of_a_dataset_that_has_a_strangers_array(be):
             housekeeping.restore_snapshot(pool, "mixed", "all/d", to="second")
 
 
-@pytest.mark.open_bug("SEC22", strict=True)
 def test_one_users_attributes_leave_room_for_the_snapshot_of_a_backup(start_pool, second_user):
     """A snapshot has a copy of them, and the user's share is more than half of the room."""
     stand_ins = start_pool(1)
@@ -384,3 +398,22 @@ def test_one_users_attributes_leave_room_for_the_snapshot_of_a_backup(start_pool
     """
     stand_ins.run(0, code, uid=second_user)
     stand_ins.command("snapshot", "create", "nightly", "/")
+    stand_ins.run(0, "pool.create('more', 1, attrs={'a': 'x' * 900_000})", uid=second_user + 1)
+
+
+def test_a_backup_needs_no_named_snapshot_for_more_arrays_than_a_transaction_has(
+    start_pool, tmp_path, monkeypatch
+):
+    pool = start_pool(1).connect(0)
+    with ThreadPoolExecutor(16) as threads:
+        arrays = list(threads.map(lambda n: pool.create(f"{n:05}", 1, "u1"), range(16_400)))
+    arrays[-1][:] = 1
+
+    def save_the_last(fixed, *_, **__):
+        arrays[-1][:] = 2
+        return [{"count": len(fixed), "value": int(fixed[-1][0])}], {}
+
+    monkeypatch.setattr(_backups, "save_all", save_the_last)
+    housekeeping.back_up(pool, "", tmp_path / "backup")
+    manifest = json.loads((tmp_path / "backup/manifest.json").read_text())
+    assert manifest["arrays"] == [{"count": 16_400, "value": 1}]

@@ -238,6 +238,12 @@ impl Pool {
         unpack!(reply, Reply::Version(version) => version)
     }
 
+    /// Whether any byte of a range has been written, if only with a zero. It may say yes wrongly.
+    #[doc(hidden)]
+    pub fn is_written(&self, array: ArrayId, index: Index) -> Result<bool> {
+        unpack!(self.call(Call::Written { array, index })?, Reply::Written(answer) => answer)
+    }
+
     /// Begins a transaction: takes all of its locks at once, and pins one version for all ranges.
     pub fn begin(
         &self,
@@ -352,9 +358,16 @@ pub fn default_mode() -> u16 {
 fn is_stranger(other: &ArrayInfo, own: &[ArrayInfo]) -> bool {
     let is_shared = |it: &ArrayInfo| {
         let write_bit = if it.access.group == other.access.group { 0o020 } else { 0o002 };
-        it.access.mode & write_bit != 0 || it.spec.attrs.contains("\"joins\": [")
+        it.access.mode & write_bit != 0 || joins(it, other.access.owner)
     };
     other.access.owner != 0 && !own.iter().any(is_shared)
+}
+
+/// Whether an array's attributes name a user as a colleague.
+fn joins(array: &ArrayInfo, uid: u32) -> bool {
+    let lists = array.spec.attrs.split("\"joins\": [").skip(1);
+    let mut uids = lists.flat_map(|rest| rest.split(']').take(1)).flat_map(|list| list.split(','));
+    uids.any(|text| text.trim().parse() == Ok(uid))
 }
 
 fn thread_id() -> u64 {

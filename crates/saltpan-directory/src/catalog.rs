@@ -18,7 +18,7 @@ pub(crate) struct Catalog {
     /// What the snapshots add to the directory's footprint.
     pub snapshot_bytes: u64,
     stamps: BTreeMap<u64, Version>,
-    /// The users who have created arrays as operators. Only `status` needs to know.
+    /// The users who have created arrays or snapshots as operators.
     pub operators: BTreeSet<u32>,
 }
 

@@ -46,6 +46,7 @@ impl<'de> Deserialize<'de> for Directory {
         let mut directory = Self::deserialize(deserializer)?;
         // A snapshot has the failure domains only in the membership.
         directory.series.set_liveness(directory.nodes.liveness());
+        directory.arrays.count_copies();
         Ok(directory)
     }
 }
@@ -100,6 +101,7 @@ impl Directory {
             catalog: &self.catalog,
             arrays: &self.arrays,
             series: &self.series,
+            added_to_backup: (!self.replays_format_4).then_some(0),
         }
     }
 

@@ -55,6 +55,11 @@ pub(crate) fn weight_of_array(spec: &ArraySpec, attrs: &str) -> u64 {
     ARRAY_BYTES + weight_of_texts(spec, attrs)
 }
 
+/// What an array adds to a snapshot.
+pub(crate) fn weight_of_copy(spec: &ArraySpec, attrs: &str) -> u64 {
+    ARRAY_IN_SNAPSHOT_BYTES + weight_of_texts(spec, attrs)
+}
+
 pub(crate) fn weight_of_snapshot(snapshot: &SnapshotInfo) -> u64 {
     let specs = snapshot.arrays.iter().map(|array| &array.spec);
     weight_of_snapshot_of(&snapshot.name, specs.map(|spec| (spec, &*spec.attrs)))
@@ -65,6 +70,6 @@ pub(crate) fn weight_of_snapshot_of<'a>(
     name: &str,
     arrays: impl Iterator<Item = (&'a ArraySpec, &'a str)>,
 ) -> u64 {
-    let arrays = arrays.map(|(spec, attrs)| ARRAY_IN_SNAPSHOT_BYTES + weight_of_texts(spec, attrs));
+    let arrays = arrays.map(|(spec, attrs)| weight_of_copy(spec, attrs));
     ARRAY_IN_SNAPSHOT_BYTES + weight_of_text(name) + arrays.sum::<u64>()
 }

@@ -26,6 +26,9 @@ use crate::programs::Programs;
 use crate::shards::{PeerHandler, peer};
 use crate::{BeginRequest, Config, Transaction, maintenance, status, transaction};
 
+/// How often a question is asked again while a batch is being published.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
 /// One node's part in the pool. Clones share it.
 #[derive(Clone)]
 pub struct Engine(Arc<Node>);
@@ -283,12 +286,25 @@ impl Engine {
         index: Index,
         since: Version,
     ) -> Result<Option<Version>> {
-        const LOOK_EVERY: Duration = Duration::from_millis(5);
         let query = Query::Changed { user: user.clone(), array, index, since };
         loop {
             match self.0.ask(query.clone()).await? {
                 Answer::Pending => return Ok(None),
                 Answer::Changed(version) => return Ok(Some(version)),
+                Answer::Publishing => tokio::time::sleep(LOOK_EVERY).await,
+                other => return Err(unexpected(other)),
+            }
+        }
+    }
+
+    /// Whether any byte of a range has been written, if only with a zero. It may say yes wrongly.
+    pub async fn is_written(&self, user: &User, array: ArrayId, index: Index) -> Result<bool> {
+        check_ranges([&Declared { array, intent: Intent::Read(index.clone()) }].into_iter())?;
+        let _place = self.0.waiting.enter(user.uid)?;
+        let query = Query::Written { user: user.clone(), array, index };
+        loop {
+            match self.0.ask(query.clone()).await? {
+                Answer::Written(is_written) => return Ok(is_written),
                 Answer::Publishing => tokio::time::sleep(LOOK_EVERY).await,
                 other => return Err(unexpected(other)),
             }

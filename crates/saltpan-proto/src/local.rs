@@ -220,6 +220,8 @@ pub enum Call {
     Locks { from: LockCursor },
     /// `Commit`, with a revision in the same log entry. Not for a batch's part.
     CommitRevised { txn: Handle, within_ms: u64, revision: Box<Revision> },
+    /// Whether any byte of a range has been written, if only with a zero. Answers `Written`.
+    Written { array: ArrayId, index: Index },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -288,4 +290,5 @@ pub enum Reply {
         spare_bytes: u64,
     },
     Locks(LockPage),
+    Written(bool),
 }

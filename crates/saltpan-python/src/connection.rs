@@ -118,6 +118,10 @@ impl Connection {
         Ok(waiting(py, wait)?.0)
     }
 
+    fn is_written(&self, py: Python<'_>, array: u64, axes: Vec<AxisArg>) -> PyResult<bool> {
+        waiting(py, || self.pool.is_written(ArrayId(array), index(axes)))
+    }
+
     /// Opens a batch, which ends as a transaction does.
     fn batch(&self, py: Python<'_>) -> PyResult<Transaction> {
         waiting(py, || self.pool.batch()).map(|batch| Transaction::new(batch.into()))

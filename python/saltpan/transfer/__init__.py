@@ -53,6 +53,7 @@ def import_files(
     *,
     along: str,
     append: bool = False,
+    start: int | None = None,
     drop: Collection[str] = (),
     attrs: Mapping[str, Mapping[str, Any]] | None = None,
     recode: Collection[str] = (),
@@ -75,6 +76,8 @@ def import_files(
         name: Each variable becomes the array `name/variable`.
         along: The dimension to join along.
         append: Add them to the end of the dataset that has that name.
+        start: With `append`, the length that the dataset must have. Give it to append files that
+            another process has appended within the last day.
         drop: Variables to leave out.
         attrs: Attributes to read in place of the files' own, such as `{"temp": {"units": "K"}}`.
             `None` takes one away.
@@ -92,7 +95,9 @@ def import_files(
     files = [_existing(each).absolute() for each in paths]
     reader, name = _formats.Reader(_names(drop), attrs or {}), name.rstrip("/")
     recode, lossy = _names(recode), _names(lossy)
-    join = Join(pool, files, name, along, reader, append, recode, lossy, allow_repeats, jobs)
+    if start is not None and not append:
+        raise ValueError("`--start` says where an append is to start, so it needs `--append`")
+    join = Join(pool, files, name, along, reader, append, recode, lossy, allow_repeats, jobs, start)
     if not join.paths:
         raise ValueError("name at least one file to import")
     if helper:

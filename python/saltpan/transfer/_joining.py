@@ -57,6 +57,9 @@ _LEADER_WAIT_S = 30
 MapFunction = Callable[..., Iterable[Any]]
 """`map`, or an executor's."""
 
+_RETURNED: set[str] = set()
+"""The records of appends whose calls have returned to this process. It repeats those on purpose."""
+
 
 @dataclass
 class Join:
@@ -72,6 +75,7 @@ class Join:
     lossy: Collection[str]
     allow_repeats: bool
     jobs: int
+    start: int | None = None
 
     def lead(self, executor: Executor | None, progress: bool) -> list[str]:
         """Do all that is left of it, and return the arrays' names."""
@@ -80,7 +84,7 @@ class Join:
         with contextlib.ExitStack() as stack:
             if not self.append:
                 _staging.check_free(self.pool, self.name)
-            receipts = stack.enter_context(self._acknowledging())
+            receipts, records = stack.enter_context(self._acknowledging())
             stage = stack.enter_context(_staging.stage(self.pool, self.name, key))
             files = self._summarize(mapper, progress)
             if self.append:
@@ -89,7 +93,10 @@ class Join:
                 old = Summary.of(repr(self.name), stored, self.dim)
                 stem = f"{_staging.RESUMABLE_PREFIX}receipt-{key}-"
                 receipts += _staging.receipts(self.pool, stem)
-                if self._was_appended(receipts, stored, old, files):
+                place = self._find_place(key, receipts, stored, old, files)
+                if self._could_repeat(files):
+                    records[_record_stem(key) + secrets.token_hex(8)] = place
+                if place < old.length:
                     return [
                         f"{self.name}/{path}" for path in old.forms if path not in old.checksums
                     ]
@@ -209,24 +216,65 @@ class Join:
         return summaries
 
     @contextlib.contextmanager
-    def _acknowledging(self) -> Iterator[list[str]]:
-        """An append's receipts go last of all, so that a run which is cut short leaves them."""
+    def _acknowledging(self) -> Iterator[tuple[list[str], dict[str, int]]]:
+        """An append's receipts go last of all, so that a run which is cut short leaves them.
+
+        It can still be killed after that. So records take their place, each with its first step.
+        """
         receipts: list[str] = []
-        yield receipts
+        records: dict[str, int] = {}
+        yield receipts, records
         with contextlib.suppress(Error, KeyboardInterrupt):  # It is too late to run it again.
+            for name, start in records.items():
+                self.pool.create(name, 0, "u1", attrs={"start": start}, mode=0o600)
             for name in receipts:
                 self.pool.delete(name)
+            _RETURNED.update(records)
 
-    def _was_appended(
-        self, receipts: Sequence[str], stored: Dataset, old: Summary, files: list[Summary]
-    ) -> bool:
-        """Whether a run that was cut short has committed these files, and they are still there."""
-        starts = [self.pool.open(name).attrs["start"] for name in receipts]
-        if not (starts := [start for start in starts if old.holds(files, start)]):
-            return False
+    def _could_repeat(self, files: Sequence[Summary]) -> bool:
+        """Whether the same command would pass the check for repeated labels once more."""
+        return self.allow_repeats or not any(_planning.shows_repeats(it, self.dim) for it in files)
+
+    def _find_place(
+        self, key: str, receipts: Sequence[str], stored: Dataset, old: Summary, files: list[Summary]
+    ) -> int:
+        """The files' first step: the dataset's end, unless a run that was cut short put them in."""
+        if self.start == old.length:
+            return old.length
+        records = _staging.receipts(self.pool, _record_stem(key))
+        if (start := self._appended_at(receipts, records, stored, old, files)) is not None:
+            return start
+        if self.start is not None:
+            raise ValueError(
+                f"{self.name!r} has {old.length} steps, so the files cannot start at step "
+                f"{self.start}; look whether it has them already"
+            )
+        if _RETURNED.isdisjoint(records) and (starts := self._held_starts(records, old, files)):
+            raise ValueError(
+                f"these files were appended to {self.name!r} already, at step {max(starts)}; to "
+                f"append them once more, pass `--start {old.length}`"
+            )
+        return old.length
+
+    def _held_starts(self, names: Iterable[str], old: Summary, files: list[Summary]) -> list[int]:
+        """Of the places that these receipts or records give, those where the files may still be."""
+        starts = [self.pool.open(name).attrs["start"] for name in names]
+        return [start for start in starts if start < old.length and old.holds(files, start)]
+
+    def _appended_at(
+        self,
+        receipts: Sequence[str],
+        records: Sequence[str],
+        stored: Dataset,
+        old: Summary,
+        files: list[Summary],
+    ) -> int | None:
+        """Where a run that was cut short has committed these files, if they are still there."""
+        if not (starts := self._held_starts(receipts, old, files)):
+            return None
         last = old.length - sum(each.length for each in files)
         if not old.labels and not any(self._are_stored(stored, last - at) for at in starts):
-            for name in receipts:
+            for name in (*records, *receipts):
                 self.pool.delete(name)
             raise ValueError(
                 f"a run that was cut short had appended these files to {self.name!r} at step "
@@ -234,10 +282,10 @@ class Join:
             )
         warnings.warn(
             f"a run that was cut short had appended these files to {self.name!r} already, so "
-            "nothing was added; another run would append them again",
+            "nothing was added",
             stacklevel=1,
         )
-        return True
+        return max(starts)
 
     def _plan_append(
         self, stored: Dataset, old: Summary, files: list[Summary]
@@ -408,6 +456,10 @@ class _Concatenation:
                 pieces.append(self._join._convert(raw, file, variable.path, coding, self._coding))
             start, stop = start - variable.shape[axis], stop - variable.shape[axis]
         return pieces[0] if len(pieces) == 1 else np.concatenate(pieces, axis)
+
+
+def _record_stem(key: str) -> str:
+    return f"{_staging.RESUMABLE_PREFIX}appended-{key}-"
 
 
 def _cut(offsets_bytes: Sequence[float] | np.ndarray[Any, Any]) -> list[int]:

@@ -124,12 +124,21 @@ def check(summaries: Sequence[Summary], dim: str, *, append: bool, allow_repeats
     }:
         names = ", ".join(sorted(varying))
         warnings.warn(f"the files differ in {names}; keeping {first.source}'s", stacklevel=1)
-    coordinates = [path for path in first.labels if path.rpartition("/")[2] == dim]
-    times = [path for path in first.labels if first.codings[path].is_time]
-    # A coordinate that is no time may be a mere counter, which starts again in each file.
-    paths = [path for path in coordinates if path in times] or times + coordinates
-    if paths:
+    if paths := _label_paths(first, dim):
         _check_labels(summaries, paths, append, allow_repeats)
+
+
+def shows_repeats(file: Summary, dim: str) -> bool:
+    """Whether `check` can tell from a file's labels that a dataset has it already."""
+    columns = (file.codings[path].labels(file.labels[path]) for path in _label_paths(file, dim))
+    return any(None not in label for label in zip(*columns, strict=True))
+
+
+def _label_paths(summary: Summary, dim: str) -> list[str]:
+    coordinates = [path for path in summary.labels if path.rpartition("/")[2] == dim]
+    times = [path for path in summary.labels if summary.codings[path].is_time]
+    # A coordinate that is no time may be a mere counter, which starts again in each file.
+    return [path for path in coordinates if path in times] or times + coordinates
 
 
 def _check_labels(

@@ -371,11 +371,7 @@ class SaltpanStore(WritableCFDataStore):
 
 def _is_any_written(array: Array, index: tuple[slice, ...], chosen: Any) -> bool:
     """Whether any of the chosen elements of a range has been written, if only with a zero."""
-    if not chosen.any():
-        return False
-    # Long runs of zeros take no flash. Only their versions tell, and any append hides those.
-    is_resized = array._has_changed(slice(0), 0)
-    if not (array.locate(index) if is_resized else array._has_changed(index, 0)):
+    if not (chosen.any() and array._is_written(index)):
         return False
     if chosen.all():
         return True

@@ -237,6 +237,8 @@ class Writer:
 
     def _stage_new(self, stage: _staging.Stage) -> list[Array]:
         self._new.localise_dims()
+        joins = {uid for each in self._new.variables for uid in each.joins}
+        _owners.join(self.pool, stage.found, joins)
         arrays = stage.create(self._new, self._first_position) if self._new.variables else []
         for array, variable in zip(arrays, self._new.variables, strict=True):
             if isinstance(variable.data, Source):

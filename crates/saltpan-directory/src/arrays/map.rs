@@ -259,6 +259,13 @@ impl VersionedMap {
         self.live.compacted(piece.bytes.start);
     }
 
+    /// The bytes from `start` on have been cut off. If rows come there again, they are unwritten.
+    pub fn forget_zeroed(&mut self, start: u64) {
+        if start < u64::MAX {
+            self.zeroed.remove(start..u64::MAX);
+        }
+    }
+
     fn note_zeroed(&mut self, bytes: Range<u64>, version: Version) {
         self.zeroed.insert(bytes, version);
         if self.zeroed.len() > MAX_ZEROED_RUNS {

@@ -2,6 +2,7 @@
 
 mod array;
 mod changes;
+mod copies;
 mod holds;
 mod live;
 mod map;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::array::Pinners;
 pub(crate) use self::array::{Array, Epoch};
+use self::copies::Copies;
 use self::holds::Holds;
 pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
 pub(crate) use self::map::{Edit, PAGE_PIECES, VersionedMap};
@@ -57,6 +59,8 @@ pub(crate) struct Arrays {
     /// Those that the command being applied has written or deleted.
     #[serde(skip)]
     changed: Vec<ArrayId>,
+    #[serde(skip)]
+    pub copies: Copies,
 }
 
 impl Arrays {
@@ -82,7 +86,13 @@ impl Arrays {
         array.modified_s = self.unix_s;
         self.usage.recharge(owner_of(&array), Cost::default(), array.owners_cost());
         self.description_bytes += array.description_bytes();
+        self.copies.add(&array);
         self.by_id.insert(array.id, array);
+    }
+
+    /// Works out what a Raft snapshot does not have.
+    pub fn count_copies(&mut self) {
+        self.by_id.values().for_each(|array| self.copies.add(array));
     }
 
     /// The one way to change an array, so that the totals and indexes stay true.
@@ -96,7 +106,9 @@ impl Arrays {
         self.description_bytes -= array.description_bytes();
         self.usage.recharge(owner_of(array), array.owners_cost(), Cost::default());
         let before = (array.last_write, array.is_deleted());
+        self.copies.remove(array);
         change(array);
+        self.copies.add(array);
         if before != (array.last_write, array.is_deleted()) {
             array.modified_s = self.unix_s;
             self.changed.push(id);

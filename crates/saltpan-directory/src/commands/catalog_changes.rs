@@ -100,7 +100,7 @@ impl Directory {
         if self.arrays.get(id).is_some() {
             return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
         }
-        self.shares().check_catalog_room(user, user.uid, 0, weight_of_array(spec, &spec.attrs))
+        self.shares().check_room_to_describe(user, user.uid, 0, weight_of_array(spec, &spec.attrs))
     }
 
     pub(crate) fn apply_create(&mut self, user: &User, spec: ArraySpec, mode: u16, id: ArrayId) {
@@ -183,7 +183,7 @@ impl Directory {
         if sources.len() != names.len() || !sources.is_disjoint(&replacing) {
             return Err(Error::BadValue("an array is named twice; name each once".into()));
         }
-        self.shares().check_catalog_room(
+        self.shares().check_room_to_describe(
             user,
             user.uid,
             sources.iter().map(|from| weight_of_text(from)).sum(),
@@ -240,7 +240,7 @@ impl Directory {
         spec.check()?;
         let id = array.id;
         let (old_bytes, new_bytes) = (weight_of_text(&array.attrs), weight_of_text(&spec.attrs));
-        self.shares().check_catalog_room(user, array.access.owner, old_bytes, new_bytes)?;
+        self.shares().check_room_to_describe(user, array.access.owner, old_bytes, new_bytes)?;
         self.edit_entry(id, |array| array.attrs = spec.attrs);
         self.catalog.touch(name, self.version);
         Ok(())
@@ -272,6 +272,9 @@ impl Directory {
         let (version, created_s) = (self.version, self.arrays.unix_s);
         let snapshot =
             SnapshotInfo { name: name.clone(), owner: user.uid, version, created_s, arrays };
+        if user.operator && !self.replays_format_4 {
+            self.catalog.operators.insert(user.uid);
+        }
         self.recharge_snapshot(user.uid, 0, weight);
         for info in &snapshot.arrays {
             self.arrays.update(info.id, |array| _ = array.snapshots.insert(version, user.uid));

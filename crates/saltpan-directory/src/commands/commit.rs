@@ -85,9 +85,9 @@ impl Directory {
     /// Checks that a transaction's `update` ranges still mean the rows that it saw. `changes` are the
     /// arrays that it changes, each with whether by an append.
     ///
-    /// One that appends nothing may rewrite the rows of an array that has grown behind them: that is
-    /// the same as if it had come before the append. A batch must have had all its locks by then, which
-    /// it got by its `later_grant`. See journal/bug-DIR8-update-and-append.md.
+    /// Format 4 let one that appends nothing rewrite the rows of an array that had grown behind them,
+    /// if a batch had all its locks by then, which it got by its `later_grant`. A reader could see that
+    /// this had no serial order. See journal/bug-DIR13-update-beside-an-append.md.
     pub(crate) fn check_lengths<'a>(
         &self,
         lengths: impl IntoIterator<Item = &'a SeenLength>,
@@ -106,7 +106,8 @@ impl Directory {
                 (arrays, changes.clone().any(|(_, appends)| appends))
             });
             let was_as_seen = |version| array.epoch(version).is_some_and(|it| it.rows == seen.rows);
-            let goes_first = rows > seen.rows
+            let goes_first = self.replays_format_4
+                && rows > seen.rows
                 && !seen.is_from_end
                 && !*appends
                 && arrays.contains(&array.id)

@@ -51,6 +51,9 @@ impl Directory {
         for (write, rows) in writes.iter().zip(kept_rows) {
             self.arrays.update(write.array, |array| {
                 array.spec.shape[0] = rows;
+                if !self.replays_format_4 {
+                    array.map.forget_zeroed(array.spec.bytes());
+                }
                 (array.last_append, array.last_write) = (version, version);
                 array.last_truncation = version;
                 array.open_epoch(version);

@@ -195,7 +195,7 @@ impl Directory {
             edited.insert(array.id, [head, new, tail]);
         }
         for (owner, (old_bytes, new_bytes)) in weights {
-            self.shares().check_catalog_room(user, owner, old_bytes, new_bytes)?;
+            self.shares().check_room_to_describe(user, owner, old_bytes, new_bytes)?;
         }
         // Only now are the texts kept: one short message can ask for a thousand of the longest.
         Ok(edited.into_iter().map(|(id, parts)| (id, parts.concat())).collect())

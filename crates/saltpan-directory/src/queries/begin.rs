@@ -76,6 +76,8 @@ impl Directory {
             map_changes: Vec::new(),
             part: batch.map(|(_, batch_version)| PartSources { batch_version, arrays: Vec::new() }),
         };
+        // A writer's version is that of its locks, and it may be filling a hidden array.
+        let only_reads = query.ranges.iter().all(|(range, _)| !range.intent.writes());
         for (declared, cached) in &query.ranges {
             if query.at.is_none() {
                 self.arrays.existing(declared.array)?;
@@ -84,6 +86,7 @@ impl Directory {
                 (Some((_, began)), Intent::Read(_)) => {
                     (began, self.at_batch(declared.array, began)?)
                 }
+                _ if only_reads => (version, self.published_at(declared.array, version)?),
                 _ => (version, self.at(declared.array, version)?),
             };
             budget.spend(RANGE_STEPS + array.steps_to_open(&query.user))?;
@@ -151,6 +154,21 @@ impl Directory {
                 self.arrays.name(id)
             ))
         })
+    }
+
+    /// Likewise for a reader that names its version. A snapshot has only arrays that were not hidden.
+    fn published_at(&self, id: ArrayId, version: Version) -> Result<(&Array, Epoch)> {
+        match self.arrays.get(id) {
+            Some(array)
+                if version < array.published_at && !array.snapshots.contains_key(&version) =>
+            {
+                Err(Error::NotFound(format!(
+                    "array {:?} did not exist at version {version}; open arrays before you take a version",
+                    array.spec.name
+                )))
+            }
+            _ => self.at(id, version),
+        }
     }
 
     /// An array and its epoch at `version`, if every byte of that version is still mapped.

@@ -37,6 +37,7 @@ impl Directory {
             Query::Changed { user, array, index, since } => {
                 self.changed(user, *array, index, *since)?
             }
+            Query::Written { user, array, index } => self.written(user, *array, index)?,
             Query::Holdings { node, after } => {
                 Answer::Holdings(self.verdicts().holdings(*node, *after))
             }
@@ -73,6 +74,18 @@ impl Directory {
             extents += u64::from(count) + 4;
             before < most
         })
+    }
+
+    fn written(&self, user: &User, id: ArrayId, index: &Index) -> Result<Answer> {
+        let array = self.arrays.existing(id)?;
+        array.check_may_read(user)?;
+        let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
+        if array.is_being_published() {
+            return Ok(Answer::Publishing);
+        }
+        let budget = StepBudget::full(ANSWERING);
+        let mut layers = array.layers().into_iter();
+        Ok(Answer::Written(layers.any(|map| map.written_since(&selection, Version(0), &budget))))
     }
 
     fn changed(&self, user: &User, id: ArrayId, index: &Index, since: Version) -> Result<Answer> {

@@ -54,6 +54,9 @@ pub(crate) struct Shares<'a> {
     pub catalog: &'a Catalog,
     pub arrays: &'a Arrays,
     pub series: &'a SeriesTable,
+    /// What the change that is being checked adds to a snapshot of all. `None` if no room is kept
+    /// for that snapshot, as in format 4.
+    pub added_to_backup: Option<u64>,
 }
 
 impl Shares<'_> {
@@ -86,6 +89,18 @@ impl Shares<'_> {
             return Ok(());
         }
         Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(uid)))
+    }
+
+    /// Likewise for an array's name or attributes, which a backup's snapshot is to have room to copy.
+    pub fn check_room_to_describe(
+        self,
+        user: &User,
+        uid: u32,
+        old_bytes: u64,
+        new_bytes: u64,
+    ) -> Result<()> {
+        let added_to_backup = self.added_to_backup.and(Some(new_bytes.saturating_sub(old_bytes)));
+        Self { added_to_backup, ..self }.check_catalog_room(user, uid, old_bytes, new_bytes)
     }
 
     /// A commit that replaces at least as many entries as it adds may use the reserve.
@@ -323,14 +338,26 @@ impl Shares<'_> {
     }
 
     fn has_memory(self, uid: u32, is_operator: bool, added_bytes: u64, level: Level) -> bool {
-        let held_bytes = if is_operator {
-            0
-        } else {
-            self.arrays.usage.total_of(uid).memory_bytes + added_bytes
-        };
-        let total_bytes = self.footprint_bytes() + added_bytes;
+        let (mut held_bytes, mut total_bytes) = (0, self.footprint_bytes() + added_bytes);
+        if !is_operator {
+            held_bytes = self.arrays.usage.total_of(uid).memory_bytes + added_bytes;
+            total_bytes += self.kept_for_backup_bytes();
+        }
         is_within_share(held_bytes, total_bytes, self.room_bytes(level), MEMORY_FACTOR)
             || self.has_assured_memory(uid, added_bytes)
+    }
+
+    /// The room that users leave, besides the reserve, for an operator's snapshot of their arrays.
+    /// What the operators' snapshots have taken of it is in the footprint already.
+    fn kept_for_backup_bytes(self) -> u64 {
+        let Some(added_bytes) = self.added_to_backup else { return 0 };
+        let Arrays { copies, usage, .. } = self.arrays;
+        let not_kept =
+            |&it: &u32| copies.bytes_of(it) + usage.of(it, Account::Snapshots).memory_bytes;
+        let reserve_bytes = self.room_bytes(Level::Reserve) - self.room_bytes(Level::Ordinary);
+        (copies.total_bytes() + added_bytes).saturating_sub(
+            self.catalog.operators.iter().map(not_kept).sum::<u64>() + reserve_bytes,
+        )
     }
 
     /// Old versions can overfill the directory, because keeping one is never refused. Users who hold

@@ -143,6 +143,9 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Account => Ok(Reply::Account(session.account.read())),
         Call::Status => Ok(Reply::Status(engine.status().await)),
         Call::Locks { from } => engine.locks(from).await.map(Reply::Locks),
+        Call::Written { array, index } => {
+            engine.is_written(user, array, index).await.map(Reply::Written)
+        }
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
             Ok(Reply::Jobs(engine.jobs(user, name).await))

@@ -52,6 +52,8 @@ pub enum Query {
     Status,
     /// A page of the locks.
     Locks { from: LockCursor },
+    /// Whether any byte of a range has been written, if only with a zero. It may say yes wrongly.
+    Written { user: User, array: ArrayId, index: Index },
 }
 
 /// The answer to a [`Query`].
@@ -79,6 +81,7 @@ pub enum Answer {
     /// `Pending` is.
     Publishing,
     Locks(LockPage),
+    Written(bool),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

@@ -1,0 +1,12 @@
+# DS16: more delayed writes than Dask has threads hung
+
+**How it showed.** Six delayed appends, or overlapping regions, on four threads never ended.
+
+**Cause.** One task held the lock and waited for its chunks. The others took every thread to wait for the lock.
+
+**Fix.** In a Dask worker, a begin that has waited a second for its locks secedes from the worker's threads, and then waits on. That holds for every transaction, so a plain
+write in a task cannot starve the holder either. Seceding at once would start all of a graph's writes together, contended or not.
+
+**Tests.** `tests/regressions/test_datasets.py::test_delayed_writes_that_are_computed_together_end`.
+
+**Cost.** Such a begin loses its place in the queue once. A worker may run more tasks than it has threads, when their waits end.
