@@ -348,9 +348,8 @@ def test_answers_that_are_spliced_and_kept_do_not_kill_the_node(start_pool, as_u
 
 
 @pytest.mark.parametrize("keeps", [False, True], ids=["control", "spliced"])
-@pytest.mark.open_bug("SEC15")
 def test_a_workspace_that_is_spliced_and_kept_does_not_stop_others(start_pool, as_user, keeps):
-    """The node cannot tell who keeps such pages, so it gives no user but an operator any more."""
+    """The kernel does not say who keeps such pages, and the node is charged for them."""
     stand_ins = capped(start_pool(1))
     stand_ins.connect().create("a", 8 * MIB, "u1", mode=0o644)[:] = 1
     hostile = as_user(stand_ins)
@@ -369,7 +368,30 @@ def test_a_workspace_that_is_spliced_and_kept_does_not_stop_others(start_pool, a
     assert as_user(stand_ins, VICTIM)("pool.open('a')[:].sum()") == str(8 * MIB)
 
 
-@pytest.mark.open_bug("SEC16")
+def test_a_cache_that_is_spliced_and_kept_does_not_stop_others(start_pool, as_user):
+    """The pages stay charged to the node once they are evicted, even for another user's read."""
+    stand_ins = capped(start_pool(1))
+    for name in "ab":
+        stand_ins.connect().create(name, 200 * MIB, "u1", mode=0o644)[:] = noise(1, 200 * MIB)
+    hostile, victim = as_user(stand_ins), as_user(stand_ins, VICTIM)
+    sweep = """
+        with pool.open({!r}).read(sweeps=2) as x:
+            total = x[::4096].sum()
+        del x
+        total
+    """
+    hostile("KEEPS = True")
+    assert hostile(KEEP_PAGES) == "None"
+    total = hostile(sweep.format("a"))
+    assert hostile("""
+        for at in range(0, 256 << 20, 1 << 16):
+            take(node.cache, 1 << 16, at)
+        None
+    """) == "None"  # fmt: skip
+    assert [victim(sweep.format(name)) for name in "bab"] == [total] * 3
+    assert stand_ins.counters("oom_kills") == [0] and is_running(stand_ins)
+
+
 def test_many_mappings_of_one_users_cache_do_not_stall_others(start_pool, as_user):
     """Freeing a block visits every mapping of it, on the thread of whoever needs the room."""
     stand_ins = start_pool(1)

@@ -9,6 +9,8 @@ use saltpan_proto::PoolId;
 pub struct GatewayConfig {
     /// The pool that the node belongs to.
     pub pool: PoolId,
+    /// Where programs connect.
+    pub socket: PathBuf,
     /// The one budget of the node and its programs.
     pub memory_bytes: u64,
     /// The cgroup in which the kernel enforces that budget. Without one, the gateway adds up the

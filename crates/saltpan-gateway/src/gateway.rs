@@ -9,6 +9,7 @@ use saltpan_runtime::Disk;
 use crate::account::Account;
 use crate::admission::Admission;
 use crate::block_cache::BlockCache;
+use crate::blocklist::Blocklist;
 use crate::config::GatewayConfig;
 use crate::governor::Governor;
 use crate::jobs::Jobs;
@@ -24,6 +25,7 @@ pub(crate) struct Gateway {
     pub programs: Arc<Programs>,
     pub jobs: Arc<Jobs>,
     pub admission: Admission,
+    pub blocklist: Blocklist,
     pub inheritable: Inheritable,
     pub account: Arc<Account>,
     pub governor: Governor,
@@ -45,6 +47,7 @@ impl Gateway {
         let jobs = Jobs::start(&engine, &programs, config.memory_bytes);
         let inheritable = Inheritable::default();
         Ok(Self {
+            blocklist: Blocklist::new(config.socket.clone()),
             config,
             engine,
             blocks,

@@ -8,6 +8,7 @@
 mod account;
 mod admission;
 mod block_cache;
+mod blocklist;
 mod config;
 mod gateway;
 mod governor;
@@ -17,6 +18,7 @@ mod rate_limit;
 mod session;
 mod shared_memory;
 mod slots;
+mod suspects;
 mod threads;
 mod tiers;
 

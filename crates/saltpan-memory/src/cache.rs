@@ -1,13 +1,13 @@
 //! The index of cached blocks, and the rules for admitting and evicting them.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use saltpan_proto::BLOCK_BYTES;
 
-use crate::block::{Access, BlockAddress, EntryId, Key, Priority};
+use crate::block::{Access, BlockAddress, EntryId, Key, Owner, Priority};
 use crate::predictor::{Direction, ReusePredictor, ScanId};
 use crate::queues::{EvictionQueues, Queue, RANDOM_SHARE};
 use crate::scan::{EvictionCost, Scan};
@@ -28,6 +28,13 @@ struct Entry<T> {
     value: T,
 }
 
+/// The blocks that are cached for one user.
+#[derive(Default)]
+struct UserBlocks {
+    bytes: u64,
+    unpinned: BTreeSet<EntryId>,
+}
+
 /// Blocks by key, each with a value that stands for its memory. A block that is held, or *pinned*, is
 /// never evicted.
 pub struct Cache<T> {
@@ -36,6 +43,7 @@ pub struct Cache<T> {
     entries: HashMap<EntryId, Entry<T>>,
     by_key: HashMap<Key, EntryId>,
     by_address: HashMap<BlockAddress, EntryId>,
+    by_user: HashMap<u32, UserBlocks>,
     queues: EvictionQueues,
     next_entry: u64,
 }
@@ -49,6 +57,7 @@ impl<T> Cache<T> {
             entries: HashMap::new(),
             by_key: HashMap::new(),
             by_address: HashMap::new(),
+            by_user: HashMap::new(),
             queues: EvictionQueues::default(),
             next_entry: 0,
         }
@@ -129,6 +138,9 @@ impl<T> Cache<T> {
         let id = *self.by_key.get(key)?;
         let &Entry { queue, bytes, .. } = self.entries.get(&id)?;
         let queue = self.next_queue(now, (key.content, bytes), queue, access);
+        if let Some(user) = self.user_mut(key) {
+            user.unpinned.remove(&id);
+        }
         let entry = self.entries.get_mut(&id)?;
         if entry.holders == 0 {
             self.queues.take(id, entry.queue, entry.bytes);
@@ -202,6 +214,16 @@ impl<T> Cache<T> {
         true
     }
 
+    /// Evicts a user's oldest blocks, into `evicted`, until theirs take at most `most_bytes`. Returns
+    /// whether they now do.
+    pub fn trim_user(&mut self, uid: u32, most_bytes: u64, evicted: &mut Vec<T>) -> bool {
+        while let Some(user) = self.by_user.get(&uid).filter(|user| user.bytes > most_bytes) {
+            let Some(&id) = user.unpinned.first() else { return false };
+            evicted.push(self.evict(EvictionCost::Dead, id));
+        }
+        true
+    }
+
     /// Adds a block whose key is not cached, held once.
     pub fn insert(
         &mut self,
@@ -224,6 +246,9 @@ impl<T> Cache<T> {
         self.entries.insert(id, Entry { key, address, bytes, holders: 1, queue, value });
         self.by_key.insert(key, id);
         self.bytes += bytes;
+        if let Some(user) = self.user_mut(&key) {
+            user.bytes += bytes;
+        }
         id
     }
 
@@ -232,7 +257,11 @@ impl<T> Cache<T> {
         let entry = self.entries.get_mut(&id)?;
         entry.holders -= 1;
         match entry.holders {
-            0 if keep => self.queues.put(id, entry.queue, entry.bytes),
+            0 if keep => {
+                self.queues.put(id, entry.queue, entry.bytes);
+                let key = entry.key;
+                self.user_mut(&key)?.unpinned.insert(id);
+            }
             0 => return Some(self.remove(id).value),
             _ => {}
         }
@@ -285,6 +314,11 @@ impl<T> Cache<T> {
         let wanted =
             self.queues.working_set_bytes(now).saturating_add(self.queues.remote_bytes(now));
         (self.capacity_bytes - self.capacity_bytes / RANDOM_SHARE).saturating_sub(wanted)
+    }
+
+    fn user_mut(&mut self, key: &Key) -> Option<&mut UserBlocks> {
+        let Owner::User(uid) = key.owner else { return None };
+        Some(self.by_user.entry(uid).or_default())
     }
 
     fn victim(&self, now: Duration) -> Option<(EvictionCost, EntryId)> {
@@ -385,6 +419,10 @@ impl<T> Cache<T> {
             self.by_address.remove(&address);
         }
         self.bytes -= entry.bytes;
+        if let Some(user) = self.user_mut(&entry.key) {
+            user.bytes -= entry.bytes;
+            user.unpinned.remove(&id);
+        }
         entry
     }
 }

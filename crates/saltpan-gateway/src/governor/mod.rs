@@ -117,9 +117,12 @@ impl ControlLoop {
         let used_bytes = usage.used_bytes + self.claims.recent_unwritten_bytes(now, &self.programs);
         self.sizer.handle_usage(now, Usage { used_bytes, ..usage });
         let claims_wait = self.claims.poll(now, !self.sizer.is_tight());
-        self.programs.set_room(self.sizer.slot_bytes().max(self.floor_bytes));
+        let overdue_bytes = self.blocks.overdue_bytes();
+        let slot_bytes = self.sizer.slot_bytes().saturating_sub(overdue_bytes);
+        self.programs.set_room(slot_bytes.max(self.floor_bytes));
         let left_bytes = self.most_node_bytes.saturating_sub(self.gauge.node_bytes);
-        let capacity_bytes = self.sizer.cache_bytes().max(self.floor_bytes.min(left_bytes));
+        let cache_bytes = self.sizer.cache_bytes().saturating_sub(overdue_bytes);
+        let capacity_bytes = cache_bytes.max(self.floor_bytes.min(left_bytes));
         let step = SHRINK_STEP_BLOCKS.max(usage.cache_bytes / SHRINK_STEP_SHARE / BLOCK_BYTES);
         let more_to_free = self.blocks.resize(capacity_bytes, step as usize);
         if self.sizer.is_tight() && (self.gauge.is_enforced() || left_bytes == 0) {

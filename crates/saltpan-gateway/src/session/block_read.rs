@@ -138,6 +138,7 @@ impl BlockRead {
                 shape: Shape::for_len(self.plan.len()),
                 place: place.map(|(place, _)| (place, &self.plan)),
                 access: self.access,
+                most_bytes: session.most_cached_bytes(),
             };
             session.gateway.blocks.reserve(&wanted, priority)
         })

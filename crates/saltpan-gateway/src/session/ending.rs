@@ -4,6 +4,7 @@
 //! A program can make freeing its workspace wait behind its own writes, and closing its socket wait
 //! for a descriptor that it has put in there. What it has not read stays the node's in the kernel.
 
+use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use rustix::net::Shutdown;
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 
+use super::wire::Reader;
 use crate::shared_memory::Workspace;
 
 /// For each kind of work that a user can make slow.
@@ -25,7 +27,9 @@ const INTERRUPT_EVERY_NS: libc::c_long = 200_000;
 /// What the ends of one user's connections may hold.
 pub(crate) struct Endings {
     freeing: Semaphore,
-    /// Apart from `freeing`, which can be held up for ever: sockets that have no charge wait here.
+    /// Closes descriptors that a program has sent, which can take for ever, as `freeing` can.
+    discarding: Semaphore,
+    /// Never held up: sockets that have no charge wait here.
     closing: Semaphore,
     pub refusals: Semaphore,
 }
@@ -34,6 +38,7 @@ impl Endings {
     pub fn new() -> Self {
         Self {
             freeing: Semaphore::new(THREADS_PER_USER),
+            discarding: Semaphore::new(THREADS_PER_USER),
             closing: Semaphore::new(THREADS_PER_USER),
             refusals: Semaphore::new(UNREAD_REFUSALS),
         }
@@ -50,12 +55,22 @@ impl Endings {
 
     /// Hangs up, and keeps the `charge` until the kernel holds nothing of the node's. A program that has
     /// read everything sees the end only after that, so it has room to connect again.
-    pub(super) async fn close(&self, socket: UnixStream, charge: impl Send) {
+    ///
+    /// If the socket has descriptors in it, the result of `note_stuck` is kept until those are closed.
+    pub(super) async fn close<T>(
+        &self,
+        socket: UnixStream,
+        charge: impl Send,
+        note_stuck: impl FnOnce() -> T,
+    ) {
         let _ = rustix::net::shutdown(&socket, Shutdown::Read);
         // What it has sent may hold its own end open, so that goes first.
-        let sent = Arc::new(socket);
-        let socket = sent.clone();
-        on_thread(&self.closing, move || without_lingering(|| discard_input(&sent))).await;
+        let socket = Arc::new(socket);
+        let sent = socket.clone();
+        if on_thread(&self.closing, move || discard_plain_input(&sent)).await != Some(true) {
+            let (_stuck, sent) = (note_stuck(), socket.clone());
+            on_thread(&self.discarding, move || without_lingering(|| discard_input(&sent))).await;
+        }
         let mut pause = Duration::from_millis(1);
         while has_unread_output(&socket) {
             let _ = rustix::net::shutdown(&socket, Shutdown::Both);
@@ -63,17 +78,37 @@ impl Endings {
             pause = LONGEST_PAUSE.min(pause * 2);
         }
         drop(charge);
-        on_thread(&self.closing, move || without_lingering(|| drop(socket))).await;
+        on_thread(&self.closing, move || drop(socket)).await;
     }
 }
 
-async fn on_thread(threads: &Semaphore, work: impl FnOnce() + Send + 'static) {
+async fn on_thread<T: Send + 'static>(
+    threads: &Semaphore,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
     let _thread = threads.acquire().await;
-    let _ = tokio::task::spawn_blocking(work).await;
+    tokio::task::spawn_blocking(work).await.ok()
+}
+
+/// Stops before any descriptor. Returns whether the socket is now empty.
+fn discard_plain_input(socket: &UnixStream) -> bool {
+    // As in `greet`, which a refused connection has not passed.
+    let _ = rustix::net::sockopt::set_socket_oobinline(socket, true);
+    loop {
+        match Reader(socket).read_now(&mut [0; 16 << 10]).map_err(|error| error.kind()) {
+            Ok(0) => return true,
+            // A program that has gone with answers unread is reported once.
+            Ok(_) | Err(ErrorKind::Interrupted | ErrorKind::ConnectionReset) => {}
+            Err(_) => return false,
+        }
+    }
 }
 
 fn discard_input(socket: &UnixStream) {
-    while matches!(rustix::io::read(socket, &mut [0; 4096]), Ok(1..) | Err(Errno::INTR)) {}
+    while matches!(
+        rustix::io::read(socket, &mut [0; 4096]),
+        Ok(1..) | Err(Errno::INTR | Errno::CONNRESET)
+    ) {}
 }
 
 /// False once the program has read everything, or closed its end.

@@ -60,25 +60,29 @@ pub(crate) async fn run(
     };
     let share = gateway.admission.share_of(&user);
     let charge = share.charge(share.connection_bytes(), Term::Long);
-    let mut _refusal = None;
+    let (uid, mut uncharged, mut _refusal) = (user.uid, Some(uncharged), None);
     match &charge {
         Ok(_) => {
-            drop(uncharged);
-            match greet(gateway, &mut socket, user, pid).await {
+            uncharged = None;
+            match greet(gateway.clone(), &mut socket, user, pid).await {
                 Ok(session) => serve(Arc::new(session), &mut socket).await,
                 Err(error) => tracing::debug!(%error, "a connection ended before it was welcomed"),
             }
         }
         Err(error) => {
             if let Ok(permit) = share.endings.refusals.try_acquire() {
-                _refusal = Some(permit);
-                drop(uncharged);
+                (_refusal, uncharged) = (Some(permit), None);
                 // Without waiting for its greeting, which it may never send.
                 let _ = reject_connection(&mut socket, 0, error.clone()).await;
             }
         }
     }
-    share.endings.close(socket, charge).await;
+    let note_stuck = || {
+        let waiting = gateway.blocklist.add(uid);
+        uncharged.take_if(|_| waiting.is_bounded);
+        waiting
+    };
+    share.endings.close(socket, charge, note_stuck).await;
 }
 
 async fn serve(session: Arc<Session>, socket: &mut UnixStream) {

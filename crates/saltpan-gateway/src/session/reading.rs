@@ -34,7 +34,10 @@ pub(super) fn pin(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) 
             session.account.add(Metric::ZeroBytes, read.len_bytes());
             return Ok(Reply::Zeros);
         }
-        let reserve_slot = || session.mapped.reserve_slot(session.allowance() + GRACE_SLOTS);
+        let reserve_slot = || {
+            let limit = session.allowance() + GRACE_SLOTS;
+            session.mapped.reserve_slot(if session.arena.is_behind() { 0 } else { limit })
+        };
         let slot_number = if ahead {
             map_ahead(&session, &mut read).await?
         } else if let Some(pending) = reserve_slot() {
@@ -89,6 +92,7 @@ pub(super) fn load(
     let work = async move {
         let _room = session.make_room_in(&slot, in_slot).await?;
         let _turn = session.share.loads.acquire().await;
+        session.wait_until_served().await?;
         read.await?.load(&session, &mut slot).await?;
         Ok(Reply::Done)
     };
@@ -111,6 +115,7 @@ pub(super) fn gather(
         let loads = 1 + packed.len() / RUNS_PER_LOAD;
         let _turn = session.share.loads.acquire_many(loads as u32).await;
         stored.await;
+        session.wait_until_served().await?;
         small_reads::read(&session, (&shared, range), &packed, slot.bytes_mut(0..bytes)).await?;
         Ok(Reply::Done)
     };

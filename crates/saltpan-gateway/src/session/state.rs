@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Limit;
-use saltpan_proto::{Error, Result, User};
+use saltpan_proto::{Error, PAGE_BYTES, Result, User};
 use tokio::time::{Instant, sleep};
 
 use super::mapped::MappedSlots;
@@ -20,7 +20,7 @@ use crate::governor;
 use crate::jobs::Enrolment;
 use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
-use crate::slots::{SlotReservation, UserMappings};
+use crate::slots::{Exposure, SlotReservation, UserMappings};
 
 /// How long a call waits for its user's programs to give slots back.
 const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
@@ -51,7 +51,7 @@ impl Session {
         let (share, slots) = (gateway.admission.share_of(&user), gateway.programs.slots.of(&user));
         let unavailable =
             |error| Error::Unavailable(format!("the node cannot make shared memory: {error}"));
-        let arena = gateway.blocks.arena(Some(user.uid)).map_err(unavailable)?;
+        let arena = gateway.blocks.arena(Some(&slots)).map_err(unavailable)?;
         let workspace = Arc::new(Workspace::new(slots.clone()).map_err(unavailable)?);
         let cgroup = gateway.config.cgroup.as_deref();
         let in_cgroup = cgroup.is_some_and(|dir| governor::contains_process(dir, pid));
@@ -115,12 +115,30 @@ impl Session {
 
     /// Touching a slot can give it memory, which only the program frees. This waits until the user
     /// may have that. Keep the result until the bytes have been touched.
-    pub async fn make_room_in(&self, slot: &Slot, bytes: Range<u64>) -> Result<Option<Growth<'_>>> {
-        if slot.is_resident(bytes) {
-            return Ok(None);
+    pub async fn make_room_in(&self, slot: &Slot, bytes: Range<u64>) -> Result<Touch<'_>> {
+        self.wait_until_served().await?;
+        let mut growth = None;
+        if !slot.is_resident(bytes.clone()) {
+            let room = self.wait_for_slot(|| self.slots.reserve_slot()).await?;
+            growth = Some(Growth { workspace: &self.workspace, _room: room });
+            self.gateway.blocks.trim(self.user.uid, self.most_cached_bytes());
         }
-        let room = self.wait_for_slot(|| self.slots.reserve_slot()).await?;
-        Ok(Some(Growth { workspace: &self.workspace, _room: room }))
+        // The program can free even pages that it has, and the node would then be charged for new ones.
+        let pages = bytes.end.div_ceil(PAGE_BYTES).saturating_sub(bytes.start / PAGE_BYTES);
+        Ok(Touch { _growth: growth, _exposure: self.slots.expose(pages * PAGE_BYTES) })
+    }
+
+    /// Waits while the user is taken to keep pages that the node has freed.
+    pub async fn wait_until_served(&self) -> Result<()> {
+        self.wait_for_slot(|| (!self.slots.is_refused()).then_some(())).await
+    }
+
+    /// A user can keep all of their cache from being freed. Under a cap, that must leave the node and
+    /// the others enough. A program under the same cap could fill it anyway.
+    pub fn most_cached_bytes(&self) -> u64 {
+        let is_outsider = !self.user.operator && !self.program.in_cgroup;
+        let is_limited = is_outsider && self.gateway.config.cgroup.is_some();
+        if is_limited { self.slots.most_cached_bytes() } else { u64::MAX }
     }
 
     /// Waits until `reserve_slot` gives a slot.
@@ -143,8 +161,14 @@ impl Session {
     }
 }
 
+/// Leave to touch part of a workspace.
+pub(super) struct Touch<'a> {
+    _growth: Option<Growth<'a>>,
+    _exposure: Exposure<'a>,
+}
+
 /// Room for pages that the node is about to give a workspace.
-pub(super) struct Growth<'a> {
+struct Growth<'a> {
     workspace: &'a Workspace,
     _room: SlotReservation,
 }

@@ -26,7 +26,7 @@ const MOST_WRITE_BYTES: usize = 3 << 10;
 pub(super) struct Reader<'a>(pub &'a UnixStream);
 
 impl Reader<'_> {
-    fn read_now(&self, bytes: &mut [u8]) -> io::Result<usize> {
+    pub fn read_now(&self, bytes: &mut [u8]) -> io::Result<usize> {
         let (parts, no_room) = (&mut [IoSliceMut::new(bytes)], &mut RecvAncillaryBuffer::default());
         let peeked = rustix::net::recvmsg(self.0, parts, no_room, RecvFlags::PEEK)?;
         if peeked.flags.contains(ReturnFlags::CTRUNC) {

@@ -2,6 +2,7 @@
 
 mod arena;
 mod mapping;
+mod reclaimer;
 mod workspace;
 
 use std::fs::File;

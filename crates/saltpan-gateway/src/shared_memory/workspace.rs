@@ -49,6 +49,7 @@ impl Workspace {
     pub fn resident_bytes(&self) -> u64 {
         let mut counted_bytes = self.counted_bytes.lock();
         let bytes = super::resident_bytes(&self.file);
+        drop(self.user.expose(counted_bytes.saturating_sub(bytes)));
         self.user.recount(std::mem::replace(&mut *counted_bytes, bytes), bytes);
         bytes
     }
@@ -91,6 +92,7 @@ impl Workspace {
 
 impl Drop for Workspace {
     fn drop(&mut self) {
+        drop(self.user.expose(*self.counted_bytes.get_mut()));
         self.user.recount(*self.counted_bytes.get_mut(), 0);
     }
 }

@@ -46,8 +46,15 @@ impl MemoryCopies {
         let is_compact = is_compact(bytes);
         let len = if is_compact { bytes.flat_len() } else { bytes.len() } as u64;
         let shape = Shape::for_copy(len);
-        let wanted =
-            NewBlock { arena: &self.arena, key: key(content), len, shape, place: None, access };
+        let wanted = NewBlock {
+            arena: &self.arena,
+            key: key(content),
+            len,
+            shape,
+            place: None,
+            access,
+            most_bytes: u64::MAX,
+        };
         // Another's copy of the same bytes may have come first, and be of another length.
         let copy = self.blocks.reserve(&wanted, priority).filter(|copy| copy.bytes.end == len)?;
         if let Some(mut filling) = copy.try_claim_fill() {

@@ -69,6 +69,7 @@ impl RemoteCacheServer {
             shape: Shape::for_copy(len),
             place: None,
             access,
+            most_bytes: u64::MAX,
         };
         // Another node may have sent the same block in its other form.
         let copy = blocks

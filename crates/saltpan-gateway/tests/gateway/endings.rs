@@ -186,7 +186,6 @@ mod users {
 
     /// This node's socket takes descriptors, as every one does before Linux 6.16.
     #[test]
-    #[should_panic(expected = "bug SEC17")] // Known issue SEC17.
     fn a_pipe_that_never_closes_keeps_nobody_from_connecting() {
         let pool = start();
         let connect = || UnixStream::connect(pool.socket(0)).unwrap();
@@ -203,8 +202,32 @@ mod users {
             let mut victim = victim.unwrap();
             victim.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
             victim.write_all(&hello()).unwrap();
-            assert!(is_welcome(&victim) == Some(true), "bug SEC17: another user gets no welcome");
+            assert!(is_welcome(&victim) == Some(true), "another user gets no welcome");
         }
+    }
+
+    #[test]
+    fn a_user_whose_sockets_do_not_close_may_not_connect_until_they_have() {
+        let pool = start();
+        let connect = || UnixStream::connect(pool.socket(0));
+        let (release, silent) = UnixStream::pair().unwrap();
+        crate::users::as_second_user(2000, || {
+            let programs = Vec::from_iter((0..MOST_OF_USER / 2).map(|_| pool.connect(0)));
+            let stuck = programs.into_iter().filter_map(|it| send_stuck_pipe(it, &silent));
+            assert_eq!(Vec::from_iter(stuck.take(ATTACKS)).len(), ATTACKS);
+            // Each of these waits for a thread that the pipes hold.
+            let send_descriptor = |socket: UnixStream| {
+                let (descriptors, mut space) = ([silent.as_fd()], [MaybeUninit::uninit(); 64]);
+                let mut control = SendAncillaryBuffer::new(&mut space);
+                control.push(SendAncillaryMessage::ScmRights(&descriptors));
+                let parts = [IoSlice::new(&[2])];
+                let _ = rustix::net::sendmsg(socket, &parts, &mut control, SendFlags::NOSIGNAL);
+            };
+            wait_until("a refusal", || connect().map(send_descriptor).is_err());
+        });
+        pool.connect(0).call(Call::Account).unwrap();
+        drop(release);
+        crate::users::as_second_user(2000, || wait_until("a connection", || connect().is_ok()));
     }
 }
 

@@ -137,6 +137,7 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
     let cgroup = Some(dir.clone());
     let config = GatewayConfig {
         pool: POOL,
+        socket: dir.join("socket"),
         memory_bytes: MEMORY_BYTES,
         cgroup,
         flash_cache_bytes,
