@@ -16,4 +16,4 @@
 `test_nor_does_it_where_the_kernel_cannot_refuse_descriptors` runs real nodes with the socket option turned off by a seccomp filter, and the gateway's `endings` tests never set it.
 No kernel older than 6.16 was tried.
 
-**Other ways through the kernel** are [SEC14](bug-SEC14-spliced-answers.md), and SEC15 to SEC17, which are open.
+**Other ways through the kernel** are [SEC14](bug-SEC14-spliced-answers.md), [SEC15](bug-SEC15-spliced-pages.md), [SEC16](bug-SEC16-many-mappings.md) and [SEC17](bug-SEC17-pipes-that-never-close.md).

@@ -12,7 +12,7 @@ Any local user could stop a node in four ways, all at the end of a connection.
 ## One rule
 
 Nothing that a program can make slow is done on a data thread, and nothing that it can keep alive outlives its charge
-(`gateway/session/ending.rs`). A user has up to four threads that free workspaces, and four that close sockets. A socket is shut down at once, but
+(`gateway/session/ending.rs`). A user has up to four threads that free workspaces, four that close sockets, and four that close [descriptors which were sent](bug-SEC17-pipes-that-never-close.md). A socket is shut down at once, but
 it and its charge are kept until `SIOCOUTQ` is 0, which it is as soon as a program exits. Locks are released before any of this.
 
 A refused connection has no charge. A user may leave 256 refusals unread, and further connections are closed without one. The node accepts no more
@@ -30,8 +30,7 @@ while 256 sockets count against nobody, so closing must not wait long: a timer's
 
 ## What is left
 
-A signal does not hurry every close. A user who sends the last descriptors of huge files in memory, and floods the socket meanwhile, delays
-new connections while the kernel frees those. Open connections go on. This is by reasoning, and was not tried. Nor was any kernel older than 6.16.
+A signal does not hurry every close, but a slow one holds up only its own user. No kernel older than 6.16 was tried.
 
 **Later.** The node hung up first and gave the charge back a moment after, so a user at their limit who reconnected at once could be refused. `connections_that_say_nothing_are_bounded` caught that on a busy machine. The charge now goes first.
 

@@ -114,6 +114,22 @@ def test_a_reader_with_a_small_quota_cannot_stop_an_owner_from_rewriting(start_p
                     break
 
 
+@pytest.mark.open_bug("SEC32", strict=True)
+def test_a_reader_over_its_limit_can_still_read_a_second_version(start_pool, second_user):
+    """The read would end at once, but nothing makes it, and the flash has no room to keep it."""
+    stand_ins, size = start_pool(8, "--flash", "128MiB"), 200 * MIB
+    stand_ins.command("quota", second_user, "1MiB")
+    array = stand_ins.connect().create("a", size, "u1", mode=0o644)
+    array[:] = noise(0, size)
+    with as_user(second_user):
+        opened = stand_ins.connect().open("a")
+    with opened.read():
+        array[:] = noise(1, size)
+        kept = lambda: stand_ins.status()["users"][str(second_user)]["old_version_bytes"]  # noqa: E731
+        wait_until(lambda: kept() >= size, "the old version to be charged")
+        assert opened[0] == array[0]
+
+
 @pytest.mark.parametrize("in_batch", [False, True], ids=["alone", "batch"])
 def test_a_reader_is_not_refused_for_a_version_that_it_has_let_go(
     start_pool, second_user, in_batch

@@ -423,6 +423,38 @@ def test_many_mappings_of_one_users_cache_do_not_stall_others(start_pool, as_use
     assert beside < 3 * alone + 3, (beside, alone)
 
 
+@pytest.mark.open_bug("SEC29", strict=True)
+def test_a_user_who_takes_a_nodes_port_does_not_keep_it_from_starting(start_pool, as_user):
+    stand_ins = start_pool(3)
+    config = stand_ins.dir / "conf/node-0.toml"
+    port = re.search(r'address = ".*:(\d+)"', config.read_text())[1]
+    hostile = as_user(stand_ins, node=1)
+    stand_ins.kill(0)
+    hostile(f"taken = socket.create_server(('127.0.0.1', {port}))")
+    # As a machine's service starts it. `up` would move a stand-in to another port.
+    with subprocess.Popen([COMMAND, "node", "--config", config]) as node:
+        try:
+            wait_until(lambda: node.poll() is not None or is_running(stand_ins), "the node")
+            assert node.poll() is None
+        finally:
+            node.kill()
+
+
+@pytest.mark.parametrize("filled_mib", [1, 300], ids=["control", "filled"])
+@pytest.mark.open_bug("SEC30")
+def test_a_user_who_enters_a_stand_ins_cap_cannot_get_it_killed(start_pool, as_user, filled_mib):
+    """Under cgroup v1 anyone may enter, for `saltpan exec`. The kernel kills the process with the
+    most memory, and the pages of a file in memory count for no process."""
+    stand_ins = capped(start_pool(1))
+    cgroup = re.search(r'cgroup = "(.*)"', (stand_ins.dir / "conf/node-0.toml").read_text())[1]
+    as_user(stand_ins)(f"""
+        file = os.memfd_create("filled")
+        enter = "echo 0 > {cgroup}/cgroup.procs && exec head -c {filled_mib}M /dev/zero"
+        os.system(f"{{enter}} >&{{os.dup2(file, 9)}}")
+    """)
+    assert is_running(stand_ins)
+
+
 @pytest.mark.parametrize("call", ["read", "locate"])
 @pytest.mark.parametrize("written", ["slab", "tile"])
 def test_steps_through_a_tile_do_not_kill_the_node(start_pool, as_user, written, call):
@@ -573,6 +605,24 @@ def test_a_user_who_keeps_compaction_waiting_cannot_fill_the_pool(start_pool, as
             time.sleep(0.7)
     """)
     assert victim(write.format("second")) == "None", stand_ins.command("quota").stdout
+
+
+@pytest.mark.open_bug("SEC31", strict=True)
+def test_dead_bytes_do_not_take_a_user_past_their_quota(start_pool, as_user):
+    """Compaction leaves an extent that is over half live, and its dead bytes are not charged."""
+    stand_ins = start_pool(3)
+    hostile = as_user(stand_ins)
+    stand_ins.command("quota", hostile("os.getuid()"), "16MiB")
+    hostile("""
+        for n in range(24):
+            array = pool.create(str(n), (16, 1 << 16), "u1")
+            array[:] = np.frombuffer(os.urandom(1 << 20), "u1").reshape(array.shape)
+            with pool.transaction(array.write(np.s_[9:])):
+                pass
+        None
+    """)
+    with_copies = 3 * 17 * MIB
+    wait_until(lambda: stand_ins.total("flash_used_bytes") <= with_copies, "compaction", 8)
 
 
 # Hashes that are shared between users, of what a user chooses.

@@ -20,7 +20,17 @@ pub struct Array {
 
 impl Array {
     fn handle(info: ArrayInfo) -> Box<Self> {
-        Box::new(Self { dtype: c_string(&info.spec.dtype), info })
+        Box::new(Self { dtype: c_string(&checked_dtype(&info.spec)), info })
+    }
+}
+
+/// An array's maker chooses its dtype and its elements' size apart, and programs size their loops by
+/// the dtype. One that names another size is given as raw bytes, as in Python.
+fn checked_dtype(spec: &ArraySpec) -> String {
+    let code = spec.dtype.trim_start_matches(['<', '>', '|', '=']);
+    match code.strip_prefix(['b', 'i', 'u', 'f', 'c', 'S', 'V']) {
+        Some(size) if size != spec.item_bytes.to_string() => format!("|V{}", spec.item_bytes),
+        _ => spec.dtype.clone(),
     }
 }
 
@@ -49,6 +59,7 @@ fn open_alike(pool: &Pool, spec: &ArraySpec) -> Result<ArrayInfo> {
     let found = &info.spec;
     if (&found.dtype, found.scratch, found.shape.get(1..))
         == (&spec.dtype, spec.scratch, spec.shape.get(1..))
+        && found.item_bytes == spec.item_bytes
         && (spec.fill.is_zeros() || found.fill == spec.fill)
         && found.rows() >= spec.rows()
     {

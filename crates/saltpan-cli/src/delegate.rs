@@ -5,6 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use anyhow::{Result, bail};
+use saltpan_client::trust::is_installed_with;
 
 use crate::target::Target;
 
@@ -30,6 +31,7 @@ pub fn to_bench(verb: &[&str], args: &[OsString]) -> Result<()> {
 
 /// The program of that name beside this one, or else on the path.
 fn installed(name: &str) -> Result<Command> {
-    let beside = std::env::current_exe()?.with_file_name(name);
-    Ok(Command::new(if beside.exists() { beside } else { name.into() }))
+    let command = std::env::current_exe()?;
+    let beside = command.with_file_name(name);
+    Ok(Command::new(if is_installed_with(&beside, &command) { beside } else { name.into() }))
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use saltpan_client::trust::is_installed_with;
 
 /// A file of the Python package that is installed under the same prefix as this command.
 pub fn file(name: &str) -> Option<PathBuf> {
@@ -16,7 +17,7 @@ pub fn file(name: &str) -> Option<PathBuf> {
         ["site-packages", "dist-packages"]
             .map(|it| python.path().join(it).join("saltpan").join(name))
     };
-    pythons.flat_map(in_package).find(|path| path.exists())
+    pythons.flat_map(in_package).find(|path| is_installed_with(path, &command))
 }
 
 /// With neither `cflags` nor `libs`, prints both.

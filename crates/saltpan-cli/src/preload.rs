@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
+use saltpan_client::trust::is_installed_with;
 use saltpan_proto::preload::MPI_SETTINGS;
 
 use crate::package;
@@ -27,7 +28,8 @@ pub fn library() -> Option<PathBuf> {
 fn installed() -> Option<PathBuf> {
     let command = std::env::current_exe().ok()?;
     let others = [command.with_file_name(NAME), command.parent()?.parent()?.join("lib").join(NAME)];
-    package::file("_preload.abi3.so").or_else(|| others.into_iter().find(|path| path.is_file()))
+    package::file("_preload.abi3.so")
+        .or_else(|| others.into_iter().find(|path| is_installed_with(path, &command)))
 }
 
 /// Becomes `command`, with the library after any that are preloaded already.

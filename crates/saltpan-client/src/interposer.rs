@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 
 use saltpan_proto::preload::{Client, Interface, SYMBOL};
 
-use crate::{Error, Result};
+use crate::{Error, Result, trust};
 
 /// The library's path, in place of the one that was installed with this one; or `none`.
 const PATH_VARIABLE: &str = "SALTPAN_PRELOAD";
@@ -49,7 +49,7 @@ pub(crate) fn interface() -> Option<&'static Interface> {
 
 /// Fails if the program has MPI, and the library is neither to be found nor turned off.
 pub(crate) fn connect(client: Client) -> Result<()> {
-    let chosen = std::env::var_os(PATH_VARIABLE).filter(|path| !path.is_empty());
+    let chosen = trust::variable(PATH_VARIABLE);
     let is_off = chosen.as_ref().is_some_and(|path| path == "none");
     let late = || *LOADED_LATE.get_or_init(|| (!is_off).then(|| load(chosen))?);
     if let Some(interface) = preloaded().or_else(late) {
@@ -64,8 +64,9 @@ pub(crate) fn connect(client: Client) -> Result<()> {
 
 fn load(chosen: Option<OsString>) -> Option<&'static Interface> {
     let installed = || {
-        let dir = own_dir()?;
-        NAMES.iter().map(|name| dir.join(name)).find(|path| path.is_file())
+        let own = own_path()?;
+        let mut paths = NAMES.iter().map(|name| own.with_file_name(name));
+        paths.find(|path| trust::is_installed_with(path, &own))
     };
     let path = chosen.map(PathBuf::from).or_else(installed)?;
     let path = CString::new(path.into_os_string().into_vec()).ok()?;
@@ -76,15 +77,23 @@ fn load(chosen: Option<OsString>) -> Option<&'static Interface> {
     find()
 }
 
-/// The folder of the library that this code is in.
-fn own_dir() -> Option<PathBuf> {
+/// The library that this code is in.
+fn own_path() -> Option<PathBuf> {
     // SAFETY: on success the loader has filled in a name, which lasts as long as this library.
-    let path = unsafe {
+    let (path, base) = unsafe {
         let mut info: libc::Dl_info = std::mem::zeroed();
-        let is_found = libc::dladdr(own_dir as *const c_void, &mut info) != 0;
-        is_found.then(|| CStr::from_ptr(info.dli_fname))?
+        let is_found = libc::dladdr(own_path as *const c_void, &mut info) != 0;
+        is_found.then(|| (CStr::from_ptr(info.dli_fname), info.dli_fbase.addr()))?
     };
-    Path::new(OsStr::from_bytes(path.to_bytes())).parent().map(Path::to_owned)
+    let path = Path::new(OsStr::from_bytes(path.to_bytes()));
+    if path.is_absolute() {
+        return Some(path.to_owned());
+    }
+    // It would be looked for in the working directory, which may by now be anyone's.
+    let maps = std::fs::read("/proc/self/maps").ok()?;
+    let start = format!("{base:08x}-");
+    let line = maps.split(|&byte| byte == b'\n').find(|it| it.starts_with(start.as_bytes()))?;
+    Some(OsStr::from_bytes(&line[line.iter().position(|&byte| byte == b'/')?..]).into())
 }
 
 pub(crate) fn add_span(addresses: Range<usize>) {

@@ -42,6 +42,7 @@ mod session;
 pub mod spill;
 mod transaction;
 mod trap;
+pub mod trust;
 mod view;
 mod view_spec;
 mod wire;

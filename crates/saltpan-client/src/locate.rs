@@ -1,15 +1,14 @@
 //! Finds the socket of a program's node.
 
-use std::env;
 use std::path::{Path, PathBuf};
 
 use saltpan_proto::local::SYSTEM_SOCKET;
 
+use crate::trust::variable;
 use crate::{Error, NodeId, Result};
 
 /// The sockets that the environment points to, best first.
 pub(crate) fn from_environment() -> Result<Vec<PathBuf>> {
-    let variable = |name| env::var_os(name).filter(|value| !value.is_empty());
     if let Some(socket) = variable("SALTPAN_SOCKET") {
         return Ok(vec![socket.into()]);
     }

@@ -5,6 +5,7 @@ use std::ffi::{c_int, c_void};
 use libc::{iovec, msghdr, off_t, sockaddr, socklen_t};
 
 use crate::next::interpose;
+use crate::support::keeping_errno;
 use crate::{bounce, client};
 
 type Buffer = *mut c_void;
@@ -105,6 +106,20 @@ fn waits_for_all(flags: c_int) -> bool {
     flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL
 }
 
+/// TCP drops the bytes of a call with `MSG_TRUNC`, and leaves the buffer alone. A copy back would put
+/// whatever the staging buffer last held into the view.
+fn discards(socket: c_int, flags: c_int) -> bool {
+    let (mut protocol, mut len): (c_int, _) = (0, size_of::<c_int>() as socklen_t);
+    // SAFETY: the option is one int.
+    let ask = || unsafe {
+        let out = (&raw mut protocol).cast();
+        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PROTOCOL, out, &mut len)
+    };
+    flags & (libc::MSG_TRUNC | libc::MSG_ERRQUEUE) == libc::MSG_TRUNC
+        && keeping_errno(ask) == 0
+        && protocol == libc::IPPROTO_TCP
+}
+
 /// A place in a file, `done` bytes on. For `preadv2`, -1 is the file's own position.
 fn after(at: off_t, done: usize) -> off_t {
     if at < 0 { at } else { at + done as off_t }
@@ -173,7 +188,8 @@ interpose! {
 
 interpose! {
     ["recv"] next(socket: c_int, to: Buffer, len: usize, flags: c_int) -> isize {
-        let Some(parts) = in_view(to, len) else { return next(socket, to, len, flags) };
+        let parts = in_view(to, len).filter(|_| !discards(socket, flags));
+        let Some(parts) = parts else { return next(socket, to, len, flags) };
         bounce::read(&parts, waits_for_all(flags), |to, len, _| next(socket, to, len, flags))
     }
     ["send"] next(socket: c_int, from: Buffer, len: usize, flags: c_int) -> isize {
@@ -184,7 +200,8 @@ interpose! {
         socket: c_int, to: Buffer, len: usize, flags: c_int, peer: *mut sockaddr, size: *mut socklen_t
     ) -> isize {
         let receive = |to, len, _| next(socket, to, len, flags, peer, size);
-        let Some(parts) = in_view(to, len) else { return receive(to, len, 0) };
+        let parts = in_view(to, len).filter(|_| !discards(socket, flags));
+        let Some(parts) = parts else { return receive(to, len, 0) };
         bounce::read(&parts, waits_for_all(flags), receive)
     }
     ["sendto"] next(
@@ -196,6 +213,7 @@ interpose! {
     }
     ["recvmsg"] next(socket: c_int, message: *mut msghdr, flags: c_int) -> isize {
         let parts = message.as_ref().and_then(|it| any_in_view(it.msg_iov, it.msg_iovlen));
+        let parts = parts.filter(|_| !discards(socket, flags));
         let Some(parts) = parts else { return next(socket, message, flags) };
         bounce::read(parts, waits_for_all(flags), |to, len, done| {
             let mut part = one(to, len);

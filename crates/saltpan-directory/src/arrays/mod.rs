@@ -168,7 +168,7 @@ impl Arrays {
 
     /// Notes that a snapshot of user `uid` no longer holds an array's `version`.
     pub fn let_go(&mut self, array: ArrayId, version: Version, uid: u32, now: Version) {
-        if self.has_changed_since(Pin { array, version, uid }, now) {
+        if self.ended_epoch(Pin { array, version, uid }, now).is_some() {
             self.let_go.insert((array, version), (now, uid));
         }
     }
@@ -201,10 +201,11 @@ impl Arrays {
         horizon >= self.horizon && (drops_hold || self.old().any(would_change))
     }
 
-    /// Whether a pin's array has changed since. If not, the pin keeps nothing from being freed.
-    pub fn has_changed_since(&self, pin: Pin, now: Version) -> bool {
-        let epoch = self.get(pin.array).and_then(|array| array.epoch(pin.version));
-        epoch.is_some_and(|epoch| epoch.until <= now)
+    /// The start of a pin's epoch, if its array has changed since. If not, the pin keeps nothing from
+    /// being freed.
+    pub fn ended_epoch(&self, pin: Pin, now: Version) -> Option<Version> {
+        let epoch = self.get(pin.array)?.epoch(pin.version)?;
+        (epoch.until <= now).then_some(epoch.from)
     }
 
     /// Frees what nobody can read, for a bounded number of steps.

@@ -154,8 +154,12 @@ impl Leases {
         for lease in self.leases.values() {
             horizon = horizon.min(lease.report.as_ref()?.horizon);
         }
+        // These go into the log. The pins of one user on one epoch all keep the same, so one is enough.
+        let mut epochs = BTreeSet::new();
         let pins = self.pins().map(|(_, pin, _)| pin).filter(|&pin| {
-            pin.version < horizon && directory.arrays.has_changed_since(pin, directory.version())
+            let epoch = || directory.arrays.ended_epoch(pin, directory.version());
+            pin.version < horizon
+                && epoch().is_some_and(|from| epochs.insert((pin.array, from, pin.uid)))
         });
         Some((horizon, pins.filter(|_| !Bug::EarlyCollection.is_planted()).collect()))
     }

@@ -205,3 +205,25 @@ fn lost_bytes_of_old_versions_are_reported_with_their_keepers_until_those_let_go
     leader.pins.clear();
     assert_eq!(keepers(&mut leader), (0, String::new()));
 }
+
+#[test]
+fn a_collection_names_one_pin_for_each_epoch_and_user() {
+    let mut pool = Pool::new(4);
+    let (array, other) = (pool.create(spec("a", &[100])), pool.create(spec("b", &[100])));
+    pool.write(array, 0..100);
+    let mut pins = Vec::new();
+    for _ in 0..50 {
+        pool.write(other, 0..100);
+        pins.extend([1, 2].map(|uid| (uid, Pin { array, version: pool.version(), uid })));
+    }
+    pool.write(array, 0..100);
+    let mut leader = Leader::new(pool);
+    leader.pins = pins.clone();
+    leader.run_ms(1000);
+    let named = leader.log.iter().filter_map(|it| match it {
+        Maintenance::Collect { pins, .. } => Some(pins.len()),
+        _ => None,
+    });
+    assert_eq!(named.max(), Some(2));
+    assert!(pins.iter().all(|(_, pin)| leader.pool.map(array, pin.version, 0..100).is_ok()));
+}

@@ -211,10 +211,12 @@ mod users {
         let pool = start();
         let connect = || UnixStream::connect(pool.socket(0));
         let (release, silent) = UnixStream::pair().unwrap();
+        let mut programs = Vec::new();
+        let connect_all = || programs.extend((0..MOST_OF_USER / 2).map(|_| pool.connect(0)));
+        crate::users::as_second_user(2000, connect_all);
+        let stuck = programs.into_iter().filter_map(|program| send_stuck_pipe(program, &silent));
+        assert_eq!(Vec::from_iter(stuck.take(ATTACKS)).len(), ATTACKS);
         crate::users::as_second_user(2000, || {
-            let programs = Vec::from_iter((0..MOST_OF_USER / 2).map(|_| pool.connect(0)));
-            let stuck = programs.into_iter().filter_map(|it| send_stuck_pipe(it, &silent));
-            assert_eq!(Vec::from_iter(stuck.take(ATTACKS)).len(), ATTACKS);
             // Each of these waits for a thread that the pipes hold.
             let send_descriptor = |socket: UnixStream| {
                 let (descriptors, mut space) = ([silent.as_fd()], [MaybeUninit::uninit(); 64]);

@@ -1,0 +1,126 @@
+"""Another user can make neither libsaltpan nor the preloaded library run their code or overrun."""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import saltpan
+from standins import COMMAND
+
+PACKAGE = Path(saltpan.__file__).parent
+PLANTED = '#include <stdio.h>\n__attribute__((constructor)) void run(void) { puts("planted"); }'
+CONNECT = """
+    #include <saltpan.h>
+    #include <stdio.h>
+    #include <unistd.h>
+    int main(int count, char **words) {
+        saltpan_pool *pool;
+        saltpan_array *array;
+        int64_t shape[] = {1000};
+        if (chdir(words[2]) || saltpan_connect_to(words[1], 0, &pool)) return 1;
+        puts("connected");
+        if (count == 3) return 0;
+        if (saltpan_open(pool, words[3], &array)) return 1;
+        puts(saltpan_dtype(array));
+        int status = saltpan_create(pool, words[3], "f8", 1, shape, SALTPAN_EXIST_OK, &array);
+        puts(status ? "refused" : "taken");
+    }
+"""
+
+
+def compile_to(path, source, *flags):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    command = ["cc", "-x", "c", "-", f"-I{PACKAGE}/include", *flags, "-o", path]
+    subprocess.run(command, input=source, text=True, check=True)
+    return path
+
+
+def plant(path, top, uid):
+    """Another user's library at `path`, in their folders from `top` on."""
+    compile_to(path, PLANTED, "-shared", "-fPIC")
+    for step in [path, *path.parents]:
+        if step.is_relative_to(top):
+            os.chown(step, uid, uid)
+
+
+def program_with_a_copy_of_the_library(dir, found_by):
+    dir.mkdir()
+    for library in PACKAGE.glob("lib/libsaltpan.so*"):
+        shutil.copy(library, dir)
+    flags = [f"-L{dir}", f"-Wl,-rpath,{found_by}", "-lsaltpan"]
+    return compile_to(dir / "program", CONNECT, *flags)
+
+
+def printed(*command, **options):
+    return subprocess.check_output(command, text=True, **options).split()
+
+
+@pytest.mark.parametrize("where", ["above the library", "working directory"])
+def test_the_library_loads_nothing_that_another_user_has_planted(
+    stand_ins, public_dir, second_user, where
+):
+    mine, theirs = public_dir / "mine", public_dir / "theirs"
+    is_above = where == "above the library"
+    program = program_with_a_copy_of_the_library(mine, mine if is_above else ".")
+    library = (public_dir if is_above else theirs) / "_preload.abi3.so"
+    plant(library, library if is_above else theirs, second_user)
+    assert printed(program, stand_ins.dir, library.parent, cwd=mine) == ["connected"]
+
+
+@pytest.mark.parametrize(
+    "name", ["libsaltpan_preload.so", "python3/site-packages/saltpan/_preload.abi3.so"]
+)
+def test_nor_does_exec_preload_it(stand_ins, public_dir, second_user, name):
+    (public_dir / "mine").mkdir()
+    command = shutil.copy(COMMAND, public_dir / "mine")
+    plant(public_dir / "lib" / name, public_dir / "lib", second_user)
+    assert printed(command, "exec", "--node", "0", "--", "echo", "ran", env=stand_ins.env) == [
+        "ran"
+    ]
+
+
+def test_a_set_group_id_program_loads_nothing_that_its_caller_names(
+    stand_ins, public_dir, second_user
+):
+    if os.statvfs(public_dir).f_flag & os.ST_NOSUID:
+        pytest.skip("this file system has no such programs")
+    program = program_with_a_copy_of_the_library(public_dir / "mine", public_dir / "mine")
+    env = {"SALTPAN_PRELOAD": compile_to(public_dir / "a.so", PLANTED, "-shared", "-fPIC")}
+    assert printed(program, stand_ins.dir, "/", env=env) == ["planted", "connected"]
+    os.chown(program, 0, second_user)
+    program.chmod(0o2750)
+    assert printed(program, stand_ins.dir, "/", env=env) == ["connected"]
+
+
+@pytest.mark.parametrize(
+    ("item_bytes", "told"), [(8, ["<f8", "taken"]), (1, ["|V1", "refused"])], ids=["control", "lie"]
+)
+def test_c_is_not_told_a_dtype_that_is_larger_than_the_elements(
+    stand_ins, pool, public_dir, item_bytes, told
+):
+    """Fortran would make a pointer to eight times the view's bytes, and C would loop over them."""
+    spec = {"name": "forged", "shape": [1000], "dtype": "<f8", "item_bytes": item_bytes}
+    spec |= {"scratch": False, "attrs": "{}", "fill": []}
+    pool._connection().create(json.dumps(spec), 0o666)
+    program = program_with_a_copy_of_the_library(public_dir / "mine", public_dir / "mine")
+    assert printed(program, stand_ins.dir, "/", "forged") == ["connected", *told]
+
+
+def test_bytes_that_tcp_discards_do_not_put_old_ones_into_a_view(stand_ins, pool, unprivileged):
+    code = """
+        import socket
+        listener = socket.create_server(("127.0.0.1", 0))
+        (sender := socket.socket()).connect(listener.getsockname())
+        receiver, _ = listener.accept()
+        with pool.create("discarded", 64 << 20, "u1").write() as y:
+            sender.sendall(b"private" * 200)
+            receiver.recv_into(y[:700], 0, socket.MSG_WAITALL)
+            y[:700] = 0
+            assert receiver.recv_into(y[:700], 0, socket.MSG_WAITALL | socket.MSG_TRUNC) == 700
+            print(y[:700].max())
+    """
+    assert stand_ins.run(0, code, uid=unprivileged).strip() == "0"
