@@ -112,9 +112,15 @@ impl Scenario {
         }
     }
 
-    /// The same kind of pool with this many nodes.
+    /// The same kind of pool with this many nodes. Some faults need five, as in [`Self::draw`].
     pub fn grown_to(self, nodes: usize) -> Self {
-        Self { nodes, domains: nodes, has_histories: self.has_histories && nodes >= 5, ..self }
+        Self {
+            nodes,
+            domains: nodes,
+            changes_domains: self.changes_domains && nodes >= 5,
+            has_histories: self.has_histories && nodes >= 5,
+            ..self
+        }
     }
 
     /// Whether a node runs the programs that compete for locks. Their arrays are tiny, so more of

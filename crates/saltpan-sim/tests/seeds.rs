@@ -117,6 +117,11 @@ fn every_promise_holds_when_failure_domains_change() {
 }
 
 #[test]
+fn a_pool_of_two_is_not_made_to_lose_two_domains() {
+    assert_all_pass(&run_all([34_000_020].into_iter(), 1, |seed| run_with(seed, Some(2))));
+}
+
+#[test]
 fn a_revision_happens_with_its_commit_or_not_at_all() {
     let summary = run_all((FIRST_REVISION_SEED..).take(24), threads(), run);
     assert_all_pass(&summary);
