@@ -63,3 +63,9 @@ the mended form none of 420. Every number is the same. It is a little stricter, 
 **`hazard_1_no_store_is_lost_between_pieces_and_blocks`** once met its alarm of 120 s. It has three threads that spin, and each fault passes through several others. With too few cores each of those steps waited for
 a spinner's whole time slice: on one core, 684 preemptions of about 3 ms were the whole run. A spinner now yields after every 50,000 stores, which changes nothing when it has a core. With 24 copies on two cores the longest
 run fell from 43 s to 13. The seed, the loads and the alarm are the same. With a planted bug, a pager that does not stop stores before it evicts, both forms failed 17 of 17 runs, on free cores and on crowded ones.
+
+## Two voters that return with flipped bits
+
+`test_two_voters_return_with_bad_disks_and_then_two_others_are_lost[flipped]` waits for both nodes to find damage. If flipping the bits took over 3 s, repair replaced
+their shards meanwhile, and they rightly deleted them unread; a pause there fails it every time. The other nodes are now held still until the two run again, and all
+its assertions stay. The other order is a case of its own, `flipped late`.

@@ -5,6 +5,7 @@ import itertools
 import random
 import resource
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -284,7 +285,32 @@ def test_after_repair_the_pool_survives_two_more_losses(start_pool):
     check(stand_ins, left[2], "a", data)
 
 
-@pytest.mark.parametrize("disk", ["old", "empty", "gone", "flipped", "cut short"])
+@contextlib.contextmanager
+def no_repair_until_restarted(stand_ins, nodes):
+    """Hold the other nodes still until the dead `nodes` run again, which they do at the end.
+
+    Repair would begin after 3 s, and their shards be deleted before the scrub has read them.
+    """
+    others = [node for node in range(6) if node not in nodes]
+    stand_ins.signal(signal.SIGSTOP, *others)
+
+    def starts():
+        logs = (log for node in nodes for log in stand_ins.dir.rglob(f"node-{node}.log"))
+        return sum(log.read_text().count("daemon: started") for log in logs)
+
+    expected = starts() + len(nodes)
+    with ThreadPoolExecutor() as threads:
+        try:
+            yield
+            commands = [threads.submit(stand_ins.command, "up", "--node", node) for node in nodes]
+            wait_until(lambda: starts() == expected, "the nodes to start")
+        finally:
+            stand_ins.signal(signal.SIGCONT, *others)
+        for command in commands:
+            command.result()
+
+
+@pytest.mark.parametrize("disk", ["old", "empty", "gone", "flipped", "flipped late", "cut short"])
 def test_two_voters_return_with_bad_disks_and_then_two_others_are_lost(start_pool, disk):
     stand_ins = start_pool(6, *EAGER_SCRUB)
     fill(stand_ins, "a", range(3), seed=1)
@@ -304,12 +330,19 @@ def test_two_voters_return_with_bad_disks_and_then_two_others_are_lost(start_poo
             shutil.move(f"{flash}.old", flash)
         elif disk == "empty":
             flash.mkdir()
-        elif disk == "flipped":
+        elif disk == "flipped late":
             flip_bits(stand_ins, node, "*", 20_000)
         elif disk == "cut short":
             for path in filter(lambda path: path.is_file(), flash.rglob("*")):
                 with path.open("r+b") as file:
                     file.truncate(min(path.stat().st_size // 2, 5 * MIB + 1))
+    if disk == "flipped":
+        with no_repair_until_restarted(stand_ins, returning):
+            for node in returning:
+                flip_bits(stand_ins, node, "*", 20_000)
+    elif disk == "flipped late":
+        wait_until(lambda: len(nodes_where(stand_ins, "state", "down")) == 2, "the losses to show")
+        wait_until(lambda: stand_ins.status()["under_protected_bytes"] == 0, "repair", 120)
     stand_ins.up()
     check(stand_ins, returning[0], "a", data)
     if disk == "flipped":
