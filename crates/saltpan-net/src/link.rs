@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_runtime::{Caller, Lane, Message, Permit, Service, Shares, Unreachable};
 use tokio::sync::{mpsc, oneshot};
@@ -14,12 +15,15 @@ use tokio_util::sync::CancellationToken;
 use crate::frame::{Frame, Kind, violation};
 use crate::handshake;
 use crate::sealed::Reader;
-use crate::shared::{CALLS_PER_CALLER, MAX_CALLS, MAX_QUEUED_FRAMES, Shared};
+use crate::shared::{
+    CALLS_PER_CALLER, MAX_CALLS, MAX_QUEUED_FRAMES, MAX_QUEUED_NOTICE_BYTES, Shared,
+};
 
 type Responder = oneshot::Sender<Result<Message, Unreachable>>;
 
 pub struct Link {
     queue: mpsc::Sender<Frame>,
+    notice_bytes: Arc<AtomicUsize>,
     by_caller: Shares<Caller>,
     /// Keyed by whether the caller is a user.
     by_kind: Shares<bool>,
@@ -37,12 +41,32 @@ struct Calls {
     waiting: HashMap<u64, (Responder, [Permit; 2])>,
 }
 
+/// The head of a notice, which counts the whole notice as queued until it is dropped.
+struct CountedHead {
+    head: Bytes,
+    bytes: usize,
+    total: Arc<AtomicUsize>,
+}
+
+impl AsRef<[u8]> for CountedHead {
+    fn as_ref(&self) -> &[u8] {
+        &self.head
+    }
+}
+
+impl Drop for CountedHead {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
 impl Link {
     /// Starts dialling. The link takes frames at once.
     pub fn open(shared: &Arc<Shared>, address: &str, lane: Lane) -> Arc<Self> {
         let (queue, mut queued) = mpsc::channel(MAX_QUEUED_FRAMES);
         let link = Arc::new(Self {
             queue,
+            notice_bytes: Arc::default(),
             by_caller: Shares::new(CALLS_PER_CALLER as u64),
             by_kind: Shares::new((MAX_CALLS - CALLS_PER_CALLER) as u64),
             calls: Mutex::default(),
@@ -84,6 +108,16 @@ impl Link {
     /// Sends a frame that has no reply, unless the queue is full.
     pub fn offer(&self, frame: Frame) {
         let _ = self.queue.try_send(frame);
+    }
+
+    /// Sends a notice, unless too many frames or too many bytes of notices are waiting.
+    pub fn notify(&self, service: Service, Message { head, body }: Message) {
+        let (bytes, total) = (head.len() + body.len(), self.notice_bytes.clone());
+        let has_room = total.fetch_add(bytes, Ordering::Relaxed) < MAX_QUEUED_NOTICE_BYTES;
+        let message = Message { head: Bytes::from_owner(CountedHead { head, bytes, total }), body };
+        if has_room {
+            self.offer(Frame { kind: Kind::Notice(service), id: 0, message });
+        }
     }
 
     /// Hangs up, and fails every call.

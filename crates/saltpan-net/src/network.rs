@@ -12,7 +12,6 @@ use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use crate::frame::{Frame, Kind};
 use crate::key::PoolKey;
 use crate::link::Link;
 use crate::peer::Peer;
@@ -138,7 +137,7 @@ impl Network for TcpNetwork {
         if to == self.address {
             self.deliver_here(Lane::Control, service, message);
         } else if let Some(link) = self.link(to, Lane::Control).filter(|_| message.fits()) {
-            link.offer(Frame { kind: Kind::Notice(service), id: 0, message });
+            link.notify(service, message);
         }
     }
 }

@@ -21,6 +21,8 @@ pub const CALLS_PER_CALLER: usize = 1024;
 pub const MAX_CALLS: usize = 8 * CALLS_PER_CALLER;
 /// The most frames that wait for one connection. Beyond it, notices and pings are dropped.
 pub const MAX_QUEUED_FRAMES: usize = 2 * CALLS_PER_CALLER;
+/// Notices are also dropped while this many bytes of them wait for one connection.
+pub const MAX_QUEUED_NOTICE_BYTES: usize = 16 << 20;
 /// A bulk lane may have a connection to a peer for each data thread, within these bounds. Only a
 /// backlog opens more, so a lossy path gets several congestion windows and a good one few.
 const BULK_LINKS: RangeInclusive<usize> = 4..=16;

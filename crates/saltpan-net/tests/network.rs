@@ -151,6 +151,21 @@ async fn notices_arrive_in_order_and_the_own_address_needs_no_socket() {
 }
 
 #[tokio::test]
+async fn only_so_many_bytes_of_notices_wait_for_a_link() {
+    let (a, b) = Node::pair();
+    let notice = Message { body: vec![0; 1 << 20].into(), ..Message::new(&0u64) };
+    // The second time shows that the room comes back.
+    for _ in 0..2 {
+        let busy = a.hold(0..1);
+        (0..100).for_each(|_| a.network.send(&b.address, Service::Engine, notice.clone()));
+        drop(busy);
+        a.call(&b.address, Lane::Control, 1).await.unwrap();
+        let notices = b.echo.0.lock().drain(..).filter(|&number| number == 0).count();
+        assert!((16..=32).contains(&notices), "{notices} were queued");
+    }
+}
+
+#[tokio::test]
 async fn a_busy_peer_is_waited_for() {
     let (a, b) = Node::pair();
     let busy = b.hold(1..2);

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use protobuf::Message as _;
+use raft::ProgressState;
 use raft::prelude::{Message, MessageType};
 use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Lane, Service};
 
 use super::context::Context;
-use super::raft_node::{MAX_MESSAGE_BYTES, RaftNode};
+use super::raft_node::{HEARTBEAT_TICKS, MAX_MESSAGE_BYTES, RaftNode};
 use crate::position::Position;
 use crate::voter_set::{node_of, raft_id};
 use crate::wire::{Call, Envelope};
@@ -28,6 +29,8 @@ pub(super) struct Transport {
     /// See [`Envelope::from_run`]. Never 0, which stands for a run that is not known.
     run: u64,
     peers: BTreeMap<NodeId, Peer>,
+    /// When each replica that has not answered its entries was last sent more all the same.
+    retried_at_tick: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +44,8 @@ struct Peer {
 
 impl Transport {
     pub fn new(cx: &Context) -> Self {
-        Self { run: cx.shared.host.random() | 1, peers: BTreeMap::new() }
+        let run = cx.shared.host.random() | 1;
+        Self { run, peers: BTreeMap::new(), retried_at_tick: BTreeMap::new() }
     }
 
     pub fn heard_at_tick(&self, node: NodeId) -> u64 {
@@ -102,9 +106,32 @@ impl Transport {
             if message.msg_type == MessageType::MsgSnapshot {
                 return Some(message);
             }
-            raft.step(message);
+            if message.msg_type == MessageType::MsgHeartbeatResponse {
+                self.handle_heartbeat_response(cx, raft, envelope.from.node, message);
+            } else {
+                raft.step(message);
+            }
         }
         None
+    }
+
+    /// At each of these, Raft sends entries to a replica that has yet to answer the last ones. Every
+    /// round of reads is a heartbeat, so that is allowed only as often as an idle leader sends one.
+    fn handle_heartbeat_response(
+        &mut self,
+        cx: &Context,
+        raft: &mut RaftNode,
+        from: NodeId,
+        message: Message,
+    ) {
+        if raft.leads() && raft.progress(from).is_some_and(|progress| progress.is_paused()) {
+            let last = self.retried_at_tick.get(&from);
+            if last.is_some_and(|then| cx.ticks - then < HEARTBEAT_TICKS as u64) {
+                return step_without_sending(raft, message);
+            }
+            self.retried_at_tick.insert(from, cx.ticks);
+        }
+        raft.step(message);
     }
 
     /// Packs messages now, since what is known of their receivers may change before they are sent.
@@ -180,6 +207,21 @@ fn is_safe(raft: &RaftNode, message: &Message, has_room: bool) -> bool {
         MsgHeartbeat | MsgSnapshot | MsgAppendResponse | MsgHeartbeatResponse => true,
         MsgRequestVoteResponse | MsgRequestPreVoteResponse => true,
         _ => false,
+    }
+}
+
+/// Raft sends no entries to a replica that awaits a snapshot, so the sender passes for one meanwhile.
+fn step_without_sending(raft: &mut RaftNode, message: Message) {
+    let (id, term) = (message.from, raft.term());
+    let Some(progress) = raft.raw.raft.mut_prs().get_mut(id) else { return };
+    let before = (progress.state, progress.paused);
+    progress.state = ProgressState::Snapshot;
+    raft.step(message);
+    // A later term has reset all progress.
+    if raft.term() == term
+        && let Some(progress) = raft.raw.raft.mut_prs().get_mut(id)
+    {
+        (progress.state, progress.paused) = before;
     }
 }
 
