@@ -316,6 +316,9 @@ impl Replica {
         writer.start(raft.raw.store(), raft.hard_state());
         self.snapshots.poll(cx, raft, state, writer);
         self.status.publish(cx, raft, state, writer.durable.commit);
+        if let Some(leader) = leadership {
+            leader.end_turn(cx, raft);
+        }
         Ok(())
     }
 

@@ -177,6 +177,12 @@ impl Leadership {
         }));
     }
 
+    /// Times its own flash against the other voters'.
+    pub fn end_turn(&mut self, cx: &Context, raft: &RaftNode) {
+        let (last, lag) = (raft.last().index, &mut self.slowness.flash_lag);
+        lag.handle_turn(cx.now(), last, raft.committed(), raft.persisted());
+    }
+
     /// Starts one round of heartbeats for all that needs the lead confirmed.
     pub fn confirm_lead(&mut self, cx: &Context, raft: &mut RaftNode) {
         let Round { questions, expiries } = &self.unconfirmed;

@@ -4,7 +4,7 @@
 //! *window*: its entries that are logged and not yet applied may be expected to take only so long.
 //! Nothing else holds a caller back, so a barrier's commits get all the time that others leave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use saltpan_runtime::Caller;
@@ -44,17 +44,38 @@ pub(super) struct Proposals<T> {
     /// One small entry for each caller of this term.
     loads: BTreeMap<Caller, Load>,
     is_large_unapplied: bool,
+    /// For each caller who has a large proposal in `queue`, its later ones. They enter one at a
+    /// time, so that its small proposals do not wait for them all.
+    later_large: BTreeMap<Caller, VecDeque<(u64, T)>>,
 }
 
 impl<T> Default for Proposals<T> {
     fn default() -> Self {
-        Self { queue: FairQueue::default(), loads: BTreeMap::new(), is_large_unapplied: false }
+        Self {
+            queue: FairQueue::default(),
+            loads: BTreeMap::new(),
+            is_large_unapplied: false,
+            later_large: BTreeMap::new(),
+        }
     }
 }
 
 impl<T> Proposals<T> {
     pub fn push(&mut self, Charge { caller, allowance }: Charge, proposal: T) {
+        if allowance > WINDOW_STEPS {
+            if let Some(later) = self.later_large.get_mut(&caller) {
+                return later.push_back((allowance, proposal));
+            }
+            self.later_large.insert(caller, VecDeque::new());
+        }
         self.queue.push(caller, (allowance, proposal));
+    }
+
+    fn queue_next_large(&mut self, caller: Caller) {
+        match self.later_large.get_mut(&caller).and_then(VecDeque::pop_front) {
+            Some(next) => self.queue.push(caller, next),
+            None => drop(self.later_large.remove(&caller)),
+        }
     }
 
     /// A proposal to log now. [`Self::handle_applied`] must follow, whatever becomes of it.
@@ -68,7 +89,10 @@ impl<T> Proposals<T> {
         let (caller, (allowance, proposal)) = self.queue.pop(now, may_go)?;
         self.queue.charge(caller, allowance);
         self.loads.entry(caller).or_default().unapplied_steps += allowance;
-        self.is_large_unapplied |= allowance > WINDOW_STEPS;
+        if allowance > WINDOW_STEPS {
+            self.is_large_unapplied = true;
+            self.queue_next_large(caller);
+        }
         Some((Charge { caller, allowance }, proposal))
     }
 
@@ -127,6 +151,21 @@ mod tests {
         assert_eq!(window_after(Duration::from_micros(10)), 1024);
         assert!((90..=110).contains(&window_after(Duration::from_micros(150))));
         assert_eq!(window_after(Duration::from_micros(10)), 1024);
+    }
+
+    #[test]
+    fn a_callers_small_and_large_proposals_take_turns() {
+        let (mut proposals, now) = (Proposals::default(), Duration::ZERO);
+        let charge = |allowance| Charge { caller: Caller::User(1), allowance };
+        "ABCD".chars().for_each(|name| proposals.push(charge(2 * WINDOW_STEPS), name));
+        let mut order = String::new();
+        for small in "abcdefgh".chars() {
+            proposals.push(charge(1), small);
+            let (charge, name) = proposals.poll(now).unwrap();
+            proposals.handle_applied(now, charge, now);
+            order.push(name);
+        }
+        assert_eq!(order, "AaBbcCde");
     }
 
     #[test]

@@ -3,6 +3,8 @@
 //! A leader whose own flash or own link is slow makes every commit slow, yet Raft keeps it for as
 //! long as its heartbeats get through. So it watches itself, and gives way.
 
+use std::time::Duration;
+
 use saltpan_proto::VOTERS;
 
 use crate::replica::context::Context;
@@ -15,6 +17,11 @@ use crate::voter_set::{VoterSet, raft_id};
 const LATE_FLASH_TICKS: u64 = 4;
 /// By how much the time that it is late may outgrow the time that it is not.
 const MAX_LATENESS_TICKS: u64 = 12;
+/// A write lags if it takes this long, and this many times as long as the others take to commit it.
+const LAGGING_WRITE: Duration = Duration::from_millis(40);
+const SLOWDOWN: u32 = 4;
+/// By how much lagging writes may hold commits up in all. Each write that does not lag halves the sum.
+const MAX_TOTAL_LAG: Duration = Duration::from_millis(1500);
 /// A round of confirmation touches no flash, so one that takes longer was held up on the way.
 const SLOW_ROUND_TICKS: u64 = 6;
 /// How long all rounds may be slow.
@@ -27,6 +34,40 @@ const HAND_OVER_TICKS: u64 = 10;
 /// in this leadership gives way only this often.
 const RESPITE_TICKS: u64 = 600;
 const SLOW_LINK: &str = "its messages are slow";
+const SLOW_FLASH: &str = "its flash is slower than the other voters'";
+
+/// Adds up short delays by the leader's flash. It applies nothing before its own sync, so a job that
+/// makes many changes in a row pays for each.
+#[derive(Default)]
+pub(super) struct FlashLag {
+    timed: Option<TimedEntry>,
+    last_index: u64,
+    total: Duration,
+}
+
+struct TimedEntry {
+    index: u64,
+    logged_at: Duration,
+    committed_at: Option<Duration>,
+}
+
+impl FlashLag {
+    /// Takes the end of the log, and how far it is committed and on this node's flash, at every turn.
+    pub fn handle_turn(&mut self, now: Duration, last: u64, committed: u64, persisted: u64) {
+        if let Some(timed) = self.timed.as_mut().filter(|timed| timed.index <= committed) {
+            timed.committed_at.get_or_insert(now);
+        }
+        if let Some(timed) = self.timed.take_if(|timed| timed.index <= persisted) {
+            let own = now - timed.logged_at;
+            let others = timed.committed_at.unwrap_or(now) - timed.logged_at;
+            let lags = own >= LAGGING_WRITE.max(others * SLOWDOWN);
+            self.total = if lags { self.total + (own - others) } else { self.total / 2 };
+        }
+        if std::mem::replace(&mut self.last_index, last) < last && self.timed.is_none() {
+            self.timed = Some(TimedEntry { index: last, logged_at: now, committed_at: None });
+        }
+    }
+}
 
 /// What one leadership has seen of itself.
 #[derive(Default)]
@@ -34,10 +75,14 @@ pub(super) struct SlowLeaderDetector {
     /// A committed entry that is not on its flash, and since when.
     awaited: Option<(u64, u64)>,
     lateness_ticks: u64,
+    pub flash_lag: FlashLag,
     round_began: Option<u64>,
     last_round_ended: u64,
     /// When the first of an unbroken run of slow rounds began.
     slow_since: Option<u64>,
+    /// The time spent in slow rounds, less half the time between them, and when the last one ended.
+    slow_round_ticks: u64,
+    last_slow_round_ended: u64,
     has_been_quick: bool,
     first_tick: Option<u64>,
     giving_way_since: Option<u64>,
@@ -49,7 +94,12 @@ impl SlowLeaderDetector {
     }
 
     pub fn wants_round(&self, now: u64) -> bool {
-        self.slow_since.is_some() || now >= self.last_round_ended + ROUND_EVERY_TICKS
+        let pause = if self.recent_slow_ticks(now) > 0 { 1 } else { ROUND_EVERY_TICKS };
+        self.slow_since.is_some() || now >= self.last_round_ended + pause
+    }
+
+    fn recent_slow_ticks(&self, now: u64) -> u64 {
+        self.slow_round_ticks.saturating_sub((now - self.last_slow_round_ended) / 2)
     }
 
     pub fn handle_round_began(&mut self, now: u64) {
@@ -62,6 +112,10 @@ impl SlowLeaderDetector {
             (now - began > SLOW_ROUND_TICKS).then(|| self.slow_since.unwrap_or(began));
         self.has_been_quick |= self.slow_since.is_none();
         self.last_round_ended = now;
+        if self.slow_since.is_some() {
+            self.slow_round_ticks = self.recent_slow_ticks(began) + (now - began);
+            self.last_slow_round_ended = now;
+        }
     }
 
     fn complaint(&mut self, now: u64, committed: u64, persisted: u64) -> Option<&'static str> {
@@ -70,8 +124,8 @@ impl SlowLeaderDetector {
         let is_late = self.awaited.is_some_and(|(_, since)| now - since > LATE_FLASH_TICKS);
         self.lateness_ticks =
             self.lateness_ticks.saturating_add_signed(if is_late { 1 } else { -1 });
-        if self.lateness_ticks > MAX_LATENESS_TICKS {
-            return Some("its flash is slower than the other voters'");
+        if self.lateness_ticks > MAX_LATENESS_TICKS || self.flash_lag.total > MAX_TOTAL_LAG {
+            return Some(SLOW_FLASH);
         }
         let slow_since = self.slow_since.or(self.round_began);
         slow_since.filter(|since| now - since > MAX_SLOW_LINK_TICKS).map(|_| SLOW_LINK)
@@ -100,7 +154,8 @@ impl SlowLeaderDetector {
             transport.resumed_since(now.saturating_sub(MAX_SLOW_LINK_TICKS).max(settled_at));
         let complaint = self.complaint(now, raft.committed(), raft.persisted());
         let is_rested = hand_over.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS);
-        let complaint = complaint.or((is_rested && faltered > VOTERS / 2).then_some(SLOW_LINK));
+        let is_fitful = faltered > VOTERS / 2 || self.recent_slow_ticks(now) > MAX_SLOW_LINK_TICKS;
+        let complaint = complaint.or((is_rested && is_fitful).then_some(SLOW_LINK));
         if let Some(why) = complaint.filter(|_| self.has_been_quick || is_rested)
             && let successors = raft.successors(voter_set)
             && let Some(&successor) = successors.last()
