@@ -147,10 +147,9 @@ def test_a_restored_founder_that_is_its_own_seed_does_not_run_a_second_pool():
 
 
 @pytest.mark.parametrize("size", [5, 6, 7], ids=["5", "6", "control"])
-@pytest.mark.open_bug("K8")
 def test_a_pool_that_loses_two_nodes_at_a_power_cut_comes_back_or_says_how(size):
-    """It stays unavailable, also with six nodes, which no document says. Its message offers only
-    the rebuild, which warns of lost commits, and not the empty directory that loses nothing."""
+    """A pool of five or six waits. Its message must offer the empty directory, which loses nothing,
+    and not only the rebuild, which warns of lost commits."""
     with machines(size) as cluster:
         cluster.start(*cluster.nodes)
         wait_until(cluster.is_protected, "the pool to start")
