@@ -213,10 +213,9 @@ def test_the_log_of_a_pool_that_is_often_restarted_stays_bounded(start_pool):
 
 
 @pytest.mark.parametrize("seeds", [2, 5])
-@pytest.mark.open_bug("CON9", cases=["2"])
 def test_a_pool_restarts_with_new_addresses_if_one_seed_runs(start_pool, seeds):
-    """Today nobody passes a moved voter's address on, so voters that are not seeds never find each
-    other, and status asks for a rebuild though all run. Five seeds are the control."""
+    """If nobody passed a moved voter's address on, voters that are not seeds would never find each
+    other, and status would ask for a rebuild. Five seeds are the control."""
     stand_ins = start_pool(5)
     stand_ins.wait_for_health()
     data = noise(4, MIB)
@@ -233,10 +232,9 @@ def test_a_pool_restarts_with_new_addresses_if_one_seed_runs(start_pool, seeds):
 
 
 @pytest.mark.parametrize("disk_delay_ms", [1000, 0])
-@pytest.mark.open_bug("CON8", cases=["1000"])
 def test_a_voter_that_crawls_does_not_take_the_leader_over_its_memory(disk_delay_ms):
-    """Today each of a lagging voter's answers to a heartbeat makes the leader queue the same 256
-    KiB of the log again, and the queue is bounded in frames alone. A sound disk is the control."""
+    """Each of a lagging voter's answers to a heartbeat made the leader queue the same 256 KiB of
+    the log again, and the queue was bounded in frames alone. A sound disk is the control."""
     with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir="/var/tmp") as dir:
         cluster, readers = Cluster(Path(dir), 5, None, None, ["256MiB"]), []
         try:
@@ -271,10 +269,9 @@ def test_a_voter_that_crawls_does_not_take_the_leader_over_its_memory(disk_delay
 
 
 @pytest.mark.parametrize("role", ["leader", "follower"])
-@pytest.mark.open_bug("CON6", cases=["leader"])
 def test_a_slow_disk_under_the_leader_holds_up_no_job(role):
-    """Today a leader gives way only once its flash lags by 0.8 s, and applies nothing before its
-    own sync. Each rename goes alone, ahead of its user's commits. A follower is the control."""
+    """A leader applies nothing before its own sync, and each rename goes through the log alone.
+    The user's commits must not wait for them all. A follower is the control."""
     with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir="/var/tmp") as dir:
         cluster = Cluster(Path(dir), 5, None, None, ["256MiB"])
         try:

@@ -28,6 +28,7 @@ pub(crate) async fn watch_until_joined(shared: Arc<Shared>) {
         sleep(WATCH_INTERVAL).await;
         match shared.own_member() {
             Some(member) if member.instance == shared.instance() => return,
+            Some(_) if shared.is_fenced() => check_old_address(&shared).await,
             Some(member) => drop(has_duplicate(&shared, &member.address).await),
             None => {}
         }
@@ -53,7 +54,7 @@ pub(crate) async fn prepare_join(shared: &Shared) -> Incarnation {
     after
 }
 
-/// Ends the fence around a voter that has moved, if its old address is deserted. It cannot join to
+/// Ends the fence around a node that has moved, if its old address is deserted. It cannot join to
 /// do that while the directory has no leader.
 pub(crate) async fn check_old_address(shared: &Shared) {
     if let Some(member) = shared.own_member().filter(|_| shared.is_fenced())

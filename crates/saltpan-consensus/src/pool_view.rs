@@ -79,6 +79,18 @@ impl PoolView {
         }
     }
 
+    /// Whether the node last joined from another address than this.
+    pub fn has_moved(&self, node: NodeId, address: &str) -> bool {
+        self.membership.members.get(&node).is_some_and(|member| member.address != address)
+    }
+
+    pub fn moved_voters(&self) -> BTreeMap<NodeId, String> {
+        let voters = self.voter_set.all_voters();
+        let heard = voters.filter_map(|node| Some((node, self.addresses.get(&node)?)));
+        let moved = heard.filter(|(node, address)| self.has_moved(*node, address));
+        moved.map(|(node, address)| (node, address.clone())).collect()
+    }
+
     pub fn voter_addresses(&self) -> BTreeSet<String> {
         self.voter_set.all_voters().filter_map(|node| self.addresses.get(&node).cloned()).collect()
     }

@@ -1,6 +1,6 @@
 //! What the client, the service and the replica of one node have in common.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -74,6 +74,8 @@ pub(crate) struct Shared {
     /// Another process has this node's id, and this one must stop.
     pub claim_lost: Notify,
     pub sightings: Mutex<Sightings>,
+    /// Where other nodes say that voters have moved to. Locked after `view`, if both are.
+    address_hints: Mutex<BTreeMap<NodeId, String>>,
     pub leader: Mutex<Option<Leader>>,
     /// Not a `watch`: one task may have many calls waiting, and that would wake them in random order.
     pub leader_changed: Notify,
@@ -108,6 +110,7 @@ impl Shared {
             claim: Mutex::new(Claim::new(host.random())),
             claim_lost: Notify::new(),
             sightings: Mutex::default(),
+            address_hints: Mutex::default(),
             host,
             network,
             config,
@@ -238,8 +241,20 @@ impl Shared {
         if let Some(membership) = report.membership.take() {
             self.learn_membership(&membership);
         }
+        self.take_address_hints(to, &mut report);
         // A process that only poses as its node says nothing about that node.
         self.hear_from(&report.sender).then_some(report).ok_or(Unreachable::Lost)
+    }
+
+    /// A node that has stayed is called by those that have moved, and needs no hints. Nor are its own
+    /// taken unless it is a seed: every copy of the pool calls it, and two copies must not meet.
+    fn take_address_hints(&self, from: &str, report: &mut Report) {
+        let (view, Config { node, address, seeds, .. }) = (self.view.lock(), &self.config);
+        let is_trusted = seeds.iter().any(|seed| seed == from)
+            || view.has_moved(report.sender.node, &report.sender.address);
+        if is_trusted && view.has_moved(*node, address) {
+            self.address_hints.lock().append(&mut report.moved_voters);
+        }
     }
 
     pub fn learn_voter_set(&self, voter_set: &VoterSet) {
@@ -277,7 +292,8 @@ impl Shared {
     /// Every address at which a node of the pool might answer.
     pub fn all_addresses(&self) -> BTreeSet<String> {
         let view = self.view.lock();
-        view.addresses.values().chain(&self.config.seeds).cloned().collect()
+        let hints = self.address_hints.lock();
+        view.addresses.values().chain(&self.config.seeds).chain(hints.values()).cloned().collect()
     }
 
     /// Waits for work on this node's log. If that takes too long, its flash [hangs](Report::is_hung).

@@ -1,6 +1,6 @@
 //! The messages of `Service::Directory`, and the entries of the log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -195,6 +195,8 @@ pub(crate) struct Report {
     /// Why it cannot take part, for the operator.
     pub problem: Option<String>,
     pub membership: Option<Membership>,
+    /// The voters that it has heard at other addresses than those on record.
+    pub moved_voters: BTreeMap<NodeId, String>,
 }
 
 /// What a node's log amounts to. All zeros if it has none.

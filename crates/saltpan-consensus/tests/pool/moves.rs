@@ -1,0 +1,74 @@
+//! Pools whose machines get new addresses while they are stopped.
+
+use tokio::time::sleep;
+
+use crate::harness::{Pool, for_seeds, seconds};
+
+fn move_all(pool: &mut Pool, nodes: &[usize]) {
+    nodes.iter().for_each(|&node| pool.addresses[node].insert_str(0, "moved-"));
+}
+
+#[test]
+fn a_pool_finds_itself_at_new_addresses_through_one_seed() {
+    for_seeds(0..12, async |world| {
+        let size = [3, 5, 6, 9][world.rng().index(4)];
+        let mut pool = Pool::up(world, size).await;
+        pool.seeds = 1;
+        for staying in [&[][..], &[0]] {
+            pool.cut_power(&pool.all());
+            let moving = pool.all_but(staying);
+            move_all(&mut pool, &moving);
+            pool.start_all(pool.all()).await;
+            pool.await_health(seconds(20)).await;
+        }
+    });
+}
+
+#[test]
+fn a_pool_restarts_at_new_addresses_although_a_voter_is_lost() {
+    for_seeds(0..6, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        pool.seeds = 1;
+        let lost = pool.choose(1, pool.voters().into_iter().filter(|&it| it != 0).collect());
+        pool.cut_power(&pool.all());
+        let left = pool.all_but(&lost);
+        move_all(&mut pool, &left);
+        pool.start_all(left).await;
+        pool.await_health(seconds(30)).await;
+    });
+}
+
+/// Both copies call the original's node, which must not tell either where the other is.
+#[test]
+fn two_copies_do_not_meet_through_a_node_of_the_original() {
+    for_seeds(0..4, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.cut_power(&pool.all());
+        let mut copies = [pool.copy(), pool.copy()];
+        move_all(&mut copies[1], &pool.all());
+        pool.start(0);
+        copies[0].start_all(vec![1, 2]).await;
+        copies[1].start_all(vec![3, 4]).await;
+        sleep(seconds(15)).await;
+        assert!(copies.iter().all(|copy| copy.voters().is_empty()));
+    });
+}
+
+#[test]
+fn a_pool_that_waits_for_two_lost_nodes_names_the_remedy_that_loses_nothing() {
+    for_seeds(0..6, async |world| {
+        let size = 5 + world.rng().index(2);
+        let mut pool = Pool::up(world, size).await;
+        let mut lost = pool.all_but(&pool.voters());
+        lost.extend(pool.choose(2 - lost.len(), pool.voters()));
+        pool.cut_power(&pool.all());
+        pool.start_all(pool.all_but(&lost)).await;
+        sleep(seconds(10)).await;
+        let reasons = pool.why_stopped().await.expect("a node answered");
+        assert!(reasons.iter().all(|why| why.contains("empty directories")), "{reasons:#?}");
+        lost.iter().for_each(|&node| pool.nodes[node].disk.wipe());
+        move_all(&mut pool, &lost);
+        pool.start_all(lost).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
