@@ -10,3 +10,6 @@ that user gets no new blocks, and the governor takes what waits out of the cache
 **Cost.** A hand-over between threads for each block that is freed and not reused. The governor waits up to 5 ms for it after a step.
 
 **Test.** `test_many_mappings_of_one_users_cache_do_not_stall_others`.
+
+**Left open: SEC33.** Many mappings of a *workspace* make the node's `mmap` of it wait, with the lock on its own mappings held. Another user's reads took 5.8 s, against 1.7 s when nothing was mapped anew.
+The node would have to stop mapping the workspaces of untrusted users, and copy by system calls on threads of theirs.

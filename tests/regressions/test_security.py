@@ -423,6 +423,42 @@ def test_many_mappings_of_one_users_cache_do_not_stall_others(start_pool, as_use
     assert beside < 3 * alone + 3, (beside, alone)
 
 
+@pytest.mark.open_bug("SEC33")
+def test_many_mappings_of_one_users_workspace_do_not_stall_others(start_pool, as_user):
+    """The node maps 16 chunks of a workspace at most. To map another it waits for the file's lock,
+    which a program holds while it frees pages, and holds the lock on its own mappings meanwhile."""
+    stand_ins = start_pool(1)
+    stand_ins.connect().create("a", MIB, "u1")[:] = 1
+    hostile = as_user(stand_ins)
+
+    def first_read_seconds():
+        array, started = stand_ins.connect().open("a"), time.monotonic()
+        array[:]
+        return time.monotonic() - started
+
+    alone = np.median([first_read_seconds() for _ in range(21)])
+    hostile("""
+        node, (mapped, done), (lives, end) = Raw(), os.pipe(), os.pipe()
+        c_mmap, size = ctypes.CDLL(None).mmap, ctypes.c_size_t(1 << 20)
+        for child in range(4):
+            if os.fork() == 0:
+                os.close(end)
+                for nth in range(60_000):
+                    c_mmap(None, size, 1, 1, node.workspace, ctypes.c_long(0))
+                os.write(done, b"x")
+                while not select.select([lives], [], [], 0)[0]:
+                    mmap.mmap(node.workspace, 1 << 20).madvise(mmap.MADV_REMOVE)
+                os._exit(0)
+        [os.read(mapped, 1) for child in range(4)], node.call(SPILL, 1, 1 << 20)
+        def load():
+            for nth in range(1 << 30):
+                node.call(LOAD, 1, 0, 0, 4096, 1 + 256 * (nth % 20))
+        threading.Thread(target=load, daemon=True).start()
+    """)
+    beside = np.median([first_read_seconds() for _ in range(21)])
+    assert beside < 3 * alone + 0.01, (beside, alone)
+
+
 @pytest.mark.open_bug("SEC29", strict=True)
 def test_a_user_who_takes_a_nodes_port_does_not_keep_it_from_starting(start_pool, as_user):
     stand_ins = start_pool(3)
