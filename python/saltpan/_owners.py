@@ -6,7 +6,7 @@ whose dataset they have added to, or who have added to theirs. Their own arrays 
 Only what is trusted already is asked, so nothing that a stranger says or sets can let them in.
 
 A user with arrays under the name takes those that they trust; the others are *strangers*. Any other
-user cannot tell who came first, and so needs all the owners to trust each other.
+reader takes those of the owner who came first, as the directory has it, and of their colleagues.
 """
 
 from __future__ import annotations
@@ -112,6 +112,45 @@ def of_dataset(arrays: Sequence[Array], whole: Infos = ()) -> set[int]:
             "with `owners=[UID]`"
         )
     return owners
+
+
+def of_senior(
+    pool: Client, name: str, group: str, infos: Infos, version: int | None = None
+) -> set[int] | None:
+    """For a reader who has no array there, the owners of the dataset that came first under a name.
+
+    `None` if that is not known, or if all the owners are trusted. `version` is that of `infos`.
+    The reader asks for the full name `group`, which may be another user's altogether.
+    """
+    owners = {it.owner for it in infos}
+    if len(owners) < 2 or os.geteuid() in owners or not name:
+        return None
+    if not (arrivals := {uid: at for at, uid in pool._connection().arrivals(name)}):
+        return None
+    since = {uid: arrivals.get(uid, max(arrivals.values())) for uid in owners}
+    first = min(since.values())
+    seniors = {uid for uid in owners if since[uid] == first}
+    if not seniors <= arrivals.keys() or (version is not None and version < first):
+        return None
+    trusted = owners & _trusted_by(pool, min(seniors), infos)
+    kept = only(trusted, infos)
+    has_group = any(f"{it.name}/".startswith(f"{group}/") for it in kept)
+    is_dataset = has_group and any(_is_root(pool, name, it) for it in kept)
+    if trusted == owners or not (seniors <= trusted and is_dataset) or _doubt(pool, kept, trusted):
+        return None
+    left_out = [it for it in infos if it.owner not in trusted]
+    warnings.warn(
+        f"this name mixes the arrays of several users; {left_out[0].name!r} of uid "
+        f"{left_out[0].owner}, who came later, is left out ({len(left_out)} in all)",
+        stacklevel=4,
+    )
+    return trusted
+
+
+def _is_root(pool: Client, name: str, array: _native.ArrayInfo) -> bool:
+    """Whether `name` is an array's dataset or group, and not a folder of several datasets."""
+    group = array.name.removeprefix(name).rpartition("/")[0].lstrip("/")
+    return not group or _layout(pool, array).get("group") == group
 
 
 def to_restore(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
@@ -240,10 +279,17 @@ def _trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:
 
 
 def _joined(pool: Client, array: _native.ArrayInfo) -> set[int]:
+    joins = _layout(pool, array).get("joins", ())
+    with contextlib.suppress(Exception):  # Any program can write these attributes.
+        return set(map(int, joins))
+    return set()
+
+
+def _layout(pool: Client, array: _native.ArrayInfo) -> dict[str, Any]:
     if not array.attrs:  # It was listed without them.
         with contextlib.suppress(NotFound):
             now = pool._connection().open(array.name)
             array = now if now.owner == array.owner else array
-    with contextlib.suppress(Exception):  # Any program can write these attributes.
-        return set(map(int, json.loads(array.attrs)[LAYOUT_KEY]["joins"]))
-    return set()
+    with contextlib.suppress(Exception):
+        return dict(json.loads(array.attrs)[LAYOUT_KEY])
+    return {}

@@ -12,6 +12,7 @@ import operator
 import os
 import secrets
 import time
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import BrokenExecutor
 from typing import Any
@@ -90,9 +91,15 @@ class Stage:
         What strangers have put under its name gives them no say in its permissions.
         """
         with publish_lock(self.pool, self._name):
-            for info in self.pool._arrays(self._name, with_attrs=False):
+            for info in (earlier := self.pool._arrays(self._name, with_attrs=False)):
                 if info.owner == os.geteuid():
                     raise AlreadyExists(f"{info.name!r} was made meanwhile; pick another name")
+            if earlier:
+                warnings.warn(
+                    f"this name mixes the arrays of several users; uid {earlier[0].owner} has made "
+                    f"{earlier[0].name!r} meanwhile, and other readers get that; move yours",
+                    stacklevel=2,
+                )
             if self._whole != self._name:
                 self._copy_access(self._names(arrays), self._whole)
             self.revision.expect_no_others(self._name)

@@ -68,12 +68,15 @@ def test_colleagues_share_a_dataset_and_a_stranger_changes_nothing_in_it(be, mod
     with be(STRANGER) as pool:
         claim = {saltpan.array.LAYOUT_KEY: {"joins": [OWNER, COLLEAGUE]}}
         pool.create("d/z", 0, attrs=DATES | claim, mode=mode)
-    for uid, owners in ((OWNER, None), (COLLEAGUE, None), (READER, [OWNER, COLLEAGUE])):
+    for uid, owners in (
+        (OWNER, None),
+        (COLLEAGUE, None),
+        (READER, [OWNER, COLLEAGUE]),
+        (READER, None),
+    ):
         with be(uid) as pool:
             found = opened(pool, **({"owners": owners} if owners else {}))
             assert (sorted(found), found.temp.values.tolist()) == (["salt", "temp"], [20, 15])
-    with be(READER) as pool, pytest.raises(saltpan.PermissionDenied):
-        opened(pool)
 
 
 @pytest.mark.parametrize("mode", [0o600, 0o666])
@@ -329,7 +332,6 @@ def test_a_colleagues_variables_stay_when_the_dataset_is_closed_moved_and_restor
         assert sorted(opened(pool, "e")) == ["forecast/temp", "temp"]
 
 
-@pytest.mark.open_bug("SEC21", strict=True)
 def test_a_stranger_locks_no_reader_out(be):
     with be(OWNER) as pool:
         write_dataset(OCEAN, "d", pool=pool)
@@ -337,6 +339,58 @@ def test_a_stranger_locks_no_reader_out(be):
         pool.create("d/z", 0)
     with be(READER) as pool:
         assert opened(pool).temp.values.tolist() == [20, 15]
+
+
+@pytest.mark.parametrize("since", ["replaced", "restored", "given away"])
+@pytest.mark.parametrize("mode", [0o600, 0o666])
+def test_a_dataset_stays_senior_to_an_older_array_that_is_moved_in(be, public_dir, since, mode):
+    with be(STRANGER) as pool:
+        pool.create("old", 0, attrs=DATES, mode=mode)
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", pool=pool)
+        pool.create_snapshot("s", "d")
+    with be(STRANGER) as pool:
+        pool.move("old", "d/z")
+    with be(0 if since == "given away" else OWNER) as pool:
+        if since == "replaced":
+            write_dataset(OCEAN, "d", mode="w", pool=pool)
+        elif since == "restored":
+            pool.delete("d/temp")
+            housekeeping.restore_snapshot(pool, "s")
+        else:
+            pool.chown("d/temp", COLLEAGUE)
+    with be(READER) as pool, pytest.warns(match="d/z"):
+        assert opened(pool).to_dict()["data_vars"]["temp"]["data"] == [20, 15]
+    with be(0) as pool:
+        pool.create_snapshot("mixed", "d")
+        assert export_dataset(pool, "d", public_dir / "d.nc", snapshot="mixed") == ["d/temp"]
+
+
+def test_seniority_picks_nobody_in_a_folder_of_datasets_or_in_an_older_snapshot(be):
+    for uid, name in ((OWNER, "all/d"), (STRANGER, "all/e")):
+        with be(uid) as pool:
+            write_dataset(OCEAN, name, pool=pool)
+    with be(READER) as pool, pytest.raises(saltpan.PermissionDenied):
+        opened(pool, "all")
+    with be(STRANGER) as pool:
+        pool.create("all/d/z", 0)
+    with be(0) as pool:
+        pool.create_snapshot("s")
+        pool.delete("all/d/temp"), pool.delete("all/d/z")
+    for uid in (STRANGER, OWNER):
+        with be(uid) as pool:
+            pool.create(f"all/d/{uid}", 0)
+    with be(READER) as pool, pytest.raises(saltpan.PermissionDenied):
+        opened(pool, "all/d", snapshot="s")
+
+
+@pytest.mark.open_bug("DS45", strict=True)
+def test_an_array_that_a_colleague_creates_in_another_group_is_a_variable(be):
+    share(be)
+    with be(COLLEAGUE) as pool:
+        pool.create("d/salt", 2, dims=["depth"])
+    with be(OWNER) as pool:
+        assert sorted(opened(pool)) == ["salt", "temp"]
 
 
 def test_an_operator_backs_up_a_users_template_by_its_datasets_name(be, tmp_path, monkeypatch):

@@ -16,6 +16,7 @@ use crate::rules::names::Names;
 use crate::rules::protection::Protection;
 use crate::rules::shares::Shares;
 use crate::rules::verdicts::Verdicts;
+use crate::seniority::Seniority;
 use crate::series::SeriesTable;
 
 /// Everything that the pool agrees on. Its serde form is the snapshot.
@@ -30,6 +31,9 @@ pub struct Directory {
     pub(crate) locks: Locks,
     pub(crate) batches: Batches,
     pub(crate) outcomes: Outcomes,
+    /// A snapshot of format 4 lacks this.
+    #[serde(deserialize_with = "empty_if_absent")]
+    pub(crate) seniority: Seniority,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
@@ -47,8 +51,16 @@ impl<'de> Deserialize<'de> for Directory {
         // A snapshot has the failure domains only in the membership.
         directory.series.set_liveness(directory.nodes.liveness());
         directory.arrays.count_copies();
+        directory.note_old_arrivals();
         Ok(directory)
     }
+}
+
+/// The encoding cannot say that a field is absent. But a snapshot has a checksum, so nothing else fails.
+fn empty_if_absent<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// A directory as it once was. It encodes as that directory did, and is good for nothing else.
@@ -132,6 +144,7 @@ impl Directory {
             locks: self.locks.frozen(),
             batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
+            seniority: self.seniority.clone(),
             replays_format_4: false,
         })
     }

@@ -222,6 +222,8 @@ pub enum Call {
     CommitRevised { txn: Handle, within_ms: u64, revision: Box<Revision> },
     /// Whether any byte of a range has been written, if only with a zero. Answers `Written`.
     Written { array: ArrayId, index: Index },
+    /// Who came first under a prefix, and when. Answers `Arrivals`.
+    Arrivals { prefix: String },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -291,4 +293,5 @@ pub enum Reply {
     },
     Locks(LockPage),
     Written(bool),
+    Arrivals(Vec<(Version, u32)>),
 }

@@ -122,6 +122,11 @@ impl Connection {
         waiting(py, || self.pool.is_written(ArrayId(array), index(axes)))
     }
 
+    fn arrivals(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<(u64, u32)>> {
+        let all = waiting(py, || self.pool.arrivals(prefix))?;
+        Ok(all.into_iter().map(|(since, uid)| (since.0, uid)).collect())
+    }
+
     /// Opens a batch, which ends as a transaction does.
     fn batch(&self, py: Python<'_>) -> PyResult<Transaction> {
         waiting(py, || self.pool.batch()).map(|batch| Transaction::new(batch.into()))

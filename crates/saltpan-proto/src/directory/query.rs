@@ -54,6 +54,9 @@ pub enum Query {
     Locks { from: LockCursor },
     /// Whether any byte of a range has been written, if only with a zero. It may say yes wrongly.
     Written { user: User, array: ArrayId, index: Index },
+    /// The first few users who have had arrays under a prefix since it last had none, each with
+    /// when they came, in order.
+    Arrivals { prefix: String },
 }
 
 /// The answer to a [`Query`].
@@ -82,6 +85,7 @@ pub enum Answer {
     Publishing,
     Locks(LockPage),
     Written(bool),
+    Arrivals(Vec<(Version, u32)>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

@@ -1,0 +1,16 @@
+# SEC21: a stranger's array locked other readers out of a dataset
+
+**How it showed.** After a stranger had made `d/z`, a user with no array under `d` got `PermissionDenied` from `open_dataset` and `export`.
+
+**Cause.** Either owner can copy all that the other shows, so nothing told a reader [whose the dataset was](bug-SEC6-strangers-arrays.md).
+
+**Fix.** The directory records, for each prefix that has arrays, when each owner first had one there (`seniority.rs`). The age of arrays would not do: a stranger can move an old one
+in, and an owner replaces all of theirs. A record lasts until the prefix is empty, and passes on with `chown`. A reader takes the first owner and those whom that one trusts, with a warning.
+
+It is still an error if those do not trust each other, if the name is a folder of several datasets, if the record is newer than the snapshot that is read, or if two strangers came at once.
+They did if an operator moved them together, or if both were there in format 4. Prefixes of more than eight parts have no record.
+
+**Tests.** In `tests/regressions/test_strangers.py`, `a_stranger_locks_no_reader_out` and the two after it.
+
+**Cost.** Raft snapshots have one more field, and both protocols one more question. A record takes about 150 bytes, which only the fixed charge for an array covers.
+A name is its first user's: if a stranger takes it while a new dataset is staged, the writer is warned, and other readers get the stranger's arrays, with a warning, until one of them moves.
