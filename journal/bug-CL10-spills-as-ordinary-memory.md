@@ -9,7 +9,7 @@
 
 The thread that ends a substitute is the library's own, with signals blocked. One that the C library started took the signal for which the program waited, and killed it.
 
-A raw `futex` or `madvise` system call passes no wrapper, and is still not covered. The latter [stops the program](dropped-pages.md) where that is possible, and otherwise leaves old bytes where zeros are due. That is CL20, which is open.
+A raw `futex`, or a `madvise` that bypasses the C library, passes no wrapper, and is still not covered. The latter [stops the program](dropped-pages.md) where that is possible, and otherwise leaves old bytes where zeros are due. That is CL20, which is open.
 
 **Tests.** In `tests/regressions/test_programs.py`, those with `malloc_gave` or `drop` in their names, and `test_arrays_made_after_the_nodes_restart_work`.
 

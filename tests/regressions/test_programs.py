@@ -611,7 +611,6 @@ def test_a_page_that_is_dropped_behind_the_librarys_back_is_no_hang(stand_ins, u
     assert program.stdout.read() == "0\n" or "saltpan exec" in program.stderr.read()
 
 
-@pytest.mark.open_bug("CL20")
 def test_a_block_that_is_dropped_behind_the_librarys_back_keeps_no_old_bytes(run_c):
     """A whole block is shared memory, whose bytes outlast its pages."""
     source = r"""
@@ -628,9 +627,7 @@ def test_a_block_that_is_dropped_behind_the_librarys_back_keeps_no_old_bytes(run
 
 
 @pytest.mark.parametrize("mib", [8, 400], ids=["mapped", "evicted"])
-@pytest.mark.parametrize(
-    "faults", ["user", pytest.param("signal", marks=pytest.mark.open_bug("CL20"))]
-)
+@pytest.mark.parametrize("faults", ["user", "signal"])
 def test_old_bytes_are_never_read_from_pages_that_were_dropped(
     stand_ins, unprivileged, monkeypatch, faults, mib
 ):
@@ -651,6 +648,35 @@ def test_old_bytes_are_never_read_from_pages_that_were_dropped(
     printed = program.stdout.read()
     has_stopped = printed == "dropping\n" and "saltpan exec" in program.stderr.read()
     assert has_stopped or printed == "dropping\n0\n"
+
+
+@pytest.mark.parametrize(
+    "faults", ["user", pytest.param("signal", marks=pytest.mark.open_bug("CL20"))]
+)
+def test_a_programs_own_system_call_instruction_leaves_no_old_bytes(run_c, faults):
+    if os.uname().machine != "x86_64" or tuple(map(int, os.uname().release.split(".")[:2])) < (
+        5,
+        19,
+    ):
+        pytest.skip("this is for x86-64, and a kernel that can watch shared memory")
+    source = r"""
+        #include <sys/syscall.h>
+        int main(void) {
+            int status;
+            if (fork() == 0) {
+                connect_without_privilege();
+                char *buffer = aligned_alloc(4096, 4 << 20);
+                memset(buffer, 1, 4 << 20);
+                long result = SYS_madvise;
+                asm volatile("syscall" : "+a"(result) : "D"(buffer), "S"(4096L), "d"(MADV_DONTNEED)
+                             : "rcx", "r11", "memory");
+                _exit(*buffer != (result != 0));
+            }
+            wait(&status);
+            puts(status == 0 ? "right" : WTERMSIG(status) == SIGBUS ? "stopped" : "wrong");
+        }
+    """
+    assert run_c(source, SALTPAN_HEAP="0", SALTPAN_FAULTS=faults) in ("right", "stopped")
 
 
 def test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym(run_c):

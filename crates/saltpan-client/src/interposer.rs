@@ -108,6 +108,10 @@ pub(crate) fn keep_fault_handler() {
     interface().inspect(|it| (it.keep_fault_handler)());
 }
 
+pub(crate) fn wrap_advice() {
+    interface().inspect(|it| (it.wrap_advice)());
+}
+
 pub(crate) fn is_receiving(addresses: Range<usize>) -> bool {
     interface().is_some_and(|it| (it.is_receiving)(addresses.start, addresses.end))
 }

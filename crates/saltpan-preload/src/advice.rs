@@ -1,34 +1,64 @@
 //! `madvise`, by which the kernel would take a view's pages with the pager unaware.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_int, c_long, c_void};
+use std::sync::Once;
 
 use saltpan_proto::PAGE_BYTES;
 
 use crate::next::interpose;
-use crate::{client, spans};
+use crate::{client, mpi, next, spans};
 
 const PAGE: usize = PAGE_BYTES as usize;
 // From linux/mman.h.
 const MADV_DONTNEED_LOCKED: c_int = 24;
 
+/// Leads the program's calls to the wrappers, although this library was loaded late.
+///
+/// Not where a device reaches memory: a registration cache would look `madvise` up and patch the
+/// wrapper, and so miss the C library's own calls.
+pub extern "C" fn wrap() {
+    static WRAPPED: Once = Once::new();
+    if !client::is_preloaded() && !mpi::has_remote_access() {
+        WRAPPED.call_once(|| next::wrap_late(&[c"madvise", c"syscall"]));
+    }
+}
+
+/// The result of a call that the kernel must not see.
+///
+/// # Safety
+/// These must be the arguments of the program's call.
+unsafe fn follow(start: *mut c_void, len: usize, advice: c_int) -> Option<c_int> {
+    if !start.addr().is_multiple_of(PAGE) || !spans::contain(start, len) {
+        return None;
+    }
+    match advice {
+        libc::MADV_DONTNEED | MADV_DONTNEED_LOCKED => {
+            // SAFETY: the program gives these pages up, and they lie in one span.
+            unsafe { client::discard(start.addr()..start.addr() + len.next_multiple_of(PAGE)) };
+            Some(0)
+        }
+        // The kernel need never act on this.
+        libc::MADV_FREE => Some(0),
+        // The first is not for private memory, and the second is not for mapped files.
+        libc::MADV_REMOVE | libc::MADV_WIPEONFORK => {
+            // SAFETY: it is this thread's own.
+            unsafe { *libc::__errno_location() = libc::EINVAL };
+            Some(-1)
+        }
+        _ => None,
+    }
+}
+
 interpose! {
     ["madvise"] next(start: *mut c_void, len: usize, advice: c_int) -> c_int {
-        if !start.addr().is_multiple_of(PAGE) || !spans::contain(start, len) {
-            return next(start, len, advice);
-        }
-        match advice {
-            libc::MADV_DONTNEED | MADV_DONTNEED_LOCKED => {
-                client::discard(start.addr()..start.addr() + len.next_multiple_of(PAGE));
-                0
-            }
-            // The kernel need never act on this.
-            libc::MADV_FREE => 0,
-            // The first is not for private memory, and the second is not for mapped files.
-            libc::MADV_REMOVE | libc::MADV_WIPEONFORK => {
-                *libc::__errno_location() = libc::EINVAL;
-                -1
-            }
-            _ => next(start, len, advice),
+        follow(start, len, advice).unwrap_or_else(|| next(start, len, advice))
+    }
+    // UCX and Open MPI also replace `madvise` with a function that calls this.
+    ["syscall"]
+    next(number: c_long, a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> c_long {
+        match (number == libc::SYS_madvise).then(|| follow(a as *mut c_void, b, c as c_int)) {
+            Some(Some(result)) => result.into(),
+            _ => next(number, a, b, c, d, e, f),
         }
     }
 }

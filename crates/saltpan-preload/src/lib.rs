@@ -39,6 +39,7 @@ pub static INTERFACE: Interface = Interface {
     is_receiving: mpi::is_receiving,
     keep_fault_handler: signals::keep_fault_handler,
     add_fork_handlers: fork::add_handlers,
+    wrap_advice: advice::wrap,
 };
 
 extern "C" fn connect(client: Client) {

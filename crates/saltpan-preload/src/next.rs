@@ -13,6 +13,13 @@ pub fn note_redirection(wrapper: usize, function: usize) {
     lock(&REDIRECTED).push((wrapper, function));
 }
 
+/// Leads the program's calls of some functions to their wrappers, if this library was loaded late.
+pub fn wrap_late(names: &[&CStr]) {
+    let wrapper_of = |name: &CStr| names.contains(&name).then(|| crate::loaded::own(name))?;
+    crate::loaded::redirect(wrapper_of, note_redirection);
+    crate::loaded::rebind(|_| true, |name, _| wrapper_of(name));
+}
+
 pub fn behind_wrapper(found: *mut c_void) -> *mut c_void {
     let redirected = lock(&REDIRECTED);
     redirected.iter().find(|it| it.0 == found as usize).map_or(found, |it| it.1 as *mut c_void)

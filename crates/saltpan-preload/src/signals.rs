@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicI32, AtomicUsize};
 
 use libc::{SIG_DFL, SIG_IGN, SIGSEGV, sigaction, sighandler_t, siginfo_t, sigset_t};
 
+use crate::client;
 use crate::next::{self, interpose};
-use crate::{client, loaded};
 
 const WRAPPED: [&CStr; 5] =
     [c"sigaction", c"signal", c"__sysv_signal", c"sigprocmask", c"pthread_sigmask"];
@@ -82,9 +82,7 @@ pub extern "C" fn keep_fault_handler() {
             libc::pthread_atfork(None, None, Some(take_over));
         }
         if !client::is_preloaded() {
-            let wrapper_of = |name: &CStr| WRAPPED.contains(&name).then(|| loaded::own(name))?;
-            loaded::redirect(wrapper_of, next::note_redirection);
-            loaded::rebind(|_| true, |name, _| wrapper_of(name));
+            next::wrap_late(&WRAPPED);
         }
     });
 }

@@ -61,6 +61,8 @@ pub struct Interface {
     /// Makes these the process's oldest fork handlers, and says whether it could.
     pub add_fork_handlers:
         extern "C" fn(before: ForkHandler, in_parent: ForkHandler, in_child: ForkHandler) -> bool,
+    /// Says that the kernel will not report pages that the program drops.
+    pub wrap_advice: extern "C" fn(),
 }
 
 /// As `pthread_atfork` takes.

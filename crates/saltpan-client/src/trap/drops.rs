@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use super::userfault::Userfault;
+use crate::mapping::Mapping;
 use crate::{background, lock};
 
 pub(super) struct Drops {
@@ -20,6 +21,12 @@ pub(super) struct Drops {
 impl Drops {
     pub(super) fn new(watcher: Userfault) -> Self {
         Self { watcher, expected: Mutex::default() }
+    }
+
+    /// Whether the kernel can watch shared memory.
+    pub(super) fn sees_blocks(&self) -> bool {
+        let page = Mapping::shared_with_children(saltpan_proto::PAGE_BYTES as usize);
+        page.is_ok_and(|page| self.watcher.watch(page.addresses()).is_ok())
     }
 
     pub(super) fn expect(&self, addresses: Range<usize>) {

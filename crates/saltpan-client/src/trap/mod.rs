@@ -21,7 +21,7 @@ use self::userfault::Userfault;
 use crate::descriptor::PrivateFd;
 use crate::fork::PerProcess;
 use crate::mapping::{Mapping, Rights};
-use crate::{Error, Result, background, lock, system_error};
+use crate::{Error, Result, background, interposer, lock, system_error};
 
 /// Picks the mechanism: `userfaultfd`; `user`, which is that without the kernel's own faults; or
 /// `signal`. The default is the first that works.
@@ -130,6 +130,9 @@ impl Trap {
             Mechanism::Userfault(_) => Self::start_for_temporaries(),
             Mechanism::Signal(_) => None,
         };
+        if !of_temporaries.and_then(|it| it.drops.as_ref()).is_some_and(Drops::sees_blocks) {
+            interposer::wrap_advice();
+        }
         Self { mechanism, routes: Mutex::default(), of_temporaries, drops: None }.spawn()
     }
 

@@ -22,3 +22,4 @@ mod windows;
 
 pub use self::binding::rebind;
 pub use self::pending::is_receiving;
+pub use self::windows::has_remote_access;
