@@ -64,6 +64,7 @@ That was not enough for 1,600 arrays of 1 MiB under `Pool(8)`. The heap was full
 with a quarter kept back too. Now each live allocation keeps back one more MiB, up to three eighths in all. A program of a few large arrays can
 use 208 MiB of 256; one of very many, 128. Between its limit and the cap a program that would have fitted spills a part. A program that fills
 the heap and then imports a large library can be killed, where the old shares would have saved it. So would it be without saltpan.
+That is K12. A larger reserve is no cure: with the process held to 140 MiB of 256 the import succeeds, but four of the five programs that fit then spill.
 
 ## What else it took
 
