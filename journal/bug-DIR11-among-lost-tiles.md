@@ -5,7 +5,7 @@
 **Cause.** A begin checks that its range has no lost bytes, starting from the damaged series in its span. A column's span holds all the others, so the check ran out of its budget of steps.
 
 **Fix.** Among over 4,096 damaged series, the check first starts from the map, whose tiles are indexed by their boxes, and looks only at those in the range's box. If that takes over a
-quarter of the budget, it goes on as before. A range whose own box holds tens of thousands of lost tiles is still refused, and can be read in narrower parts. That is DIR12, which is open.
+quarter of the budget, it goes on as before. A range whose own box holds tens of thousands of lost tiles was still refused. That is [DIR12](bug-DIR12-steps-over-lost-tiles.md).
 
 **Cost.** Such a wide range has a quarter fewer steps for the old way. Nothing changes for an array without losses.
 

@@ -20,11 +20,7 @@ Nothing is kept once another process has joined as the node, or if its machine r
 that its open transactions had sent. Versions that are written later are collected as usual. The pool pays for the old versions; the shards count against their writer.
 A dead node's lease ends one TCP connection later, a frozen or cut-off one's at most 0.1 s later. The heartbeat has two new fields, the log two new entries, and the directory's snapshot two new fields.
 
-**What is left** is K13, which is open.
-
-- A firewall that answers for a running node with a refusal makes it look ended.
-- Any user's refused shard ends the keeping, even one that the freed room would not have let in.
-- A read that begins after the lease has ended, before its node has joined again, is not protected until that join.
+[K13](bug-K13-silent-node-loses-bytes.md) and [K14](bug-K14-half-full-directory.md) have since narrowed the last of those releases, and what counts as an ended process.
 
 **Tests.** `test_a_pause_of_its_node_does_not_kill_a_program`, `test_a_writer_whose_node_was_paused_gets_refused`, and `directory/tests/directory/lapses.rs`.
 `hazard_3_a_new_leader_collects_only_once_every_node_with_a_lease_has_reported` now expects the release after five minutes, within the same 1.5 s.

@@ -41,5 +41,5 @@ The simulation seldom crosses 16 entries. With the threshold set to zero its vot
 
 ## What it costs
 
-A snapshot taken in the middle of such a sweep keeps, and reads, both layers. If bytes that the overlay hides are lost in those
-seconds, that version raises `RangeLost` for them although it does not need them. A rank whose commit has more than 256 runs and tiles still cuts.
+A snapshot taken in the middle of such a sweep keeps, and reads, both layers. A rank whose commit has more than 256 runs and tiles still cuts.
+[DIR4](bug-DIR4-overlay-that-cannot-be-merged.md) and [DIR6](bug-DIR6-part-starved-by-overlays.md) later let such a commit, and a truncation, cut the overlay without a merge.

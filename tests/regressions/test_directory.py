@@ -89,7 +89,6 @@ def _stations_over_days(pool, stations):
 
 @pytest.mark.parametrize("stations", [400, 50], ids=["many", "control_few"])
 @pytest.mark.parametrize("remedy", ["truncate", "overwrite"])
-@pytest.mark.open_bug("DIR4")
 def test_an_array_can_be_emptied_or_overwritten_whatever_was_committed(
     start_pool, remedy, stations
 ):
@@ -106,6 +105,45 @@ def test_an_array_can_be_emptied_or_overwritten_whatever_was_committed(
         except (saltpan.Refused, saltpan.Unavailable, saltpan.OutcomeUnknown) as error:
             assert time.monotonic() < deadline, f"45 s later it still raises {error!r}"
     assert a.shape[0] == 0 or (a[:] == 1).all()
+
+
+def test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted(start_pool):
+    """A batch is the one thing that needs the merge."""
+    pool = start_pool(3, memory="64MiB").connect(0)
+    a = _stations_over_days(pool, 100)
+    expected = a[:]
+
+    def is_written():
+        with contextlib.suppress(saltpan.NoSpace), pool.batch() as batch:
+            with pool.transaction(a.write(5), batch=batch) as (y,):
+                y[:] = expected[5] = 1
+        return (a[5] == 1).all()
+
+    wait_until(is_written, "the merge", 120)
+    assert np.array_equal(a[:], expected)
+
+
+@pytest.mark.parametrize("rows_are_tiles", [False, True], ids=["over_runs", "over_tiles"])
+def test_a_snapshot_reads_what_lies_over_lost_bytes(start_pool, rows_are_tiles):
+    """A scratch array's rows are lost with their node. A column from another node lies over them in
+    the overlay, which the snapshot keeps."""
+    stand_ins = start_pool(5)
+    doomed = (stand_ins.leader() + 1) % 5
+    pool = stand_ins.connect((doomed + 1) % 5)
+    a = pool.create("a", (400, 256), "u4", scratch=True)
+    there = stand_ins.connect(doomed).open("a")
+    for row in range(0, 400, 20):
+        there[row : row + 20, : 255 if rows_are_tiles else 256] = row + 1
+    column = np.arange(1, 401, dtype="u4")
+    with a.update(np.s_[0, 0]).copying():
+        a[:, 7] = column
+        pool.create_snapshot("s", "a")
+    stand_ins.kill(doomed)
+    wait_until(lambda: stand_ins.status()["nodes"][doomed]["state"] == "down", "the node's loss")
+    kept = pool.open_snapshot("s")["a"]
+    assert np.array_equal(kept[:, 7], column)
+    with pytest.raises(saltpan.RangeLost):
+        kept[:, 7:9]
 
 
 # Cycles of locks that go through a batch
@@ -516,7 +554,6 @@ _COLUMNS = """
 
 
 @pytest.mark.parametrize("as_batch", [True, False], ids=["in_a_batch", "control_by_itself"])
-@pytest.mark.open_bug("DIR6")
 def test_a_commit_is_not_refused_because_others_write_other_bytes(start_pool, as_batch):
     """A part merges the array's overlay and is sent again, but by then other ranks have started a
     new overlay. So it gets nowhere while their sweep lasts, and is refused after 8.6 s in a sound

@@ -7,8 +7,9 @@ import time
 import numpy as np
 import pytest
 
+import saltpan
 from mpi_jobs import MPICH
-from regressions.support import ends_within
+from regressions.support import as_user, ends_within
 from standins import MIB, noise
 
 # ---- Dead bytes of an open transaction
@@ -109,6 +110,48 @@ def test_a_pause_of_its_node_does_not_kill_a_program(start_pool, intent, pause_s
     program.tell()
     expected = (noise(0, 300 * MIB) + np.uint8(intent == "update")).sum(dtype="u8")
     assert ends_within(program, 150) == str(expected)
+
+
+def test_a_write_over_its_quota_costs_a_paused_node_nothing(start_pool, second_user):
+    """Any shard that was turned down ended the keeping, even if no room would have let it in."""
+    stand_ins = start_pool(5)
+    stand_ins.command("quota", second_user, "1MiB")
+    node = (stand_ins.leader() + 1) % 5
+    array = stand_ins.connect((node + 1) % 5).create("a", 8 * MIB, "u1")
+    array[:] = noise(0, 8 * MIB)
+    with as_user(second_user):
+        other = stand_ins.connect((node + 1) % 5).create("b", 400 * MIB, "u1")
+    code = """
+        with pool.open("a").read() as x:
+            input("open\\n")
+            print(x.sum(dtype="u8"))
+    """
+    program = stand_ins.start(node, code)
+    program.hear()
+    stand_ins.signal(signal.SIGSTOP, node)
+    array[:] = 1
+    time.sleep(5)
+    with pytest.raises(saltpan.NoSpace):
+        other[:] = noise(1, 400 * MIB)
+    stand_ins.signal(signal.SIGCONT, node)
+    stand_ins.wait_for_health()
+    program.tell()
+    assert ends_within(program, 150) == str(noise(0, 8 * MIB).sum(dtype="u8"))
+
+
+def test_a_write_that_needs_the_flash_gets_what_is_kept_for_a_silent_node(start_pool):
+    """Two versions fit, and three do not."""
+    stand_ins, size = start_pool(6, "--flash", "64MiB"), 64 * MIB
+    node = (stand_ins.leader() + 1) % 6
+    with as_user():
+        array = stand_ins.connect((node + 1) % 6).create("a", size, "u1")
+    array[:] = noise(0, size)
+    stand_ins.signal(signal.SIGSTOP, node)
+    time.sleep(5)
+    for sweep in (1, 2):
+        array[:] = noise(sweep, size)
+    stand_ins.signal(signal.SIGCONT, node)
+    assert np.array_equal(array[:], noise(2, size))
 
 
 # ---- MPI that the wrappers do not see

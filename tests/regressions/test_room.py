@@ -62,7 +62,6 @@ def test_the_mix_of_requests_with_its_first_numbers(start_pool):
 # ---- Appends
 
 
-@pytest.mark.open_bug("K11")
 def test_days_that_are_appended_one_by_one_do_not_fill_the_directory(start_pool):
     """Each day keeps a series of 800 bytes for ever, however well it compresses. On nodes of 64 MiB
     day 13,657 raises NoSpace, with 53 MiB of flash in use."""
@@ -76,7 +75,6 @@ def test_days_that_are_appended_one_by_one_do_not_fill_the_directory(start_pool)
 
 
 @pytest.mark.parametrize("order", [-1, 1], ids=["backwards", "control"])
-@pytest.mark.open_bug("K11")
 def test_a_sweep_commits_in_either_direction(start_pool, order):
     """Backwards, each MiB is an entry of the map. On nodes of 64 MiB, 40 GiB of ones
     raise NoSpace at the end call."""

@@ -1,5 +1,7 @@
 //! The state machine: its parts, and which module carries out each command.
 
+use std::collections::BTreeMap;
+
 use saltpan_proto::directory::{Applied, Command, Maintenance, Member, Membership, NodeState};
 use saltpan_proto::{ArrayId, Error, Garbage, Incarnation, NodeId, Result, TxnId, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -18,6 +20,7 @@ use crate::rules::shares::Shares;
 use crate::rules::verdicts::Verdicts;
 use crate::seniority::Seniority;
 use crate::series::SeriesTable;
+use crate::usage::Cost;
 
 /// Everything that the pool agrees on. Its serde form is the snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,9 +37,16 @@ pub struct Directory {
     /// A snapshot of format 4 lacks this.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) seniority: Seniority,
+    /// For each array, the last transaction that could not stage a record because of its overlay.
+    /// A snapshot of format 4 lacks this too.
+    #[serde(deserialize_with = "empty_if_absent")]
+    pub(crate) merge_waiters: BTreeMap<ArrayId, TxnId>,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
+    /// Whether the entry that is being applied has lacked room that is kept for silent nodes.
+    #[serde(skip)]
+    pub(crate) lacks_kept_room: bool,
 }
 
 impl Serialize for Directory {
@@ -75,6 +85,8 @@ pub struct Effects {
     pub garbage: Vec<(NodeId, Garbage)>,
     /// Where an answer that was *Pending* may now be another.
     pub changed: Vec<Topic>,
+    /// Whether a user's change has to wait for room that is kept for silent nodes.
+    pub awaits_release: bool,
 }
 
 /// What a question that is *Pending* waits for.
@@ -114,6 +126,7 @@ impl Directory {
             arrays: &self.arrays,
             series: &self.series,
             added_to_backup: (!self.replays_format_4).then_some(0),
+            ignored: Cost::default(),
         }
     }
 
@@ -145,7 +158,9 @@ impl Directory {
             batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
             seniority: self.seniority.clone(),
+            merge_waiters: self.merge_waiters.clone(),
             replays_format_4: false,
+            lacks_kept_room: false,
         })
     }
 
@@ -198,11 +213,16 @@ impl Directory {
                 | Command::Catalog { .. }
         );
         let budget = StepBudget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
+        let is_users = publishes && !matches!(command, Command::Remap(_));
         let applied = self.dispatch(command, &budget);
+        let awaits_release = std::mem::take(&mut self.lacks_kept_room)
+            && is_users
+            && matches!(applied, Ok(Applied::Crowded | Applied::Busy));
         self.review_newly_due(&StepBudget::new(budget.left(), LOCKING));
         let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
         let changed = locks.chain(self.arrays.take_changed().into_iter().map(Topic::Array));
-        (applied, Effects { garbage: self.series.take_freed(), changed: changed.collect() })
+        let (garbage, changed) = (self.series.take_freed(), changed.collect());
+        (applied, Effects { garbage, changed, awaits_release })
     }
 
     fn dispatch(&mut self, command: Command, budget: &StepBudget) -> Result<Applied> {

@@ -46,6 +46,9 @@ pub(crate) enum Account {
 /// A user, and why it pays.
 pub(crate) type Payer = (u32, Account);
 
+/// The pool pays for what is kept for silent nodes, since their programs may be dead and their job restarted.
+pub(crate) const LAPSES: Payer = (0, Account::Pins);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Usage {
     /// Only those that are not zero.

@@ -128,9 +128,9 @@ impl Network for TcpNetwork {
         self.link(to, lane).ok_or(Unreachable::NotSent)?.call(service, request).await
     }
 
-    async fn is_refused(&self, to: &str) -> bool {
-        let connected = tokio::net::TcpStream::connect(to).await;
-        connected.is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
+    async fn has_exited(&self, to: &str) -> bool {
+        let Ok(mut addresses) = tokio::net::lookup_host(to).await else { return false };
+        addresses.all(|address| address.ip().is_loopback() && is_free(address))
     }
 
     fn send(&self, to: &str, service: Service, message: Message) {
@@ -146,4 +146,11 @@ impl Drop for TcpNetwork {
     fn drop(&mut self) {
         self.shared.stopped.cancel();
     }
+}
+
+/// Whether nothing listens at an address of this machine. A node may start there during the trial,
+/// since a socket that does not listen is in nobody's way.
+fn is_free(address: SocketAddr) -> bool {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
+    socket.is_ok_and(|it| it.set_reuseaddr(true).and_then(|()| it.bind(address)).is_ok())
 }

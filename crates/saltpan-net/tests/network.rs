@@ -317,3 +317,15 @@ async fn one_users_slow_calls_hold_up_no_other_caller_even_once_they_are_given_u
     }
     assert_eq!(callee.echo.0.lock().iter().filter(|&&delay_ms| delay_ms > 0).count(), 1024);
 }
+
+/// A firewall that rejects connections to a running node looks like any other refusal.
+#[tokio::test]
+async fn a_refused_connection_does_not_show_that_a_node_has_exited() {
+    let (asker, running) = Node::pair();
+    assert!(!asker.network.has_exited(&running.address).await);
+    // Nothing can listen at port 0. The second address is refused too, but is not a loopback one.
+    assert!(asker.network.has_exited("127.0.0.1:0").await);
+    let refusal = TcpStream::connect("0.0.0.0:0").await.unwrap_err();
+    assert_eq!(refusal.kind(), std::io::ErrorKind::ConnectionRefused);
+    assert!(!asker.network.has_exited("0.0.0.0:0").await);
+}

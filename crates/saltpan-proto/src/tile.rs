@@ -306,6 +306,12 @@ impl Grid {
         Some((inside, rest))
     }
 
+    /// What is left of some tiles without the bytes of `cutter`.
+    pub fn without(&self, tiles: Vec<Tile>, cutter: &Tile) -> Vec<Tile> {
+        let rest = |tile| self.split(&tile, cutter).map_or_else(|| vec![tile], |(_, rest)| rest);
+        tiles.into_iter().flat_map(rest).collect()
+    }
+
     /// Gives, for a distance from a tile's first byte in its source, how many of its bytes lie before.
     pub fn rank_in_source(&self, tile: &Tile) -> impl Fn(u64) -> u64 + use<> {
         // In its source the tile is a box in the corner of a grid with shorter axes.

@@ -106,8 +106,9 @@ pub trait Network: Send + Sync + 'static {
     /// order, but any may be dropped.
     fn send(&self, to: &str, service: Service, message: Message);
 
-    /// Whether the machine at an address says that nothing listens there. It may take any time.
-    async fn is_refused(&self, _to: &str) -> bool {
+    /// Whether it is certain that nothing listens at an address. A refused connection does not show
+    /// that, since a firewall may answer for a running node. It may take any time.
+    async fn has_exited(&self, _to: &str) -> bool {
         false
     }
 }

@@ -146,6 +146,36 @@ impl Array {
         self.open_epoch(version);
     }
 
+    /// How many bytes of the map the overlay hides within these tiles. `None` if the budget runs out.
+    pub fn hidden_within(&self, cutters: &[Tile], budget: &StepBudget) -> Option<u64> {
+        let (above, mut hidden_bytes) = (&self.overlay.live, 0);
+        let (grid, hides_no_hole) = (above.grid(), self.overlaid_bytes == above.bytes());
+        for cutter in cutters {
+            let runs =
+                above.within(cutter.span.clone()).take_while(|_| budget.try_spend(TILE_STEPS));
+            let runs = runs.map(|run| grid.tile_of_run(&run.piece()));
+            let runs =
+                runs.filter_map(|run| grid.restrict(&run, &grid.bounds(cutter), &cutter.span));
+            let tiles = above.tiles_under(cutter, budget).into_iter().map(|(_, part)| part);
+            for part in runs.chain(tiles) {
+                hidden_bytes += if hides_no_hole {
+                    grid.len(&part)
+                } else {
+                    self.map.live.under(&part, budget).bytes
+                };
+            }
+        }
+        (!budget.is_spent()).then_some(hidden_bytes)
+    }
+
+    /// Retires what the overlay has within these tiles, where it lay over `hidden_bytes` of the map.
+    pub fn unmap_on_top(&mut self, edit: &mut Edit, cutters: &[Tile], hidden_bytes: u64) {
+        cutters.iter().for_each(|it| _ = self.overlay.unmap(edit, it, &StepBudget::unlimited()));
+        self.overlaid_bytes =
+            self.overlaid_bytes.saturating_sub(hidden_bytes).min(self.overlay.live.bytes());
+        self.map.note_all_changed(edit.version);
+    }
+
     /// Retires what lies under a box of the overlay's outline, while the budget lasts. Once that is
     /// done, moves the box's entries down into the map. Readers see the same bytes throughout.
     pub fn merge(&mut self, edit: &mut Edit, cutter: &Tile, budget: &StepBudget) {

@@ -350,6 +350,16 @@ impl LiveMap {
             .reduce(|span, bytes| hull(&span, &bytes))
     }
 
+    /// Whether these bytes have no hole, and are in few enough runs for one compaction to join them.
+    pub fn can_be_one_run(&self, bytes: &Range<u64>, budget: &StepBudget) -> bool {
+        let tiles = self.tiles_within(bytes, budget);
+        let runs_of = |(_, it): &(_, Tile)| self.grid.len(it) / length(&self.grid.bounds(it)[0]);
+        budget.try_spend(tiles.len() as u64 * TILE_STEPS * self.grid.lengths().len() as u64)
+            && tiles.iter().map(runs_of).sum::<u64>() <= MAX_MERGED_RUNS
+            && self.within(bytes.clone()).nth(MAX_COMPACTED_SEGMENTS).is_none()
+            && self.stored_within(bytes) == length(bytes)
+    }
+
     /// Bytes of a window, from its first small tile on, that have no hole and so could be one run.
     /// They are few enough for one compaction to list all their runs.
     pub fn mergeable_span(&self, number: u64, budget: &StepBudget) -> Option<Range<u64>> {

@@ -29,7 +29,7 @@ pub(crate) use self::tiles::TileSegment;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
 use crate::index::sets::set_member;
 use crate::series::SeriesTable;
-use crate::usage::{Account, Cost, Payer, Usage};
+use crate::usage::{Account, Cost, LAPSES, Payer, Usage};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arrays {
@@ -152,6 +152,11 @@ impl Arrays {
         })
     }
 
+    /// In order, from `first` on.
+    pub fn all_from(&self, first: ArrayId) -> impl Iterator<Item = &Array> {
+        self.by_id.range(first..).map(|(_, array)| array)
+    }
+
     pub fn has_overlay(&self, id: ArrayId) -> bool {
         self.overlaid.contains(&id)
     }
@@ -245,9 +250,8 @@ impl Arrays {
         let reported = reported.map(|pin| (pin.version, (pin.uid, Account::Pins)));
         let let_go = self.let_go.range((array.id, Version(0))..=(array.id, Version(u64::MAX)));
         let let_go = let_go.map(|(&(_, version), &(_, uid))| (version, (uid, Account::Snapshots)));
-        // The pool pays for these, since their programs may be dead and their job restarted.
         let lapsed = self.kept_through.into_iter().flat_map(|last| array.epochs_through(last));
-        let lapsed = lapsed.map(|version| (version, (0, Account::Pins)));
+        let lapsed = lapsed.map(|version| (version, LAPSES));
         reported.chain(self.holds.on(array)).chain(let_go).chain(lapsed).collect()
     }
 

@@ -47,7 +47,7 @@ impl Directory {
         }
         let overlaid = match self.choose_layers(&commit, budget)? {
             Layers::Overlaid(arrays) => arrays,
-            Layers::AfterMerge(array) => return Ok(self.merge_overlay(array)),
+            Layers::AfterMerge(attempt) => return Ok(attempt),
         };
         let (on_top, in_maps): (Vec<_>, Vec<_>) = (commit.writes.iter()).partition(|write| {
             write.appended_rows.is_none() && overlaid.contains_key(&write.array)

@@ -11,11 +11,21 @@ use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::{ArrayId, Grid, Piece, Result, Source, Tile, User};
 
 use crate::Directory;
-use crate::arrays::{Edit, LiveMap, Split, Under};
-use crate::budget::{StepBudget, TILE_STEPS};
+use crate::arrays::{Array, Edit, LiveMap, Split, Under, VersionedMap};
+use crate::budget::{MERGE_STEPS, StepBudget, TILE_STEPS};
 
-/// The outline of what is written to each array, where tiles are involved.
-pub(crate) type Cuts = Vec<(ArrayId, Vec<Tile>)>;
+/// What is written to an array, where tiles or an overlay are involved.
+pub(crate) struct Cut {
+    array: ArrayId,
+    outline: Vec<Tile>,
+    /// If that cuts the overlay, how many bytes of the map the overlay hides there.
+    hidden_bytes: Option<u64>,
+}
+
+pub(crate) type Cuts = Vec<Cut>;
+
+/// Picks an array's map or its overlay.
+pub(crate) type LayerOf = fn(&mut Array) -> &mut VersionedMap;
 
 /// Few tiles that have just the bytes of these runs and tiles, which are disjoint. A job's tiles
 /// together are mostly one box, which covers whole what each of them alone would cut.
@@ -83,9 +93,11 @@ impl Directory {
     ) -> Result<Option<Cuts>> {
         let mut cuts = Vec::new();
         for (id, writes) in by_array(writes.filter(|write| write.appended_rows.is_none())) {
-            let Some(live) = self.arrays.get(id).map(|array| &array.map.live) else { continue };
+            let Some(array) = self.arrays.get(id) else { continue };
+            let (live, has_overlay) =
+                (&array.map.live, array.has_overlay() && !self.replays_format_4);
             let tiles: Vec<_> = writes.iter().flat_map(|write| &write.tiles).cloned().collect();
-            if tiles.is_empty() && live.tiles().len() == 0 {
+            if tiles.is_empty() && live.tiles().len() == 0 && !has_overlay {
                 continue;
             }
             budget.spend(steps_to_outline(live.grid(), tiles.len()))?;
@@ -95,9 +107,45 @@ impl Directory {
                 return Ok(None);
             };
             budget.spend(steps)?;
-            cuts.push((id, cutters));
+            let mut cut = Cut { array: id, outline: cutters, hidden_bytes: None };
+            if has_overlay && !self.prepare_overlay_cut(&mut cut, user.operator, budget)? {
+                return Ok(None);
+            }
+            cuts.push(cut);
         }
         Ok(Some(cuts))
+    }
+
+    /// Does the same for the overlay. False if there is no memory for that.
+    fn prepare_overlay_cut(
+        &mut self,
+        cut: &mut Cut,
+        is_operator: bool,
+        budget: &StepBudget,
+    ) -> Result<bool> {
+        let array = self.arrays.existing(cut.array)?;
+        let (owner, above) = (array.access.owner, &array.overlay);
+        let covered_bytes: u64 =
+            cut.outline.iter().map(|it| above.live.under(it, budget).bytes).sum();
+        if covered_bytes == 0 {
+            return budget.check().map(|()| true);
+        }
+        let runs = Vec::from_iter(cut.outline.iter().filter_map(|it| above.live.grid().as_run(it)));
+        above.charge_for(&runs, true, budget)?;
+        // Too many entries to count must not refuse the write. The array then counts as larger.
+        let counting = StepBudget::of_steps(MERGE_STEPS);
+        let hidden_bytes = array.hidden_within(&cut.outline, &counting);
+        cut.hidden_bytes = Some(hidden_bytes.unwrap_or(covered_bytes));
+        budget.spend(counting.used())?;
+        let room = self.shares().room_to_split(owner, is_operator);
+        let (_, split) =
+            self.split_layer((cut.array, |it| &mut it.overlay), &cut.outline, room, budget);
+        budget.check()?;
+        let Split::Done { steps_to_unmap } = split else {
+            self.lacks_kept_room |= self.shares().needs_release_to_split(owner, is_operator);
+            return Ok(false);
+        };
+        budget.spend(steps_to_unmap).map(|()| true)
     }
 
     /// Gives the steps that unmapping them all will take, or `None` if there is no memory to split.
@@ -122,12 +170,28 @@ impl Directory {
         budget: &StepBudget,
     ) -> (usize, Split) {
         let Some(array) = self.arrays.get(id) else { return (0, Split::OutOfRoom) };
-        let most_entries =
-            array.map.live.entries() + self.shares().room_to_split(array.access.owner, is_operator);
+        let owner = array.access.owner;
+        let room = self.shares().room_to_split(owner, is_operator);
+        let (done, split) = self.split_layer((id, |it| &mut it.map), cutters, room, budget);
+        self.lacks_kept_room |=
+            split == Split::OutOfRoom && self.shares().needs_release_to_split(owner, is_operator);
+        (done, split)
+    }
+
+    /// Likewise for either layer, to which it may add about `room` entries.
+    pub(crate) fn split_layer(
+        &mut self,
+        (id, layer_of): (ArrayId, LayerOf),
+        cutters: &[Tile],
+        room: usize,
+        budget: &StepBudget,
+    ) -> (usize, Split) {
         let (mut done, mut steps, mut stop) = (0, 0, None);
         self.arrays.update(id, |array| {
+            let live = &mut layer_of(array).live;
+            let most_entries = live.entries() + room;
             while let (Some(cutter), None) = (cutters.get(done), &stop) {
-                match array.map.live.split_along(cutter, most_entries, budget) {
+                match live.split_along(cutter, most_entries, budget) {
                     Split::Done { steps_to_unmap } => {
                         (done, steps) = (done + 1, steps + steps_to_unmap);
                         stop = (budget.is_spent() && done < cutters.len())
@@ -142,9 +206,12 @@ impl Directory {
 
     /// Retires all that lies under some writes, which must follow in the same command.
     pub(crate) fn unmap(&mut self, cuts: &Cuts) {
-        for &(id, ref cutters) in cuts {
+        for &Cut { array: id, outline: ref cutters, hidden_bytes } in cuts {
             let mut edit = Edit { array: id, version: self.version, series: &mut self.series };
             self.arrays.update(id, |array| {
+                if let Some(hidden_bytes) = hidden_bytes {
+                    array.unmap_on_top(&mut edit, cutters, hidden_bytes);
+                }
                 cutters
                     .iter()
                     .for_each(|it| _ = array.map.unmap(&mut edit, it, &StepBudget::unlimited()));

@@ -1,11 +1,15 @@
 //! The rule that each transaction is decided once, however often its commands are sent.
 
 use saltpan_proto::directory::{Answer, Applied, Commit, Revised};
+use saltpan_proto::share::Limit;
 use saltpan_proto::{ArrayId, CatalogChange, Committed, Error, Outcome, Result, TxnId, User};
 
 use crate::Directory;
 use crate::budget::StepBudget;
 use crate::outcomes::{Attempt, TxnState};
+
+/// Few changes to the catalog take more of the directory's memory than this.
+const CHANGE_BYTES: u64 = 64 << 10;
 
 impl Directory {
     pub(crate) fn decide_commit(
@@ -16,6 +20,7 @@ impl Directory {
     ) -> Result<Applied> {
         let txn = commit.txn;
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some()).count();
+        let needs_release = self.record_needs_release(&commit);
         let publish = |directory: &mut Self| match revised {
             Some(revised) => directory.commit_revised(commit, revised, budget),
             None => directory.commit(commit, budget),
@@ -23,7 +28,7 @@ impl Directory {
         let attempt = |directory: &mut Self| match publish(directory) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             Err(_) if budget.is_spent() => Ok(Attempt::TooCostly),
-            attempt => attempt,
+            attempt => directory.awaiting_release(needs_release, attempt),
         };
         match self.decide(txn, attempt)? {
             // A repeat so late that the places of its appends have been forgotten.
@@ -52,23 +57,37 @@ impl Directory {
             _ => Vec::new(),
         };
         let arrays = Vec::from_iter(names.into_iter().flat_map(|name| self.names().named(name)));
-        let edits_map =
-            !matches!(change, CatalogChange::Delete { .. } | CatalogChange::Rename { .. });
+        let needs_merge = match change {
+            CatalogChange::Reflink { .. } => true,
+            CatalogChange::Delete { .. } | CatalogChange::Rename { .. } => false,
+            _ => self.replays_format_4,
+        };
+        let needs_release = self.needs_release(user, arrays.iter().map(|it| it.id), CHANGE_BYTES);
         if arrays.iter().any(|array| array.is_being_published())
             || matches!(&change, CatalogChange::Revise { revision, .. } if self.must_await_batch(revision))
         {
             return Ok(Applied::Busy);
-        } else if let Some(array) = arrays.iter().find(|array| edits_map && array.has_overlay()) {
-            self.merge_overlay(array.id);
-            return Ok(Applied::Busy);
+        } else if let Some(array) = arrays.iter().find(|array| needs_merge && array.has_overlay()) {
+            let (id, owner) = (array.id, array.access.owner);
+            let is_stuck = matches!(self.merge_overlay(id), Attempt::Crowded);
+            if !is_stuck || self.lacks_kept_room || self.replays_format_4 {
+                return Ok(Applied::Busy);
+            } else if self.outcomes.state(txn) == TxnState::Undecided {
+                self.refuse(txn, Error::NoSpace(Limit::DirectoryMemory.reached_by(owner)));
+            }
         }
         let applied =
             self.decide(txn, |it| match it.change_catalog(user, change, fresh_id, budget) {
                 Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-                changed => changed.map(|()| Attempt::Published(Vec::new())),
+                changed => it.awaiting_release(
+                    needs_release,
+                    changed.map(|()| Attempt::Published(Vec::new())),
+                ),
             });
-        if applied == Ok(Applied::OverBudget) {
-            return applied;
+        match applied {
+            Ok(Applied::OverBudget) => return applied,
+            Ok(Applied::Crowded) => return Ok(Applied::Busy),
+            _ => {}
         }
         self.outcomes.close(txn);
         applied.map(|_| Applied::Done)

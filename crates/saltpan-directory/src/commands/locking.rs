@@ -42,6 +42,7 @@ impl Directory {
             ranges: asked.ranges.iter().map(|range| (range.clone(), None)).collect(),
             at: Some(self.version),
             batch: asked.batch,
+            reader: None,
         });
         let granted = match self.enqueue(asked, false, budget)? {
             Applied::Granted(granted) => granted,

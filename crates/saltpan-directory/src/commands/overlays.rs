@@ -4,8 +4,9 @@
 //! last rank. So while others are still writing, such a commit is mapped in the array's *overlay*, which
 //! readers see on top of its map. A *merge* later cuts the map once, along the outline of them all.
 //!
-//! Whatever would cut the overlay, or lie over it, waits for a merge. So there are never more than two
-//! layers: an array does not have an overlay and a batch's staging array at once.
+//! Whatever would lie over the overlay waits for a merge. So there are never more than two layers: an
+//! array does not have an overlay and a batch's staging array at once. A write that goes into the map
+//! cuts both layers, so none depends on a merge, for which there may be no memory.
 
 use std::collections::BTreeMap;
 
@@ -15,9 +16,9 @@ use saltpan_proto::{ArrayId, Grid, Piece, Result, SeriesId, Source, Tile, TxnId}
 use crate::Directory;
 use crate::arrays::{Array, Edit, Split};
 use crate::budget::{MERGE_STEPS, PUBLISHING, StepBudget};
-use crate::commands::cuts::{by_array, outline};
+use crate::commands::cuts::{LayerOf, by_array, outline};
 use crate::index::spans::length;
-use crate::outcomes::Attempt;
+use crate::outcomes::{Attempt, TxnState};
 
 /// A write is overlaid if each box of its outline would cut this many entries.
 const MANY_CUTS: usize = 16;
@@ -30,49 +31,84 @@ const MAX_OVERLAY_ENTRIES: usize = 48 << 10;
 pub(crate) enum Layers {
     /// Into the overlays of these arrays, where they hide this many bytes, and into the maps of the others.
     Overlaid(BTreeMap<ArrayId, u64>),
-    /// Nowhere, until this array's overlay has been merged.
-    AfterMerge(ArrayId),
+    /// Nowhere, until an overlay has been merged further. This is what to answer.
+    AfterMerge(Attempt),
+}
+
+/// Where a commit's writes to one array would best go.
+enum Layer {
+    Map,
+    /// Where they hide this many bytes.
+    Overlay(u64),
+    MergedMap,
 }
 
 impl Directory {
-    pub(crate) fn choose_layers(&self, commit: &Commit, budget: &StepBudget) -> Result<Layers> {
-        let mut overlaid = BTreeMap::new();
+    pub(crate) fn choose_layers(&mut self, commit: &Commit, budget: &StepBudget) -> Result<Layers> {
+        let (mut overlaid, mut has_tried_merge) = (BTreeMap::new(), false);
         for (id, writes) in by_array(commit.writes.iter().filter(|it| it.appended_rows.is_none())) {
-            let array = self.arrays.existing(id)?;
-            let (below, above) = (&array.map.live, &array.overlay.live);
-            let entries = writes.iter().map(|write| entries_on_top(write, below.grid()));
-            let is_large = entries.fold(0, u64::saturating_add) > MAX_WRITE_ENTRIES;
-            let tiles = Vec::from_iter(writes.iter().flat_map(|write| &write.tiles).cloned());
-            let runs = writes.iter().flat_map(|write| &write.pieces).cloned();
-            if array.has_overlay() && is_large {
-                return Ok(Layers::AfterMerge(id));
-            } else if !array.has_overlay() && (is_large || tiles.len() + below.tiles().len() == 0) {
-                continue;
+            match self.choose_layer(commit.txn, self.arrays.existing(id)?, &writes, budget)? {
+                Layer::Overlay(hidden_bytes) => drop(overlaid.insert(id, hidden_bytes)),
+                Layer::MergedMap if !has_tried_merge => match self.merge_overlay(id) {
+                    Attempt::Crowded if !self.replays_format_4 => has_tried_merge = true,
+                    attempt => return Ok(Layers::AfterMerge(attempt)),
+                },
+                Layer::Map | Layer::MergedMap => {}
             }
-            let boxes = outline(below.grid(), runs, tiles);
-            let cuts_overlay = boxes.iter().any(|it| above.under(it, budget).bytes > 0);
-            let under = Vec::from_iter(boxes.iter().map(|it| below.under(it, budget)));
-            let cuts: usize = under.iter().map(|it| it.cut).sum();
-            let is_crossing = cuts >= MANY_CUTS * boxes.len().max(1);
-            let overlays = is_crossing && self.may_overlay(commit.txn, array, budget);
-            budget.check()?;
-            if cuts_overlay || (is_crossing && !overlays && array.has_overlay()) {
-                return Ok(Layers::AfterMerge(id));
-            }
-            overlaid.extend(overlays.then(|| (id, under.iter().map(|it| it.bytes).sum())));
         }
         Ok(Layers::Overlaid(overlaid))
+    }
+
+    fn choose_layer(
+        &self,
+        txn: TxnId,
+        array: &Array,
+        writes: &[&ArrayWrite],
+        budget: &StepBudget,
+    ) -> Result<Layer> {
+        let (below, above) = (&array.map.live, &array.overlay.live);
+        let entries = writes.iter().map(|write| entries_on_top(write, below.grid()));
+        let is_large = entries.fold(0, u64::saturating_add) > MAX_WRITE_ENTRIES;
+        let tiles = Vec::from_iter(writes.iter().flat_map(|write| &write.tiles).cloned());
+        let runs = writes.iter().flat_map(|write| &write.pieces).cloned();
+        if array.has_overlay() && is_large {
+            // The others would start a new overlay before it came again.
+            let is_futile = !self.replays_format_4 && self.has_other_writers(txn, array, budget);
+            return Ok(if is_futile { Layer::Map } else { Layer::MergedMap });
+        } else if !array.has_overlay() && (is_large || tiles.len() + below.tiles().len() == 0) {
+            return Ok(Layer::Map);
+        }
+        let boxes = outline(below.grid(), runs, tiles);
+        let cuts_overlay = boxes.iter().any(|it| above.under(it, budget).bytes > 0);
+        let under = Vec::from_iter(boxes.iter().map(|it| below.under(it, budget)));
+        let cuts: usize = under.iter().map(|it| it.cut).sum();
+        let is_crossing = cuts >= MANY_CUTS * boxes.len().max(1);
+        let overlays = is_crossing && self.may_overlay(txn, array, budget);
+        budget.check()?;
+        Ok(if cuts_overlay || (is_crossing && !overlays && array.has_overlay()) {
+            Layer::MergedMap
+        } else if overlays {
+            Layer::Overlay(under.iter().map(|it| it.bytes).sum())
+        } else {
+            Layer::Map
+        })
     }
 
     /// The last writer of a sweep may not, so that the next sweep reads a single layer. Nor may one that
     /// might replace lost bytes, since those would go on being reported.
     fn may_overlay(&self, txn: TxnId, array: &Array, budget: &StepBudget) -> bool {
-        let others = self.locks.all().take_while(|_| budget.try_spend(1));
-        let mut others = others.filter(|it| it.granted.is_some() && it.asked.txn != txn);
+        let is_waiting = |&txn| self.outcomes.state(txn) == TxnState::Undecided;
         array.overlay.live.entries() < MAX_OVERLAY_ENTRIES
             && !self.series.health().unreadable.contains_key(&array.id)
-            && others.any(|it| it.claims.iter().any(|claim| claim.array == array.id))
+            && self.has_other_writers(txn, array, budget)
             && !self.batches.stages_for(array.id)
+            && !self.merge_waiters.get(&array.id).is_some_and(is_waiting)
+    }
+
+    fn has_other_writers(&self, txn: TxnId, array: &Array, budget: &StepBudget) -> bool {
+        let others = self.locks.all().take_while(|_| budget.try_spend(1));
+        let mut others = others.filter(|it| it.granted.is_some() && it.asked.txn != txn);
+        others.any(|it| it.claims.iter().any(|claim| claim.array == array.id))
     }
 
     /// Maps writes that have been checked in their array's overlay, of which they must touch nothing.
@@ -86,18 +122,40 @@ impl Directory {
 
     /// Takes an array's overlay one log entry further into its map. The command that needed that must
     /// do no more in this entry, and be sent again.
+    ///
+    /// It may never end, so it leaves alone the memory that is reserved for small commits.
     pub(crate) fn merge_overlay(&mut self, id: ArrayId) -> Attempt {
+        self.merge_using(id, self.replays_format_4)
+    }
+
+    /// Likewise for a record that `txn` cannot stage otherwise. Nobody adds to the overlay meanwhile.
+    pub(crate) fn merge_to_stage(&mut self, txn: TxnId, id: ArrayId) -> Attempt {
+        if !self.replays_format_4 {
+            self.merge_waiters.retain(|_, it| self.outcomes.state(*it) == TxnState::Undecided);
+            self.merge_waiters.insert(id, txn);
+        }
+        self.merge_using(id, true)
+    }
+
+    fn merge_using(&mut self, id: ArrayId, uses_reserve: bool) -> Attempt {
         let Some(array) = self.arrays.get(id).filter(|array| array.has_overlay()) else {
             return Attempt::Busy;
         };
+        let owner = array.access.owner;
         let (above, budget) = (&array.overlay.live, StepBudget::new(MERGE_STEPS, PUBLISHING));
         let runs = above.within(0..u64::MAX).map(|segment| segment.piece());
         let tiles = above.tiles().iter().map(|it| it.tile.clone()).collect();
         for cutter in outline(above.grid(), runs, tiles) {
-            match self.split_along(id, std::slice::from_ref(&cutter), false, &budget).1 {
+            let has_room = uses_reserve || self.shares().has_room_to_merge(owner);
+            let room = if has_room { self.shares().room_to_split(owner, false) } else { 0 };
+            let (cutters, map): (_, LayerOf) = (std::slice::from_ref(&cutter), |it| &mut it.map);
+            match self.split_layer((id, map), cutters, room, &budget).1 {
                 Split::Done { .. } => {}
                 Split::OutOfSteps => break,
-                Split::OutOfRoom => return Attempt::Crowded,
+                Split::OutOfRoom => {
+                    self.lacks_kept_room |= self.shares().needs_release_to_split(owner, false);
+                    return Attempt::Crowded;
+                }
             }
             let mut edit = Edit { array: id, version: self.version, series: &mut self.series };
             self.arrays.update(id, |array| array.merge(&mut edit, &cutter, &budget));

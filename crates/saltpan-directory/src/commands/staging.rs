@@ -67,11 +67,11 @@ impl Directory {
 
     /// Stages a part, which decides it, or one of the records of a large transaction, which does not.
     pub(crate) fn decide_stage(&mut self, stage: Stage, budget: &StepBudget) -> Result<Applied> {
-        let txn = stage.commit.txn;
+        let (txn, needs_release) = (stage.commit.txn, self.record_needs_release(&stage.commit));
         self.decide(txn, |directory| match directory.stage_record(stage, budget) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             Err(Error::NotFound(why)) => Err(Error::Refused(why)),
-            attempt => attempt,
+            attempt => directory.awaiting_release(needs_release, attempt),
         })
     }
 
@@ -89,7 +89,7 @@ impl Directory {
         if let Some(array) =
             commit.writes.iter().map(|it| it.array).find(|&id| self.arrays.has_overlay(id))
         {
-            return Ok(self.merge_overlay(array));
+            return Ok(self.merge_to_stage(commit.txn, array));
         }
         budget.spend(steps_to_list(&commit.series))?;
         let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;

@@ -3,14 +3,17 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use saltpan_proto::directory::{BeginQuery, Begun, MapChanges, MapPage, PartSources};
+use saltpan_proto::directory::{BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources};
 use saltpan_proto::{
-    ArrayId, ArrayInfo, Error, Intent, Opened, Result, Selection, Source, Version,
+    ArrayId, ArrayInfo, Error, Index, Intent, Opened, Result, Selection, Source, Version,
 };
 
 use crate::Directory;
 use crate::arrays::{Array, Epoch, MapAt, PAGE_PIECES};
 use crate::budget::{ANSWERING, RANGE_STEPS, StepBudget};
+
+/// The search for lost bytes leaves this much of the budget.
+const STEPS_FOR_OTHER_RANGES: u64 = 256 << 10;
 
 /// The most first pages in one answer. Nodes fetch the others when they need them.
 const MAX_FIRST_PAGES: usize = 256;
@@ -66,6 +69,7 @@ impl Directory {
         pages: &mut FirstPages,
         budget: &StepBudget,
     ) -> Result<Begun> {
+        query.reader.map_or(Ok(()), |reader| self.check_leased(reader))?;
         let version = query.at.unwrap_or(self.version);
         let batch = query.batch.map(|id| self.batches.open_for(id, &query.user)).transpose()?;
         let mut begun = Begun {
@@ -74,6 +78,7 @@ impl Directory {
             map_versions: Vec::new(),
             first_pages: Vec::new(),
             map_changes: Vec::new(),
+            unchecked: Vec::new(),
             part: batch.map(|(_, batch_version)| PartSources { batch_version, arrays: Vec::new() }),
         };
         // A writer's version is that of its locks, and it may be filling a hidden array.
@@ -105,8 +110,8 @@ impl Directory {
             };
             let (id, map_version) = map.name();
             let reads = declared.intent.reads() && !opened.selection.is_empty();
-            for (layer, from) in map.layers().into_iter().filter(|_| reads) {
-                self.losses().check_readable(array, layer, from, &opened.selection, budget)?;
+            if reads && !self.is_checked(&map, &opened.selection, budget)? {
+                begun.unchecked.push(begun.ranges.len());
             }
             let span = opened.selection.span();
             let cached = cached.filter(|_| id == array.id && reads);
@@ -196,16 +201,42 @@ impl Directory {
         if bytes.is_empty() {
             return Err(Error::BadValue("the map of no bytes was asked for".into()));
         }
+        Ok(self.page(&self.map_at(id, version)?, bytes.clone(), tiles_from))
+    }
+
+    /// Fails if a range has lost bytes. False if the losses are too many to look through now.
+    fn is_checked(&self, map: &MapAt, selection: &Selection, budget: &StepBudget) -> Result<bool> {
+        let trial = StepBudget::of_steps(budget.left().saturating_sub(STEPS_FOR_OTHER_RANGES));
+        let checked = self.losses().check_readable(map, selection, &trial);
+        budget.try_spend(trial.used());
+        checked.map(|()| !trial.is_spent())
+    }
+
+    pub(crate) fn check_losses(
+        &self,
+        (id, version): (ArrayId, Version),
+        index: &Index,
+        cursor: LossCursor,
+    ) -> Result<Option<LossCursor>> {
+        let map = self.map_at(id, version)?;
+        let (array, epoch) = self.at(map.array.0.id, version)?;
+        let selection = open(array, epoch, &Intent::Read(index.clone()))?.selection;
+        if selection.is_empty() {
+            return Ok(None);
+        }
+        self.losses().check_page(&map, &selection, cursor, &StepBudget::full(ANSWERING))
+    }
+
+    fn map_at(&self, id: ArrayId, version: Version) -> Result<MapAt<'_>> {
         let at = |id| match self.at(id, version) {
             Ok((array, epoch)) => Ok((array, epoch.from)),
             Err(why) => Err(Error::Unavailable(why.to_string())),
         };
         let named = at(id)?;
-        let map = match named.0.target {
+        Ok(match named.0.target {
             Some(target) => MapAt { array: at(target)?, staged: Some(named) },
             None => MapAt { array: named, staged: None },
-        };
-        Ok(self.page(&map, bytes.clone(), tiles_from))
+        })
     }
 
     fn page(&self, map: &MapAt, bytes: Range<u64>, tiles_from: Option<u64>) -> MapPage {

@@ -57,6 +57,9 @@ impl Directory {
             ),
             Query::Membership => Answer::Membership(self.membership().clone()),
             Query::Locks { from } => Answer::Locks(self.lock_page(*from)),
+            Query::Losses { array, version, index, cursor } => {
+                Answer::Losses(self.check_losses((*array, *version), index, *cursor)?)
+            }
             Query::Status => Answer::Status(self.status()),
         })
     }

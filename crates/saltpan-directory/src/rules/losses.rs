@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use itertools::{Either, Itertools};
 use rangemap::RangeSet;
-use saltpan_proto::directory::NodeState;
+use saltpan_proto::directory::{LossCursor, NodeState};
 use saltpan_proto::{
     ArrayId, Error, Grid, NodeId, Piece, Result, Selection, Source, Tile, Version,
 };
 
-use crate::arrays::{Array, VersionedMap};
+use crate::arrays::{Array, MapAt, VersionedMap};
 use crate::budget::{StepBudget, TILE_STEPS};
+use crate::commands::cuts::{outline, steps_to_outline};
 use crate::index::spans::{intersection, length};
 use crate::nodes::Nodes;
 use crate::series::SeriesTable;
@@ -30,6 +31,62 @@ pub(crate) fn with_runs_of<'a>(
     runs.merge_by(of_tiles, |a, b| a.start < b.start)
 }
 
+/// The part of a tile in the box around a range.
+fn near(grid: &Grid, tile: &Tile, selection: &Selection) -> Option<Tile> {
+    grid.restrict(tile, &grid.bounds_around(selection), &selection.span())
+}
+
+/// The first run of a range that lies in these runs, which ascend, and tiles.
+fn first_selected(
+    runs: impl Iterator<Item = Range<u64>>,
+    tiles: &[Tile],
+    grid: &Grid,
+    selection: &Selection,
+    budget: &StepBudget,
+) -> Option<Range<u64>> {
+    let tiles = tiles.iter().filter_map(|tile| near(grid, tile, selection)).collect();
+    let lost = with_runs_of(runs, tiles, grid, budget);
+    let mut selected = lost.map(|bytes| selection.packed_within(bytes));
+    let mut packed = selected.find(|packed| !packed.is_empty())?;
+    for next in selected {
+        if next.start != packed.end || selection.runs_of(packed.clone()).nth(1).is_some() {
+            break;
+        }
+        packed.end = next.end;
+    }
+    selection.runs_of(packed).next()
+}
+
+/// The outline of what the upper layer has around a range. Too little if the budget runs out.
+fn on_top(map: &MapAt, selection: &Selection, budget: &StepBudget) -> Vec<Tile> {
+    let [_, ((_, upper), version)] = map.layers();
+    let grid = upper.live.grid();
+    let all = grid.tile_of_run(&Piece { bytes: selection.span(), source: Source::Hole });
+    let tiles = near(grid, &all, selection).map(|it| upper.tiles_under(version, &it, budget));
+    let tiles = tiles.filter(|it| budget.try_spend(steps_to_outline(grid, it.len())));
+    outline(grid, upper.pieces(version, selection.span(), budget), tiles.unwrap_or_default())
+}
+
+/// What is left of a tile without the `cutters`. Too much if the budget runs out.
+fn subtract(grid: &Grid, tile: Tile, cutters: &[Tile], budget: &StepBudget) -> Vec<Tile> {
+    let mut left = vec![tile];
+    for cutter in cutters {
+        if left.is_empty() || !budget.try_spend(TILE_STEPS * left.len() as u64) {
+            break;
+        }
+        left = grid.without(left, cutter);
+    }
+    left
+}
+
+/// Only unreadable series cost any steps, so the caller's ranges are not to blame.
+fn too_many_away(array: &Array) -> Error {
+    let name = &array.spec.name;
+    Error::Unavailable(format!(
+        "too many of the nodes that hold parts of array {name:?} are away; try again"
+    ))
+}
+
 /// The parts of the directory that say which bytes can be read.
 #[derive(Clone, Copy)]
 pub(crate) struct Losses<'a> {
@@ -38,18 +95,17 @@ pub(crate) struct Losses<'a> {
 }
 
 impl<'a> Losses<'a> {
-    /// `RangeLost` names the first lost run, unless nodes that are joining may yet have them all.
+    /// `RangeLost` names the first lost run, unless nodes that are joining may yet have them all. If the
+    /// budget runs out, `Ok` means nothing, and the range must be [checked in pages](Self::check_page).
     pub fn check_readable(
         self,
-        array: &Array,
-        layer: (ArrayId, &VersionedMap),
-        version: Version,
+        map: &MapAt,
         selection: &Selection,
         budget: &StepBudget,
     ) -> Result<()> {
-        let first_lost = |counts: fn(NodeState) -> bool| {
-            let reachable = move |node| self.nodes.state(node).is_some_and(counts);
-            let (runs, tiles) =
+        for (place, (layer, version)) in map.layers().into_iter().enumerate() {
+            self.judge(map, place, selection, budget, |counts| {
+                let reachable = move |node| self.nodes.state(node).is_some_and(counts);
                 match self.unreadable_in_box(layer, version, selection, reachable, budget) {
                     Some((runs, tiles)) => (Either::Left(runs.into_iter()), tiles),
                     None => {
@@ -57,31 +113,83 @@ impl<'a> Losses<'a> {
                             self.unreadable(layer, version, selection.span(), reachable, budget);
                         (Either::Right(runs), tiles)
                     }
-                };
-            let grid = array.map.live.grid();
-            let near =
-                |tile| grid.restrict(tile, &grid.bounds_around(selection), &selection.span());
-            let lost = with_runs_of(runs, tiles.iter().filter_map(near).collect(), grid, budget);
-            let mut selected = lost.map(|bytes| selection.packed_within(bytes));
-            let mut packed = selected.find(|packed| !packed.is_empty())?;
-            for next in selected {
-                if next.start != packed.end {
-                    break;
                 }
-                packed.end = next.end;
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Likewise for a bounded number of the map's entries. Says from where to go on, if any are left.
+    pub fn check_page(
+        self,
+        map: &MapAt,
+        selection: &Selection,
+        mut cursor: LossCursor,
+        budget: &StepBudget,
+    ) -> Result<Option<LossCursor>> {
+        let Range { start, end } = selection.span();
+        for (place, ((_, layer), version)) in map.layers().into_iter().enumerate() {
+            let [runs_from, tiles_from] = &mut cursor[place];
+            let (mut pieces, mut covers) = (Vec::new(), start.max(*runs_from)..end);
+            if !covers.is_empty() {
+                (covers, pieces) = layer.page(version, covers);
             }
-            selection.runs_of(packed).next()
+            *runs_from = covers.end;
+            covers = start..end;
+            let (tiles, more) = layer.tiles(version, &mut covers, *tiles_from);
+            *tiles_from = more.unwrap_or(covers.end);
+            self.judge(map, place, selection, budget, |counts| {
+                let reachable = move |node| self.nodes.state(node).is_some_and(counts);
+                let runs = pieces.iter().flat_map(move |it| self.unreadable_in(it, reachable));
+                let grid = layer.live.grid();
+                let tiles = tiles.iter().filter(|it| !grid.selected(it, selection).is_empty());
+                let tiles = tiles.flat_map(|it| self.unreadable_in_tile(grid, it, reachable));
+                let tiles = tiles.take_while(|_| budget.try_spend(8)).collect();
+                (runs.take_while(|_| budget.try_spend(1)), tiles)
+            })?;
+        }
+        if budget.is_spent() {
+            return Err(too_many_away(map.array.0));
+        }
+        Ok(cursor.as_flattened().iter().any(|&from| from < end).then_some(cursor))
+    }
+
+    /// Fails if a selected byte shows of what `find` gives: the runs and tiles of one layer that the nodes
+    /// in some states cannot supply.
+    fn judge<R: Iterator<Item = Range<u64>>>(
+        self,
+        map: &MapAt,
+        layer: usize,
+        selection: &Selection,
+        budget: &StepBudget,
+        find: impl Fn(fn(NodeState) -> bool) -> (R, Vec<Tile>),
+    ) -> Result<()> {
+        let (array, grid) = (map.array.0, map.array.0.map.live.grid());
+        let first_lost = |counts| {
+            let (runs, tiles) = find(counts);
+            let first = first_selected(runs, &tiles, grid, selection, budget)?;
+            let trial = StepBudget::of_steps(budget.left() / 4);
+            let hidden = if layer == 0 { on_top(map, selection, &trial) } else { Vec::new() };
+            let shown = (!hidden.is_empty()).then(|| {
+                let run = |bytes| grid.tile_of_run(&Piece { bytes, source: Source::Hole });
+                let lost = find(counts).0.map(run).chain(tiles);
+                let lost = lost.take_while(|_| trial.try_spend(TILE_STEPS));
+                let lost = lost.filter_map(|it| near(grid, &it, selection));
+                Vec::from_iter(lost.flat_map(|it| subtract(grid, it, &hidden, &trial)))
+            });
+            let is_whole = budget.try_spend(trial.used()) && !trial.is_spent();
+            match shown.filter(|_| is_whole) {
+                Some(shown) => first_selected(std::iter::empty(), &shown, grid, selection, budget),
+                None => Some(first),
+            }
         };
-        if first_lost(NodeState::serves).is_none() && !budget.is_spent() {
+        if first_lost(NodeState::serves).is_none() {
             return Ok(());
         }
         let name = array.spec.name.clone();
         Err(match first_lost(|state| state.serves() || state == NodeState::Joining) {
             Some(bytes) => Error::RangeLost { array: name, bytes },
-            // Only unreadable series cost any steps, so the caller's ranges are not to blame.
-            None if budget.is_spent() => Error::Unavailable(format!(
-                "too many of the nodes that hold parts of array {name:?} are away; try again"
-            )),
+            None if budget.is_spent() => return Ok(()),
             None => Error::Unavailable(format!(
                 "the nodes that hold part of array {name:?} are still joining; try again"
             )),

@@ -18,7 +18,7 @@ use crate::footprint::{ENTRY_BYTES, weight_of};
 use crate::index::spans::length;
 use crate::nodes::Nodes;
 use crate::series::SeriesTable;
-use crate::usage::{Account, Cost};
+use crate::usage::{Account, Cost, LAPSES};
 
 /// A user may have this many times the directory's memory that is still free.
 const MEMORY_FACTOR: u64 = 3;
@@ -57,12 +57,46 @@ pub(crate) struct Shares<'a> {
     /// What the change that is being checked adds to a snapshot of all. `None` if no room is kept
     /// for that snapshot, as in format 4.
     pub added_to_backup: Option<u64>,
+    /// Old versions that count as freed.
+    pub ignored: Cost,
 }
 
 impl Shares<'_> {
     /// About the most memory that the maps, series and catalog take on a voter, with a Raft snapshot.
     pub fn footprint_bytes(self) -> u64 {
-        self.arrays.map_entries() * ENTRY_BYTES + self.series.memory_bytes() + self.catalog_bytes()
+        let maps_bytes = self.arrays.map_entries() * ENTRY_BYTES + self.series.memory_bytes();
+        maps_bytes.saturating_sub(self.ignored.memory_bytes) + self.catalog_bytes()
+    }
+
+    fn held_bytes(self) -> u64 {
+        self.series.all_held_bytes().saturating_sub(self.ignored.flash_bytes)
+    }
+
+    /// As they would be without the versions that are kept for silent nodes, if any are.
+    fn after_release(self) -> Option<Self> {
+        self.arrays.kept_through?;
+        Some(Self { ignored: self.arrays.usage.of(LAPSES.0, LAPSES.1), ..self })
+    }
+
+    /// Whether `uid` is at a limit only because of the versions that are kept for silent nodes.
+    pub fn needs_release(self, user: &User, uid: u32, added_bytes: u64) -> bool {
+        let pinned = Cost { memory_bytes: 0, ..self.arrays.usage.of(uid, Account::Pins) };
+        let passes = |it: Self| {
+            let has_memory = |level| it.has_memory(uid, user.operator, added_bytes, level);
+            [
+                has_memory(Level::Ordinary),
+                has_memory(Level::Reserve),
+                user.operator || it.has_flash(uid, 0),
+                user.operator || it.may_keep(uid, pinned),
+            ]
+        };
+        self.after_release().is_some_and(|after| passes(after) != passes(self))
+    }
+
+    /// Whether those versions take room in which an owner's entries could be split.
+    pub fn needs_release_to_split(self, owner: u32, is_operator: bool) -> bool {
+        let room = |it: Self| it.room_to_split(owner, is_operator);
+        self.after_release().is_some_and(|after| room(after) > room(self) + FEW_PIECES)
     }
 
     /// The part that is not maps or series.
@@ -135,6 +169,11 @@ impl Shares<'_> {
         };
         let least = if fits(FEW_PIECES, Level::Reserve) { FEW_PIECES } else { 0 };
         (0..28).rev().fold(0, with_bit).max(least)
+    }
+
+    /// Whether more entries may be split than the few that are always allowed.
+    pub fn has_room_to_merge(self, owner: u32) -> bool {
+        self.has_memory(owner, false, FEW_PIECES as u64 * ENTRY_BYTES, Level::Splitting)
     }
 
     /// The entries that compaction replaces stay until they are collected, or for as long as a reader
@@ -381,9 +420,9 @@ impl Shares<'_> {
     /// Whether a user is within their share of flash, and would be with `per_mille` more. Coding
     /// and compression are taken to be the same for all users.
     fn has_flash(self, uid: u32, per_mille: u64) -> bool {
-        let (usage, total_bytes) = (&self.arrays.usage, self.series.all_held_bytes());
+        let (usage, total_bytes) = (&self.arrays.usage, self.held_bytes());
         let own_bytes = usage.total_of(uid).data_bytes + self.series.dead_bytes_of(uid).total();
-        let all_bytes = usage.data_bytes() + self.series.all_dead_bytes();
+        let all_bytes = usage.data_bytes() - self.ignored.data_bytes + self.series.all_dead_bytes();
         let held = u128::from(total_bytes) * u128::from(own_bytes) / u128::from(all_bytes.max(1));
         let added_bytes = held as u64 / 1000 * per_mille;
         let (held_bytes, total_bytes) = (held as u64 + added_bytes, total_bytes + added_bytes);
@@ -410,7 +449,7 @@ impl Shares<'_> {
     }
 
     fn free_flash_bytes(self) -> u64 {
-        self.flash_bytes().saturating_sub(self.series.all_held_bytes())
+        self.flash_bytes().saturating_sub(self.held_bytes())
     }
 
     fn may_keep(self, uid: u32, pinned: Cost) -> bool {

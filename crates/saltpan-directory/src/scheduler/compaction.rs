@@ -20,11 +20,17 @@ const BUSY_COMMITS: u32 = 512;
 /// So is one with this many fragments: they take a third as much memory as its bytes take flash.
 const COSTLY_FRAGMENTS: u64 = 8192;
 const MAX_LOOKED_AT_PER_POLL: usize = 128;
+/// So many short series side by side are worth joining.
+const LEAST_JOINED: usize = 4;
+/// A window with more runs is fragmented.
+const MOST_JOINED: usize = 64;
 
 /// Goes round the directory's sets of candidates, a few at each poll.
 #[derive(Debug, Default)]
 pub(super) struct Compaction {
     next_window: (ArrayId, u64),
+    next_overlaid_window: (ArrayId, u64),
+    next_costly_window: (ArrayId, u64),
     next_wasteful: ExtentId,
     next_damaged: ExtentId,
     pub queue: VecDeque<Target>,
@@ -36,7 +42,11 @@ impl Compaction {
     /// The next few candidates, whether or not they are due.
     pub fn candidates(&mut self, directory: &Directory) -> Vec<Target> {
         let windows = directory.arrays.fragmented_from(self.next_window);
-        let windows = take_turn(windows, &mut self.next_window);
+        let mut windows = take_turn(windows, &mut self.next_window);
+        let overlaid = under_stuck_overlays(directory, self.next_overlaid_window);
+        windows.extend(take_turn(overlaid, &mut self.next_overlaid_window));
+        let costly = of_costly_arrays(directory, self.next_costly_window);
+        windows.extend(take_turn(costly, &mut self.next_costly_window));
         let (health, wasteful) = (directory.series.health(), directory.series.wasteful());
         let damaged = extents_from(directory, &health.partly_readable, self.next_damaged, |it| {
             let liveness = directory.series.liveness();
@@ -52,6 +62,72 @@ impl Compaction {
         let windows = windows.into_iter().map(|(id, at)| Target::Defragment(id, at));
         evacuations.chain(windows).collect()
     }
+}
+
+/// The fragmented windows, from `first` on, under overlays that there is no memory to merge. Other
+/// overlays are about to be merged, which would make a rewrite void.
+fn under_stuck_overlays(
+    directory: &Directory,
+    first: (ArrayId, u64),
+) -> impl Iterator<Item = (ArrayId, u64)> {
+    let arrays = directory.arrays.overlaid().filter(move |array| array.id >= first.0);
+    let stuck = arrays.filter(|array| !directory.shares().has_room_to_merge(array.access.owner));
+    stuck.flat_map(move |array| {
+        let from = if array.id == first.0 { first.1 } else { 0 };
+        array.map.live.fragmented_from(from).map(|number| (array.id, number))
+    })
+}
+
+/// The windows in which runs start, from `first` on, of owners who are getting short of memory. Any
+/// other array counts as one window, which bounds the search.
+fn of_costly_arrays(
+    directory: &Directory,
+    first: (ArrayId, u64),
+) -> impl Iterator<Item = (ArrayId, u64)> {
+    let is_filling = directory.footprint_bytes() > directory.nodes.room_bytes / 4;
+    directory.arrays.all_from(first.0).take_while(move |_| is_filling).flat_map(move |array| {
+        let is_costly = may_join(directory, array);
+        let next = move |number: &u64| {
+            let mut later = array.map.live.within((number + 1) * WINDOW_BYTES..u64::MAX);
+            let from = later.next().filter(|_| is_costly)?.bytes();
+            Some((from.start / WINDOW_BYTES).max((from.end - 1) / WINDOW_BYTES))
+        };
+        let from = if array.id == first.0 { first.1 } else { 0 };
+        std::iter::successors(Some(from), next).map(|number| (array.id, number))
+    })
+}
+
+/// Whether to rewrite an array's short series for their memory. If anyone kept the old ones, that would
+/// only double their flash.
+fn may_join(directory: &Directory, array: &Array) -> bool {
+    array.target.is_none()
+        && !array.has_overlay()
+        && array.snapshots.is_empty()
+        && array.pinners().is_empty()
+        && !directory.shares().could_double(array.access.owner, false)
+}
+
+/// Runs that start in a window and lie side by side, each of them a whole short series, as appends
+/// leave them. None is newer than `quiet`.
+fn short_series(
+    directory: &Directory,
+    array: &Array,
+    number: u64,
+    quiet: Version,
+) -> Option<Range<u64>> {
+    let window = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
+    let is_short = |run: &Segment| {
+        let is_whole = |it: &Record| it.series.bytes() == run.len && it.uses.len() == 1;
+        run.len <= WINDOW_BYTES / LEAST_JOINED as u64
+            && run.born <= quiet
+            && directory.series.get(run.series).is_some_and(is_whole)
+    };
+    let runs = array.map.live.within(window.start..u64::MAX).take(MOST_JOINED);
+    let runs = runs.take_while(|run| run.start < window.end).filter(is_short);
+    let runs = Vec::from_iter(runs.map(|run| run.bytes()));
+    let joined = runs.chunk_by(|a, b| a.end == b.start).find(|it| it.len() >= LEAST_JOINED)?;
+    let start = joined.first()?.start;
+    Some(start..joined.iter().rfind(|it| it.end - start <= WINDOW_BYTES)?.end)
 }
 
 /// Some extents of each of these series, from `first` on.
@@ -72,19 +148,23 @@ fn take_turn<T: Default>(mut rest: impl Iterator<Item = T>, next: &mut T) -> Vec
     turn
 }
 
-/// Whether a window is fragmented, and either untouched since `quiet` or too busy to wait for.
+/// Whether a window is fragmented, and either untouched since `quiet` or too busy to wait for. Or else
+/// whether it has short series to join.
 pub(super) fn is_window_due(
     directory: &Directory,
     id: ArrayId,
     number: u64,
     quiet: Version,
 ) -> bool {
-    let window =
-        directory.arrays.get(id).and_then(|array| array.map.live.fragmented_window(number));
-    window.is_some_and(|window| {
-        window.touched <= quiet
-            || window.commits >= BUSY_COMMITS
-            || window.weight >= COSTLY_FRAGMENTS * FRAGMENT_WEIGHT
+    directory.arrays.get(id).is_some_and(|array| match array.map.live.fragmented_window(number) {
+        Some(window) => {
+            window.touched <= quiet
+                || window.commits >= BUSY_COMMITS
+                || window.weight >= COSTLY_FRAGMENTS * FRAGMENT_WEIGHT
+        }
+        None => {
+            may_join(directory, array) && short_series(directory, array, number, quiet).is_some()
+        }
     })
 }
 
@@ -96,8 +176,17 @@ pub(super) fn defragment(
 ) -> Option<Task> {
     let array = directory.arrays.get(id)?;
     let live = &array.map.live;
-    let all = live.mergeable_span(number, budget).map(|bytes| (bytes, Rewrite::All));
-    let (bytes, rewrite) = all.or_else(|| Some((live.fragments_span(number)?, Rewrite::Runs)))?;
+    let window = number * WINDOW_BYTES..array.spec.bytes().min((number + 1) * WINDOW_BYTES);
+    // What has been merged is no fragment, but would keep the others apart.
+    let (bytes, rewrite) =
+        if array.has_overlay() && !window.is_empty() && live.can_be_one_run(&window, budget) {
+            (window, Rewrite::All)
+        } else if live.fragmented_window(number).is_some() {
+            let all = live.mergeable_span(number, budget).map(|bytes| (bytes, Rewrite::All));
+            all.or_else(|| Some((live.fragments_span(number)?, Rewrite::Runs)))?
+        } else {
+            (short_series(directory, array, number, directory.version())?, Rewrite::Runs)
+        };
     Some(Task::Compact { array: id, bytes, scratch: array.spec.scratch, rewrite })
 }
 

@@ -134,7 +134,10 @@ impl Scheduler {
 
     /// Takes note of a command that `directory` has just applied.
     pub fn handle_applied(&mut self, now: Duration, directory: &Directory, effects: &Effects) {
-        self.advance(now, directory);
+        let clock = self.advance(now, directory);
+        if effects.awaits_release {
+            self.lapses.note_awaited(clock);
+        }
         self.awaits_reports = self.awaits_reports || directory.arrays.awaits_horizon();
         effects
             .garbage
@@ -147,7 +150,7 @@ impl Scheduler {
         self.leases.note_probed(self.clock_at(now), node, Probed::Frozen);
     }
 
-    /// Nothing listens at the node's address. Its lease ends, and nothing is kept for its programs.
+    /// The node's process is known to have ended. Its lease ends, and nothing is kept for its programs.
     pub fn handle_unreachable(&mut self, now: Duration, node: NodeId) {
         self.leases.note_probed(self.clock_at(now), node, Probed::Exited);
     }
@@ -161,7 +164,7 @@ impl Scheduler {
     pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Maintenance> {
         let clock = self.advance(now, directory);
         let mut maintenance = self.leases.poll(clock, directory);
-        maintenance.extend(self.lapses.poll(clock, directory, &self.leases));
+        maintenance.extend(self.releases(clock, directory));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.dispatcher.poll(clock, directory, &self.leases);
         self.awaits_reports = directory.arrays.awaits_horizon();
@@ -188,6 +191,17 @@ impl Scheduler {
         self.awaits_reports.then(|| self.collection(clock, directory))?
     }
 
+    /// A collection follows at once. A commit that came between would be refused, and not told to wait.
+    fn releases(&mut self, clock: Duration, directory: &Directory) -> Vec<Maintenance> {
+        let mut releases = self.lapses.poll(clock, directory, &self.leases);
+        if !releases.is_empty()
+            && let Some((horizon, pins)) = self.leases.needed_versions(directory)
+        {
+            releases.push(Maintenance::Collect { horizon, pins: pins.into_iter().collect() });
+        }
+        releases
+    }
+
     fn due_merges(&mut self, clock: Duration, directory: &Directory) -> Vec<Maintenance> {
         self.merges.retain(|&array, _| directory.arrays.has_overlay(array));
         let due = directory.arrays.overlaid().filter(|array| {
@@ -195,7 +209,8 @@ impl Scheduler {
             let merge = self.merges.entry(array.id).or_insert(fresh);
             let is_due = merge.0 == array.last_write && merge.1 <= clock;
             if is_due {
-                merge.1 = clock + MERGE_AFTER / 10;
+                let has_room = directory.shares().has_room_to_merge(array.access.owner);
+                merge.1 = clock + if has_room { MERGE_AFTER / 10 } else { MERGE_AFTER };
             } else if merge.0 != array.last_write {
                 *merge = fresh;
             }

@@ -105,18 +105,15 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         });
     }
     let ranges = ranges.into_iter().map(|range| (range, None)).collect();
+    let at = Some(pool.version());
     let queries = vec![
-        Query::Begin(vec![BeginQuery {
-            user: user(1),
-            ranges,
-            at: Some(pool.version()),
-            batch: None,
-        }]),
+        Query::Begin(vec![BeginQuery { user: user(1), ranges, at, batch: None, reader: None }]),
         Query::Begin(vec![BeginQuery {
             user: user(1),
             ranges: vec![(update(staged, 30..60), None)],
             at: None,
             batch: Some(batch),
+            reader: None,
         }]),
         Query::Map {
             array: ArrayId::staging(batch, staged, false),

@@ -129,7 +129,7 @@ fn a_begin_of_5000_columns_gets_one_page_of_the_map() {
     }
     let read = |n| Intent::Read(Index(vec![Axis::ALL, Axis::At(n)]));
     let ranges = (0..5000).map(|n| (Declared { array, intent: read(n) }, None)).collect();
-    let query = BeginQuery { user: user(1), ranges, at: None, batch: None };
+    let query = BeginQuery { user: user(1), ranges, at: None, batch: None, reader: None };
     let answer = pool.directory.query(&Query::Begin(vec![query; 64])).unwrap();
     assert!(codec::encode(&answer).len() < 4 << 20);
     let Answer::Begin(begins) = answer else { panic!("{answer:?}") };

@@ -107,23 +107,38 @@ fn nothing_is_kept_for_a_silent_node_once_another_is_short_of_flash() {
     assert_eq!(paused.kept_after_ms(500), (false, false));
 }
 
-/// The node still gets its begins answered, but its heartbeats count only once it has joined again.
+/// The node does not know yet that its lease has ended, and its heartbeats count only once it has
+/// joined again. Whichever of its begins is answered must keep its version.
 #[test]
-#[should_panic(expected = "was collected")] // Known issue K13.
 fn a_read_that_begins_between_the_end_of_a_lease_and_the_next_join_keeps_its_version() {
     let mut paused = Paused::new();
     let array = paused.pin.array;
-    let begun = paused.leader.pool.begin(array, Index::default(), None).expect("it is there");
+    let begin = |pool: &Pool| {
+        let ranges = vec![(Declared { array, intent: Intent::Read(Index::default()) }, None)];
+        let reader = Some((NODE, pool.incarnation(3)));
+        let query = BeginQuery { user: user(1), ranges, at: None, batch: None, reader };
+        match pool.directory.query(&Query::Begin(vec![query])) {
+            Ok(Answer::Begin(mut begun)) => begun.remove(0),
+            other => panic!("{other:?}"),
+        }
+    };
+    let early = begin(&paused.leader.pool);
     paused.leader.pool.write(array, 0..100);
     paused.leader.run_ms(1000);
     paused.rejoin();
-    let page = paused.leader.pool.map(array, begun.version, 0..100);
+    let begun = match early {
+        Err(Error::Unavailable(_)) => begin(&paused.leader.pool),
+        answered => answered,
+    };
+    let version = begun.expect("a node that has joined again can read").version;
+    paused.leader.pool.write(array, 0..100);
+    paused.leader.poll();
+    let page = paused.leader.pool.map(array, version, 0..100);
     assert!(page.is_ok(), "an open reader's version was collected");
 }
 
 /// No flash is short, and no commit has been refused.
 #[test]
-#[should_panic(expected = "was collected")] // Known issue K14.
 fn a_short_pause_keeps_a_readers_version_in_a_directory_that_is_over_half_full() {
     let mut paused = Paused::new();
     for tenths in [100, 18] {
@@ -137,4 +152,66 @@ fn a_short_pause_keeps_a_readers_version_in_a_directory_that_is_over_half_full()
         assert!(is_kept || tenths < 20, "a directory with ample room lost it");
         assert!(is_kept, "a paused reader's version was collected");
     }
+}
+
+/// A directory with room for `room_percent` of what it holds. Nearly all of that is an array in 4,000
+/// pieces, which has been overwritten since node 3 fell silent if it `is_replaced`.
+fn crowded(room_percent: u64, is_replaced: bool) -> (Leader, Pin, Command) {
+    let mut pool = Pool::new(4);
+    let array = pool.create(spec("a", &[4000]));
+    (0..4000).for_each(|at| drop(pool.write(array, at..at + 1)));
+    let (pin, other) = (Pin { array, version: pool.version(), uid: 1 }, spec("b", &[0]));
+    let other = pool.create(other);
+    let mut leader = Leader::new(pool);
+    leader.working = false;
+    leader.silent.insert(3);
+    leader.run_ms(5000);
+    leader.pool.write(array, 0..if is_replaced { 4000 } else { 1 });
+    leader.run_ms(1000);
+    let pool = &mut leader.pool;
+    let (mut join, footprint_bytes) = (pool.join_command(2), pool.directory.footprint_bytes());
+    let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
+    *directory_bytes = footprint_bytes * room_percent / 100;
+    pool.must(join);
+    pool.must(Command::Ready { node: NodeId(2), incarnation: pool.incarnation(2) });
+    let append = Command::Commit(pool.append_record(other, 1));
+    (leader, pin, append)
+}
+
+/// Sends a command for as long as its node would, and says whether it got through.
+fn gets_through(leader: &mut Leader, command: &Command) -> bool {
+    (0..50).any(|_| {
+        leader.run_ms(100);
+        let applied = leader.pool.log(command.clone()).expect("it is never refused for good");
+        !matches!(applied, Applied::Crowded | Applied::Busy)
+    })
+}
+
+#[test]
+fn a_full_directory_gives_up_kept_versions_only_for_a_commit_that_needs_their_memory() {
+    for is_replaced in [false, true] {
+        let (mut leader, pin, append) = crowded(60, is_replaced);
+        let is_kept = |leader: &Leader| leader.pool.map(pin.array, pin.version, 0..1).is_ok();
+        leader.run_ms(10_000);
+        assert!(is_kept(&leader), "nobody is waiting");
+        assert_eq!(gets_through(&mut leader, &append), is_replaced);
+        assert_eq!(is_kept(&leader), !is_replaced);
+    }
+}
+
+#[test]
+fn a_commit_over_its_share_of_flash_waits_for_the_kept_versions_to_go() {
+    let mut pool = Pool::new(4);
+    let (array, other) = (pool.create(spec("a", &[600 << 20])), pool.create(spec("b", &[0])));
+    pool.write(array, 0..600 << 20);
+    let (version, mut leader) = (pool.version(), Leader::new(pool));
+    leader.working = false;
+    leader.silent.insert(3);
+    leader.run_ms(5000);
+    leader.pool.write(array, 0..600 << 20);
+    leader.run_ms(10_000);
+    assert!(leader.pool.map(array, version, 0..1).is_ok(), "nobody is waiting");
+    let append = Command::Commit(leader.pool.append_record(other, 1));
+    assert!(gets_through(&mut leader, &append));
+    assert!(leader.pool.map(array, version, 0..1).is_err());
 }

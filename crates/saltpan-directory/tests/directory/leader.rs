@@ -88,7 +88,9 @@ impl Leader {
             self.log.push(maintenance.clone());
             self.pool.must(Command::Maintenance(maintenance));
         }
-        let effects = Effects { garbage: std::mem::take(&mut self.pool.garbage), changed: vec![] };
+        let garbage = std::mem::take(&mut self.pool.garbage);
+        let awaits_release = std::mem::take(&mut self.pool.awaits_release);
+        let effects = Effects { garbage, changed: vec![], awaits_release };
         self.scheduler.handle_applied(self.now, &self.pool.directory, &effects);
     }
 

@@ -81,7 +81,7 @@ proptest! {
     /// Somebody holds a lock on the last row throughout, so that most commits are overlaid.
     #[test]
     fn every_version_matches_a_plain_vector_whenever_it_is_merged(
-        steps in prop::collection::vec((0..24u8, 0..SIDE * SIDE, 1..100u64), 1..60),
+        steps in prop::collection::vec((0..27u8, 0..SIDE * SIDE, 1..100u64), 1..60),
         starts_tiled: bool,
     ) {
         let (mut pool, mut shape) = (Pool::new(3), shape(SIDE));
@@ -123,6 +123,21 @@ proptest! {
                         written[at as usize] = pool.version();
                     }
                 }
+                24.. => {
+                    // Over 256 runs are too many for the overlay, so they cut both layers.
+                    let bytes = len * 10..len * 10 + 300 * (u64::from(kind) - 23);
+                    let rows = Axis::range(bytes.start as i64 / 100, bytes.end as i64 / 100 + 1);
+                    let txn = lock(&mut pool, array, &Index(vec![rows]));
+                    let extent = pool.extent(txn, 300, 1, &[0, 1, 2]);
+                    let mut commit = pool.record(txn, array, 0, &extent);
+                    let places = Vec::from_iter(bytes.step_by(usize::from(kind) - 23).zip((0..300).rev()));
+                    commit.writes[0].pieces = places.iter().map(|&(at, to)| piece(at..at + 1, &extent, to)).collect();
+                    prop_assert!(matches!(pool.log(Command::Commit(commit)), Ok(Applied::Committed(_))));
+                    for (at, offset) in places {
+                        now[at as usize] = Some((extent.id.series(), offset));
+                        written[at as usize] = pool.version();
+                    }
+                }
                 15 => is_tile = !is_tile,
                 16 => drop(pool.must(Command::Maintenance(Maintenance::MergeOverlay { array }))),
                 17 | 18 => drop(pins.insert(pool.version(), now.clone())),
@@ -161,4 +176,108 @@ proptest! {
         pool.collect(&[]);
         prop_assert_eq!((pool.status().extents, pool.status().map_entries), (0, 0));
     }
+}
+
+/// 200 days of 64 KiB under 60 overlaid points, in a directory that has no memory to merge them.
+fn stuck() -> (Pool, ArrayId) {
+    let mut pool = Pool::new(3);
+    let mut join = pool.join_command(2);
+    let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
+    *directory_bytes = 4 << 20;
+    pool.must(join);
+    pool.must(Command::Ready { node: NodeId(2), incarnation: pool.incarnation(2) });
+    let array = pool.create(spec("a", &[200, 256, 256]));
+    (0..200).for_each(|day| assert!(commits(&mut pool, array, &[Axis::At(day)], 1 << 16)));
+    let other = lock(&mut pool, array, &Index(vec![Axis::At(0); 3]));
+    for point in 1..=60 {
+        assert!(commits(&mut pool, array, &[Axis::ALL, Axis::At(4 * point), Axis::At(point)], 200));
+    }
+    pool.close(other);
+    let merge = |pool: &mut Pool| {
+        (0..10).for_each(|_| {
+            pool.must(Command::Maintenance(Maintenance::MergeOverlay { array }));
+            pool.collect(&[]);
+        });
+        pool.status().map_entries
+    };
+    assert_eq!(merge(&mut pool), merge(&mut pool), "a merge without room must take none");
+    assert!(has_overlay(&pool, array));
+    (pool, array)
+}
+
+fn commits(pool: &mut Pool, array: ArrayId, axes: &[Axis], len: u64) -> bool {
+    let index = Index(axes.into());
+    let txn = lock(pool, array, &index);
+    let commit = pool.tile_record(txn, array, &index, 0..len, false);
+    matches!(pool.must(Command::Commit(commit)), Applied::Committed(_))
+}
+
+fn has_overlay(pool: &Pool, array: ArrayId) -> bool {
+    let query = Query::Map { array, version: pool.version(), bytes: 0..1 << 16, tiles_from: None };
+    let Ok(Answer::Map(page)) = pool.directory.query(&query) else { panic!() };
+    !page.overlay.is_empty()
+}
+
+#[test]
+fn an_overlay_that_cannot_be_merged_stops_no_overwrite_and_no_truncation() {
+    for rows in [None, Some(0), Some(199)] {
+        let (mut pool, array) = stuck();
+        let pin = Pin { array, version: pool.version(), uid: 1 };
+        let last_days = |pool: &Pool, version| read(pool, array, version, 198 << 16..199 << 16);
+        let before = last_days(&pool, pin.version);
+        match rows {
+            None => assert!(commits(&mut pool, array, &[], 200 << 16)),
+            Some(rows) => {
+                let (txn, lengths) = (pool.txn(0), vec![("a".into(), rows)]);
+                let change = CatalogChange::Truncate { lengths };
+                let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(0) };
+                let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
+                let then = old.replay_format_4(version, command.clone(), u64::MAX).0;
+                assert_eq!(then, Ok(Applied::Busy), "an old log must mean what it did");
+                assert_eq!(pool.log(command), Ok(Applied::Done));
+            }
+        }
+        pool.collect(&[pin]);
+        assert_eq!(pool.status().stored_bytes, rows.unwrap_or(200) << 16);
+        assert!(last_days(&pool, pin.version) == before);
+        assert_eq!(last_days(&pool, pool.version()) == before, rows == Some(199));
+    }
+}
+
+#[test]
+fn compaction_makes_the_room_to_merge_an_overlay() {
+    let (pool, array) = stuck();
+    let mut leader = Leader::new(pool);
+    leader.working = false;
+    leader.run_ms(4000);
+    let compacts = |(_, task): &(_, Task)| matches!(task, Task::Compact { array: id, rewrite: Rewrite::All, .. } if *id == array);
+    assert!(leader.tasks.iter().any(compacts), "{:?}", leader.tasks);
+}
+
+/// One log entry does not merge so many, and the others would add more between any two.
+#[test]
+fn nobody_adds_to_an_overlay_while_a_part_waits_for_its_merge() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[1001, 4000]));
+    (0..1001).for_each(|day| assert!(commits(&mut pool, array, &[Axis::At(day)], 4000)));
+    let (batch, last_row) = (pool.open_batch(0), Index(vec![Axis::At(1000)]));
+    let range = Declared { array, intent: Intent::Write(last_row.clone()) };
+    let part = pool.lock_part(batch, 1, &[range]);
+    let stage = stage_command(batch, pool.tile_record(part, array, &last_row, 0..4000, false));
+    let is_staged = (0..3).any(|round| {
+        for column in (80 * round..80 * (round + 1)).step_by(2) {
+            assert!(commits(&mut pool, array, &[Axis::range(0, 1000), Axis::At(column)], 1000));
+        }
+        matches!(pool.log(stage.clone()), Ok(Applied::Committed(_)))
+    });
+    assert!(is_staged);
+}
+
+#[test]
+fn a_snapshot_of_format_4_ends_before_the_merge_waiters() {
+    let mut pool = Pool::new(3);
+    pool.create(spec("a", &[10]));
+    let encoded = codec::encode(&pool.directory);
+    let old = codec::decode(encoded.strip_suffix(&[0]).expect("there are none"));
+    assert!(old == Ok(pool.directory));
 }

@@ -55,6 +55,8 @@ pub struct Pool {
     pub garbage: Vec<(NodeId, Garbage)>,
     /// The allowances of the entries that the last command took, those of its reviews included.
     pub allowances: Vec<u64>,
+    /// Whether a command has had to wait for room that is kept for silent nodes.
+    pub awaits_release: bool,
     counter: u64,
 }
 
@@ -101,6 +103,7 @@ impl Pool {
             let (applied, effects) =
                 self.directory.apply_within(version, command.clone(), allowance);
             self.garbage.extend(effects.garbage);
+            self.awaits_release |= effects.awaits_release;
             if applied != Ok(Applied::OverBudget) {
                 return applied;
             }
@@ -308,7 +311,7 @@ impl Pool {
     ) -> Commit {
         let txn = self.lock(nodes[0], &[Declared { array, intent: Intent::Write(index.clone()) }]);
         let ranges = vec![(Declared { array, intent: Intent::Write(index.clone()) }, None)];
-        let query = BeginQuery { user: user(1), ranges, at: None, batch: None };
+        let query = BeginQuery { user: user(1), ranges, at: None, batch: None, reader: None };
         let Ok(Answer::Begin(mut begun)) = self.directory.query(&Query::Begin(vec![query])) else {
             panic!()
         };
@@ -399,13 +402,27 @@ impl Pool {
         }));
     }
 
+    /// Begins as a node does, which goes on looking for lost bytes if the first answer could not.
     pub fn begin(&self, array: ArrayId, index: Index, at: Option<Version>) -> Result<Begun> {
+        let begun = self.ask_to_begin(array, index.clone(), at)?;
+        let mut next = begun.unchecked.first().map(|_| LossCursor::default());
+        while let Some(cursor) = next {
+            let query =
+                Query::Losses { array, version: begun.version, index: index.clone(), cursor };
+            let Answer::Losses(after) = self.directory.query(&query)? else { panic!() };
+            next = after;
+        }
+        Ok(begun)
+    }
+
+    fn ask_to_begin(&self, array: ArrayId, index: Index, at: Option<Version>) -> Result<Begun> {
         let ranges = vec![(Declared { array, intent: Intent::Read(index) }, None)];
         match self.directory.query(&Query::Begin(vec![BeginQuery {
             user: user(1),
             ranges,
             at,
             batch: None,
+            reader: None,
         }])) {
             Ok(Answer::Begin(mut begun)) => begun.remove(0),
             other => panic!("{other:?}"),

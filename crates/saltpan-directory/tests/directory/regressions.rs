@@ -70,7 +70,6 @@ fn a_quota_does_not_multiply_the_work_of_a_commit() {
 /// A snapshot that is taken during a sweep keeps the bytes that its overlay hides, and begin reports
 /// their loss although nothing reads them.
 #[test]
-#[should_panic(expected = "RangeLost")] // Known issue DIR10.
 fn bytes_that_a_snapshot_does_not_show_cannot_make_it_lost() {
     let mut pool = Pool::new(6);
     let array = pool.create(spec("a", &[20, 3]));
@@ -85,11 +84,12 @@ fn bytes_that_a_snapshot_does_not_show_cannot_make_it_lost() {
     (3..6).for_each(|node| pool.expire(node));
     assert_eq!(pool.begin(array, column(0), None).err(), None);
     assert_eq!(pool.begin(array, column(0), Some(version)).err(), None);
+    let shown = pool.begin(array, Index::default(), Some(version)).err();
+    assert_eq!(shown, Some(Error::RangeLost { array: "a".into(), bytes: 1..3 }));
 }
 
 /// The entry that merges an overlay does nothing else, so another rank can always start a new one first.
 #[test]
-#[should_panic(expected = "the directory is busy")] // Known issue DIR6.
 fn a_part_is_staged_although_other_ranks_commit_between_its_attempts() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[21, 100]));

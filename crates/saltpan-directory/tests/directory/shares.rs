@@ -25,6 +25,7 @@ fn begin_as(pool: &Pool, uid: u32, array: ArrayId, at: Option<Version>) -> Resul
         ranges,
         at,
         batch: None,
+        reader: None,
     }])) {
         Ok(Answer::Begin(mut answers)) => answers.remove(0),
         other => panic!("{other:?}"),

@@ -463,7 +463,7 @@ proptest! {
             let mut map_version = Version(0);
             for (place, (cached, then)) in seen.iter().enumerate() {
                 let ranges = vec![(Declared { array, intent: Intent::Read(Index::default()) }, Some(*cached))];
-                let query = BeginQuery { user: user(1), ranges, at: None, batch: None };
+                let query = BeginQuery { user: user(1), ranges, at: None, batch: None, reader: None };
                 let Ok(Answer::Begin(begun)) = pool.directory.query(&Query::Begin(vec![query])) else { panic!() };
                 let begun = begun[0].as_ref().unwrap();
                 map_version = begun.map_versions[0];
@@ -536,7 +536,6 @@ fn bytes_among_very_many_lost_tiles_stay_readable() {
 }
 
 #[test]
-#[should_panic(expected = "bug DIR12")] // Known issue DIR12.
 fn a_range_that_steps_over_very_many_lost_tiles_stays_readable() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[3, 120_000]));
@@ -547,4 +546,7 @@ fn a_range_that_steps_over_very_many_lost_tiles_stays_readable() {
     let intact = Axis::Slice { start: Some(1), stop: None, step: 2 };
     let begun = pool.begin(array, Index(vec![Axis::ALL, intact]), None);
     assert!(begun.is_ok(), "bug DIR12: {:?}", begun.err());
+    let last_is_lost = Axis::Slice { start: Some(1), stop: None, step: 119_997 };
+    let lost = pool.begin(array, Index(vec![Axis::ALL, last_is_lost]), None).err();
+    assert_eq!(lost, Some(Error::RangeLost { array: "a".into(), bytes: 119_998..119_999 }));
 }

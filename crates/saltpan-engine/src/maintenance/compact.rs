@@ -139,9 +139,10 @@ async fn entries(
         found.grid.clone_from(page.grid());
         let takes_runs = !matches!(rewrite, Rewrite::TilesIn(_));
         let entries: Vec<_> = page.entries_in(next..window.end).filter(|_| takes_runs).collect();
-        let is_wanted = |(tile, _): &(Tile, _)| match rewrite {
+        // Only the map is rewritten, with the bytes of it that an overlay hides.
+        let is_wanted = |(tile, is_on_top): &(Tile, bool)| match rewrite {
             Rewrite::TilesIn(extent) => tile.source.series() == Some(extent.series()),
-            rewrite => rewrite == Rewrite::All,
+            rewrite => rewrite == Rewrite::All && !is_on_top,
         };
         let tiles: Vec<_> = page.tiles_in(next..window.end, None).filter(is_wanted).collect();
         if tiles.iter().any(|&(_, is_on_top)| is_on_top) {

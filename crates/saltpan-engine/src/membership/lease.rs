@@ -58,7 +58,7 @@ impl Lease {
         self.writers.lock().first().is_some_and(|txn| txn.incarnation < incarnation)
     }
 
-    /// Notes that a shard was turned down, so that the leader frees what it keeps for silent nodes.
+    /// Notes that a write finds no room, so that the leader frees what it keeps for silent nodes.
     pub fn note_short_of_flash(&self, now: Duration) {
         let mut until = self.short_of_flash_until.lock();
         if now >= std::mem::replace(&mut *until, now + SHORT_OF_FLASH_FOR) {

@@ -92,11 +92,13 @@ pub(crate) enum Failure {
     OverShare,
     /// It does not have a good copy of that shard.
     Absent,
+    /// `OverShare` by the payer's quota, so that no more room would help.
+    OverQuota,
 }
 
 impl Failure {
     pub fn lacks_room(self) -> bool {
-        matches!(self, Self::Full | Self::OverShare)
+        matches!(self, Self::Full | Self::OverShare | Self::OverQuota)
     }
 }
 

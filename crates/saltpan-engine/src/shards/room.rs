@@ -1,12 +1,13 @@
 //! Who may put more on this node's flash.
 
-use saltpan_proto::ShardKey;
 use saltpan_proto::share::{
     Limit, OPERATOR_FLASH_PERCENT, Payer, USERS_FLASH_PERCENT, is_within_share,
 };
+use saltpan_proto::{ShardKey, TxnId};
 
 use super::flash_shares::{FlashShares, State};
 use super::peer::Failure;
+use super::placed::has_lapsed;
 use crate::node::Node;
 
 /// A user's temporaries take at most as much flash as they leave free, since repair may need it.
@@ -73,16 +74,6 @@ pub(crate) fn check_room(node: &Node, payer: Payer, bytes: u64) -> Result<(), Fa
 fn check(
     node: &Node,
     state: &mut State,
-    need: (Payer, ShardUse),
-    bytes: u64,
-) -> Result<(), Failure> {
-    check_shares(node, state, need, bytes)
-        .inspect_err(|_| node.lease.note_short_of_flash(node.host.now()))
-}
-
-fn check_shares(
-    node: &Node,
-    state: &mut State,
     (payer, shard_use): (Payer, ShardUse),
     bytes: u64,
 ) -> Result<(), Failure> {
@@ -104,13 +95,22 @@ fn check_shares(
     let factor = if shard_use == ShardUse::Temporary { TEMPORARY_FACTOR } else { COMMIT_FACTOR };
     let quota_bytes = node.roster.membership().quotas.get(&uid).copied().unwrap_or(u64::MAX);
     // Twice, because the shards of a commit are counted until this node hears of it.
-    let is_within_quota = held_bytes <= quota_bytes.max(LEAST_QUOTA_BYTES).saturating_mul(2);
-    if is_within_quota && is_within_share(held_bytes, total_bytes, room_bytes, factor) {
+    let excess_bytes =
+        held_bytes.saturating_sub(quota_bytes.max(LEAST_QUOTA_BYTES).saturating_mul(2));
+    if excess_bytes == 0 && is_within_share(held_bytes, total_bytes, room_bytes, factor) {
         Ok(())
     } else if held.get() == 0 {
         Err(Failure::Full)
     } else {
         node.refusals.note(uid, Limit::UncommittedFlash, held, node.host.now());
-        Err(Failure::OverShare)
+        let is_quota = excess_bytes > 0 && excess_bytes > lapsed_bytes(node, state);
+        Err(if is_quota { Failure::OverQuota } else { Failure::OverShare })
     }
+}
+
+/// What is here of transactions whose nodes have lost their leases.
+fn lapsed_bytes(node: &Node, state: &State) -> u64 {
+    let membership = node.roster.membership();
+    let is_lapsed = |by: TxnId| has_lapsed(&membership, by.node, by.incarnation);
+    state.shards.iter().filter(|(key, _)| is_lapsed(key.placed_by)).map(|(_, it)| it.1).sum()
 }

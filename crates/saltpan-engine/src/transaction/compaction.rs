@@ -4,6 +4,9 @@
 //! program that stores the same pages many times would fill the flash with such extents. So their live
 //! bytes are written again, as in a log-structured file system. Each write moves no more than its own
 //! size, which keeps end calls short.
+//!
+//! A sweep that goes backwards makes each block an entry of the map. Once those are many for the
+//! directory, they are written again in the same way, in ascending order.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,8 +21,13 @@ const MOST_HELD_PER_LIVE: u64 = 3;
 /// And this much more.
 const SLACK_BYTES: u64 = 32 * BLOCK_BYTES;
 
-/// Live runs, in order, each with its extent.
-type Stored = Vec<(Range<u64>, Arc<OpenExtent>)>;
+/// A run of a backward sweep is at most this long. A longer one is worth its entry.
+const MOST_BACKWARD_BYTES: u64 = 16 * BLOCK_BYTES;
+
+/// A live run, with its extent.
+type Run = (Range<u64>, Arc<OpenExtent>);
+/// In order.
+type Stored = Vec<Run>;
 
 /// Says which runs of a write set to move.
 #[derive(Default)]
@@ -33,10 +41,21 @@ pub(super) struct Compaction {
 
 impl Compaction {
     /// Takes in a write of some bytes, and returns about as many to move, of the runs that are `stored`.
-    pub fn handle_write(&mut self, bytes: u64, stored: impl FnOnce() -> Stored) -> Vec<Range<u64>> {
+    /// About `most_backward` of them may lie in the wrong order.
+    pub fn handle_write(
+        &mut self,
+        bytes: u64,
+        most_backward: u64,
+        stored: impl FnOnce() -> Stored,
+    ) -> Vec<Range<u64>> {
         self.written_bytes += bytes;
-        if self.backlog.is_empty() && self.written_bytes > SLACK_BYTES + self.live_bytes / 2 {
-            self.find_sparse(&stored());
+        let look_after = SLACK_BYTES + self.live_bytes.min(most_backward * BLOCK_BYTES / 8) / 2;
+        if self.backlog.is_empty() && self.written_bytes > look_after {
+            let stored = stored();
+            self.find_sparse(&stored);
+            if self.backlog.is_empty() {
+                self.find_backward(&stored, most_backward);
+            }
         }
         let (mut runs, mut left) = (Vec::new(), bytes);
         while left > 0
@@ -60,10 +79,32 @@ impl Compaction {
         if held > MOST_HELD_PER_LIVE * live + SLACK_BYTES {
             extents.retain(|_, (live, held)| MOST_HELD_PER_LIVE * *live < *held);
             for (run, _) in stored.iter().filter(|(_, extent)| extents.contains_key(&extent.id())) {
-                let starts = run.clone().step_by(BLOCK_BYTES as usize);
-                self.backlog.extend(starts.map(|start| start..run.end.min(start + BLOCK_BYTES)));
+                self.backlog.extend(blocks(run));
             }
             self.backlog.reverse();
         }
     }
+
+    fn find_backward(&mut self, stored: &Stored, most: u64) {
+        // Neighbours in one extent would be one run if they were in order there.
+        let is_backward = |((run, extent), (next, its_extent)): &(&Run, &Run)| {
+            let (own, other) = (extent.id(), its_extent.id());
+            (BLOCK_BYTES / 16..=MOST_BACKWARD_BYTES).contains(&(run.end - run.start))
+                && run.end == next.start
+                && own.series() == other.series()
+                && own >= other
+        };
+        let backward = || {
+            stored.iter().zip(stored.iter().skip(1)).filter(is_backward).map(|((run, _), _)| run)
+        };
+        if backward().count() as u64 > most {
+            self.backlog.extend(backward().flat_map(blocks));
+            self.backlog.reverse();
+        }
+    }
+}
+
+fn blocks(run: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let starts = run.clone().step_by(BLOCK_BYTES as usize);
+    starts.map(|start| start..run.end.min(start + BLOCK_BYTES))
 }

@@ -195,7 +195,7 @@ impl OpenExtent {
         let full = || Error::NoSpace("this node's flash has no room for a temporary".into());
         let admitted = admit(node, (payer, ShardUse::Temporary), key, len);
         let admitted = admitted.map_err(|why| match (why, payer) {
-            (Failure::OverShare, Payer::User(uid)) => {
+            (Failure::OverShare | Failure::OverQuota, Payer::User(uid)) => {
                 Error::NoSpace(Limit::UncommittedFlash.reached_by(uid))
             }
             _ => full(),

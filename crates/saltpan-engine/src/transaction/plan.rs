@@ -319,6 +319,39 @@ impl Plan {
         Ok(())
     }
 
+    /// The same bytes, from a plan that names none that its upper layer hides.
+    pub(super) async fn without_hidden(&self) -> Self {
+        let (grid, mut pacer) = (Grid::of(&self.range.array.spec), Pacer::default());
+        let (above, below): (Vec<_>, Vec<_>) = self.tiles.iter().partition(|it| it.is_on_top);
+        let (mut hidden, mut tiles) = (RangeSet::new(), Vec::new());
+        for &part in &above {
+            for crossing in part.crossings(&grid, &self.range.selection) {
+                for runs in crossing.runs() {
+                    hidden.extend(runs.each().map(|(_, packed)| packed));
+                    pacer.count_group(runs.count()).await;
+                }
+            }
+            tiles.push(part.clone());
+        }
+        for part in below {
+            let (mut shown, distance) =
+                (vec![part.tile.clone()], grid.distance_in_source(&part.tile));
+            for cutter in &above {
+                shown = grid.without(shown, &cutter.tile);
+                pacer.count_tile().await;
+            }
+            tiles.extend(shown.into_iter().map(|tile| TilePart {
+                offset: part.offset + distance(tile.span.start),
+                tile,
+                ..part.clone()
+            }));
+        }
+        let shown = |part: &Part| {
+            Vec::from_iter(hidden.gaps(&part.packed).map(|packed| Part { packed, ..part.clone() }))
+        };
+        Self { parts: self.parts.iter().flat_map(shown).collect(), tiles, ..self.clone() }
+    }
+
     /// A tile that is read just as it was written is an ordinary part, with the key that it had then.
     fn simplify_lone_tile(&mut self) {
         let ([TilePart { tile, location: Some(location), offset, .. }], []) =

@@ -52,6 +52,16 @@ pub(super) fn working_bytes(plan: &Plan) -> Option<u64> {
 
 /// A plan's bytes: as they are stored if its parts are few and contiguous, and otherwise verbatim.
 pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result<Encoded> {
+    match read_layers(node, plan, route).await {
+        // What is lost may lie under the upper layer.
+        Err(Error::RangeLost { .. }) if plan.tiles.iter().any(|part| part.is_on_top) => {
+            Box::pin(async { read_layers(node, &plan.without_hidden().await, route).await }).await
+        }
+        read => read,
+    }
+}
+
+async fn read_layers(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result<Encoded> {
     if is_scattered(plan) || plan.has_unwritten() {
         let mut plain = Buffer::new(plan.len() as usize);
         assemble(node, plan, &mut plain, route).await?;

@@ -50,6 +50,7 @@ impl Stream {
 pub(super) struct Streams {
     main: Stream,
     strips: Stream,
+    moved: Stream,
     threads: Vec<Stream>,
     writes: u64,
 }
@@ -82,6 +83,14 @@ impl Streams {
         stream
     }
 
+    /// The stream for runs that are written again. Long ones come in order, and are kept apart from new writes.
+    pub fn for_moved(&mut self, runs: &[(u64, &[u8])], permits: &ByteSemaphore) -> &mut Stream {
+        if runs.iter().all(|(_, bytes)| bytes.len() > STRIP_RUN_BYTES) {
+            return &mut self.moved;
+        }
+        self.choose(runs, |_| false, permits)
+    }
+
     /// The place of a thread's stream that is idle or new.
     fn spare(&mut self, permits: &ByteSemaphore) -> Option<usize> {
         let idle_after = IDLE_ROUNDS * (self.threads.len() as u64 + 1);
@@ -95,6 +104,6 @@ impl Streams {
     /// Sends every open extent off.
     pub fn seal(&mut self) {
         self.threads.drain(..).for_each(|mut stream| stream.seal());
-        [&mut self.main, &mut self.strips].into_iter().for_each(Stream::seal);
+        [&mut self.main, &mut self.strips, &mut self.moved].into_iter().for_each(Stream::seal);
     }
 }

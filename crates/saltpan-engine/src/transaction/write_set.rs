@@ -17,6 +17,7 @@ use super::edge_copier::EdgeCopier;
 use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
 use super::streams::{Stream, Streams};
+use crate::config::Config;
 use crate::shards::{Compressor, Encoded, Protection};
 
 /// Zeros over another fill value cost an entry of the map for each 2 GiB, so they have a bound.
@@ -122,8 +123,8 @@ impl WriteSet {
     }
 
     /// The runs that a write of some bytes is to [rewrite](Self::rewrite), so that extents can be freed.
-    pub fn runs_to_move(&self, bytes: u64) -> Vec<Range<u64>> {
-        self.compaction.lock().handle_write(bytes, || self.stored())
+    pub fn runs_to_move(&self, bytes: u64, config: &Config) -> Vec<Range<u64>> {
+        self.compaction.lock().handle_write(bytes, config.most_backward_runs(), || self.stored())
     }
 
     /// Writes some runs again. No other write comes between that and their `read`. If that fails, they
@@ -138,7 +139,7 @@ impl WriteSet {
         let Ok(contents) = read.await else { return Ok(()) };
         let runs: Vec<_> =
             runs.iter().zip(&contents).map(|(run, it)| (run.start, &it[..])).collect();
-        let stream = streams.choose(&runs, |_| false, &outgoing.node.thread_streams);
+        let stream = streams.for_moved(&runs, &outgoing.node.thread_streams);
         self.write_runs(stream, outgoing, &runs).await
     }
 

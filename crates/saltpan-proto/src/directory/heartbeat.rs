@@ -56,7 +56,7 @@ pub struct Heartbeat {
     pub open_writers: u32,
     /// Whether a write transaction of an earlier incarnation is still open on it.
     pub has_lapsed_writers: bool,
-    /// Whether it has just turned a shard down for want of room.
+    /// Whether one of its transactions is waiting for flash, and will be refused unless some is freed.
     pub is_short_of_flash: bool,
     /// The [`Membership::changed`] that it knows.
     pub membership: Version,

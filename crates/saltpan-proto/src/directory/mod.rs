@@ -15,5 +15,6 @@ pub use command::{
 pub use heartbeat::{Coding, Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY, Task};
 pub use membership::{Member, Membership, NodeState};
 pub use query::{
-    Answer, BeginQuery, Begun, MapChanges, MapPage, PartSources, Query, SeriesVerdict, Verdict,
+    Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, Query, SeriesVerdict,
+    Verdict,
 };

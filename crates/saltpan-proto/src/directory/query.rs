@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
-    ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, Index, NodeId, Opened, Outcome, Page,
-    Piece, Result, Series, SeriesId, SeriesKey, ShardKey, SnapshotSummary, Tile, TxnId, User,
-    Version,
+    ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, Incarnation, Index, NodeId, Opened,
+    Outcome, Page, Piece, Result, Series, SeriesId, SeriesKey, ShardKey, SnapshotSummary, Tile,
+    TxnId, User, Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -57,6 +57,9 @@ pub enum Query {
     /// The first few users who have had arrays under a prefix since it last had none, each with
     /// when they came, in order.
     Arrivals { prefix: String },
+    /// Goes on looking for lost bytes in a range that a begin left [unchecked](Begun::unchecked), and fails
+    /// as that would have. `array` is as for `Map`.
+    Losses { array: ArrayId, version: Version, index: Index, cursor: LossCursor },
 }
 
 /// The answer to a [`Query`].
@@ -86,6 +89,8 @@ pub enum Answer {
     Locks(LockPage),
     Written(bool),
     Arrivals(Vec<(Version, u32)>),
+    /// From where to go on, unless all of the range has been checked.
+    Losses(Option<LossCursor>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
@@ -99,7 +104,13 @@ pub struct BeginQuery {
     pub at: Option<Version>,
     /// The batch of which it is a part.
     pub batch: Option<TxnId>,
+    /// The node that will keep the version, unless locks show that it has its lease. `Unavailable` if
+    /// that incarnation has ended.
+    pub reader: Option<(NodeId, Incarnation)>,
 }
+
+/// For each layer of a map, the offsets from which its runs and its tiles have yet to be looked at.
+pub type LossCursor = [[u64; 2]; 2];
 
 /// A transaction's view of the directory. The lists have one entry for each declared range.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +126,9 @@ pub struct Begun {
     pub map_changes: Vec<MapChanges>,
     /// Present for a part of a batch.
     pub part: Option<PartSources>,
+    /// The places of the ranges that lie among too many losses for one answer. They may have lost bytes,
+    /// which [`Query::Losses`] finds.
+    pub unchecked: Vec<usize>,
 }
 
 /// Outside these `spans`, an array's map is the same at every version from `from` to `to`.

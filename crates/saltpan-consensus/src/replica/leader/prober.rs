@@ -18,7 +18,7 @@ use crate::shared::Shared;
 const PROBE_SILENCE: Duration = Duration::from_millis(1500);
 /// How long the other voters have to reach a node that the leader could not.
 const SECOND_OPINION: Duration = Duration::from_millis(250);
-const REFUSED_WITHIN: Duration = Duration::from_millis(100);
+const EXIT_KNOWN_WITHIN: Duration = Duration::from_millis(100);
 const PAUSE_TICKS: u64 = 4;
 
 /// The tick from which each node may be probed again.
@@ -59,7 +59,7 @@ async fn is_gone(shared: &Shared, address: &str) -> bool {
     timeout(SECOND_OPINION, answers.any(std::future::ready)).await != Ok(true)
 }
 
-/// Whether a node's process is known to have ended. One that is frozen or cut off refuses nothing.
+/// Whether a node's process is known to have ended. That can be known only on its own machine.
 async fn has_exited(shared: &Shared, address: &str) -> bool {
-    timeout(REFUSED_WITHIN, shared.network.is_refused(address)).await == Ok(true)
+    timeout(EXIT_KNOWN_WITHIN, shared.network.has_exited(address)).await == Ok(true)
 }
