@@ -9,7 +9,7 @@ keeps an old version, since that would only double its flash. Test: `test_days_t
 **Backward sweeps.** Each block was an entry of the map. An extent cannot be reordered once it has taken bytes, since readers and caches name them by their offsets. So when a range
 has more such blocks than two thirds of a user's share of the directory would hold, its node writes them again in ascending order, one for each new block, as it does for [sparse extents](bug-K2-rewriting-in-place.md).
 From 21 GiB on, with nodes of 64 MiB, such a sweep reads its bytes back and writes them twice. The bound is for each range: many ranks together can still fill the directory.
-Test: `test_a_sweep_commits_in_either_direction`.
+Tests: `test_a_sweep_commits_in_either_direction` and `test_rows_that_are_put_in_order_keep_their_values`.
 
 **A batch on a tight pool** is still open: `test_the_mix_of_requests_with_its_first_numbers`. We thought that its batch only had to let compaction go first. But with a pause of 5 s
 before every batch it fails just the same. At that point an array of 34 MiB takes 146 MiB of flash: its small tiles are three copies each, and up to half of each extent is dead, which

@@ -87,6 +87,20 @@ def test_a_sweep_commits_in_either_direction(start_pool, order):
             transaction.write_from(row, start=number * MIB)
 
 
+def test_rows_that_are_put_in_order_keep_their_values(start_pool):
+    """As many rows as above, but short ones."""
+    stand_ins = start_pool(3, memory="64MiB")
+    with as_user():
+        pool = stand_ins.connect()
+    array = pool.create("a", (40 << 10, 16 << 10), "u4")
+    with array.write().copying() as transaction:
+        for number in reversed(range(len(array))):
+            row = np.full(array.shape[1], number + 1, "u4")
+            transaction.write_from(row, start=number * row.size)
+    for start in range(0, len(array), 256):
+        assert (array[start : start + 256] == np.arange(start + 1, start + 257)[:, None]).all()
+
+
 # ---- Old versions that another user keeps
 
 
