@@ -12,8 +12,8 @@ import pytest
 
 from standins import COMMAND
 
-# A frame with the call Hello { protocol: 3 }.
-HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 3])
+# A frame with the call Hello { protocol: 4 }.
+HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 4])
 
 
 def refusal(*args, env=None):

@@ -59,7 +59,6 @@ _ONE_COLUMN = """
 """
 
 
-@pytest.mark.open_bug("K3")
 def test_setting_a_column_of_300000_rows_ends(start_pool, second_user):
     """After about 260,000 rows the user's share of the node's memory is full, and the transaction
     is doomed. The program is not told: it goes on at one page in 8 s, for two days, and holds its
@@ -68,7 +67,6 @@ def test_setting_a_column_of_300000_rows_ends(start_pool, second_user):
 
 
 @pytest.mark.parametrize("rows", [270_000, 100_000], ids=["270000", "control"])
-@pytest.mark.open_bug("K3")
 def test_setting_a_long_column_commits(start_pool, rows):
     """An operator has a larger share, and does all the work. Its end call then raises
     ValueError."""

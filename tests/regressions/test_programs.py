@@ -381,7 +381,6 @@ WRITE_TWICE = """
 
 
 @pytest.mark.parametrize("again", ["y *= 2", "pass"], ids=["second_pass", "control"])
-@pytest.mark.open_bug("CL2")
 def test_a_writer_that_runs_out_of_room_gets_no_space(start_pool, unprivileged, again):
     """The pager throws away the blocks that the node turns down, and the program dies of SIGBUS
     when it comes back to one. Nothing was lost, and `except NoSpace` never runs."""
@@ -438,7 +437,6 @@ STEPS = """
 
 
 @pytest.mark.parametrize("steps", [3, 1], ids=["three_passes", "control"])
-@pytest.mark.open_bug("CL1")
 def test_a_transaction_that_goes_over_its_views_again_commits_on_a_healthy_pool(
     at_one_gigabit, second_user, steps
 ):
@@ -456,7 +454,6 @@ def test_a_transaction_that_goes_over_its_views_again_commits_on_a_healthy_pool(
 
 
 @pytest.mark.parametrize("pause", [0, 3], ids=["at_once", "control"])
-@pytest.mark.open_bug("CL6")
 def test_a_transaction_may_be_run_again_as_soon_as_its_end_call_has_failed(
     start_pool, unprivileged, pause
 ):
@@ -483,7 +480,6 @@ def test_a_transaction_may_be_run_again_as_soon_as_its_end_call_has_failed(
     assert finish(stand_ins.start(0, code, uid=unprivileged), 180) == "done"
 
 
-@pytest.mark.open_bug("CL6")
 def test_a_range_is_free_once_an_end_call_has_run_out_of_time(at_one_gigabit, second_user):
     """The same without a race: the node's abort first waits for the stores under way."""
     code = f"""{STEPS}

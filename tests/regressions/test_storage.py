@@ -370,7 +370,6 @@ def test_repair_does_not_kill_small_nodes_with_the_extents_of_a_large_one(start_
 
 
 @pytest.mark.parametrize("cause", ["none", "flash is full", "one of three nodes is lost"])
-@pytest.mark.open_bug("CL2", cases=["is full", "is lost"])
 def test_a_view_whose_writes_cannot_be_placed_raises_and_does_not_kill_its_program(
     start_pool, cause
 ):

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::mpsc;
 use std::time::Instant;
 
-use saltpan_proto::local::{BlockGrid, Call};
+use saltpan_proto::local::{BlockGrid, Call, Reply};
 
 use crate::Result;
 use crate::interrupt::WaitLimit;
@@ -121,7 +121,9 @@ fn pipeline(
         let (reply, part, mut slot) = link.wait(&answers, wait_limit)?;
         link.count_stall(asked.elapsed());
         in_flight -= 1;
-        reply?;
+        if let Reply::Doomed(error) = reply? {
+            return Err(error);
+        }
         finish(part, &mut slot);
     }
 }

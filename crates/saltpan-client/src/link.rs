@@ -299,7 +299,8 @@ impl Link {
                         answered(reply);
                     }
                 }
-                Ok(Some(ToProgram::Allowance { slots, streaming })) => {
+                Ok(Some(ToProgram::Allowance { slots, streaming, unsent_bytes })) => {
+                    self.memory.most_unsent_bytes.store(unsent_bytes, Ordering::Relaxed);
                     self.memory.handle_allowance(&|want| self.ask_for_room(want), slots, streaming)
                 }
                 Ok(None) => break filled,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 
-use saltpan_proto::local::{BlockGrid, Call, Handle, RangeRef, ToNode};
+use saltpan_proto::local::{BlockGrid, Call, Handle, RangeRef, Reply, ToNode};
 
 use crate::interrupt::WaitLimit;
 use crate::link::Link;
@@ -53,7 +53,8 @@ impl Remote {
         lock(&self.behind).push_back(answer);
         self.link.queue(call, move |reply| {
             drop(held);
-            if let (Err(error), Some(remote)) = (reply, remote.upgrade()) {
+            if let (Err(error) | Ok(Reply::Doomed(error)), Some(remote)) = (reply, remote.upgrade())
+            {
                 remote.fail(&error);
             }
             let _ = answered.send(());

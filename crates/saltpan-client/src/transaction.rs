@@ -272,8 +272,8 @@ impl Transaction {
         let received = open.check_received();
         let flushed = open.freeze_views(deadline - COMMIT_RESERVE, |_| true);
         if let Err(error) = received.and(flushed).and_then(|()| open.remote.check()) {
-            link.queue(Call::Abort { txn }, drop);
-            link.flush();
+            let (_, freed) = link.ask(Call::GiveUp { txn });
+            let _ = link.wait(&freed, WaitLimit::until(deadline));
             return Err(as_refusal(error));
         }
         let within = deadline.saturating_duration_since(running_time() + ANSWER_MARGIN);

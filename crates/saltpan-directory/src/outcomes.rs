@@ -27,6 +27,8 @@ pub(crate) enum Attempt {
     Missing(Vec<(NodeId, ShardKey)>),
     /// Nothing changed, and it may be tried again when the directory has shrunk.
     Crowded,
+    /// Nothing changed, and a collection may yet remove the cause of this refusal.
+    AwaitsCollection(saltpan_proto::Error),
     /// Nothing changed, and it may be tried again with a larger allowance.
     OverBudget,
     /// Nothing changed, and no allowance would be enough.

@@ -77,6 +77,12 @@ impl Engine {
         &self.0.host
     }
 
+    /// How many bytes of stores its programs together may keep back for their end calls. The counter
+    /// follows what the node is measured to protect.
+    pub fn most_unsent_bytes(&self) -> saltpan_runtime::Counter {
+        self.0.throughput.most_unsent_bytes.clone()
+    }
+
     /// This node's connections.
     pub fn network(&self) -> &Arc<dyn Network> {
         &self.0.network

@@ -39,7 +39,7 @@ impl Gateway {
     ) -> io::Result<Self> {
         let host = engine.host().clone();
         let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
-        let programs = Arc::new(Programs::new(config.memory_bytes));
+        let programs = Arc::new(Programs::new(config.memory_bytes, engine.most_unsent_bytes()));
         let governor = Governor::start(&config, host.clone(), blocks.clone(), programs.clone())?;
         let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await?;
         let account = Arc::new(Account::of_node(host.metrics()));

@@ -40,11 +40,14 @@ pub(crate) struct Allowance {
     pub slots: u32,
     /// How many programs are streaming.
     pub streaming: u32,
+    /// What its views may keep back for their end calls.
+    pub unsent_bytes: u64,
 }
 
 struct Registered {
     program: Program,
     want: Want,
+    is_writing: bool,
     /// What a memory limit of the program's own leaves for its slots.
     most_slots: u32,
     allowance: watch::Sender<Allowance>,
@@ -53,6 +56,7 @@ struct Registered {
 pub(crate) struct Programs {
     register: Mutex<Register>,
     pub slots: Arc<MappingLimit>,
+    most_unsent_bytes: Counter,
 }
 
 #[derive(Default)]
@@ -62,16 +66,19 @@ struct Register {
     room_slots: u32,
     /// The room while anyone but an operator is connected.
     untrusted_room_slots: u32,
+    /// What all the programs together may keep back for their end calls.
+    unsent_bytes: u64,
     has_had_outsider: bool,
 }
 
 impl Programs {
-    pub fn new(memory_bytes: u64) -> Self {
+    pub fn new(memory_bytes: u64, most_unsent_bytes: Counter) -> Self {
         let slots = MappingLimit::new(memory_bytes);
         let untrusted_room_slots = (slots.untrusted_room_bytes() / BLOCK_BYTES) as u32;
         Self {
             register: Mutex::new(Register { untrusted_room_slots, ..Register::default() }),
             slots,
+            most_unsent_bytes,
         }
     }
 
@@ -83,7 +90,13 @@ impl Programs {
         let (sender, mut allowance) = watch::channel(Allowance::default());
         register.programs_by_number.insert(
             number,
-            Registered { program, want: Want::default(), most_slots: u32::MAX, allowance: sender },
+            Registered {
+                program,
+                want: Want::default(),
+                is_writing: false,
+                most_slots: u32::MAX,
+                allowance: sender,
+            },
         );
         register.share_out();
         allowance.mark_unchanged();
@@ -167,8 +180,11 @@ impl Programs {
         let room_slots = u32::try_from(room_bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
         let mut register = self.register.lock();
         // Measurements jitter, and each change of allowance costs every program a message.
-        if room_slots.abs_diff(register.room_slots) > register.room_slots / 32 {
-            register.room_slots = room_slots;
+        let unsent_bytes = self.most_unsent_bytes.get();
+        if room_slots.abs_diff(register.room_slots) > register.room_slots / 32
+            || unsent_bytes.abs_diff(register.unsent_bytes) > register.unsent_bytes / 8
+        {
+            (register.room_slots, register.unsent_bytes) = (room_slots, unsent_bytes);
             register.share_out();
         }
     }
@@ -189,6 +205,10 @@ impl Register {
             self.programs_by_number.values().all(|registered| registered.program.is_operator);
         let room =
             self.room_slots.min(if is_trusted { u32::MAX } else { self.untrusted_room_slots });
+        let mut writers = BTreeMap::<u32, u64>::new();
+        for registered in self.programs_by_number.values().filter(|it| it.is_writing) {
+            *writers.entry(registered.program.uid).or_default() += 1;
+        }
         for (registered, slots) in
             self.programs_by_number.values().zip(allowances_by_user(room, &asked))
         {
@@ -197,6 +217,13 @@ impl Register {
             let new = Allowance {
                 slots,
                 streaming: if registered.want.least > 0 { streaming } else { 0 },
+                // Users share equally, and so do the writers of each.
+                unsent_bytes: match writers.get(&registered.program.uid) {
+                    Some(own) if registered.is_writing => {
+                        self.unsent_bytes / writers.len() as u64 / own
+                    }
+                    _ => u64::MAX,
+                },
             };
             registered.allowance.send_if_modified(|old| std::mem::replace(old, new) != new);
         }
@@ -212,6 +239,15 @@ pub(crate) struct Attachment {
 }
 
 impl Attachment {
+    /// Revises whether it takes a share of what may be kept back for end calls.
+    pub fn set_writing(&self, is_writing: bool) {
+        let mut register = self.programs.register.lock();
+        if let Some(registered) = register.programs_by_number.get_mut(&self.number) {
+            registered.is_writing = is_writing;
+        }
+        register.share_out();
+    }
+
     /// Revises what the program wants. It is told its allowance even if that stays the same.
     pub fn want(&self, want: Want) {
         let mut register = self.programs.register.lock();

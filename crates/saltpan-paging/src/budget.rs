@@ -41,6 +41,8 @@ pub struct Room {
     pub runs: u64,
     /// How many programs share the node's read-ahead.
     pub programs: u64,
+    /// How much of what they hold may have to be sent by end calls.
+    pub unsent_bytes: u64,
 }
 
 /// The bytes that views could use.

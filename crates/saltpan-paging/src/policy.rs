@@ -74,7 +74,7 @@ impl Policy {
     pub fn handle_end(&mut self, id: ViewId) {
         self.views.pass(id, self.predictor.forget(id));
         let view = self.views.get(id);
-        (view.has_ended, view.reuse_bytes) = (true, 0);
+        (view.has_ended, view.reuse_bytes, view.unsent_share_bytes) = (true, 0, u64::MAX);
         if !view.is_small() {
             (view.trail_bytes, self.last_sweep_bytes) =
                 (0, view.strides.last_extent(1).min(32 * BLOCK_BYTES as i64));
@@ -110,6 +110,7 @@ impl Policy {
     /// Takes in what views may hold from now on, and says what they could use.
     pub fn handle_room(&mut self, room: Room) -> Want {
         self.room = room;
+        self.views.share_unsent(room.unsent_bytes);
         let Budget { ahead_bytes, piece_bytes, keep_bytes, .. } = self.budget;
         let streams = self.predictor.active(self.now).map(|stream| stream.wanted_bytes);
         let (windows, ahead) = streams.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
@@ -205,7 +206,9 @@ impl Policy {
             && self.batches_in(id, block).next().is_none();
         // A thread needs its window of each view, and some of the one before.
         let (threads, streams) = self.predictor.threads_and_views(&stream, self.now);
-        let most_bytes = ((self.room.bytes * 2 / 5).min(credit_bytes / 2) / streams)
+        let unsent_bytes = self.views.all[&id].unsent_share_bytes;
+        let most_bytes = ((self.room.bytes * 2 / 5).min(credit_bytes.min(unsent_bytes) / 2)
+            / streams)
             .max(if takes_block { BLOCK_BYTES } else { PAGE_BYTES });
         let (index_bytes, stride) = (stream.nest.bytes_per_index(level), stream.nest.stride(level));
         // The least step, such as the next page of every row, may take more than that.

@@ -78,6 +78,8 @@ pub(crate) struct View {
     pub reuse_bytes: u64,
     pub has_room_for_reuse: bool,
     pub has_ended: bool,
+    /// Its share of what end calls can send, if that is less than all of it.
+    pub unsent_share_bytes: u64,
     /// By how many its faults that continued no stream outnumber the others.
     strays: u64,
     /// Those that were for lack of room are counted apart.
@@ -111,6 +113,7 @@ impl View {
             reuse_bytes: 0,
             has_room_for_reuse: false,
             has_ended: false,
+            unsent_share_bytes: u64::MAX,
             strays: 0,
             lost_strays: 0,
             refetched_bytes: 0,
@@ -149,7 +152,19 @@ impl View {
     }
 
     pub fn keep_bytes(&self) -> u64 {
-        self.trail_bytes.max(if self.has_room_for_reuse { self.reuse_bytes } else { 0 })
+        let reuse_bytes = if self.has_room_for_reuse { self.reuse_bytes } else { 0 };
+        self.trail_bytes.max(reuse_bytes).min(self.unsent_share_bytes)
+    }
+
+    /// Whether an end call will have to send what is stored to it.
+    pub fn awaits_commit(&self) -> bool {
+        self.info.kind == ViewKind::Committed && !self.has_ended
+    }
+
+    /// Takes in how much an end call can send of it.
+    pub fn limit_unsent(&mut self, bytes: u64) {
+        let bytes = bytes.max(SHORTEST_TRAIL_BYTES);
+        self.unsent_share_bytes = if bytes < self.bytes() { bytes } else { u64::MAX };
     }
 
     /// Some bytes, rounded out to whole `unit`s as far as the view has them.

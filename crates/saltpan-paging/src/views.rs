@@ -132,6 +132,17 @@ impl Views {
         }
     }
 
+    /// Shares out what end calls can send. What small views do not need goes to the larger ones.
+    pub fn share_unsent(&mut self, mut left_bytes: u64) {
+        let mut writers: Vec<_> = self.all.values_mut().filter(|it| it.awaits_commit()).collect();
+        writers.sort_by_key(|view| view.bytes());
+        for (views_left, view) in (1..=writers.len() as u64).rev().zip(writers) {
+            let bytes = view.bytes().min(left_bytes / views_left);
+            view.limit_unsent(bytes);
+            left_bytes -= bytes;
+        }
+    }
+
     /// Marks the views that keep all that they come back to, and returns the memory that it would take
     /// for all that should.
     pub fn share(
@@ -151,8 +162,9 @@ impl Views {
         // In this order, a view that is kept is not pushed out by a newer one.
         let (mut most, mut kept) = (self.sum(|view| view.trail_bytes), 0);
         for view in self.all.values_mut() {
-            let is_wanted =
-                kept + view.reuse_bytes <= most_kept && !(are_too_large && is_large_read(view));
+            let is_wanted = kept + view.reuse_bytes <= most_kept
+                && view.reuse_bytes <= view.unsent_share_bytes
+                && !(are_too_large && is_large_read(view));
             if is_wanted {
                 kept += view.reuse_bytes;
                 most = (most + view.reuse_bytes.saturating_sub(view.trail_bytes)).min(keep_bytes);

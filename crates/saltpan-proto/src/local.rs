@@ -22,13 +22,13 @@ use serde::{Deserialize, Serialize};
 use crate::job::JobRecord;
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::{
-    ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared, Index,
-    NodeId, Opened, Outcome, Page, PoolId, Result, Revision, Selection, SnapshotSummary, TxnId,
-    Version,
+    ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared, Error,
+    Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision, Selection, SnapshotSummary,
+    TxnId, Version,
 };
 
 /// The version of this protocol.
-pub const PROTOCOL: u32 = 3;
+pub const PROTOCOL: u32 = 4;
 
 /// Where a real machine's node listens, unless it is told otherwise.
 pub const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
@@ -130,6 +130,8 @@ pub enum ToNode {
     Identify { job: Option<String>, command: String },
     /// Lowers what [`Call::ClaimHeap`] has claimed.
     LowerHeapClaim { private_bytes: u64 },
+    /// Whether it has large views whose stores an end call will have to send.
+    Writing { is_writing: bool },
 }
 
 impl ToNode {
@@ -178,6 +180,7 @@ pub enum Call {
     Load { range: RangeRef, packed: Range<u64>, slot: u32 },
     /// Takes runs of one block from their places in a workspace slot. Answers `Done` once the slot
     /// may be reused, which is how pressure slows a writer. Later loads and pins see the bytes.
+    /// It may instead answer `Doomed`. Once a store of a writer has failed, all its later ones do.
     Store { range: RangeRef, packed: Vec<Range<u64>>, slot: u32 },
     /// Writes zeros over all of a write-only range that has not been stored to. Answers `Done`.
     Clear { range: RangeRef },
@@ -224,6 +227,12 @@ pub enum Call {
     Written { array: ArrayId, index: Index },
     /// Who came first under a prefix, and when. Answers `Arrivals`.
     Arrivals { prefix: String },
+    /// Like `Abort`, but stores that are under way fail instead of being waited for.
+    GiveUp { txn: Handle },
+    /// After a store has failed: takes back bytes that were stored, and for which no flash had room.
+    /// Answers `Salvaged`, or `Done` if there are no more. `saved` is the last answer's run: the
+    /// program has those bytes now, and the node forgets them.
+    Salvage { range: RangeRef, saved: Range<u64>, slot: u32 },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -246,7 +255,8 @@ pub enum ToProgram {
     Reply { id: u64, reply: Result<Reply> },
     /// How many slots the program may hold from now on. It should shrink to this promptly.
     /// `streaming` programs, itself included, share the read-ahead that keeps the node busy.
-    Allowance { slots: u32, streaming: u32 },
+    /// Its views may keep `unsent_bytes` of stores back for their end calls.
+    Allowance { slots: u32, streaming: u32, unsent_bytes: u64 },
 }
 
 /// The answer to a [`Call`].
@@ -294,4 +304,10 @@ pub enum Reply {
     Locks(LockPage),
     Written(bool),
     Arrivals(Vec<(Version, u32)>),
+    /// The bytes are stored and can be read, but the transaction can no longer commit.
+    Doomed(Error),
+    /// These bytes of one block are at the start of the slot.
+    Salvaged {
+        packed: Range<u64>,
+    },
 }

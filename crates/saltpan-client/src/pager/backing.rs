@@ -10,10 +10,11 @@ use std::sync::mpsc::Sender;
 
 use rangemap::RangeSet;
 use saltpan_paging::{Diagnosis, Runs, ViewId, ViewInfo, ViewKind};
-use saltpan_proto::local::{BlockGrid, Call, Reply};
+use saltpan_proto::local::{BlockGrid, Call, Reply, ToNode};
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES, Size};
 
 use super::event::Event;
+use super::overflow::Overflow;
 use crate::link::Link;
 use crate::memory::Slot;
 use crate::remote::RemoteRange;
@@ -24,6 +25,34 @@ use crate::{Error, Hints, Opened, Result, background};
 /// The offsets that a view's span covers: whole pages.
 pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
     grid.lead / PAGE_BYTES * PAGE_BYTES..(grid.lead + grid.len).next_multiple_of(PAGE_BYTES)
+}
+
+/// How some runs lie in a slot.
+#[derive(Clone, Copy)]
+pub(super) enum InSlot {
+    /// As in their block.
+    InPlace,
+    /// If there is `leisure`, the node may join them to their neighbours.
+    EndToEnd { leisure: bool },
+}
+
+impl InSlot {
+    /// Each run, with where it starts in the slot.
+    fn places(self, runs: &Runs) -> impl Iterator<Item = (Range<u64>, Range<usize>)> {
+        runs.iter().scan(0, move |end, run| {
+            let start = if let Self::InPlace = self { run.start % BLOCK_BYTES } else { *end };
+            *end = start + (run.end - run.start);
+            Some((run.clone(), start as usize..*end as usize))
+        })
+    }
+}
+
+/// A store that is under way.
+struct Store {
+    /// Its offsets, in order.
+    runs: Runs,
+    slot: Arc<Slot>,
+    in_slot: InSlot,
 }
 
 pub(super) struct Backing {
@@ -37,13 +66,15 @@ pub(super) struct Backing {
     events: Sender<Event>,
     /// The offsets that may differ from zeros at the node.
     at_node: RangeSet<u64>,
-    /// The offsets of the stores under way, in order, by their numbers.
-    storing: BTreeMap<u64, Runs>,
+    /// By their numbers.
+    storing: BTreeMap<u64, Store>,
     /// How many there have ever been.
     pub(super) stores_sent: u64,
     /// The offsets whose writes had to be thrown away, for `store_failure`.
     discarded: RangeSet<u64>,
     store_failure: Option<Error>,
+    /// What the node would not take.
+    overflow: Overflow,
 }
 
 impl Backing {
@@ -66,6 +97,7 @@ impl Backing {
             stores_sent: 0,
             discarded,
             store_failure,
+            overflow: Overflow::default(),
         }
     }
 
@@ -97,6 +129,10 @@ impl Backing {
 
     pub(super) fn is_writable(&self) -> bool {
         self.span.is_writable()
+    }
+
+    pub(super) fn is_temporary(&self) -> bool {
+        self.opened.is_none()
     }
 
     pub(super) fn pages(&self) -> Range<u64> {
@@ -143,16 +179,25 @@ impl Backing {
     }
 
     /// Sends the node some runs of a slot, as it counts them, unless there are none.
-    pub(super) fn store(&mut self, packed: Runs, slot: Arc<Slot>, call: impl FnOnce(Runs) -> Call) {
+    pub(super) fn store(&mut self, packed: Runs, slot: Arc<Slot>, in_slot: InSlot) {
         if packed.is_empty() {
             return;
         }
-        let (number, lead) = (self.link().fresh_id(), self.range.grid.lead);
-        let runs: Runs = packed.iter().map(|run| lead + run.start..lead + run.end).collect();
-        self.at_node.extend(runs.iter().cloned());
-        self.storing.insert(number, runs);
+        let (number, range) = (self.link().fresh_id(), self.range.name());
+        let store = Store { runs: self.offsets(&packed), slot: Arc::clone(&slot), in_slot };
+        self.at_node.extend(store.runs.iter().cloned());
         self.stores_sent += 1;
-        self.call(call(packed), move |view, reply| {
+        if self.store_failure.is_some() && !self.is_temporary() {
+            return self.keep_refused(number, &store);
+        }
+        self.storing.insert(number, store);
+        let call = match in_slot {
+            InSlot::InPlace => Call::Store { range, packed, slot: slot.number },
+            InSlot::EndToEnd { leisure } => {
+                Call::Scatter { range, packed, slot: slot.number, leisure }
+            }
+        };
+        self.call(call, move |view, reply| {
             drop(slot);
             Event::Stored { view, number, reply }
         });
@@ -160,10 +205,76 @@ impl Backing {
     }
 
     pub(super) fn handle_stored(&mut self, number: u64, reply: Result<Reply>) {
-        let runs = self.storing.remove(&number).unwrap_or_default();
-        if let Err(error) = reply {
-            self.fail(error);
-            self.discarded.extend(runs);
+        match (self.storing.remove(&number), reply) {
+            (Some(store), Err(error)) => {
+                self.fail(error);
+                self.keep_refused(number, &store);
+            }
+            (_, Ok(Reply::Doomed(error))) => self.doom(&error),
+            _ => {}
+        }
+    }
+
+    fn offsets(&self, packed: &[Range<u64>]) -> Runs {
+        let lead = self.range.grid.lead;
+        packed.iter().map(|run| lead + run.start..lead + run.end).collect()
+    }
+
+    /// Whether writes that the node does not take are kept. It is for an end call to raise the error,
+    /// and a temporary has none.
+    fn may_overflow(&self) -> bool {
+        !self.is_temporary() && self.link().check().is_ok()
+    }
+
+    fn keep_refused(&mut self, number: u64, store: &Store) {
+        for (run, place) in store.in_slot.places(&store.runs) {
+            // SAFETY: the node has done with the slot, and the program cannot write it.
+            let bytes = unsafe { &store.slot.shared_bytes()[place] };
+            if !(self.may_overflow() && self.overflow.write(number, run.start, bytes)) {
+                self.discarded.insert(run);
+            }
+        }
+    }
+
+    /// Asks for the next bytes that the node took, and then found no flash for.
+    fn salvage(&self, saved: Range<u64>, slot: Slot) {
+        let call = Call::Salvage { range: self.range.name(), saved, slot: slot.number };
+        self.call(call, move |view, reply| Event::Salvaged { view, reply, slot });
+        self.link().flush();
+    }
+
+    pub(super) fn handle_salvaged(&mut self, reply: Result<Reply>, mut slot: Slot) {
+        let Ok(Reply::Salvaged { packed }) = reply else { return };
+        // SAFETY: the node has answered, so it has done with the slot, and no view maps it.
+        let bytes = unsafe { &slot.bytes()[..(packed.end - packed.start) as usize] };
+        // They are older than any store that has failed.
+        if self.overflow.write(0, self.range.grid.lead + packed.start, bytes) {
+            self.salvage(packed, slot);
+        }
+    }
+
+    /// Whether what the node sends has to be [patched](Self::patch).
+    pub(super) fn has_overflowed(&self) -> bool {
+        !self.overflow.is_empty()
+    }
+
+    /// Puts the writes that the node does not have over some runs that it has sent.
+    pub(super) fn patch(&mut self, packed: &Runs, slot: &mut Slot, in_slot: InSlot) -> Result<()> {
+        // SAFETY: the node has answered, so it has done with the slot, and no view maps it.
+        let bytes = unsafe { slot.bytes() };
+        let runs = self.offsets(packed);
+        let read = in_slot
+            .places(&runs)
+            .try_for_each(|(run, place)| self.overflow.read(run.start, &mut bytes[place]));
+        read.map_err(|error| {
+            Error::NoSpace(format!("the file that had its last writes failed: {error}"))
+        })
+    }
+
+    /// Gives back a block of the node's cache, if that is what has come.
+    pub(super) fn unpin_unused(&self, reply: &Reply) {
+        if let &Reply::Pinned { slot } = reply {
+            self.link().tell(&ToNode::UnpinUnused { slots: vec![slot] });
         }
     }
 
@@ -173,7 +284,7 @@ impl Backing {
     }
 
     pub(super) fn storing_bytes(&self) -> u64 {
-        self.storing.values().flatten().map(|run| run.end - run.start).sum()
+        self.storing.values().flat_map(|store| &store.runs).map(|run| run.end - run.start).sum()
     }
 
     pub(super) fn is_storing(&self, runs: &Runs) -> bool {
@@ -181,13 +292,30 @@ impl Backing {
             let next = stored.partition_point(|stored| stored.end <= run.start);
             stored.get(next).is_some_and(|stored| stored.start < run.end)
         };
-        self.storing.values().any(|stored| runs.iter().any(|run| overlaps(stored, run)))
+        self.storing.values().any(|store| runs.iter().any(|run| overlaps(&store.runs, run)))
     }
 
     /// Dooms the transaction, because the node would not take some of its bytes.
     pub(super) fn fail(&mut self, error: Error) {
-        self.range.txn.fail(&error);
+        self.doom(&error);
+        if self.store_failure.is_none()
+            && self.may_overflow()
+            && let Ok(slot) = self.link().memory.take_slot()
+        {
+            self.salvage(0..0, slot);
+        }
         self.store_failure.get_or_insert(error);
+    }
+
+    /// The program may be far from its end call, so its user is told now.
+    fn doom(&self, error: &Error) {
+        if self.is_writable() && !self.is_temporary() && self.range.txn.check().is_ok() {
+            background::warn(&format!(
+                "the transaction that writes {} will fail at its end: {error}",
+                self.name()
+            ));
+        }
+        self.range.txn.fail(error);
     }
 
     pub(super) fn store_failure(&self) -> Option<&Error> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use saltpan_paging::{BatchId, Runs};
 use saltpan_proto::local::{Call, Reply};
 
-use super::backing::{Backing, must};
+use super::backing::{Backing, InSlot, must};
 use super::event::Event;
 use crate::changes::Baseline;
 use crate::memory::Slot;
@@ -86,7 +86,7 @@ impl Batch {
         let (call, slot) = if packed.is_empty() {
             self.contents = Contents::Zeros;
             return Ok(());
-        } else if self.is_block && !backing.is_writable() {
+        } else if self.is_block && !backing.is_writable() && !backing.has_overflowed() {
             let block = self.runs[0].start / BLOCK_BYTES;
             (Call::Pin { range, block, ahead }, None)
         } else {
@@ -105,10 +105,22 @@ impl Batch {
     /// Takes in the node's answer. `Ok(false)` if the node had no memory for a guess.
     pub(super) fn handle_loaded(
         &mut self,
-        backing: &Backing,
+        backing: &mut Backing,
         reply: Reply,
-        slot: Option<Slot>,
+        mut slot: Option<Slot>,
     ) -> Result<bool> {
+        if backing.has_overflowed() {
+            let in_slot =
+                if self.is_block { InSlot::InPlace } else { InSlot::EndToEnd { leisure: false } };
+            match &mut slot {
+                Some(slot) => backing.patch(&self.remote_runs(backing), slot, in_slot)?,
+                // The block was asked for before that, and the node may have forgotten some of it.
+                None => {
+                    backing.unpin_unused(&reply);
+                    return Ok(false);
+                }
+            }
+        }
         self.contents = match (reply, slot) {
             (Reply::Declined, _) => return Ok(false),
             (Reply::Zeros, None) => Contents::Zeros,
@@ -286,13 +298,7 @@ pub(super) fn store_pieces<'a>(
             }
             filled += kept;
         }
-        let (range, number) = (backing.range.name(), slot.number);
-        backing.store(runs, slot.into(), |packed| Call::Scatter {
-            range,
-            packed,
-            slot: number,
-            leisure,
-        });
+        backing.store(runs, slot.into(), InSlot::EndToEnd { leisure });
     }
 }
 

@@ -37,6 +37,11 @@ pub(super) enum Event {
         number: u64,
         reply: Result<Reply>,
     },
+    Salvaged {
+        view: u64,
+        reply: Result<Reply>,
+        slot: Slot,
+    },
     Pin {
         view: u64,
         pin: u64,

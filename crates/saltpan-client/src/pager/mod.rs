@@ -11,6 +11,7 @@ mod event;
 mod hold;
 mod load_control;
 mod map_share;
+mod overflow;
 mod paged_view;
 mod parallel;
 mod server;

@@ -7,9 +7,9 @@ use std::time::Instant;
 
 use rangemap::RangeSet;
 use saltpan_paging::{BatchId, Policy, Runs};
-use saltpan_proto::local::{Call, Reply, ToNode};
+use saltpan_proto::local::{Reply, ToNode};
 
-use super::backing::{Backing, must};
+use super::backing::{Backing, InSlot, must};
 use super::batch::{self, Batch, Contents};
 use super::hold::Hold;
 use super::{PinUser, parallel};
@@ -77,6 +77,12 @@ impl PagedView {
         }
     }
 
+    /// The most that an end call could have to send of it.
+    pub(super) fn bytes_to_commit(&self) -> u64 {
+        let is_due = self.backing.is_writable() || self.has_ended && !self.savers.is_empty();
+        if is_due && !self.backing.is_temporary() { self.backing.range.grid.len } else { 0 }
+    }
+
     pub(super) fn is_pinned(&self, batch: &Batch) -> bool {
         self.pins.values().any(|(pin, _)| batch.overlaps(pin))
     }
@@ -113,7 +119,7 @@ impl PagedView {
         slot: Option<Slot>,
     ) -> Result<(), (Runs, Option<crate::Error>)> {
         let batch = self.batches.get_mut(&id).expect("a batch stays until it is answered");
-        match reply.and_then(|reply| batch.handle_loaded(&self.backing, reply, slot)) {
+        match reply.and_then(|reply| batch.handle_loaded(&mut self.backing, reply, slot)) {
             Ok(true) => {
                 self.usage.cached += batch.cache_slot().map_or(0, |_| BLOCK_BYTES);
                 self.ready.extend(batch.is_wanted.then_some(id));
@@ -430,10 +436,7 @@ fn store_blocks(backing: &mut Backing, batches: &mut [Batch], is_writing: bool) 
     });
     for (_, changes) in blocks {
         match changes {
-            Ok(Some((runs, slot))) => {
-                let (range, number) = (backing.range.name(), slot.number);
-                backing.store(runs, slot, |packed| Call::Store { range, packed, slot: number });
-            }
+            Ok(Some((runs, slot))) => backing.store(runs, slot, InSlot::InPlace),
             Ok(None) => {}
             Err(error) => backing.fail(error),
         }

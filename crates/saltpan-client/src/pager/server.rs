@@ -125,9 +125,10 @@ impl Server {
             Event::Loaded { view, batch, reply, slot } => {
                 self.handle_loaded(view, batch, reply, slot)
             }
-            Event::Stored { view, number, reply } => {
+            Event::Stored { view, number, reply } => self.handle_stored(view, number, reply),
+            Event::Salvaged { view, reply, slot } => {
                 if let Some(view) = self.views.get_mut(&view) {
-                    view.backing.handle_stored(number, reply);
+                    view.backing.handle_salvaged(reply, slot);
                 }
             }
             Event::Pin { view, pin, blocks, user, done } => {
@@ -165,6 +166,18 @@ impl Server {
 
     fn view(&mut self, view: ViewId) -> &mut PagedView {
         self.views.get_mut(&view).expect("a view's events come before its closing")
+    }
+
+    /// Once a store has failed, the node takes none for any view of that transaction.
+    fn handle_stored(&mut self, id: ViewId, number: u64, reply: Result<Reply>) {
+        let Some(view) = self.views.get_mut(&id) else { return };
+        let (txn, failure) = (view.backing.range.txn.handle, reply.as_ref().err().cloned());
+        view.backing.handle_stored(number, reply);
+        if let Some(error) = failure {
+            let backings = self.views.values_mut().map(|view| &mut view.backing);
+            let writers = backings.filter(|it| it.range.txn.handle == txn && it.stores_sent > 0);
+            writers.for_each(|backing| backing.fail(error.clone()));
+        }
     }
 
     fn handle_close(&mut self, id: ViewId) {

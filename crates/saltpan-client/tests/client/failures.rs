@@ -108,12 +108,36 @@ fn writes_that_could_not_be_kept_are_not_read_back_as_zeros() {
 }
 
 #[test]
+fn writes_that_the_node_would_not_take_can_be_read_back() {
+    check(|| {
+        let (node, pool) = Node::start(8);
+        let txn = begin(&pool, Intent::Update, 24..4000 * MIB);
+        let view = txn.view(0).unwrap();
+        let scattered = random_numbers(5).take(3000).map(|it| it % (3999 * WORDS_PER_MIB));
+        let words: Vec<_> = (0..30 * WORDS_PER_MIB).step_by(500).chain(scattered).collect();
+        for value in 1..4 {
+            words.iter().for_each(|&word| store(&view, word, value));
+            words.iter().for_each(|&word| assert_eq!(load(&view, word), value));
+            node.state().full = true;
+        }
+        assert!(matches!(txn.commit(), Err(Error::NoSpace(_))));
+        for &word in &words {
+            assert_eq!(load(&view, word), 3);
+            let next = load(&view, word + 1);
+            assert!(next == original(word + 4) || words.contains(&(word + 1)));
+        }
+    });
+}
+
+#[test]
 fn scattered_writes_that_could_not_be_kept_are_not_read_back_as_old_bytes() {
     check_dies(libc::SIGBUS, "no space", || {
         let (node, pool) = Node::start(8);
         let txn = begin(&pool, Intent::Update, 0..4000 * MIB);
         let view = txn.view(0).unwrap();
         node.state().full = true;
+        // SAFETY: this only keeps the process from opening a file for them.
+        unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: 0, rlim_max: 0 }) };
         let words = || random_numbers(5).take(200).map(|number| number % (4000 * WORDS_PER_MIB));
         words().for_each(|word| store(&view, word, 2));
         assert!(matches!(txn.commit(), Err(Error::NoSpace(_))));

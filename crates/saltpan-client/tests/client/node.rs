@@ -137,10 +137,12 @@ impl Node {
     pub fn set_room(&self, room: u32) {
         let mut state = self.state();
         state.room = room;
-        state
-            .sockets
-            .iter()
-            .for_each(|socket| send(socket, &ToProgram::Allowance { slots: room, streaming: 1 }));
+        state.sockets.iter().for_each(|socket| {
+            send(
+                socket,
+                &ToProgram::Allowance { slots: room, streaming: 1, unsent_bytes: u64::MAX },
+            )
+        });
     }
 
     /// Drops every connection, as a restart would.
@@ -232,7 +234,14 @@ impl Connection {
             }
             ToNode::Want { flowing, most, .. } => {
                 let slots = if most <= state.room { most } else { flowing.min(state.room) };
-                send(socket, &ToProgram::Allowance { slots: slots.max(4), streaming: 1 });
+                send(
+                    socket,
+                    &ToProgram::Allowance {
+                        slots: slots.max(4),
+                        streaming: 1,
+                        unsent_bytes: u64::MAX,
+                    },
+                );
             }
             ToNode::Forget { txn } => {
                 state.transactions -= usize::from(self.txns.remove(&txn).is_some());

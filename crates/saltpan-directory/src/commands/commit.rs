@@ -33,10 +33,10 @@ impl Directory {
         let changes = changes.map(|write| (write.array, write.appended_rows.is_some()));
         self.check_lengths(&commit.lengths, changes, None)?;
         match self.shares().check_flash_room(&commit, budget) {
-            Err(_)
+            Err(why)
                 if !budget.is_spent() && self.shares().should_await_collection(&commit, budget) =>
             {
-                return Ok(Attempt::Crowded);
+                return Ok(Attempt::AwaitsCollection(why));
             }
             checked => budget.check().and(checked)?,
         }

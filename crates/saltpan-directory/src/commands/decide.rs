@@ -107,6 +107,9 @@ impl Directory {
                     Ok(Attempt::Stale(nodes)) => return Ok(Applied::StaleHolders(nodes)),
                     Ok(Attempt::Missing(shards)) => return Ok(Applied::MissingShards(shards)),
                     Ok(Attempt::Crowded) => return Ok(Applied::Crowded),
+                    Ok(Attempt::AwaitsCollection(why)) => {
+                        return Ok(Applied::AwaitsCollection(why));
+                    }
                     Ok(Attempt::OverBudget) => return Ok(Applied::OverBudget),
                     Ok(Attempt::TooCostly) => return Ok(Applied::TooCostly),
                     Ok(Attempt::Busy) => return Ok(Applied::Busy),

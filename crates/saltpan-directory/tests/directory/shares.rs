@@ -229,7 +229,10 @@ fn an_append_waits_for_the_collection_of_an_old_version_that_strands_dead_bytes(
     let pin = Pin { array: field, version: pool.version(), uid: 1 };
     pool.write(field, 1..2);
     let append = Command::Commit(pool.append_record(log, 10));
-    assert!(matches!(pool.apply(append.clone()), Ok(Applied::Crowded)));
+    let waits = pool.apply(append.clone());
+    assert!(
+        matches!(waits, Ok(Applied::AwaitsCollection(Error::NoSpace(why))) if why.contains("quota"))
+    );
     // No collection frees what a reader keeps, so that is not waited for.
     pool.collect(&[pin]);
     let refused = Command::Commit(pool.append_record(log, 10));

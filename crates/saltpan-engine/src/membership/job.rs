@@ -114,6 +114,12 @@ impl Job {
         self.mark_ended();
     }
 
+    /// Waits until its thread has no job whose locks are still being freed.
+    pub async fn released(&self) {
+        let mut releasing = self.node.lease.releasing.subscribe();
+        let _ = releasing.wait_for(|owners| owners.iter().all(|&it| Some(it) != self.owner)).await;
+    }
+
     pub fn has_ended(&self) -> bool {
         self.ended.load(Ordering::Relaxed)
     }

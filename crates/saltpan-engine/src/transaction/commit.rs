@@ -14,7 +14,7 @@ use saltpan_proto::{
     Series, Source, TxnId, Version,
 };
 use saltpan_runtime::Counter;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::deferred_lock::{DeferredLock, await_grant};
 use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
@@ -118,6 +118,20 @@ pub(super) async fn abort(txn: &Transaction) {
     }
 }
 
+/// Aborts without waiting for anything. From now on its thread's next begin waits for the locks to be
+/// freed, and so does the result.
+pub(super) fn abort_now(txn: &Transaction) -> impl Future<Output = ()> + use<> {
+    let job = txn.job.clone();
+    if let (true, Some(job)) = (txn.outgoing.end(), &job) {
+        job.refuse_in_background();
+    }
+    async move {
+        if let Some(job) = job {
+            let _ = timeout(ABORT_WITHIN, job.released()).await;
+        }
+    }
+}
+
 async fn protect_and_publish(
     txn: &Transaction,
     job: &Job,
@@ -191,11 +205,11 @@ async fn protect_and_publish(
             }
             Ok(Ok(Applied::Queued)) => await_grant(&txn.node, txn.id, txn.user.uid).await?,
             Ok(Ok(Applied::TooCostly)) if !held.is_costly => held.is_costly = true,
-            Ok(Ok(Applied::Crowded)) => {
+            Ok(Ok(answer @ (Applied::Crowded | Applied::AwaitsCollection(_)))) => {
                 // The low watermark moves up, or it would hold up the collection that makes the room.
                 held.low_watermark = next_low_watermark;
                 unsent.clear();
-                wait_for_room(txn, stop_at).await?;
+                wait_for_room(txn, answer, stop_at).await?;
             }
             Ok(Ok(other)) => return Err(unexpected(other)),
             Ok(Err(error)) => return Err(error),
@@ -218,9 +232,12 @@ async fn add_spares(txn: &Transaction) -> Result<()> {
 }
 
 /// Holds the writer back, which also gives compaction the quiet that it waits for.
-async fn wait_for_room(txn: &Transaction, stop_at: Instant) -> Result<()> {
+async fn wait_for_room(txn: &Transaction, answer: Applied, stop_at: Instant) -> Result<()> {
     txn.node.count("commits_held_back", 1);
     if Instant::now() + 2 * CROWDED_PAUSE >= stop_at {
+        if let Applied::AwaitsCollection(refusal) = answer {
+            return Err(refusal);
+        }
         let (node, unknown) = (&txn.node, Counter::default());
         node.refusals.note(txn.user.uid, Limit::DirectoryMemory, &unknown, node.host.now());
         return Err(Error::NoSpace(

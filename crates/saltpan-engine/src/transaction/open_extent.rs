@@ -2,6 +2,9 @@
 //!
 //! It stays whole in memory until all its holders have synced it. So a holder that fails is simply
 //! replaced, and no holder ever has part of a shard.
+//!
+//! One that cannot be placed dooms its transaction, but a view may still load its bytes. It goes to
+//! this node's flash as a temporary, or else stays in memory for the program to take back.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,9 +15,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_flash::{Durability, StoreError};
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::{Error, ExtentId, Holder, Incarnation, NodeId, Result, Series, ShardKey};
-use tokio::time::sleep;
+use saltpan_proto::{
+    Error, ExtentId, Holder, Incarnation, NodeId, Result, Series, ShardKey, TxnId,
+};
+use tokio::time::{sleep, timeout};
 
+use super::begin::read_only_id;
 use super::write_state::WriteState;
 use crate::budget::Reservation;
 use crate::node::Node;
@@ -23,11 +29,14 @@ use crate::shards::{
     Compressor, Encoded, ExtentBuffer, FetchError, Limits, Location, Placed, Protection, Protector,
     Route, ShardUse, Stored, admit, fetch, fetch_whole, finish, peer, planned_extent_bytes,
 };
+use crate::throughput::Sending;
 
 /// An extent that has not grown for this long gives its room up to writers who wait.
 const IDLE_AFTER: Duration = Duration::from_millis(100);
 /// So does one that is not full after this many such times, or would not be at its pace.
 const MOST_LOOKS: u64 = 20;
+/// How long a stranded extent may keep its room in the outbox, if there is no other memory for it.
+const STRANDED_IN_OUTBOX_FOR: Duration = Duration::from_secs(2);
 
 pub(super) struct OpenExtent {
     id: ExtentId,
@@ -42,6 +51,11 @@ enum Stage {
     Filling(ExtentBuffer, Reservation),
     Sealed(Stored),
     Placed(Placed, Arc<Location>),
+    /// No flash has taken it.
+    Stranded {
+        stored: Stored,
+        _room: Reservation,
+    },
     Failed(Error),
 }
 
@@ -96,6 +110,10 @@ impl OpenExtent {
     /// Whether it goes to this node's flash, where no commit can free it.
     pub fn is_spilled(&self) -> bool {
         self.txn.id.is_read_only()
+    }
+
+    pub fn is_stranded(&self) -> bool {
+        matches!(*self.stage.lock(), Stage::Stranded { .. })
     }
 
     /// Takes as much of `bytes` as it will, and says where that went. `None` once it is sealed.
@@ -163,13 +181,35 @@ impl OpenExtent {
         let this = self.clone();
         self.txn.node.host.spawn(async move {
             let _placement = this.txn.note_placement();
-            let placed = this.place(Placed::nowhere(this.id, &stored), stored.bytes, &[]).await;
-            *this.stage.lock() = match placed {
+            let placed = this.place_or_spill(&stored).await.map_err(|error| this.txn.fail(error));
+            let stage = match placed {
                 Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
-                Err(error) => Stage::Failed(this.txn.fail(error)),
+                Err(error) if this.is_spilled() => Stage::Failed(error),
+                Err(error) => return this.strand(stored, room, error),
             };
+            *this.stage.lock() = stage;
             drop((room, in_flight));
         });
+    }
+
+    fn strand(self: &Arc<Self>, stored: Stored, room: Reservation, error: Error) {
+        let (node, bytes) = (&self.txn.node, stored.bytes.len() as u64);
+        *self.stage.lock() = Stage::Stranded { stored, _room: room };
+        node.host.spawn(leave_outbox(node.clone(), Arc::downgrade(self), bytes, error));
+    }
+
+    async fn place_or_spill(&self, stored: &Stored) -> Result<Placed> {
+        let (node, nowhere) = (&self.txn.node, || Placed::nowhere(self.id, stored));
+        tokio::select! {
+            biased;
+            // What cannot commit must not keep the network and the outbox from the next attempt.
+            () = self.txn.until_doomed(), if !self.is_spilled() => {}
+            placed = self.place(nowhere(), stored.bytes.clone(), &[]) => match placed {
+                Err(error) if !self.is_spilled() => self.txn.doom(error),
+                placed => return placed,
+            },
+        }
+        self.spill(nowhere(), stored.bytes.clone(), read_only_id(node)).await
     }
 
     async fn place(&self, placed: Placed, bytes: Bytes, shun: &[NodeId]) -> Result<Placed> {
@@ -178,18 +218,21 @@ impl OpenExtent {
         let _turn = node.outbox.turn_to_place(self.txn.payer, bytes.len() as u64).await;
         drop(first);
         if job.is_read_only() {
-            return self.spill(placed, bytes).await;
+            return self.spill(placed, bytes, job).await;
         }
         let (payer, protection) = (self.txn.payer, self.protection);
         let near = node.config.node;
         let protector = Protector { node, job, payer, protection, near, shun };
         node.count("extents_placed", 1);
-        node.timed("extent_place_us", protector.protect(placed, &bytes)).await
+        let sending = (protection == Protection::Saved).then(|| node.throughput.start(bytes.len()));
+        let placed = node.timed("extent_place_us", protector.protect(placed, &bytes)).await?;
+        sending.flatten().into_iter().for_each(Sending::finish);
+        Ok(placed)
     }
 
     /// A temporary goes straight to this node's flash, unknown to the directory.
-    async fn spill(&self, mut placed: Placed, bytes: Bytes) -> Result<Placed> {
-        let (node, placed_by) = (&self.txn.node, self.txn.id);
+    async fn spill(&self, mut placed: Placed, bytes: Bytes, placed_by: TxnId) -> Result<Placed> {
+        let node = &self.txn.node;
         let key = ShardKey { name: placed.extent.layout.shard_name(self.id, 0), placed_by };
         let (payer, len) = (self.txn.payer, bytes.len() as u64);
         let full = || Error::NoSpace("this node's flash has no room for a temporary".into());
@@ -282,11 +325,21 @@ impl OpenExtent {
     pub async fn read(&self, bytes: Range<u64>, route: &Route<'_>) -> Result<Encoded, FetchError> {
         let location = match &*self.stage.lock() {
             Stage::Filling(buffer, _) => return Ok(buffer.read(bytes)),
-            Stage::Sealed(stored) => return Ok(stored.read(bytes)),
+            Stage::Sealed(stored) | Stage::Stranded { stored, .. } => return Ok(stored.read(bytes)),
             Stage::Placed(_, location) => location.clone(),
             Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
         };
         fetch(&self.txn.node, &location, bytes, route).await
+    }
+}
+
+/// Moves a stranded extent to the memory that is set aside for such, or else drops its bytes.
+async fn leave_outbox(node: Arc<Node>, extent: Weak<OpenExtent>, bytes: u64, error: Error) {
+    let room = timeout(STRANDED_IN_OUTBOX_FOR, node.stranded.reserve(bytes)).await;
+    let Some(extent) = extent.upgrade() else { return };
+    match (&mut *extent.stage.lock(), room) {
+        (Stage::Stranded { _room, .. }, Ok(room)) => *_room = room,
+        (stage, _) => *stage = Stage::Failed(error),
     }
 }
 

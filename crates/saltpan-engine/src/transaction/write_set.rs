@@ -14,6 +14,7 @@ use saltpan_proto::{
 
 use super::compaction::Compaction;
 use super::edge_copier::EdgeCopier;
+use super::islands::Islands;
 use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
 use super::streams::{Stream, Streams};
@@ -46,6 +47,7 @@ pub(super) struct WriteSet {
     streams: tokio::sync::Mutex<Streams>,
     edges: Option<Box<EdgeCopier>>,
     compaction: Mutex<Compaction>,
+    pub islands: Mutex<Islands>,
 }
 
 impl WriteSet {
@@ -60,6 +62,7 @@ impl WriteSet {
             streams: tokio::sync::Mutex::default(),
             edges: EdgeCopier::new(opened),
             compaction: Mutex::default(),
+            islands: Mutex::default(),
         }
     }
 
@@ -115,6 +118,9 @@ impl WriteSet {
             Some(block) => self.write_block(stream, outgoing, block, early).await?,
             None => self.write_runs(stream, outgoing, runs).await.map(|()| None)?,
         };
+        for &(offset, bytes) in runs {
+            self.islands.lock().handle_write(offset..offset + bytes.len() as u64);
+        }
         if let Some(edges) = self.edges.as_ref().filter(|edges| edges.after_write(outgoing, runs)) {
             stream.seal();
             edges.send(outgoing).await;
@@ -151,7 +157,7 @@ impl WriteSet {
         (offset, bytes): (u64, &[u8]),
         early: Option<Option<Encoded>>,
     ) -> Result<Option<(Written, Encoded)>> {
-        outgoing.check_open()?;
+        outgoing.check_writable()?;
         if !stream.open.as_ref().is_some_and(|extent| extent.is_filling()) {
             self.open_next(stream, outgoing, bytes).await?;
         }
@@ -179,7 +185,7 @@ impl WriteSet {
         outgoing: &Arc<Outgoing>,
         runs: &[(u64, &[u8])],
     ) -> Result<()> {
-        outgoing.check_open()?;
+        outgoing.check_writable()?;
         for &(mut offset, mut bytes) in runs {
             if is_worth_a_hole(bytes) {
                 self.written.lock().insert(offset..offset + bytes.len() as u64, Written::Zeros);
@@ -220,7 +226,7 @@ impl WriteSet {
                 .add(OpenExtent::open(outgoing, &stream.ids, self.protection, compressor, most))
                 .await,
         );
-        outgoing.check_open()
+        outgoing.check_writable()
     }
 
     /// The bytes from `offset` on are now those that an extent has `taken`.
@@ -247,8 +253,27 @@ impl WriteSet {
         }
     }
 
+    /// An island takes a third of the memory of a run.
     pub fn runs(&self) -> u64 {
-        self.written.lock().len() as u64
+        let runs = self.written.lock().len() as u64;
+        runs + self.islands.lock().len() / 3
+    }
+
+    /// The first run within `packed` that is in a stranded extent.
+    pub fn next_stranded(&self, packed: Range<u64>) -> Option<Range<u64>> {
+        let written = self.written.lock();
+        let is_stranded =
+            |it: &Written| matches!(it, Written::In { extent, .. } if extent.is_stranded());
+        let mut runs = written.overlapping(&packed).filter(|_| !packed.is_empty());
+        let (run, _) = runs.find(|(_, it)| is_stranded(it))?;
+        Some(run.start.max(packed.start)..run.end.min(packed.end))
+    }
+
+    /// Forgets the bytes within `packed` that are in stranded extents, which frees those in the end.
+    pub fn forget_stranded(&self, packed: Range<u64>) {
+        while let Some(run) = self.next_stranded(packed.clone()) {
+            self.written.lock().insert(run, Written::Zeros);
+        }
     }
 
     /// Waits for the writes under way, and sends the last extent off.

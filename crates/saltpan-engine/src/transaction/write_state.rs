@@ -17,6 +17,7 @@ pub(super) struct WriteState {
     pub first_in_line: tokio::sync::Mutex<()>,
     state: Mutex<State>,
     in_flight: watch::Sender<usize>,
+    is_doomed: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -24,7 +25,10 @@ struct State {
     ended: bool,
     /// A commit record has been sent, so only the directory may free the shards.
     proposed: bool,
+    /// Why it can no longer commit. Its writes then go to this node's flash, for its views to read.
     failure: Option<Error>,
+    /// They cannot go there either.
+    refuses_writes: bool,
     /// How many end calls are under way.
     committing: u32,
     /// For each placement under way, the version of the membership when it began.
@@ -68,6 +72,7 @@ impl WriteState {
             first_in_line: tokio::sync::Mutex::default(),
             state: Mutex::default(),
             in_flight: watch::Sender::new(0),
+            is_doomed: watch::Sender::new(false),
         })
     }
 
@@ -79,6 +84,15 @@ impl WriteState {
             None if state.ended => Err(Error::BadValue("the transaction has ended".into())),
             None => Ok(()),
         }
+    }
+
+    /// Fails if the transaction has ended, or a write has failed.
+    pub fn check_writable(&self) -> Result<()> {
+        let is_writable = {
+            let state = self.state.lock();
+            !state.ended && !state.refuses_writes
+        };
+        if is_writable { Ok(()) } else { self.check_open() }
     }
 
     /// Takes no more writes. True for the first caller only.
@@ -110,9 +124,30 @@ impl WriteState {
         self.state.lock().placing.iter().min().copied()
     }
 
-    /// Dooms the transaction, because some of its bytes are nowhere.
+    /// Keeps the transaction from committing, because some of its bytes cannot be protected.
+    pub fn doom(&self, error: Error) {
+        self.state.lock().failure.get_or_insert(error);
+        self.is_doomed.send_replace(true);
+    }
+
+    pub async fn until_doomed(&self) {
+        let _ = self.is_doomed.subscribe().wait_for(|&is| is).await;
+    }
+
+    /// Dooms it, and fails its later writes, because some of its bytes are on no flash.
     pub fn fail(&self, error: Error) -> Error {
-        self.state.lock().failure.get_or_insert(error).clone()
+        let failure = {
+            let mut state = self.state.lock();
+            state.refuses_writes = true;
+            state.failure.get_or_insert(error).clone()
+        };
+        self.doom(failure.clone());
+        failure
+    }
+
+    /// Why it is doomed, if it is.
+    pub fn failure(&self) -> Option<Error> {
+        self.state.lock().failure.clone()
     }
 
     pub fn mark_proposed(&self) {
@@ -131,6 +166,6 @@ impl WriteState {
     /// Waits until every sealed extent is on its holders.
     pub async fn landed(&self) -> Result<()> {
         let _ = self.in_flight.subscribe().wait_for(|&count| count == 0).await;
-        self.state.lock().failure.clone().map_or(Ok(()), Err)
+        self.failure().map_or(Ok(()), Err)
     }
 }

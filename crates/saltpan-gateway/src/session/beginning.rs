@@ -41,7 +41,9 @@ pub(super) fn begin(
         may_defer_lock,
     };
     let forgotten = reservation.forgotten.clone();
+    let abandoned = session.transactions.after_abandoned();
     let work = async move {
+        abandoned.await;
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
         let txn = session.gateway.engine.begin_within(read, lock_wait).await?;
         open(&session, reservation, txn, &uses)

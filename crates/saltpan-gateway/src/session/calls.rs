@@ -64,6 +64,8 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
             writing::commit(&shared, txn, Some(*revision), Duration::from_millis(within_ms))
         }
         Call::Abort { txn } => writing::abort(&shared, txn),
+        Call::GiveUp { txn } => writing::give_up(&shared, txn),
+        Call::Salvage { range, saved, slot } => writing::salvage(shared, range, saved, slot),
         Call::WaitForChange { array, index, since, timeout_ms } => {
             Ok(wait_for_change(shared, array, index, since, timeout_ms))
         }
@@ -88,8 +90,10 @@ pub(super) fn reject(session: &Session, call: &Call, error: &Error) {
     {
         txn.poison(error);
     }
-    if let &Call::Commit { txn, .. } | &Call::CommitRevised { txn, .. } | &Call::Abort { txn } =
-        call
+    if let &Call::Commit { txn, .. }
+    | &Call::CommitRevised { txn, .. }
+    | &Call::Abort { txn }
+    | &Call::GiveUp { txn } = call
     {
         writing::abort_unasked(session, txn, error);
     }

@@ -6,9 +6,9 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use saltpan_engine::{Transaction, WrittenBlock};
-use saltpan_proto::local::{Handle, RangeRef};
+use saltpan_proto::local::{Handle, RangeRef, Reply};
 use saltpan_proto::{Error, Opened, Result};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::range::OpenRange;
 use super::work::{Work, until_cancelled};
@@ -21,6 +21,9 @@ const RANGE_BYTES: u64 = 2 << 10;
 /// Each run that a range has been written in, and each extent that holds such runs.
 const RUN_BYTES: u64 = 96;
 const EXTENT_BYTES: u64 = 1 << 10;
+/// A range that takes more than this leaves as much of its user's share free. If it took all, each
+/// of its program's calls would wait in vain.
+const CALLS_BYTES: u64 = 1 << 20;
 pub(super) const FORGOTTEN: &str = "the transaction was forgotten";
 
 /// A transaction that has begun. Dropping the last reference aborts it, and unpins its version.
@@ -59,6 +62,19 @@ impl OpenTxn {
         written
     }
 
+    /// Writes those of some blocks whole that are in too many pieces. The caller holds the range's turn.
+    pub async fn fill_scattered(&self, range: usize, blocks: &[u64]) -> Result<()> {
+        for block in blocks.chunk_by(|a, b| a == b) {
+            self.engine.fill_if_scattered(range, block[0]).await?;
+        }
+        self.recharge(range, 0, None)
+    }
+
+    /// The answer to a store whose bytes were taken.
+    pub fn stored(&self) -> Reply {
+        self.engine.failure().map_or(Reply::Done, Reply::Doomed)
+    }
+
     /// Charges for what a range holds now, and `more_runs`. With no `term`, that cannot fail.
     fn recharge(&self, range: usize, more_runs: u64, term: Option<Term>) -> Result<()> {
         let (runs, extents) = (self.engine.written_runs(range) + more_runs, self.engine.extents());
@@ -66,7 +82,12 @@ impl OpenTxn {
         let weight = |runs, extents| runs * RUN_BYTES + extents * EXTENT_BYTES;
         let bytes = memory.charge.bytes() + weight(runs, extents)
             - weight(memory.runs[range], memory.extents);
+        let is_large = bytes > memory.charge.bytes() && weight(runs, extents) > CALLS_BYTES;
         match term {
+            Some(_) if is_large => {
+                memory.charge.resize(bytes + CALLS_BYTES, Term::Long)?;
+                memory.charge.set(bytes);
+            }
             Some(term) => memory.charge.resize(bytes, term)?,
             None => memory.charge.set(bytes),
         }
@@ -75,7 +96,7 @@ impl OpenTxn {
     }
 
     pub fn poison(&self, error: &Error) {
-        self.poisoned.get_or_init(|| error.clone());
+        self.engine.fail(self.poisoned.get_or_init(|| error.clone()));
     }
 
     pub fn poisoned(&self) -> Option<&Error> {
@@ -100,6 +121,8 @@ impl Drop for OpenTxn {
 
 struct Entry {
     forgotten: CancellationToken,
+    /// Cancelled once its begin is over, whichever way.
+    settled: CancellationToken,
     /// None while it waits to begin.
     open: Option<Arc<OpenTxn>>,
 }
@@ -107,12 +130,14 @@ struct Entry {
 /// Open ones, and ended ones whose views are still about.
 pub(super) struct Transactions {
     entries: Arc<Mutex<HashMap<Handle, Entry>>>,
+    /// The `settled` of begins that were forgotten while under way.
+    abandoned: Mutex<Vec<CancellationToken>>,
     share: Arc<UserShare>,
 }
 
 impl Transactions {
     pub fn new(share: Arc<UserShare>) -> Self {
-        Self { entries: Arc::default(), share }
+        Self { entries: Arc::default(), abandoned: Mutex::default(), share }
     }
 
     /// Takes a handle for a begin that is under way, and the memory for its ranges.
@@ -123,9 +148,20 @@ impl Transactions {
         }
         let charge =
             self.share.charge(TRANSACTION_BYTES + ranges as u64 * RANGE_BYTES, Term::Long)?;
-        let forgotten = CancellationToken::new();
-        entries.insert(handle, Entry { forgotten: forgotten.clone(), open: None });
-        Ok(PendingTxn { entries: self.entries.clone(), handle, forgotten, charge })
+        let (forgotten, settled) = (CancellationToken::new(), CancellationToken::new());
+        let _settles = settled.clone().drop_guard();
+        entries.insert(handle, Entry { forgotten: forgotten.clone(), settled, open: None });
+        Ok(PendingTxn { entries: self.entries.clone(), handle, forgotten, charge, _settles })
+    }
+
+    /// Ready once the begins that were forgotten so far have started to free their locks.
+    pub fn after_abandoned(&self) -> impl Future<Output = ()> + use<> {
+        let abandoned = self.abandoned.lock().clone();
+        async move {
+            for settled in abandoned {
+                settled.cancelled().await;
+            }
+        }
     }
 
     pub fn get(&self, handle: Handle) -> Result<Arc<OpenTxn>> {
@@ -144,9 +180,16 @@ impl Transactions {
 
     pub fn forget(&self, handle: Handle) {
         let Some(entry) = self.entries.lock().remove(&handle) else { return };
-        if !entry.open.is_some_and(|txn| txn.committing.load(Ordering::Relaxed)) {
-            entry.forgotten.cancel();
+        let mut abandoned = self.abandoned.lock();
+        abandoned.retain(|settled| !settled.is_cancelled());
+        match entry.open {
+            Some(txn) if txn.committing.load(Ordering::Relaxed) => return,
+            // A call that still has it must not keep its locks in the way of the next begin.
+            Some(txn) if Arc::strong_count(&txn) > 1 => drop(txn.engine.abort_now()),
+            Some(_) => {}
+            None => abandoned.push(entry.settled),
         }
+        entry.forgotten.cancel();
     }
 
     /// Keeps every writer that has not asked to commit from doing so.
@@ -170,6 +213,7 @@ pub(super) struct PendingTxn {
     handle: Handle,
     pub forgotten: CancellationToken,
     charge: Charge,
+    _settles: DropGuard,
 }
 
 impl PendingTxn {

@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{FutureExt, future};
-use saltpan_engine::WrittenBlock;
+use saltpan_engine::{Urgency, WrittenBlock};
 use saltpan_memory::Direction;
 use saltpan_proto::local::{Handle, RangeRef, Reply};
 use saltpan_proto::{BLOCK_BYTES, Error, Result, Revision};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::block_read::BlockRead;
 use super::merging;
@@ -23,6 +23,8 @@ use crate::account::Metric;
 /// An abort lets earlier stores land, so that the view keeps what it held, but frees the locks
 /// after this long whatever happens.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// What an end call keeps for freeing its locks, should its stores be too slow.
+const RELEASE_RESERVE: Duration = Duration::from_millis(400);
 /// No end call takes longer, whatever the program asks.
 const MAX_COMMIT_TIME: Duration = Duration::from_secs(10);
 
@@ -57,11 +59,16 @@ pub(super) fn store(
         // A store that fails early must not let later ones overtake earlier ones.
         turn.come().await;
         let written = written.inspect_err(|error| shared.poison(error))?;
+        if runs.len() > 1 {
+            let _ =
+                shared.fill_scattered(range, &[block]).await.inspect_err(|it| shared.poison(it));
+        }
         turn.fulfil();
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         session.account.add(Metric::StoredBytes, bytes);
+        let reply = shared.stored();
         keep_written(&session, shared, range, block, (bytes, written)).await;
-        Ok(Reply::Done)
+        Ok(reply)
     };
     Ok(txn.unless_forgotten(work.boxed()))
 }
@@ -89,16 +96,45 @@ pub(super) fn scatter(
                 .write(range, &merging::end_to_end(&packed, slot.bytes(0..bytes)), async {})
                 .await?;
             drop(room);
-            match leisure {
-                true => merging::merge(&session, (&shared, range), blocks, &mut slot).await,
-                false => Ok(()),
+            let tidied = async {
+                shared.fill_scattered(range, &blocks).await?;
+                merging::merge(&session, (&shared, range), blocks, &mut slot).await
+            };
+            // An error would tell the program that its bytes are still in the slot, and only there.
+            if leisure && let Err(error) = tidied.await {
+                shared.poison(&error);
             }
+            Ok(())
         };
         let written = shared.engine.hasten(Instant::now() + MAX_COMMIT_TIME, written).await;
         written.inspect_err(|error| shared.poison(error))?;
         turn.fulfil();
         session.account.add(Metric::StoredBytes, bytes);
-        Ok(Reply::Done)
+        Ok(shared.stored())
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+pub(super) fn salvage(
+    session: Arc<Session>,
+    at: RangeRef,
+    saved: Range<u64>,
+    slot: u32,
+) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    let (mut slot, shared) = (session.workspace_slot(slot)?, txn.clone());
+    let turn = txn.ranges[range].write_order.take_all();
+    let work = async move {
+        turn.come().await;
+        let next = shared.engine.salvage(range, saved).await;
+        turn.fulfil();
+        let Some(packed) = next? else { return Ok(Reply::Done) };
+        let in_slot = 0..packed.end - packed.start;
+        let _room = session.make_room_in(&slot, in_slot.clone()).await?;
+        let _turn = session.share.loads.acquire().await;
+        let plan = shared.engine.plan(range, packed.clone()).await?;
+        shared.engine.read(&plan, slot.bytes_mut(in_slot), Urgency::Demand).await?;
+        Ok(Reply::Salvaged { packed })
     };
     Ok(txn.unless_forgotten(work.boxed()))
 }
@@ -186,7 +222,7 @@ pub(super) fn commit(
     let (stored, within) = (after_stores(&txn), within.min(MAX_COMMIT_TIME));
     let deadline = Instant::now() + within;
     let work = async move {
-        let _ = timeout(within, stored).await;
+        let _ = timeout(within - RELEASE_RESERVE.min(within / 4), stored).await;
         if !txn.ranges.iter().all(|range| range.write_order.all_fulfilled()) {
             txn.poison(&Error::Refused("its bytes could not be written in time".into()));
         }
@@ -197,9 +233,7 @@ pub(super) fn commit(
                     .await
             }
             Some(cause) => {
-                // Not waited for, since whatever held the stores up may hold this up too.
-                let txn = txn.clone();
-                tokio::spawn(async move { txn.engine.abort().await });
+                let _ = timeout_at(deadline, txn.engine.abort_now()).await;
                 Err(refusal(cause))
             }
         };
@@ -228,14 +262,21 @@ pub(super) fn abort(session: &Session, handle: Handle) -> Result<Work> {
     Ok(work.boxed())
 }
 
+pub(super) fn give_up(session: &Session, handle: Handle) -> Result<Work> {
+    let txn = session.transactions.get(handle)?;
+    txn.poison(&Error::Refused("its end call has failed".into()));
+    let released = txn.engine.abort_now();
+    txn.close_ranges(false);
+    Ok(released.map(|()| Ok(Reply::Done)).boxed())
+}
+
 /// Aborts with no call to answer or to charge for, so at most once for a transaction.
 pub(super) fn abort_unasked(session: &Session, handle: Handle, why: &Error) {
     if let Ok(txn) = session.transactions.get(handle)
         && !txn.committing.swap(true, Ordering::Relaxed)
-        && let Ok(work) = abort(session, handle)
     {
         txn.poison(why);
-        tokio::spawn(work);
+        drop(give_up(session, handle));
     }
 }
 

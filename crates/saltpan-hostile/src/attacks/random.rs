@@ -100,7 +100,8 @@ fn call(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
         8 => calls::commit(txn),
         9 => {
             let locate = calls::locate(range, dice.extreme());
-            dice.pick(&[Call::Abort { txn }, Call::Account, locate])
+            let salvage = Call::Salvage { range, saved: run(dice), slot };
+            dice.pick(&[Call::Abort { txn }, Call::GiveUp { txn }, Call::Account, locate, salvage])
         }
         10 => calls::wait(dice.pick(arrays), index(dice), dice.extreme(), Some(dice.below(50))),
         _ => {

@@ -272,4 +272,7 @@ pub enum Applied {
     OverBudget,
     /// The commit is too costly for any one entry. It is still undecided: stage it in small records.
     TooCostly,
+    /// The owner is over a limit of flash, perhaps only for garbage. The transaction is still
+    /// undecided: send it again after a collection, or give up with this error.
+    AwaitsCollection(crate::Error),
 }

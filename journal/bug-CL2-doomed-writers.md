@@ -1,0 +1,30 @@
+# CL2: a writer that could not commit died of SIGBUS
+
+**How it showed.** A view beyond memory met full flash, its user's share, or a pool with too few nodes. When the program came back to its own stores, as in `y *= 2`, it was
+killed, and `except NoSpace` never ran. [ST4](bug-ST4-extent-without-a-place.md) is the node's half of this, and [K4](bug-K4-pause-kills-programs.md) the case of a paused node.
+
+**Cause.** The node dropped an extent that it could not place, and the pager dropped the blocks that the node then turned down.
+
+**Fix.** The transaction is *doomed*, its program prints why, and its bytes are kept until the end call raises the error. They go to the first place that has room:
+
+1. The node's own flash, as temporaries (`engine/transaction/open_extent.rs`). Stores are answered `Doomed`, which a copy call raises at once.
+2. A nameless file of the program's, in `TMPDIR` or else `/var/tmp` (`client/pager/overflow.rs`). The pager lays it over what it loads. A folder in memory is not used, and 1 GiB of the disk is left free.
+
+Extents that the node had taken when its flash ran out are *stranded* in its memory, and the pager takes them back with `Salvage`. Once a store has failed all later ones do, so
+the file never has older bytes than the node.
+
+**Why nothing else is possible when that disk is full too.** A load can return the stored bytes, return others, wait, or raise a signal. Bytes that do not compress need as much room as
+they have, and memory, flash and the local disk are all that the program can reach. Other bytes would be a wrong answer, which the program may print or send before its end call.
+Waiting, for room that the transaction itself may hold, is a hang with locks held; the node has already waited 6 s. That leaves SIGBUS, with the reason printed.
+
+**Cost.** A doomed program runs on to its end call, with its locks, at the speed of that disk. Its data lies there unencrypted, readable by its user only. A node may hold half an outbox more
+of memory. The local protocol is now 4.
+
+**What is left.** If that memory is full, a stranded extent is dropped after 2 s unless its program has taken it back, which the program does only once one of its stores has failed. A forked child
+does not inherit a view that has a file.
+
+**Tests.** `test_a_writer_that_runs_out_of_room_gets_no_space`, `test_doomed_writers_read_back_what_they_stored`, `client::writes_that_the_node_would_not_take_can_be_read_back`.
+`client::scattered_writes_that_could_not_be_kept_are_not_read_back_as_old_bytes` now denies its program the file.
+
+**Also.** A commit that had waited in vain for a collection to free its owner's quota raised the `NoSpace` of the directory's memory, whose remedy is another. The directory now answers
+`AwaitsCollection` with the real refusal (`an_append_waits_for_the_collection_of_an_old_version_that_strands_dead_bytes`).

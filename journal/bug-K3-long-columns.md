@@ -1,0 +1,18 @@
+# K3: setting a long column hung, or failed at its end
+
+**How it showed.** `y[:, 0] = 1` on 300,000 rows crawled at a page in 8 s, with its lock held. With fewer rows it did all the work, and then raised `NoSpace` or `ValueError`.
+
+**Cause.** Each page was a run of its own, in the node's memory and then in the directory's. Once the runs had filled the user's share, every call waited 2 s for room and failed.
+
+**Fix.**
+
+- Beyond 26,000 separate stretches in a range (up to 65,000 on large nodes), a block that has at least four, and more than its share, is written whole (`engine/transaction/islands.rs`).
+  The bytes between are those that the transaction sees under its lock. A write-only range that has no view is left alone, and so are the pieces that an end call sends.
+- A range of many runs leaves 1 MiB of its user's share free, so calls do not wait for it.
+- The pager sends no store after one has failed; [CL2](bug-CL2-doomed-writers.md) says where the bytes go.
+
+**Cost.** Such a transaction reads and writes up to 64 times the bytes of its further pages, and those count in its owner's quota. Pages that lie over 256 KiB apart stay separate: if the node or the directory has no memory for so
+many, the end call raises.
+
+**Tests.** `test_setting_a_column_of_300000_rows_ends`, `test_setting_a_long_column_commits`, `test_a_column_of_too_many_long_rows_raises_soon`, `test_a_long_column_leaves_the_bytes_between_as_they_were`,
+`scattered_pages_keep_to_the_limit_and_a_walk_over_all_columns_fills_nothing`.
