@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::moves::Contacts;
 use crate::pool_view::PoolView;
 use crate::rivals::{Ruling, Standing, explain, is_up, judge};
 use crate::shared::Shared;
@@ -17,6 +18,7 @@ const LOG_EVERY: Duration = Duration::from_secs(60);
 pub(crate) struct Histories {
     /// When the last heartbeat was sent that renewed this node's lease.
     pub renewed_at: Option<Instant>,
+    pub contacts: Contacts,
     members_up: usize,
     /// The last that was heard, and what to tell the operator.
     rival: Option<(Instant, String)>,
@@ -47,6 +49,20 @@ impl Histories {
         self.halted.clone().or(rival.map(|(_, why)| why.clone()))
     }
 
+    /// See [`Shared::refuses_caller`].
+    pub fn note_unknown_caller(&mut self, Standing { node, address, .. }: &Standing) {
+        let why = format!(
+            "node {node} calls from {address}, which is not on record, and most voters do not \
+             answer at their own addresses; if the pool has moved, and that is no copy of it, add \
+             the new addresses to this node's `seeds` and restart it"
+        );
+        if self.logged_at.is_none_or(|at| at.elapsed() > LOG_EVERY) {
+            tracing::warn!("{why}");
+            self.logged_at = Some(Instant::now());
+        }
+        self.rival = Some((Instant::now(), why));
+    }
+
     fn note(&mut self, ruling: Ruling, other: &Standing) {
         let (now, why) = (Instant::now(), explain(ruling, other));
         let is_routine = matches!(ruling, Ruling::Ignore | Ruling::AwaitLeader);
@@ -64,7 +80,7 @@ impl Histories {
     }
 }
 
-fn is_recent(at: Option<Instant>) -> bool {
+pub(crate) fn is_recent(at: Option<Instant>) -> bool {
     at.is_some_and(|at| at.elapsed() < RECENT)
 }
 
@@ -118,6 +134,9 @@ impl Shared {
         match ruling {
             Ruling::Accept => {
                 if is_news(&mut view) {
+                    if view.addresses.get(&other.node) == Some(&other.address) {
+                        self.histories.lock().contacts.handle_heard(other.node);
+                    }
                     view.voter_set.lineage.learn(&other.lineage);
                     view.learn_commit(other.committed);
                 }

@@ -8,7 +8,7 @@
 //! No node trusts its own disk after a restart. Its `supervisor` keeps it out of Raft until a live
 //! leader has admitted it, or a `recovery_poll` of the other nodes has shown how far its log may be
 //! behind. Nor does it trust that it is the only process with its id: see `identity` and `duplicates`.
-//! Nor that whoever has the pool's key has its history: see `lineage`, `rivals` and `rebuild`.
+//! Nor that whoever has the pool's key has its history: see `lineage`, `rivals`, `moves` and `rebuild`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod client;
@@ -20,6 +20,7 @@ mod identity;
 mod inbox;
 mod lineage;
 mod match_indexes;
+mod moves;
 mod operator;
 mod pool_view;
 mod position;

@@ -173,8 +173,25 @@ pub(crate) fn new_epoch(
         Error::BadValue("this directory has been rebuilt too often; export to a new pool".into())
     })?;
     let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
-    let kept = kept_entries(contents, seen);
-    for entry in kept.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal) {
+    let (committed, tail) =
+        kept_entries(contents, seen).split_at(contents.committed_entries().len());
+    apply_all(&mut directory, committed);
+    let certain = directory.freeze();
+    apply_all(&mut directory, tail);
+    // Every node must join again: what it holds, and what it has open, may be ahead of this log.
+    for (node, member) in directory.membership().members.clone() {
+        let expire =
+            Command::Maintenance(Maintenance::Expire { node, incarnation: member.incarnation });
+        let _ = directory.apply(Version(start.index), expire);
+        start.index += 1;
+    }
+    directory.forget_uncertain_outcomes(&certain);
+    directory.advance(Version(start.index));
+    Ok((start, directory))
+}
+
+fn apply_all(directory: &mut Directory, entries: &[Entry]) {
+    for entry in entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal) {
         let version = Version(entry.index);
         let _ = match codec::decode(&entry.data) {
             Ok(Record::Command(command, steps)) => directory.apply_within(version, command, steps),
@@ -184,15 +201,6 @@ pub(crate) fn new_epoch(
             Ok(Record::Admit(_)) | Err(_) => continue,
         };
     }
-    // Every node must join again: what it holds, and what it has open, may be ahead of this log.
-    for (node, member) in directory.membership().members.clone() {
-        let expire =
-            Command::Maintenance(Maintenance::Expire { node, incarnation: member.incarnation });
-        let _ = directory.apply(Version(start.index), expire);
-        start.index += 1;
-    }
-    directory.advance(Version(start.index));
-    Ok((start, directory))
 }
 
 /// Entries that the survivor did not know to be committed may have been, so they are kept. But not

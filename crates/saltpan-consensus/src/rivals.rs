@@ -83,7 +83,7 @@ pub(crate) fn may_be_copy(view: &PoolView, other: &Standing) -> bool {
 
 /// A copy's new nodes have no address on record. But old disks and those that a rebuild gave up must
 /// hear nodes that they do not know.
-fn is_elsewhere(view: &PoolView, other: &Standing) -> bool {
+pub(crate) fn is_elsewhere(view: &PoolView, other: &Standing) -> bool {
     match view.membership.members.get(&other.node) {
         Some(member) => member.address != other.address,
         None => {

@@ -40,6 +40,8 @@ pub(crate) struct ReplicaStatus {
     pub activity: Activity,
     /// See [`crate::wire::Report::is_uninterrupted`].
     pub is_uninterrupted: bool,
+    /// See [`Report::was_alone`].
+    pub was_alone: bool,
     /// See [`Report::is_hung`].
     pub is_hung: bool,
     /// See [`Report::failed_log`].
@@ -196,6 +198,7 @@ impl Shared {
         if !self.accept(&response.standing) {
             return Err(Unreachable::Lost);
         }
+        self.note_answer(to, &response.standing);
         if let Some(voter_set) = &response.voter_set {
             self.learn_voter_set(voter_set);
         }

@@ -158,6 +158,8 @@ pub(crate) struct Envelope {
     pub saved_membership: Version,
     /// Present if the sender leads.
     pub match_indexes: Option<MatchIndexes>,
+    /// The last entry that the sender knows four nodes to have recorded.
+    pub recorded: u64,
     pub messages: Vec<Bytes>,
 }
 
@@ -185,6 +187,8 @@ pub(crate) struct Report {
     pub activity: Activity,
     /// It has been neither stopped nor frozen since it last followed a leader, or led.
     pub is_uninterrupted: bool,
+    /// Since then, there have been some seconds in which it heard no other voter.
+    pub was_alone: bool,
     /// Its flash hangs, so a recovery poll counts it as silent. Its log would set a floor that
     /// nobody could reach, and yet may have the one copy of a commit.
     pub is_hung: bool,

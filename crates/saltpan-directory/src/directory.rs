@@ -164,6 +164,12 @@ impl Directory {
         })
     }
 
+    /// For a rebuild: no longer says "refused" of what the lost voters may have committed after
+    /// `certain`, the last state of this directory that is known to have been committed.
+    pub fn forget_uncertain_outcomes(&mut self, certain: &Frozen) {
+        self.outcomes.forget_uncertain(&certain.0.outcomes);
+    }
+
     /// Passes over log entries that hold no command.
     pub fn advance(&mut self, version: Version) {
         self.version = self.version.max(version);

@@ -45,7 +45,7 @@ pub(crate) enum TxnState {
     Undecided,
     Committed,
     Refused,
-    /// Forgotten, or of an incarnation that the directory has not seen.
+    /// Forgotten, given up by a rebuild, or of an incarnation that the directory has not seen.
     Unknown,
 }
 
@@ -156,6 +156,21 @@ impl Outcomes {
 
     pub fn is_closed(&self, txn: TxnId) -> bool {
         self.log(txn).is_some_and(|log| log.closed.contains(&txn.sequence))
+    }
+
+    /// For a rebuild, which has applied entries beyond `certain` that may never have been committed.
+    /// Of the incarnations that still ran there, it keeps only what was decided there or is now
+    /// committed. The lost voters may have committed any other transaction.
+    pub fn forget_uncertain(&mut self, certain: &Self) {
+        for (key, log) in &mut self.logs {
+            let before = certain.logs.get(key);
+            if before.is_some_and(|before| before.ended_s.is_some()) {
+                continue;
+            }
+            let is_new = |&it: &u64| before.is_none_or(|before| !before.decided.contains(&it));
+            log.forgotten.extend(log.refused.iter().filter(is_new).map(|it| it..=it));
+            log.forgotten.extend(log.decided.gaps(&(0..=u64::MAX)));
+        }
     }
 
     pub fn tick(&mut self, elapsed_s: u32) {

@@ -42,7 +42,15 @@ pub fn in_doubt(cluster: &Cluster) -> Vec<usize> {
 
 pub async fn ask(cluster: &Cluster, rng: &SeededRng, index: usize) {
     let Some(id) = cluster.history().transactions[index].writer_id() else { return };
-    let question = async move |node: Node| node.engine.outcome(&operator(), id).await;
+    let question = async move |node: Node| {
+        let predates_rebuild =
+            || node.control.last_rebuild().is_some_and(|it| id.incarnation < it.0);
+        match node.engine.outcome(&operator(), id).await {
+            // The checker holds it to all that a refusal promises.
+            Err(Error::NotFound(_)) if predates_rebuild() => Ok(Outcome::Refused),
+            outcome => outcome,
+        }
+    };
     let outcome = match cluster.on_any(rng, question).await {
         Some(Ok(outcome)) => outcome,
         Some(Err(Error::Unavailable(_))) | None => return,

@@ -8,6 +8,7 @@ mod context;
 mod election;
 mod fair_queue;
 mod hand_over;
+mod held_answers;
 mod leader;
 mod log;
 mod queries;
@@ -299,14 +300,15 @@ impl Replica {
         self.drive_raft();
         self.apply_some()?;
         if let Some(leader) = &mut self.leadership {
-            leader.watermarks.release(&self.cx, &self.raft, &self.state);
+            leader.watermarks.release(&self.cx, &mut self.raft, &self.state);
         }
+        self.queries.answers.handle_recorded(self.raft.recorded);
         // Applying makes room for more proposals, and may have made Raft send. The first entry of a
         // term lets questions be confirmed.
         self.drive_raft();
         let Self { cx, raft, state, writer, leadership, .. } = self;
         let scheduler = leadership.as_ref().and_then(|leader| leader.scheduler.as_ref());
-        self.queries.answer_some(cx, raft.activity() == Activity::Leaderless, |query| {
+        self.queries.answer_some(cx, state, raft.activity() == Activity::Leaderless, |query| {
             let mut answer = state.directory.query(query);
             if let (Ok(Answer::Status(status)), Some(scheduler)) = (&mut answer, scheduler) {
                 scheduler.annotate(&state.directory, status);
@@ -439,7 +441,8 @@ impl Replica {
                     outcome.effects.changed.iter().for_each(|&it| self.queries.handle_changed(it));
                     self.writer.note_applied(outcome.took);
                     if let Some(leader) = leader {
-                        leader.handle_applied(cx, state, &entry.data, outcome);
+                        let answers = &mut self.queries.answers;
+                        leader.handle_applied(cx, state, answers, &entry.data, outcome);
                     }
                 }
                 (Outcome::Admitted(node), Some(leader)) => {

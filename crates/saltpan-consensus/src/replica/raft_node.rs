@@ -27,6 +27,8 @@ pub(super) struct RaftNode {
     /// See [`Conditions::min_last`].
     pub min_last: Position,
     pub match_indexes: MatchIndexes,
+    /// The last committed entry that is known to have its fourth record, or to need none.
+    pub recorded: u64,
     /// A candidate whose log reaches `min_last` has asked for a pre-vote since a leader was heard.
     pub has_heard_candidate: bool,
     /// Whether its log was [intact](LogState::intact) when this run began.
@@ -70,6 +72,7 @@ impl RaftNode {
             raw: RawNode::new(&config, log, &logger).map_err(io::Error::other)?,
             min_last: conditions.min_last,
             match_indexes: stored.match_indexes,
+            recorded: 0,
             has_heard_candidate: false,
             was_intact: stored.intact,
         })

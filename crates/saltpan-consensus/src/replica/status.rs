@@ -15,6 +15,8 @@ use crate::wire::{Activity, Leader};
 const FROZEN_AFTER: Duration = TICK.saturating_mul(MIN_ELECTION_TICKS as u32);
 /// For this long after a freeze, the leader that it hears or believes in may be long gone.
 const STALE_TICKS: usize = 3 * MIN_ELECTION_TICKS;
+/// Voters that have no leader ask each other for votes more often than this.
+const ALONE_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) struct StatusPublisher {
     /// The last term whose leader it has made known to the node's client.
@@ -49,7 +51,11 @@ impl StatusPublisher {
         }
         self.stale_ticks = self.stale_ticks.saturating_sub(1);
         self.is_uninterrupted |= raft.activity() != Activity::Leaderless && self.stale_ticks == 0;
-        cx.shared.replica.lock().is_uninterrupted = self.is_uninterrupted;
+        let is_alone = raft.activity() == Activity::Leaderless && hears_no_voter(cx);
+        let mut status = cx.shared.replica.lock();
+        status.is_uninterrupted = self.is_uninterrupted;
+        status.was_alone =
+            is_alone || (status.was_alone && raft.activity() == Activity::Leaderless);
     }
 
     pub fn handle_applied(&self, cx: &Context, state: &StateMachine) {
@@ -92,4 +98,10 @@ impl StatusPublisher {
         self.directory_bytes.set(0);
         self.log_bytes.set(0);
     }
+}
+
+fn hears_no_voter(cx: &Context) -> bool {
+    let view = cx.shared.view.lock();
+    let others = view.voter_set.all_voters().filter(|&voter| voter != cx.node());
+    cx.shared.histories.lock().contacts.silence_of(others) > ALONE_AFTER
 }

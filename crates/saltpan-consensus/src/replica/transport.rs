@@ -92,6 +92,7 @@ impl Transport {
         if let Some(match_indexes) = envelope.match_indexes {
             raft.match_indexes.learn(match_indexes.voters());
         }
+        raft.recorded = raft.recorded.max(envelope.recorded);
         for bytes in &envelope.messages {
             // Parsed by copying, so that an entry does not keep a whole network buffer alive.
             let Ok(mut message) = Message::parse_from_bytes(bytes) else { continue };
@@ -183,6 +184,7 @@ impl Transport {
             to_run: self.peers.get(&to).map_or(0, |peer| peer.run),
             saved_membership: *cx.shared.saved_membership.lock(),
             match_indexes: raft.leads().then_some(raft.match_indexes),
+            recorded: raft.recorded,
             messages,
         };
         Some(Outgoing { address, request: cx.shared.request(Call::Raft(envelope)) })

@@ -2,7 +2,7 @@
 
 use saltpan_consensus::{Freshness, inspect, rebuild};
 use saltpan_proto::directory::{Applied, Command, Query};
-use saltpan_proto::{Outcome, TxnId};
+use saltpan_proto::{Error, Outcome, TxnId};
 use saltpan_runtime::fake::{DiskImage, World};
 use tokio::time::sleep;
 
@@ -435,9 +435,7 @@ fn a_node_that_is_rebuilt_while_it_is_cut_off_runs_no_directory() {
     });
 }
 
-/// It sees a pool that has moved without it.
 #[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC8.
 fn a_node_of_the_original_that_runs_alone_does_not_join_a_copy() {
     for_seeds(0..1, async |world| {
         let mut pool = Pool::up(world, 7).await;
@@ -452,16 +450,67 @@ fn a_node_of_the_original_that_runs_alone_does_not_join_a_copy() {
     });
 }
 
-/// What `outcome` would say on this node.
-async fn outcome(pool: &Pool, node: usize, txn: TxnId) -> Outcome {
+#[test]
+fn a_copy_takes_nothing_from_the_nodes_that_it_lacks_and_the_original_starts_again() {
+    for_seeds(0..8, async |world| {
+        let size = [3, 5, 7][world.rng().index(3)];
+        let mut pool = Pool::up(world, size).await;
+        let lacks_voter = size < 7 || pool.rng.percent(30);
+        let lacking =
+            if lacks_voter { pool.choose(1, pool.voters()) } else { pool.all_but(&pool.voters()) };
+        // They have been running all along, or have just started.
+        pool.cut_power(&pool.all_but(&lacking));
+        sleep(seconds(5)).await;
+        if pool.rng.percent(50) {
+            pool.start_all(lacking.clone()).await;
+        }
+        let mut copy = pool.copy();
+        copy.start_all(copy.all_but(&lacking)).await;
+        sleep(seconds(15)).await;
+        assert!(lacks_voter || copy.leader().is_some());
+        for &node in &lacking {
+            assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
+        }
+        copy.cut_power(&copy.all());
+        pool.start_all(pool.all_but(&lacking)).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+#[test]
+fn a_node_that_stays_follows_a_pool_that_has_moved_once_its_seeds_say_so() {
+    for_seeds(0..6, async |world| {
+        let mut pool = Pool::up(world, 7).await;
+        let stays = pool.choose(1, (1..7).collect())[0];
+        pool.cut_power(&pool.all());
+        pool.start(stays);
+        pool.all_but(&[stays]).into_iter().for_each(|node| move_node(&mut pool, node));
+        pool.start_all(pool.all_but(&[stays])).await;
+        sleep(seconds(1)).await;
+        let ask =
+            async |it: Agent| it.control.ask(Query::Status, Freshness::Newest, seconds(1)).await;
+        let why = pool.on(stays, ask).await.unwrap_err().to_string();
+        assert!(why.contains("this node's `seeds`"), "{why}");
+        sleep(pool.rng.millis(0..8000)).await;
+        pool.seeds = 1;
+        pool.start(stays);
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+/// What `outcome` would say on this node. `None` if it says that it does not know.
+async fn outcome(pool: &Pool, node: usize, txn: TxnId) -> Option<Outcome> {
     let ask = async move |it: Agent| it.control.submit(Command::Refuse { txn }, seconds(9)).await;
-    let Ok(Ok(Applied::Outcome(outcome))) = pool.on(node, ask).await else { panic!("no outcome") };
-    outcome
+    match pool.on(node, ask).await {
+        Ok(Ok(Applied::Outcome(outcome))) => Some(outcome),
+        Ok(Err(Error::NotFound(why))) if why.contains("rebuilt") => None,
+        other => panic!("no outcome: {other:?}"),
+    }
 }
 
 /// Makes a commit while one voter is cut off, there or elsewhere. The others say what became of it,
 /// and are lost. The directory is rebuilt on that voter, and says it again.
-async fn outcomes_across_a_rebuild(world: World, is_made_there: bool) -> [Outcome; 2] {
+async fn outcomes_across_a_rebuild(world: World, is_made_there: bool) -> [Option<Outcome>; 2] {
     let mut pool = Pool::up(world, 5).await;
     pool.ledger.lock().is_closed = true;
     sleep(seconds(4)).await;
@@ -479,6 +528,7 @@ async fn outcomes_across_a_rebuild(world: World, is_made_there: bool) -> [Outcom
     [before, outcome(&pool, survivor, txn).await]
 }
 
+/// `journal/histories.md` shows why the survivor cannot know.
 #[test]
 #[should_panic(expected = "failed on seeds")] // Known issue REC9.
 fn a_commit_that_was_refused_stays_refused_through_a_rebuild() {
@@ -489,10 +539,32 @@ fn a_commit_that_was_refused_stays_refused_through_a_rebuild() {
 }
 
 #[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC9.
 fn a_commit_that_a_rebuild_gave_up_is_not_called_refused() {
     for_seeds(0..1, async |world| {
         let [before, after] = outcomes_across_a_rebuild(world, false).await;
-        assert_ne!(after, Outcome::Refused, "it was {before:?}");
+        assert_eq!([before, after], [Some(Outcome::Committed), None]);
+    });
+}
+
+#[test]
+fn a_rebuild_keeps_the_outcomes_that_the_survivor_knew() {
+    for_seeds(0..1, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.ledger.lock().is_closed = true;
+        sleep(seconds(4)).await;
+        let (refused, of_ended_life) = (pool.agent(1).unwrap(), pool.agent(2).unwrap());
+        let [refused, of_ended_life] = [refused, of_ended_life].map(|it| it.next_txn().unwrap());
+        assert_eq!(outcome(&pool, 1, refused).await, Some(Outcome::Refused));
+        pool.write(1, seconds(1)).await.unwrap();
+        let committed = TxnId { sequence: refused.sequence + 1, ..refused };
+        pool.start(2);
+        pool.await_health(seconds(10)).await;
+        pool.cut_power(&pool.all());
+        order_rebuild(&pool, 0).await;
+        pool.start(0);
+        assert_eq!(outcome(&pool, 0, committed).await, Some(Outcome::Committed));
+        for txn in [refused, of_ended_life] {
+            assert_eq!(outcome(&pool, 0, txn).await, Some(Outcome::Refused));
+        }
     });
 }

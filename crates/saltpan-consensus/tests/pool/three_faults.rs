@@ -1,13 +1,15 @@
 //! With more than two nodes at fault the pool may stop, but it must not go back in silence.
 
+use std::time::Duration;
+
 use saltpan_consensus::Freshness;
-use saltpan_proto::ArrayListing;
-use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::directory::{Answer, BeginQuery, Query};
+use saltpan_proto::{ArrayId, ArrayListing, Declared, Error, Index, Intent, Version};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
-use crate::agent::Agent;
-use crate::harness::{Pool, address, seconds};
+use crate::agent::{Agent, operator};
+use crate::harness::{Pool, address, for_seeds, seconds};
 
 /// A pool in which nothing is written, its leader, and the other voters.
 async fn quiet_pool(world: World, size: usize) -> (Pool, usize, [usize; 4]) {
@@ -36,9 +38,8 @@ fn forget_answers(pool: &Pool) {
     ledger.newest = Default::default();
 }
 
-/// To those that answer, this is three nodes that died together, of which one has come back.
+/// The two did not hear each other, so they know that the network was at fault.
 #[test]
-#[should_panic(expected = "bug CON11")] // Known issue CON11.
 fn one_old_disk_and_two_dead_voters_hide_no_commit_from_two_that_were_cut_off() {
     World::run(0, async |world| {
         let (mut pool, leader, [old, dead, cut_off @ ..]) = quiet_pool(world, 5).await;
@@ -55,8 +56,65 @@ fn one_old_disk_and_two_dead_voters_hide_no_commit_from_two_that_were_cut_off() 
     });
 }
 
+/// Two voters are cut off together. `image_after` that, a third one's disk is copied. A commit is
+/// made, the three stop, and the third returns with the copy. Says whether it shows the commit.
+async fn shown_after_a_partition(world: World, image_after: Duration) -> Option<bool> {
+    let (mut pool, leader, [old, dead, cut_off @ ..]) = quiet_pool(world, 5).await;
+    for node in [leader, old, dead] {
+        cut_off.iter().for_each(|&other| pool.network.cut(&address(node), &address(other)));
+    }
+    sleep(image_after).await;
+    let image = pool.nodes[old].disk.copy();
+    let name = pool.write(leader, seconds(2)).await.unwrap();
+    pool.cut_power(&[leader, old, dead]);
+    sleep(seconds(5)).await;
+    forget_answers(&pool);
+    pool.network.heal();
+    pool.nodes[old].disk.roll_back(&image);
+    pool.start(old);
+    let shown = shows(&pool, old, &name).await;
+    if shown.is_none() {
+        pool.start_all(vec![leader, dead]).await;
+        pool.await_health(seconds(20)).await;
+        assert_eq!(shows(&pool, old, &name).await, Some(true));
+    }
+    shown
+}
+
 #[test]
-#[should_panic(expected = "bug CON12")] // Known issue CON12.
+fn voters_that_the_pool_went_on_without_vouch_for_no_disk() {
+    for_seeds(0..4, async |world| {
+        assert_eq!(shown_after_a_partition(world, seconds(10)).await, None);
+    });
+}
+
+/// To those that answer, this is three nodes that died together, of which one has come back.
+/// `journal/histories.md` has the proof.
+#[test]
+#[should_panic(expected = "bug CON11")] // Known issue CON11.
+fn a_disk_from_the_moment_of_a_partition_hides_no_commit() {
+    World::run(0, async |world| {
+        let shown = shown_after_a_partition(world, Duration::ZERO).await;
+        assert_ne!(shown, Some(false), "bug CON11: a commit is lost");
+    });
+}
+
+#[test]
+fn with_two_voters_long_dead_a_third_restarts_while_the_network_is_out() {
+    for_seeds(0..4, async |world| {
+        let (mut pool, leader, [dead @ .., first, second]) = quiet_pool(world, 5).await;
+        pool.cut_power(&dead);
+        sleep(seconds(10)).await;
+        [first, second].iter().for_each(|&node| pool.network.isolate(&address(node)));
+        pool.cut_power(&[leader]);
+        sleep(seconds(10)).await;
+        pool.network.heal();
+        pool.start(leader);
+        pool.await_health(seconds(15)).await;
+    });
+}
+
+#[test]
 fn a_commit_that_was_read_but_never_confirmed_is_not_undone() {
     World::run(0, async |world| {
         let (mut pool, leader, [first, second, ..]) = quiet_pool(world, 6).await;
@@ -72,5 +130,45 @@ fn a_commit_that_was_read_but_never_confirmed_is_not_undone() {
         pool.start_all(pool.all_but(&[leader])).await;
         let is_gone = shows(&pool, first, &name).await == Some(false);
         assert!(!(was_read && is_gone), "bug CON12: what was read is gone");
+    });
+}
+
+/// Begins to read each array, all in one question.
+async fn begin(pool: &Pool, node: usize, names: [&str; 2], freshness: Freshness) -> Vec<bool> {
+    let begin = |name: &str| {
+        let array = ArrayId(name[1..].parse().unwrap());
+        let ranges = vec![(Declared { array, intent: Intent::Read(Index::default()) }, None)];
+        BeginQuery { user: operator(), ranges, at: None, batch: None }
+    };
+    let query = Query::Begin(names.map(begin).into());
+    let ask = async move |agent: Agent| agent.control.ask(query, freshness, seconds(3)).await;
+    let Ok(Answer::Begin(answers)) = pool.on(node, ask).await else { panic!("no answer") };
+    assert!(
+        answers.iter().all(|it| matches!(it, Ok(_) | Err(Error::Unavailable(_)))),
+        "{answers:?}"
+    );
+    answers.iter().map(Result::is_ok).collect()
+}
+
+#[test]
+fn only_what_three_nodes_alone_have_recorded_waits_to_be_read_on_any_voter() {
+    for_seeds(0..4, async |world| {
+        let (pool, leader, [first, second, ..]) = quiet_pool(world, 6).await;
+        let old = pool.write(leader, seconds(1)).await.unwrap();
+        let frozen = pool.all_but(&[leader, first, second]);
+        frozen.iter().for_each(|&node| pool.nodes[node].host.pause());
+        pool.write(leader, seconds(1)).await.unwrap_err();
+        let new = pool.ledger.lock().begun().pop().unwrap();
+        // By then the followers have applied it.
+        sleep(seconds(1)).await;
+        let ways = [(leader, Freshness::Newest), (first, Freshness::AtLeast(Version(0)))];
+        for (node, freshness) in ways {
+            assert_eq!(begin(&pool, node, [&old, &new], freshness).await, [true, false]);
+        }
+        assert_eq!(shows(&pool, first, &old).await, Some(true));
+        pool.nodes[frozen[0]].host.resume();
+        for (node, freshness) in ways {
+            assert_eq!(begin(&pool, node, [&old, &new], freshness).await, [true, true]);
+        }
     });
 }

@@ -185,6 +185,7 @@ impl Directory {
 
 fn unknown(txn: TxnId) -> Error {
     Error::NotFound(format!(
-        "transaction {txn} is not known: it is from another pool, or over two days old"
+        "transaction {txn} is not known: it is from another pool, over two days old, or was given \
+         up when the directory was rebuilt"
     ))
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod begin;
 mod loss_report;
+mod shown;
 pub(crate) mod status;
 
 use saltpan_proto::directory::{Answer, Query};

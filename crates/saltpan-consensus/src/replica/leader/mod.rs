@@ -25,6 +25,7 @@ pub(super) use self::voter_monitor::log_branch;
 use self::watermark_flush::WatermarkFlush;
 use super::context::Context;
 use super::hand_over::HandOver;
+use super::held_answers::HeldAnswers;
 use super::queries::{Queries, Question};
 use super::raft_node::RaftNode;
 use super::state_machine::{CommandOutcome, StateMachine};
@@ -135,6 +136,7 @@ impl Leadership {
         &mut self,
         cx: &Context,
         state: &StateMachine,
+        answers: &mut HeldAnswers,
         record: &[u8],
         outcome: CommandOutcome,
     ) {
@@ -152,7 +154,7 @@ impl Leadership {
         if outcome.is_relied_on {
             self.watermarks.hold(index, cx.ticks, responder, reply);
         } else {
-            let _ = responder.send(reply);
+            answers.send(cx.ticks, state, None, reply, responder);
         }
     }
 

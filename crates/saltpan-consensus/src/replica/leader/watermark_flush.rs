@@ -87,13 +87,15 @@ impl WatermarkFlush {
     }
 
     /// Sends the answers that have their fourth record, and drops those that have waited too long.
-    pub fn release(&mut self, cx: &Context, raft: &RaftNode, state: &StateMachine) {
-        if self.held.is_empty() {
+    pub fn release(&mut self, cx: &Context, raft: &mut RaftNode, state: &StateMachine) {
+        if self.held.is_empty() && raft.recorded >= state.applied.index {
             return;
         }
         self.draw_panel(raft, state);
         let elsewhere = self.on_most_of_panel().unwrap_or_else(|| without_panel(raft, state));
         let safe = on_four_voters(raft, state).max(elsewhere);
+        let recorded = safe.max(ever_on_four_voters(raft, state)).min(state.applied.index);
+        raft.recorded = raft.recorded.max(recorded);
         let is_due = |it: &Held| it.index <= safe || cx.ticks - it.since_tick > MAX_HOLD_TICKS;
         while self.held.front().is_some_and(is_due)
             && let Some(Held { index, responder, reply, .. }) = self.held.pop_front()
@@ -172,6 +174,12 @@ async fn flush(shared: &Shared, node: NodeId, address: &str, relays: &[String]) 
 fn on_four_voters(raft: &RaftNode, state: &StateMachine) -> u64 {
     let of_group = |group| all_but_one(group, |node| raft.match_index(node));
     state.voter_set.groups().filter_map(of_group).min().unwrap_or(u64::MAX)
+}
+
+/// Likewise, but counting what voters had under earlier leaders, or before they went down.
+fn ever_on_four_voters(raft: &RaftNode, state: &StateMachine) -> u64 {
+    let of_group = |group| all_but_one(group, |node| raft.match_indexes.of(node));
+    state.voter_set.groups().filter_map(of_group).min().unwrap_or(0)
 }
 
 /// The last index that all but one of a group have. Nothing for a lone voter.

@@ -1,0 +1,49 @@
+//! The newest change by a user that an answer shows. The answer is as durable as that change.
+
+use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query};
+use saltpan_proto::{ArrayId, ArrayInfo, Result, Version};
+
+use crate::Directory;
+
+impl Directory {
+    /// For an answer that has just been given. It may be too late, but never too early. The making
+    /// and deleting of snapshots is left to the caller.
+    pub fn last_change_in(&self, query: &Query, answer: &Result<Answer>) -> Version {
+        let of_array = |array: &ArrayInfo| self.last_change_of(array.id);
+        match (query, answer) {
+            (Query::Array { .. }, Ok(Answer::Array(array))) => of_array(array),
+            (Query::Array { name }, _) => self.catalog.stamp(name),
+            (Query::Arrays(listing), Ok(Answer::Arrays(page))) if listing.snapshot.is_none() => {
+                page.items.iter().map(of_array).fold(page.stamp, Version::max)
+            }
+            (Query::Begin(begins), _) => {
+                begins.iter().map(|it| self.last_change_for(it)).max().unwrap_or_default()
+            }
+            (Query::Changed { .. }, Ok(Answer::Pending | Answer::Publishing)) => Version(0),
+            (Query::Changed { array, .. }, _) => self.last_change_of(*array),
+            // A map is asked for at a version that a begin has given.
+            _ => Version(0),
+        }
+    }
+
+    /// Likewise, for one begin.
+    pub fn last_change_for(&self, begin: &BeginQuery) -> Version {
+        let changes = begin.ranges.iter().map(|(range, _)| self.last_change_of(range.array));
+        changes.max().unwrap_or_default().min(begin.at.unwrap_or(self.version))
+    }
+
+    /// Likewise, for a begin that came with its locks.
+    pub fn last_change_seen_by(&self, begun: &Begun) -> Version {
+        let changes = begun.ranges.iter().map(|range| self.last_change_of(range.array.id));
+        changes.max().unwrap_or_default()
+    }
+
+    fn last_change_of(&self, id: ArrayId) -> Version {
+        let Some(array) = self.arrays.get(id) else { return self.catalog.stamp("") };
+        if array.is_deleted() {
+            return self.catalog.stamp(&array.spec.name);
+        }
+        let of_bytes = array.last_write.max(array.last_append).max(array.last_truncation);
+        of_bytes.max(array.last_catalog_change)
+    }
+}
