@@ -66,7 +66,7 @@ A pool of five has no panel, and waits for nothing. The simulation's episode no 
   stayed awake stands in for a witness. If it was cut off from the other three it has heard nothing. It cannot tell that from
   their death, and refusing its word would let two dead nodes and one restart stop the pool.
 
-Only answers are held. A reader may see a commit that has not been answered yet, and the pool's own commands (locks, repair,
+Only answers are held, [to readers too](bug-CON12-read-before-the-fourth-record.md). The pool's own commands (locks, repair,
 compaction) do not wait; witnesses hear of those within a tick.
 
 ## The fallback and later signal handlers

@@ -12,7 +12,7 @@ A leader that cannot reach the panel itself asks through the voters that keep up
 A voter has had the news only once its watermark has, since that is where a poll reads the membership. At first its log was enough, and two voters that died
 just after logging the news still hid a commit. So each Raft message says which membership its sender has saved, and the leader credits it with no more.
 
-Reads are not held. A begin may see a commit whose end call said `OutcomeUnknown`, and three more faults can then undo what it read. That is CON12, which is open.
+Reads of such a commit [are held too](bug-CON12-read-before-the-fourth-record.md).
 
 **Cost.** Availability with three or more nodes out at once: if two are voters, and half of the panel is out too, commits wait until a node returns or a non-voter has taken a vote, which takes some seconds. If no non-voter is left,
 they wait for a node to return, or for the operator to drain the dead ones. Lost racks count by their nodes: in simulated pools of 6 to 10, that was a wait of 5 to 7 s in two cases of five, and for good where three nodes were left. Two nodes down stop nothing, in a pool of any size that survived it before.

@@ -37,8 +37,10 @@ A halted node keeps all its files, answers every call with the reason, and stays
   leader committed that the operator was not shown.
 - A rebuild keeps the end of the log that is not known to be committed, unless a later leader is known to have committed: that may
   have refused those entries. If no survivor knows of that leader, nothing tells them from acknowledged ones, and they are kept.
-  `outcome` of a commit that was given up says "refused": the rebuilt directory has no trace of it, and that is what its data shows.
-  So `outcome` can change in both directions (known issue REC9). Only the lost voters knew better, and dropping the end would lose confirmed commits.
+  `outcome` does not know a commit that was given up. One that was refused [can come back](#what-no-code-can-prevent).
+
+A node that stopped before a copy was made belongs to both histories. It refuses calls from another address that bring a new branch, and
+[those that come before the branch](bug-REC8-a-node-joins-a-copy.md) unless its own pool vouches for them.
 
 ## If it goes wrong all the same
 
@@ -47,22 +49,60 @@ after a rebuild no shard from before it is deleted.
 
 ## What no code can prevent
 
-Six of nine machines are given up, and the rest rebuilt. The six then start, and cannot reach the three. Their disks and every
-message that they get are exactly those of a pool that had a power cut and lost three nodes, which nobody rebuilt. The rebuild
-happened elsewhere, after they stopped. So whatever they do in one case they do in the other. They could refuse both, by waiting for
-all but two nodes; but then no pool would restart with a rack down, and two survivors can be rebuilt too. Waiting for all nodes breaks
-the promise to survive two losses. Only the operator knows, so the runbook has the directory removed from a machine that was given up.
-If that is forgotten, the smaller pool halts when they meet, and neither loses its log or its shards.
+A node acts on its disk, its configuration, its clock and the messages that it gets. Each case below gives two runs in which all of those are the same for every node that takes part, with the same
+random draws. So those nodes do the same in both. The promises demand one thing in the first run, and the opposite in the second. This holds for any format and protocol, and however long they wait.
 
-The same holds for a node that is rebuilt and started out of reach. Both are known issue REC6.
+### Disks from before the pool grew (CON15)
 
-Old disks that are a majority of their old voter set, and hear no other node, are a small pool that restarts (known issue CON15). After a power cut it is enough that
-they boot first. Only their `seeds` can tell, and an image of the whole machine brings the old ones back. Seeds may be other names of members, so they are counted, not
-compared: more must be silent than the old disk has silent members, drained ones included. Four do, unless the small pool had drained or lost nodes.
+1. A pool of one node, which is its own seed, loses power at time *t*. It is started a week later. It must answer, or no pool of one could restart.
+2. That node's machine is imaged at *t*. The pool grows to eight, and commits. A week later the image is started, while the others are off or out of reach. It must not answer.
 
-A node that stopped before a copy was made belongs to both histories. It refuses calls from another address that bring a new branch. But if it
-runs without the rest of its pool at the copy's very first start, it sees a pool that has moved, and joins (known issue REC8). It could refuse
-addresses that its `seeds` do not name, but a voter that has moved must be heard by the others after a power cut. Rotating the copy's key keeps them apart.
+The image is the disk and the configuration of run 1, and no message arrives in either run. Whatever the growth wrote, in the log, the watermarks or the shards, is on other machines or was
+overwritten by the image. Two old disks of a pool of three are the same, with the third node dead in run 1. Only a record outside the image could tell, such as a counter in hardware, or an operator who confirms each start of a small pool.
+
+`seeds` are such a record if the configuration is not restored. They may be other names of members, so they are counted, not compared: more must be silent than the old disk has silent members,
+drained ones included. Four do, unless the small pool had drained or lost nodes. One message from the grown pool also does, and its leader sends one every 0.3 s.
+
+### Machines that a rebuild gave up (REC6)
+
+1. A pool of nine loses power at *t*. Two voters never start again. The other seven must resume, since two losses stop nothing.
+2. It loses power at *t*. The operator takes the seven for lost, and rebuilds on the two. The seven then start, out of their reach. They must not resume.
+
+The rebuild wrote only to the two, and they are silent in both runs. So the rebuild itself would have to be refused, unless its survivors are enough to stop every recovery poll. But then:
+
+3. Four of five nodes are destroyed at *t*. The operator rebuilds on the fifth, which must go on, or the data is out of reach for ever.
+4. The fifth is cut off at *t*, and the operator gives the same command. It must not go on.
+
+It has the same disk and the same order, and hears nobody. A further option would only move the question, since an operator who takes the four for lost gives it in both runs. Only the operator can know, so the runbook has
+the directory removed from a machine that was given up. If that is forgotten, the smaller pool halts when they meet, and neither loses its log or its shards.
+
+### The end of a survivor's log (REC9)
+
+The leader S logs a commit, and is cut off at that moment. The other four elect a leader, are asked for the outcome, and are then destroyed. The directory is rebuilt on S.
+
+1. The entry had reached them. They committed it, and said "committed".
+2. It had not. They said "refused".
+
+S sent the same messages, and got none. If the rebuild keeps the entry, run 2 brings back a commit that was refused. If it drops it, run 1 loses a confirmed commit of which it had a copy, and
+no answer of `outcome` is right for both. The four cannot wait for S before they answer, since the loss of one node must stop nothing. The rebuild keeps the entry, since a commit too many can be seen and undone.
+`outcome` then says "committed", which is true of the data.
+
+The other half of REC9 is fixed: `outcome` said "refused" of a commit that the rebuild gave up. The rebuilt directory now forgets every transaction of a node that was running, unless it is committed
+there or was refused in the committed part of the log (`forget_uncertain`). `outcome` raises `NotFound` for those, as it did for nodes that had joined unheard. That includes some that were in truth refused. Nothing new is saved.
+
+### An old disk in a pool of five (CON11)
+
+The voters are L, X, D, A and B. Nothing has been written lately. From time *t* on, A and B hear only each other. Later they hear X too, which has restarted with its disk as it was at *t*.
+
+1. L, X and D lost power at *t*, and X came back. No disk has gone back, and two nodes are down. The pool must resume.
+2. A and B were cut off at *t*, and X was imaged. The three made a commit, which they had to confirm, since to them two nodes were down. They lost power, and X came back from the image. The pool must not resume.
+
+There is no sixth node, and nothing that the three wrote after *t* reached A or B, be it a log or a shard. A delay before confirming does not help, since run 2 can outlast it. One of three things must go: commits with two
+nodes down, the return of a pool of five from three that stopped together, or the commit of run 2, in which all five nodes were at fault.
+
+Runs that can be told from run 1 now wait (`was_cut_off`). A voter that kept running does not vouch for the disks if the directory has it as down and has commits that it lacks, as any image shows that was taken
+some seconds into the cut. Nor does it if it heard no voter for 3 s while another kept running too. If the silent voters are known to have been down already, it still does, or a network outage and one restart would stop a pool with two dead nodes.
+The cost is that such a pool waits for its silent voters, if only with empty disks, after a network fault and three stops together.
 
 ## Costs
 

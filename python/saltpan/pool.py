@@ -212,6 +212,7 @@ class Pool(Client):
         """The final word on a transaction, for at least a day.
 
         Asking refuses one that is still open, which only its own user or an operator may do.
+        It raises `NotFound` for one that was given up when the directory was rebuilt.
         """
         return self._connection().outcome(id)
 

@@ -1,0 +1,21 @@
+# REC8: a node that a copy lacked joined the copy
+
+**How it showed.** A node ran without the rest of its pool when a copy of the others first started. It joined the copy, and its programs read and wrote that.
+
+**Cause.** A node refused calls from a new address only if they brought a new branch. The copy's recovery poll comes before its branch. So the node learnt the new addresses
+from the polls, and then asked there for a leader.
+
+**Fix** (`moves.rs`). A node that is at its address on record refuses a call from an address that it does not know, unless one of these holds:
+
+- It has a lease, so its own pool runs.
+- In the last 3 s it has heard, at addresses that it knows, enough voters to meet every quorum. Those elsewhere are then too few to be a pool.
+- Its `seeds` name that address, or a seed has answered from an address that is not on record.
+
+It takes no address, commit or promise from a call that it refuses, and says why. Voters do the same. Answers to its own calls count as before, since it calls only where it was
+told to. A node that has moved itself hears everyone. The caller's `seeds` count for nothing: a copy may well keep the original's.
+
+**Cost.** If most voters move at once, a node that stays waits until its `seeds` name a node that has moved. So does one whose directory was rebuilt on a survivor with a new address.
+A new node that asks a pool which has lost most voters is not told why it is stopped.
+
+**Tests.** `a_node_of_the_original_that_runs_alone_does_not_join_a_copy`, `a_copy_takes_nothing_from_the_nodes_that_it_lacks_and_the_original_starts_again`,
+`a_node_that_stays_follows_a_pool_that_has_moved_once_its_seeds_say_so`.
