@@ -99,6 +99,8 @@ The voters are L, X, D, A and B. Nothing has been written lately. From time *t* 
 
 There is no sixth node, and nothing that the three wrote after *t* reached A or B, be it a log or a shard. A delay before confirming does not help, since run 2 can outlast it. One of three things must go: commits with two
 nodes down, the return of a pool of five from three that stopped together, or the commit of run 2, in which all five nodes were at fault.
+Waiting in both was tried, by taking a voter's word only if the silent voters were down already. It saves the commit, and the pool then never returns in
+`a_pool_of_five_goes_on_when_one_of_three_stopped_voters_returns`, which is run 1.
 
 Runs that can be told from run 1 now wait (`was_cut_off`). A voter that kept running does not vouch for the disks if the directory has it as down and has commits that it lacks, as any image shows that was taken
 some seconds into the cut. Nor does it if it heard no voter for 3 s while another kept running too. If the silent voters are known to have been down already, it still does, or a network outage and one restart would stop a pool with two dead nodes.
