@@ -11,6 +11,6 @@ held afterwards, so a stream of commits cannot starve it. Maps need no wait, sin
 After 1 s the caller is told to ask again. Begins on other arrays that came in the same question are answered then. Holding every read would have been simpler, but would close a pool that has lost three nodes to all readers.
 
 **Cost.** A read that meets a commit to its array waits as long as that commit's end call: for the fourth sync, or about 50 ms while two voters lag. While commits cannot be confirmed, an array
-with such a commit, and a listing that has it, give `Unavailable`. Its snapshots, other arrays and `status` still answer. Raft's messages have one more number.
+with such a commit, and a listing that has it, give `Unavailable`. Its snapshots, other arrays and `status` still answer. Raft's messages have one more number, so the nodes' protocol is 4.
 
 **Tests.** `a_commit_that_was_read_but_never_confirmed_is_not_undone`, `only_what_three_nodes_alone_have_recorded_waits_to_be_read_on_any_voter`.
