@@ -20,7 +20,9 @@ impl Directory {
                 begins.iter().map(|it| self.last_change_for(it)).max().unwrap_or_default()
             }
             (Query::Changed { .. }, Ok(Answer::Pending | Answer::Publishing)) => Version(0),
-            (Query::Changed { array, .. }, _) => self.last_change_of(*array),
+            (Query::Changed { array, .. } | Query::Written { array, .. }, _) => {
+                self.last_change_of(*array)
+            }
             // A map is asked for at a version that a begin has given.
             _ => Version(0),
         }
