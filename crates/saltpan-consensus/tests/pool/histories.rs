@@ -450,6 +450,33 @@ fn a_node_of_the_original_that_runs_alone_does_not_join_a_copy() {
     });
 }
 
+/// Node 0 is its own only seed, and runs alone. Says whether it can write once a copy has started.
+async fn lone_seed_joins_a_copy(world: World, is_seed_of_copy: bool) -> bool {
+    let mut pool = Pool::up(world, 5).await;
+    pool.cut_power(&pool.all());
+    let mut copy = pool.copy();
+    (pool.seeds, pool.ledger) = (1, copy.ledger.clone());
+    if is_seed_of_copy {
+        (copy.seeds, copy.addresses[0]) = (1, address(0));
+    }
+    pool.start(0);
+    copy.start_all(copy.all_but(&[0])).await;
+    sleep(seconds(15)).await;
+    pool.write(0, seconds(2)).await.is_ok()
+}
+
+#[test]
+fn a_node_that_is_its_own_only_seed_does_not_join_a_copy_that_has_other_seeds() {
+    for_seeds(0..2, async |world| assert!(!lone_seed_joins_a_copy(world, false).await));
+}
+
+/// Every disk and every configuration is that of a pool that has moved, but for its seed.
+#[test]
+#[should_panic(expected = "failed on seeds")] // Known issue REC10.
+fn a_node_that_is_its_own_only_seed_does_not_join_a_copy_that_names_it() {
+    for_seeds(0..1, async |world| assert!(!lone_seed_joins_a_copy(world, true).await));
+}
+
 #[test]
 fn a_copy_takes_nothing_from_the_nodes_that_it_lacks_and_the_original_starts_again() {
     for_seeds(0..8, async |world| {
