@@ -138,7 +138,7 @@ async fn begin(pool: &Pool, node: usize, names: [&str; 2], freshness: Freshness)
     let begin = |name: &str| {
         let array = ArrayId(name[1..].parse().unwrap());
         let ranges = vec![(Declared { array, intent: Intent::Read(Index::default()) }, None)];
-        BeginQuery { user: operator(), ranges, at: None, batch: None }
+        BeginQuery { user: operator(), ranges, at: None, batch: None, reader: None }
     };
     let query = Query::Begin(names.map(begin).into());
     let ask = async move |agent: Agent| agent.control.ask(query, freshness, seconds(3)).await;
