@@ -56,9 +56,9 @@ call(mpi.MPI_Finalize)
 """
 
 
-def run(library, stand_ins, dir, code, *args, preload=False):
+def run(library, stand_ins, dir, code, *args, preload=False, settings=SINGLE_COPY):
     program = [sys.executable, "-c", _START + code, *args]
-    return library.run(stand_ins, dir, *program, preload=preload, settings=SINGLE_COPY, timeout=60)
+    return library.run(stand_ins, dir, *program, preload=preload, settings=settings, timeout=60)
 
 
 @pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
@@ -118,13 +118,13 @@ def test_a_wait_by_an_address_from_before_connecting_loses_no_message(stand_ins,
     assert "wrong" not in job.stdout
 
 
-def run_with_fixed_code(stand_ins, dir, *args, code=_EARLY_WAIT, preload=False):
+def run_with_fixed_code(stand_ins, dir, *args, code=_EARLY_WAIT, **options):
     """The process may make no memory executable, so MPI's functions stay as they are."""
     forbid = """
 if ctypes.CDLL(None).prctl(65, *map(ctypes.c_long, (1, 0, 0, 0))):  # PR_SET_MDWE
     sys.exit("old kernel")
 """
-    job = run(MPICH, stand_ins, dir, forbid + code, *args, preload=preload)
+    job = run(MPICH, stand_ins, dir, forbid + code, *args, **options)
     if "old kernel" in job.stdout:
         pytest.skip("this needs Linux 6.3")
     return job
@@ -144,14 +144,15 @@ def test_an_early_wait_loses_no_message_where_code_is_fixed(stand_ins, public_di
     assert reports(run_with_fixed_code(stand_ins, public_dir, "address", "spill")) == ["right"] * 3
 
 
+@pytest.mark.usefixtures("all_spilled")
 @pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
 def test_a_column_beyond_memory_is_received_where_code_is_fixed(stand_ins, public_dir, preload):
-    """It spans too much to be pinned."""
+    """It spans too much to be pinned, so a single copy cannot reach it."""
     code = """
 from mpi4py import MPI
 mpi, world = ctypes.CDLL(os.environ["MPI4PY_LIBMPI"]), MPI.COMM_WORLD
 wait, status = by_address(mpi.MPI_Wait), MPI.Status()
-connect()
+pool = saltpan.connect(os.environ["SALTPAN_POOL"], node=rank)
 x = np.zeros((100, COUNT), "i8")
 column = MPI.LONG.Create_vector(100, 1000, COUNT).Commit()
 request = world.Irecv([x, 1, column], (rank - 1) % 3)
@@ -160,7 +161,12 @@ call(wait, MPI._addressof(request), MPI._addressof(status))
 report(x[:, :1000].T)
 """
     job = run_with_fixed_code(stand_ins, public_dir, code=code, preload=preload)
-    assert reports(job) == ["right"] * 3 or "use a blocking call" in job.stdout  # With RDMA.
+    assert "wrong" not in job.stdout
+    if "use a blocking call" in job.stdout:
+        pytest.skip("this machine has RDMA")
+    assert reports(job) == ["right"] * 3 or "leave single copy off" in job.stdout
+    job = run_with_fixed_code(stand_ins, public_dir, code=code, preload=True, settings={})
+    assert reports(job) == ["right"] * 3
 
 
 # Only the calls that are given a buffer are looked up after the program has connected.

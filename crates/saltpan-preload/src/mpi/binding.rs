@@ -117,8 +117,8 @@ unsafe extern "C" fn checked_copy<const WRITES: bool>(
         {
             die(
                 "MPI could not reach a buffer. If that is a view or a spilled array, the call was \
-                 looked up before the program connected; connect first, or start the program with \
-                 `saltpan exec` and leave single copy off",
+                 looked up before the program connected, or the buffer was too large to pin; \
+                 connect first, or start the program with `saltpan exec`, and leave single copy off",
             );
         }
         copied
