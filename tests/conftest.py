@@ -59,8 +59,11 @@ def stand_ins(_shared_stand_ins: StandIns) -> Iterator[StandIns]:
     pool = _shared_stand_ins.connect()
     for name in pool.list_snapshots():
         pool.delete_snapshot(name)
-    for name in pool.list() + pool.list(saltpan.pool.STAGING_PREFIX):
+    for name in pool.list():
         pool.delete(name)
+    for name in pool.list(saltpan.pool.STAGING_PREFIX):
+        with contextlib.suppress(saltpan.NotFound):  # The directory deletes abandoned ones too.
+            pool.delete(name)
 
 
 @pytest.fixture
