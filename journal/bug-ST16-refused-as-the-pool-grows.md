@@ -9,4 +9,5 @@ turned those down, and the node gave up. A transaction that was really open whil
 
 **Cost.** Those extents are read back and sent once more.
 
-**Test.** `test_a_write_that_is_open_while_the_pool_grows_is_saved`.
+**Tests.** `test_a_write_that_is_open_while_the_pool_grows_is_saved`, in which the node notices first, and
+`engine::a_commit_whose_node_has_not_heard_of_the_third_node_is_topped_up`, in which the directory does.

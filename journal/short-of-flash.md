@@ -25,7 +25,7 @@ We first gave each stripe 4.5 s. That was wrong twice. A disk at 300 ms keeps up
 as before; the test found that as soon as the outbox's pace changed. And an end call may have several rounds of stripes to send, each of which could take 4.4 s.
 
 So the limit is now on what has a deadline. A store, or an end call, that has only 4 s of its 10 left gives up the slow disks, as does a put that times out. A disk that was given up
-stays out until it is no longer named slow. The test has disks from 120 ms to 3 s. With real nodes on a busy machine, and one disk delayed by 120, 250, 700 or 1,500 ms, nothing was refused,
+stays out until it is no longer named slow, or [the others are 60% full](bug-K9-slow-disk-given-up-for-good.md). The test has disks from 120 ms to 3 s. With real nodes on a busy machine, and one disk delayed by 120, 250, 700 or 1,500 ms, nothing was refused,
 and the slowest end call took 6.3 s. The last two had an array of 30% of the flash, because **a pool of eight that has given a disk up has the room of seven**, as if that node were down.
 
 ## One wait for room

@@ -15,10 +15,8 @@ from test_ordinary_requests import Mix, connect_all
 
 
 @pytest.mark.parametrize("delay_ms", [750, 0], ids=["slow", "control"])
-@pytest.mark.open_bug("K9")
 def test_one_slow_disk_does_not_make_a_pool_that_is_40_percent_full_refuse_a_rewrite(delay_ms):
-    """Stripes narrow to go round the slow node, which stays 39% full while the other seven run
-    out."""
+    """If stripes went round the slow node, it would stay 39% full while the others ran out."""
     with machines(8, "128MiB") as cluster:
         cluster.start(*cluster.nodes)
         wait_until(cluster.is_protected, "the pool to start")

@@ -87,11 +87,9 @@ def test_a_pool_takes_writes_again_after_nodes_have_rebooted(
     stand_ins.run(0, write, uid=unprivileged)
 
 
-@pytest.mark.open_bug("ST10")
 def test_a_drain_that_would_leave_the_others_over_90_percent_full_is_turned_down(start_pool):
-    """Today the check forgets that stripes are cut narrower for fewer nodes. This drain is
-    accepted, fills the other three to the brim, never ends, and leaves them so after it is
-    cancelled."""
+    """Stripes are cut narrower for fewer nodes. This drain would fill the other three to the brim,
+    and never end."""
     stand_ins = start_pool(4, "--flash", "128MiB")
     fill(stand_ins, "a", 156)  # As 2+2 it is 61% of four nodes; as three copies, 122% of three.
     before = percent_full(stand_ins)
@@ -101,9 +99,8 @@ def test_a_drain_that_would_leave_the_others_over_90_percent_full_is_turned_down
     assert max(after) <= 90, f"percent full: {before}, then {after}"
 
 
-@pytest.mark.open_bug("ST10")
 def test_a_drain_whose_copies_do_not_fit_one_of_the_others_ends_or_fails(start_pool):
-    """Today `drain` compares only the totals, so it prints "left to move" for ever."""
+    """The totals fit, but each of the three that are left needs a whole copy."""
     stand_ins = start_pool(4, "--flash", "1GiB")
     add_settings(stand_ins, {0: 'flash = "100MiB"'})
     fill(stand_ins, "a", 132)
@@ -274,11 +271,8 @@ def test_rebalancing_comes_to_an_end_after_a_node_is_added_to_a_rack(start_pool,
     assert comes_true(has_ended, 50), f"MiB moved, of 192 in the pool, every 5 s: {moved}"
 
 
-@pytest.mark.open_bug("ST13")
 def test_damage_to_a_cached_shard_does_not_leave_the_pool_degraded(start_pool):
-    """Today a quarantined shard of the shard cache is neither repaired nor deleted, so `status`
-    says `degraded` and "repair replaces them" until its array is overwritten or its node
-    restarted."""
+    """Nothing repairs a shard of the shard cache, so a damaged one must be dropped."""
     eager_scrub = ["--set", "scrub_rest_s=1", "--set", "scrub_rate=200MiB"]
     stand_ins = start_pool(8, "--set", "layout=local", *eager_scrub)
     fill(stand_ins, "a", 24)
@@ -333,12 +327,10 @@ def test_jobs_go_on_when_the_only_node_of_a_third_domain_is_lost(start_pool):
 
 
 @pytest.mark.parametrize("has_snapshot", [False, True], ids=["control", "snapshot"])
-@pytest.mark.open_bug("ST10")
 def test_retiring_a_dead_node_whose_scratch_array_is_in_a_snapshot_ends_or_fails(
     start_pool, has_snapshot
 ):
-    """Today `drain` prints "left to move" for ever, and nothing names the snapshot that holds it
-    up."""
+    """The snapshot keeps bytes that cannot be moved, so `drain` must not wait for them."""
     stand_ins = start_pool(6)
     stand_ins.connect(5).create("work", 4 * MIB, "u1", scratch=True)[:] = noise(0, 4 * MIB)
     pool = stand_ins.connect()
@@ -354,10 +346,9 @@ def test_retiring_a_dead_node_whose_scratch_array_is_in_a_snapshot_ends_or_fails
 
 
 @pytest.mark.parametrize("memory", ["256MiB", "64MiB"], ids=["control", "small"])
-@pytest.mark.open_bug("ST11")
 def test_repair_does_not_kill_small_nodes_with_the_extents_of_a_large_one(start_pool, memory):
-    """Today a node repairs an extent whole in memory, whatever its size. After one loss the small
-    nodes take the task in turn and the kernel kills each, until the pool is unavailable."""
+    """A node repairs an extent whole in memory. If the small nodes took the task for a large one
+    in turn, the kernel would kill each."""
     stand_ins = start_pool(7, memory=memory)
     if "cgroup" not in (stand_ins.dir / "conf" / "node-1.toml").read_text():
         pytest.skip("the memory cap is not enforced here")
@@ -393,11 +384,9 @@ def test_a_view_whose_writes_cannot_be_placed_raises_and_does_not_kill_its_progr
 
 
 @pytest.mark.parametrize("flash", ["100MiB", "8MiB"], ids=["control", "one-is-full"])
-@pytest.mark.open_bug("ST9")
 def test_a_transaction_frees_what_it_overwrites_when_one_holder_is_full(start_pool, flash):
-    """Today each extent is first sent as 6+2, and cut anew when the full node says no. The first
-    seven shards stay until the transaction ends, so one that needs a tenth of the pool fills all of
-    it."""
+    """Each extent is first sent as 6+2, and cut anew when the full node says no. If the first seven
+    shards stayed, a transaction that needs a tenth of the pool would fill all of it."""
     stand_ins = start_pool(8, "--flash", "100MiB")
     add_settings(stand_ins, {7: f'flash = "{flash}"'})
     data = fill(stand_ins, "old", 48)
@@ -408,10 +397,9 @@ def test_a_transaction_frees_what_it_overwrites_when_one_holder_is_full(start_po
 
 
 @pytest.mark.parametrize("away_s", [0, 15], ids=["control", "away"])
-@pytest.mark.open_bug("ST9")
 def test_repair_ends_soon_after_two_lost_nodes_are_replaced(start_pool, away_s):
-    """Today each task cuts its extent ever narrower, and leaves every attempt on flash while it
-    waits for room. That garbage fills even the new, empty nodes, and repair crawls for minutes."""
+    """Each task cuts its extent ever narrower. If it left every attempt on flash, that would fill
+    even the new, empty nodes, and repair would crawl for minutes."""
     stand_ins = start_pool(10, "--flash", "40MiB")
     stand_ins.connect().create("a", (39, 6 * MIB), "u1")  # 78% of the flash.
     for row in range(39):

@@ -23,7 +23,12 @@ const DRAINED: &str = "is drained, and can be switched off";
 
 enum Progress {
     Done,
-    Waiting { held_bytes: u64, what: String },
+    /// `is_progress` unless it has waited for copies to move, and none has.
+    Waiting {
+        held_bytes: u64,
+        what: String,
+        is_progress: bool,
+    },
     Stuck(String),
 }
 
@@ -33,10 +38,17 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
     let style = ProgressStyle::with_template("draining {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
     let (mut last_sign, mut next_line) = (Instant::now(), Instant::now());
-    let mut last_held_bytes = u64::MAX;
+    let (mut last_held_bytes, mut last_exposed_bytes) = (u64::MAX, 0);
     loop {
         let progress = match status::gather(stand_ins.as_ref()) {
-            Ok(report) => progress(&report, node, last_held_bytes)?,
+            Ok(report) => {
+                // Repair comes first, and the drain's turn is after it.
+                let exposed = report.directory.as_ref().map(|it| it.under_protected_bytes);
+                if exposed.is_some_and(|it| it < std::mem::replace(&mut last_exposed_bytes, it)) {
+                    last_sign = Instant::now();
+                }
+                progress(&report, node, last_held_bytes)?
+            }
             Err(why) => Progress::Stuck(why.to_string()),
         };
         match progress {
@@ -45,13 +57,24 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
                 bail!("node {node} is not drained: {why}; fix that, then run this again")
             }
             Progress::Stuck(why) => bar.set_message(why),
-            Progress::Waiting { held_bytes, what } => {
-                (last_sign, last_held_bytes) = (Instant::now(), held_bytes);
+            Progress::Waiting { what, is_progress: false, .. }
+                if last_sign.elapsed() > NO_PROGRESS_TIMEOUT =>
+            {
+                bail!(
+                    "node {node} is not drained: {what}, and nothing has moved for a minute; see \
+                     `saltpan status`, then run this again"
+                )
+            }
+            Progress::Waiting { held_bytes, what, is_progress } => {
+                last_held_bytes = held_bytes;
+                if is_progress {
+                    last_sign = Instant::now();
+                }
                 let total_bytes = bar.length().unwrap_or(0).max(held_bytes);
                 bar.set_length(total_bytes);
                 bar.set_position(total_bytes - held_bytes);
-                if bar.is_hidden() && last_sign >= next_line {
-                    next_line = last_sign + LINE_EVERY;
+                if bar.is_hidden() && Instant::now() >= next_line {
+                    next_line = Instant::now() + LINE_EVERY;
                     eprintln!("draining node {node}: {what}");
                 }
                 bar.set_message(what);
@@ -93,9 +116,11 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
             bail!("the drain of node {id} was called off; run this again to restart it")
         }
         NodeState::Down if held_bytes > 0 && directory.lost_bytes > 0 => {
-            return Ok(Progress::Stuck(
-                "it is down, and may hold the last copy of lost bytes".into(),
-            ));
+            let keepers = directory.lost_versions.first().map_or(String::new(), |old| {
+                format!(", such as those of {:?} in {}", old.array, old.held_by.join(", "))
+            });
+            let why = format!("it is down, and may hold the last copy of lost bytes{keepers}");
+            return Ok(Progress::Stuck(why));
         }
         NodeState::Drained if !node.voter && report.voters() >= report.voters_wanted() => {
             return Ok(Progress::Done);
@@ -112,7 +137,8 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
             )
         }
     };
-    Ok(Progress::Waiting { held_bytes, what })
+    let is_progress = held_bytes == 0 || held_bytes < last_held_bytes;
+    Ok(Progress::Waiting { held_bytes, what, is_progress })
 }
 
 /// Why copies may have nowhere to go: since the drain began, other nodes may have died or filled up.
@@ -134,7 +160,7 @@ mod tests {
     use super::*;
 
     /// Node 0 drains, and each node holds 100 bytes.
-    fn is_stuck(others_up: u32, capacity_bytes: u64, last_held_bytes: u64) -> bool {
+    fn look(others_up: u32, capacity_bytes: u64, last_held_bytes: u64) -> Result<Progress> {
         let counters = [("ready".into(), 1), ("flash_capacity_bytes".into(), capacity_bytes)];
         let nodes = (0..=others_up).map(|id| NodeStatus {
             id: NodeId(id),
@@ -146,7 +172,17 @@ mod tests {
         let held_bytes = (0..=others_up).map(|id| (NodeId(id), 100)).collect();
         let directory = Ok(DirectoryStatus { held_bytes, ..Default::default() });
         let report = Report::new(PoolStatus { directory, nodes: nodes.collect() }, []);
-        matches!(progress(&report, NodeId(0), last_held_bytes), Ok(Progress::Stuck(_)))
+        progress(&report, NodeId(0), last_held_bytes)
+    }
+
+    fn is_stuck(others_up: u32, capacity_bytes: u64, last_held_bytes: u64) -> bool {
+        matches!(look(others_up, capacity_bytes, last_held_bytes), Ok(Progress::Stuck(_)))
+    }
+
+    #[test]
+    fn copies_that_do_not_move_are_no_progress_whatever_the_reason() {
+        assert!(matches!(look(3, 1000, 100), Ok(Progress::Waiting { is_progress: false, .. })));
+        assert!(matches!(look(3, 1000, 101), Ok(Progress::Waiting { is_progress: true, .. })));
     }
 
     #[test]

@@ -19,7 +19,7 @@ use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, timeout};
 
 use crate::calls::{Backoff, unexpected, unpack};
-use crate::maintenance::flatten;
+use crate::maintenance::{drain_room, flatten};
 use crate::membership::{Issued, Job, keep_lease};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
@@ -341,6 +341,9 @@ impl Engine {
 
     /// Starts draining a node.
     pub async fn drain(&self, user: &User, node: NodeId) -> Result<()> {
+        if user.operator {
+            drain_room::check(&self.0, node).await?;
+        }
         self.0.submit(Command::Drain { node, user: user.clone() }).await.map(drop)
     }
 

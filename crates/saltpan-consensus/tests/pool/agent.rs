@@ -86,6 +86,7 @@ impl Agent {
                 is_short_of_flash: false,
                 topped_up_for: Version(u64::MAX),
                 membership: self.control.last_membership().changed,
+                most_extent_bytes: u64::MAX,
                 flash_latency: Duration::ZERO,
                 tasks_wanted: 0,
                 tasks_done: Vec::new(),

@@ -57,6 +57,10 @@ impl Assignments {
         self.workers.contains_key(&target)
     }
 
+    pub fn is_assigned(&self, task: (NodeId, u64)) -> bool {
+        self.out.contains_key(&task)
+    }
+
     pub fn out_on(&self, node: NodeId) -> usize {
         self.out.range((node, 0)..=(node, u64::MAX)).count()
     }

@@ -1,6 +1,6 @@
 //! Hands out background work: repair first, then compaction, widening and rebalancing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::{NodeState, Task};
@@ -22,6 +22,10 @@ const SETTLED: Duration = Duration::from_secs(10);
 const SURVEY_EVERY: Duration = Duration::from_millis(250);
 /// Compaction and rebalancing go only to a node with fewer tasks than this.
 const MAX_UNURGENT_PER_NODE: usize = 2;
+/// Finding a larger node for a task takes a pass over all, so one heartbeat does it for no more than these.
+const MAX_PASSED_ON: usize = 8;
+/// Half of the least memory that a node may have.
+const ALWAYS_FITS_BYTES: u64 = 32 << 20;
 /// After this many steps of planning, compaction pauses for about ten times as long as they took.
 const LONG_PLAN_STEPS: u64 = 32 << 10;
 const PAUSE_PER_STEP: Duration = Duration::from_nanos(500);
@@ -33,6 +37,8 @@ pub(super) struct Dispatcher {
     compaction: Compaction,
     rebalancing: Rebalancing,
     recutting: Recutting,
+    /// Tasks that were too large for the node that asked. Each waits for its own node's heartbeat.
+    passed_on: BTreeMap<(NodeId, u64), Task>,
     membership: Version,
     /// The newest version at each recent survey: how versions are given an age.
     history: VecDeque<(Duration, Version)>,
@@ -46,6 +52,7 @@ impl Dispatcher {
             compaction: Compaction::default(),
             rebalancing: Rebalancing::default(),
             recutting: Recutting::default(),
+            passed_on: BTreeMap::new(),
             membership: directory.membership().changed,
             history: VecDeque::new(),
         }
@@ -60,6 +67,7 @@ impl Dispatcher {
                 self.history.pop_front();
             }
             self.assignments.reclaim(now, directory);
+            self.passed_on.retain(|&task, _| self.assignments.is_assigned(task));
             self.rebalancing.survey(directory);
             self.recutting.survey(now, directory, &self.assignments, leases.narrowest_coding());
             self.recutting.find_narrow(directory, self.version_aged(now, SETTLED));
@@ -136,20 +144,57 @@ impl Dispatcher {
         &mut self,
         now: Duration,
         directory: &Directory,
+        leases: &Leases,
         node: NodeId,
         wanted: u32,
     ) -> Vec<(u64, Task)> {
-        let mut tasks = Vec::new();
+        let waiting = self.passed_on.extract_if((node, 0)..=(node, u64::MAX), |_, _| true);
+        let mut tasks: Vec<_> = waiting.map(|((_, number), task)| (number, task)).collect();
         if directory.nodes.state(node) != Some(NodeState::Up) {
             return tasks;
         }
         let count = self.assignments.room_on(node).min(wanted as usize).min(self.repair.share());
+        let mut too_large = 0;
         while tasks.len() < count
+            && too_large < MAX_PASSED_ON
             && let Some((target, task)) = self.next(now, directory, node)
         {
-            tasks.push((self.assignments.assign(now, directory, target, node), task));
+            if task.extent_bytes() <= most_extent_bytes(leases, node) {
+                tasks.push((self.assignments.assign(now, directory, target, node), task));
+            } else {
+                too_large += 1;
+                self.pass_on(now, directory, leases, target, task);
+            }
         }
         tasks
+    }
+
+    /// Gives a task to the least busy of the nodes that have the memory for it. If there is none, one
+    /// with half as much will do: that squeezes its programs, but does not get it killed.
+    fn pass_on(
+        &mut self,
+        now: Duration,
+        directory: &Directory,
+        leases: &Leases,
+        target: Target,
+        task: Task,
+    ) {
+        let least_busy = |bytes| {
+            let up = directory.nodes.up().map(|(node, _)| node);
+            up.filter(|&node| most_extent_bytes(leases, node) >= bytes)
+                .min_by_key(|&node| self.assignments.out_on(node))
+        };
+        let bytes = task.extent_bytes();
+        let squeezed_bytes = if bytes <= ALWAYS_FITS_BYTES { 0 } else { bytes / 2 };
+        match least_busy(bytes).or_else(|| least_busy(squeezed_bytes)) {
+            Some(node) if self.assignments.out_on(node) < MAX_UNURGENT_PER_NODE => {
+                let number = self.assignments.assign(now, directory, target, node);
+                self.passed_on.insert((node, number), task);
+            }
+            // It is found again.
+            Some(_) => {}
+            None => self.assignments.back_off(now, target),
+        }
     }
 
     fn next(
@@ -201,6 +246,10 @@ impl Dispatcher {
         }
         None
     }
+}
+
+fn most_extent_bytes(leases: &Leases, node: NodeId) -> u64 {
+    leases.report(node).map_or(0, |it| it.most_extent_bytes)
 }
 
 /// Whether what a target is about has changed for the better since its task was given out.

@@ -132,6 +132,11 @@ impl Leases {
         })?
     }
 
+    /// The least [`Heartbeat::most_extent_bytes`]. Nothing until every node with a lease has reported.
+    pub fn most_extent_bytes(&self) -> Option<u64> {
+        self.leases.values().map(|lease| Some(lease.report.as_ref()?.most_extent_bytes)).min()?
+    }
+
     /// The last heartbeat of a node that has a lease.
     pub fn report(&self, node: NodeId) -> Option<&Heartbeat> {
         self.leases.get(&node)?.report.as_ref()

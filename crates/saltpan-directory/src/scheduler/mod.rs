@@ -54,6 +54,8 @@ pub struct Scheduler {
     merges: BTreeMap<ArrayId, (Version, Duration)>,
     /// There is overwritten data that the nodes' next reports may let go.
     awaits_reports: bool,
+    /// As of the last poll.
+    most_extent_bytes: Option<u64>,
     leases: Leases,
     lapses: Lapses,
     overtaking: Overtaking,
@@ -75,6 +77,7 @@ impl Scheduler {
             staging_cursor: String::new(),
             merges: BTreeMap::new(),
             awaits_reports: false,
+            most_extent_bytes: None,
             leases,
             lapses: Lapses::default(),
             overtaking: Overtaking::default(),
@@ -115,15 +118,19 @@ impl Scheduler {
                 .then(|| directory.nodes.changes_since(known)),
             garbage: Vec::new(),
             slow_disks: Vec::new(),
+            stalled_disks: Vec::new(),
+            most_extent_bytes: self.most_extent_bytes,
             tasks: Vec::new(),
         };
         if leased {
             reply.slow_disks = self.slow_disks.handle_report(clock, node, heartbeat.flash_latency);
+            reply.stalled_disks = self.slow_disks.stalled(clock);
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
             if self.leases.renew(clock, heartbeat) {
                 reply.garbage = self.leases.take_garbage(node);
-                reply.tasks = self.dispatcher.hand_out(clock, directory, node, tasks_wanted);
+                reply.tasks =
+                    self.dispatcher.hand_out(clock, directory, &self.leases, node, tasks_wanted);
             }
             reply.hurry = self.awaits_reports
                 || self.leases.has_garbage(node)
@@ -166,6 +173,7 @@ impl Scheduler {
         let mut maintenance = self.leases.poll(clock, directory);
         maintenance.extend(self.releases(clock, directory));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
+        self.most_extent_bytes = self.leases.most_extent_bytes();
         self.dispatcher.poll(clock, directory, &self.leases);
         self.awaits_reports = directory.arrays.awaits_horizon();
         maintenance.extend(self.collection(clock, directory));

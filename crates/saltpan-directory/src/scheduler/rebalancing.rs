@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use saltpan_proto::directory::Task;
-use saltpan_proto::share::USERS_FLASH_PERCENT;
 use saltpan_proto::{Extent, ExtentId, HolderSet, NodeId, Version};
 
 use super::assignments::{Assignments, Target};
@@ -18,11 +17,11 @@ use crate::series::Record;
 
 /// A node has its share once it is this full, relative to the pool.
 const FAIR_SHARE: f64 = 0.85;
-/// Likewise while some node is so full that it refuses users' writes.
+/// Likewise while some node is nearly full. Users' writes are refused only a few points later.
 const FAIR_SHARE_WHEN_FULL: f64 = 0.95;
 /// A node that is this full gives shards to any that is short of its share.
 const NEARLY_FULL: f64 = 0.8;
-/// Less than this is not worth moving anything for.
+/// Less than this is not worth moving anything for, unless it is a hundredth of the node's flash.
 const MIN_SHORTFALL_BYTES: f64 = (1 << 20) as f64;
 const SOURCES_TRIED: usize = 4;
 const MAX_LOOKED_AT: usize = 64;
@@ -94,7 +93,7 @@ impl Rebalancing {
             directory.nodes.up().map(|(node, _)| (fill(directory, node, 0.0), node)).collect();
         let held: f64 = fills.iter().map(|&(fill, node)| fill * capacity(directory, node)).sum();
         let offered: f64 = fills.iter().map(|&(_, node)| capacity(directory, node)).sum();
-        let is_any_full = fills.iter().any(|it| it.0 * 100.0 >= USERS_FLASH_PERCENT as f64);
+        let is_any_full = fills.iter().any(|it| it.0 >= NEARLY_FULL);
         let fair = if is_any_full { FAIR_SHARE_WHEN_FULL } else { FAIR_SHARE };
         self.share = fair * held / offered.max(1.0);
         fills.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -110,7 +109,8 @@ impl Rebalancing {
         node: NodeId,
         settled: Version,
     ) -> Option<(Target, Task)> {
-        if fill(directory, node, MIN_SHORTFALL_BYTES) > self.share
+        let least_bytes = MIN_SHORTFALL_BYTES.min(capacity(directory, node) / 100.0);
+        if fill(directory, node, least_bytes) > self.share
             || self.resting_until.get(&node).is_some_and(|&until| now < until)
         {
             return None;
@@ -118,7 +118,7 @@ impl Rebalancing {
         let arrived = directory.nodes.records.get(&node)?.empty_at;
         self.forget_finished(now, directory, assignments);
         let (share, own_due) = (self.share, self.bytes_due(node));
-        if fill(directory, node, own_due + MIN_SHORTFALL_BYTES) > share {
+        if fill(directory, node, own_due + least_bytes) > share {
             return None;
         }
         for (source, source_due) in self.fullest_first(directory) {

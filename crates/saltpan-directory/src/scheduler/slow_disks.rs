@@ -10,6 +10,8 @@ use saltpan_proto::directory::SLOW_FLASH_LATENCY;
 const SLOWDOWN: u32 = 8;
 /// A report, or a finding, counts for this long. So a disk that is slow by fits stays avoided.
 const REMEMBERED_FOR: Duration = Duration::from_secs(2);
+/// A shard takes two calls or more, and its sender waits for 6 s.
+const STALLED_LATENCY: Duration = Duration::from_millis(2500);
 
 #[derive(Debug, Default)]
 pub(super) struct SlowDisks {
@@ -27,6 +29,15 @@ impl SlowDisks {
         }
         self.slow_until.retain(|_, until| now < *until);
         self.slow_until.keys().copied().collect()
+    }
+
+    /// The slow nodes that are of no use to a writer, or have not said lately.
+    pub fn stalled(&self, now: Duration) -> Vec<NodeId> {
+        let keeps_up = |&(latency, reported): &(Duration, Duration)| {
+            latency < STALLED_LATENCY && now < reported + REMEMBERED_FOR
+        };
+        let slow = self.slow_until.keys().copied();
+        slow.filter(|node| !self.reports.get(node).is_some_and(keeps_up)).collect()
     }
 
     fn median(&mut self, now: Duration) -> Duration {

@@ -72,6 +72,7 @@ pub(super) async fn reconcile_for_ever(node: Arc<Node>) {
                 "quarantined damaged shards; they will be repaired from others"
             );
             node.count("damaged_shards", damaged.len() as u64);
+            damaged.iter().for_each(|&key| node.cache.remove_damaged(key));
             unreported.extend(damaged.iter().filter(|key| !key.placed_by.is_read_only()));
             node.garbage_candidates.ask_at(damaged.into_iter().map(SeriesKey::of), now);
             // A pass that is under way is not made to start again by its own finds.

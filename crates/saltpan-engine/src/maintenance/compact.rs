@@ -18,8 +18,8 @@ use saltpan_runtime::Buffer;
 use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{
-    Compressor, ExtentBuffer, FetchError, Limits, Location, Placed, Protection, Protector, Route,
-    Urgency, fetch_for, finish, incarnations_of,
+    Compressor, Discards, ExtentBuffer, FetchError, Limits, Location, Placed, Protection,
+    Protector, Route, Urgency, fetch_for, finish, incarnations_of,
 };
 use crate::transaction::TilePart;
 
@@ -61,8 +61,9 @@ pub(super) async fn compact(
         tokio::task::yield_now().await;
     }
     let stored = finish(node, id.extent(0), buffer);
+    let (near, discards, is_needed) = (node.config.node, &Discards::default(), &|_, _| false);
     let protector =
-        Protector { node, job: job.id(), payer, protection, near: node.config.node, shun: &[] };
+        Protector { node, job: job.id(), payer, protection, near, shun: &[], discards, is_needed };
     let placed = [protector.protect(Placed::nowhere(id.extent(0), &stored), &stored.bytes).await?];
 
     let (pieces, tiles) = if tiles.is_empty() {

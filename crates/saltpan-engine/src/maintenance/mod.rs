@@ -3,6 +3,7 @@
 
 mod collect;
 mod compact;
+pub(crate) mod drain_room;
 pub(crate) mod flatten;
 pub(crate) mod garbage_candidates;
 mod repair;

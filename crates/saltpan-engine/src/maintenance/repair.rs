@@ -11,7 +11,9 @@ use tokio::time::Instant;
 
 use crate::membership::Job;
 use crate::node::Node;
-use crate::shards::{Location, Placed, Protection, Protector, fetch_whole, incarnations_of};
+use crate::shards::{
+    Discards, Location, Placed, Protection, Protector, fetch_whole, incarnations_of,
+};
 
 /// After this long, what has been done is published, and the leader hands out the rest again.
 const STEP_TIME: Duration = Duration::from_secs(2);
@@ -66,7 +68,9 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
         .prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
         .unwrap_or(node.config.node);
-    let protector = Protector { node, job: job.id(), payer, protection, near, shun: &goal.shun };
+    let (job, shun, discards) = (job.id(), &goal.shun, &Discards::default());
+    let protector =
+        Protector { node, job, payer, protection, near, shun, discards, is_needed: &|_, _| false };
     match goal.layout {
         Some(layout) => protector.recut(placed, layout, &bytes).await,
         None => protector.protect(placed, &bytes).await,

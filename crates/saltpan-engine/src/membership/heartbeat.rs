@@ -106,6 +106,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             membership: membership.changed,
             topped_up_for: node.open_writes.topped_up_for(&membership),
             coding: node.config.coding(),
+            most_extent_bytes: node.config.most_extent_bytes(),
             flash_latency: node.store.latency(),
             tasks_wanted: tasks.wanted(),
             tasks_done: tasks_done.clone(),
@@ -123,8 +124,11 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
         if let Some(membership) = reply.membership {
             node.roster.update(membership);
         }
+        if let Some(bytes) = reply.most_extent_bytes {
+            node.roster.set_most_extent_bytes(bytes);
+        }
         if node.config.avoids_slow_disks {
-            node.roster.slow_disks.update(reply.slow_disks, node.host.now());
+            node.roster.slow_disks.update(reply.slow_disks, reply.stalled_disks, node.host.now());
         }
         publish_flash_health(node);
         maintenance::delete_in_background(node, reply.garbage);

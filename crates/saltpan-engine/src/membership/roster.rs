@@ -20,6 +20,8 @@ const SUSPECT_FOR: Duration = Duration::from_secs(3);
 const FULL_FOR: Duration = Duration::from_secs(60);
 /// From here on, an array might no longer be rewritten if its stripes took more flash than they need.
 const SHORT_OF_FLASH_PERCENT: u8 = 33;
+/// From here on, a slow disk that was given up is tried again.
+const RETRY_SLOW_DISKS_PERCENT: u8 = 60;
 
 pub(crate) struct Roster {
     membership: watch::Sender<Arc<Membership>>,
@@ -28,6 +30,7 @@ pub(crate) struct Roster {
     /// With the version of the membership that they were laid out for.
     rings: Mutex<(Version, Arc<Rings>)>,
     placements: AtomicU64,
+    most_extent_bytes: AtomicU64,
     pub slow_disks: SlowDisks,
 }
 
@@ -47,6 +50,7 @@ impl Roster {
             peers: Mutex::default(),
             rings: Mutex::default(),
             placements: AtomicU64::new(0),
+            most_extent_bytes: AtomicU64::new(u64::MAX),
             slow_disks: SlowDisks::default(),
         }
     }
@@ -78,6 +82,15 @@ impl Roster {
     /// Counts this node's placements, so that they take the rings in turn.
     pub fn next_turn(&self) -> u64 {
         self.placements.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// The largest extent that every node could repair.
+    pub fn most_extent_bytes(&self) -> u64 {
+        self.most_extent_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn set_most_extent_bytes(&self, bytes: u64) {
+        self.most_extent_bytes.store(bytes, Ordering::Relaxed);
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<Membership>> {
@@ -151,12 +164,26 @@ impl Roster {
         self.peers.lock().iter().filter(has_failed).map(|(&id, _)| id).collect()
     }
 
+    /// The [`Self::failing`] nodes, less the slow disks that stripes cannot afford to go without: the
+    /// others would fill up while those stood half empty.
+    pub fn given_up(&self, now: Duration) -> BTreeSet<NodeId> {
+        let mut failing = self.failing(now);
+        if !failing.is_empty() && self.has_peer_as_full_as(RETRY_SLOW_DISKS_PERCENT) {
+            failing.retain(|&id| !self.slow_disks.may_retry(id) || self.is_unreachable(id, now));
+        }
+        failing
+    }
+
+    fn has_peer_as_full_as(&self, percent: u8) -> bool {
+        self.peers.lock().values().any(|peer| peer.load.full_percent >= percent)
+    }
+
     fn load(&self, node: NodeId) -> Load {
         self.peers.lock().get(&node).map(|peer| peer.load).unwrap_or_default()
     }
 
     pub fn is_short_of_flash(&self) -> bool {
-        self.peers.lock().values().any(|peer| peer.load.full_percent >= SHORT_OF_FLASH_PERCENT)
+        self.has_peer_as_full_as(SHORT_OF_FLASH_PERCENT)
     }
 
     /// Notes that a holder has taken a shard.

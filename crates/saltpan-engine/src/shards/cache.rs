@@ -106,6 +106,14 @@ impl ShardCache {
             .for_each(|(_, it)| self.delete(it));
     }
 
+    /// Removes a cached shard that is damaged, with the others of its extent. Nothing repairs them.
+    pub fn remove_damaged(&self, key: ShardKey) {
+        if self.owns(&key) {
+            self.entries.lock().remove(&key.name.extent).into_iter().for_each(|it| self.delete(it));
+            self.store.delete(key);
+        }
+    }
+
     /// Removes what has been left without its own shard, as when a file was lost, and what has come
     /// back from an earlier process. `keys` is all that the store has.
     pub fn reconcile(&self, keys: &BTreeSet<ShardKey>) {

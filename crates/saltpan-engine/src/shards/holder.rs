@@ -49,7 +49,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
         },
         Request::Discard { key } => {
             node.delete_shard(key);
-            return Ok(Message::default());
+            Reply::Discarded
         }
         Request::Report => Reply::Report(status::own_report(node)),
         Request::Jobs(query) => {

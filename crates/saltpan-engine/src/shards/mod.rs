@@ -5,6 +5,7 @@ pub(crate) mod cache;
 pub(crate) mod cache_policy;
 mod coding;
 mod compressor;
+mod discards;
 mod encoded;
 mod extent_buffer;
 mod fetch;
@@ -29,6 +30,7 @@ mod stored;
 
 pub(crate) use batch::{Batch, Route};
 pub(crate) use compressor::Compressor;
+pub(crate) use discards::Discards;
 pub use encoded::Encoded;
 pub(crate) use extent_buffer::{ExtentBuffer, Limits};
 pub(crate) use fetch::{FetchError, fetch, fetch_for, fetch_whole};

@@ -50,7 +50,7 @@ pub(super) enum Request {
     Confirm { key: ShardKey },
     /// Answered by `Parts` or `Failed`; with `sharing`, perhaps by `Referred`.
     Read { parts: Vec<ShardPart>, sharing: Option<Sharing> },
-    /// From the transaction that placed it, and that will never publish it.
+    /// From the job that placed it, and that will never publish it. Answered by `Discarded`.
     Discard { key: ShardKey },
     /// Answered by `Report`.
     Report,
@@ -80,6 +80,7 @@ pub(super) enum Reply {
     Jobs(Vec<JobRecord>),
     Failed(Failure),
     Issued(Issued),
+    Discarded,
 }
 
 /// Why a holder is of no use just now.
@@ -252,6 +253,15 @@ pub(crate) fn discard(node: &Node, holder: NodeId, key: ShardKey) {
     } else if let Some(address) = node.roster.address(holder) {
         node.network.send(&address, Service::Engine, Message::new(&Request::Discard { key }));
     }
+}
+
+/// As [`discard`]. Once it has succeeded, the shard may be put there again.
+pub(super) async fn discard_and_wait(
+    node: &Node,
+    holder: NodeId,
+    key: ShardKey,
+) -> Result<(), Failure> {
+    call(node, holder, Lane::Urgent, Message::new(&Request::Discard { key })).await.map(drop)
 }
 
 /// What a node says of itself.

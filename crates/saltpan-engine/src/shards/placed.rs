@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Membership, NodeState};
-use saltpan_proto::{Extent, ExtentId, Incarnation, Layout, NodeId};
+use saltpan_proto::{Extent, ExtentId, Incarnation, Layout, NodeId, ShardKey};
 use serde::{Deserialize, Serialize};
 
 use super::stored::Stored;
@@ -41,6 +41,10 @@ impl Placed {
             .iter()
             .zip(&self.incarnations)
             .filter_map(|(holder, incarnation)| Some(((*holder)?.node, (*incarnation)?)))
+    }
+
+    pub fn lists(&self, holder: NodeId, key: ShardKey) -> bool {
+        self.extent.shards().any(|shard| shard == (holder, key))
     }
 
     pub fn is_full(&self) -> bool {

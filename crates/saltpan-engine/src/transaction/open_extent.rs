@@ -26,8 +26,9 @@ use crate::budget::Reservation;
 use crate::node::Node;
 use crate::shards::peer::Failure;
 use crate::shards::{
-    Compressor, Encoded, ExtentBuffer, FetchError, Limits, Location, Placed, Protection, Protector,
-    Route, ShardUse, Stored, admit, fetch, fetch_whole, finish, peer, planned_extent_bytes,
+    Compressor, Discards, Encoded, ExtentBuffer, FetchError, Limits, Location, Placed, Protection,
+    Protector, Route, ShardUse, Stored, admit, fetch, fetch_whole, finish, peer,
+    planned_extent_bytes,
 };
 use crate::throughput::Sending;
 
@@ -45,6 +46,7 @@ pub(super) struct OpenExtent {
     stage: Mutex<Stage>,
     /// The commit and the background top-up take turns.
     repairing: tokio::sync::Mutex<()>,
+    discards: Discards,
 }
 
 enum Stage {
@@ -98,6 +100,7 @@ impl OpenExtent {
             txn: txn.clone(),
             stage,
             repairing: <_>::default(),
+            discards: Discards::default(),
         });
         node.host.spawn(seal_when_idle(Arc::downgrade(&extent), capacity, planned));
         extent
@@ -222,12 +225,19 @@ impl OpenExtent {
         }
         let (payer, protection) = (self.txn.payer, self.protection);
         let near = node.config.node;
-        let protector = Protector { node, job, payer, protection, near, shun };
+        let (discards, is_needed) = (&self.discards, &|holder, key| self.needs(holder, key));
+        let protector = Protector { node, job, payer, protection, near, shun, discards, is_needed };
         node.count("extents_placed", 1);
         let sending = (protection == Protection::Saved).then(|| node.throughput.start(bytes.len()));
         let placed = node.timed("extent_place_us", protector.protect(placed, &bytes)).await?;
         sending.flatten().into_iter().for_each(Sending::finish);
         Ok(placed)
+    }
+
+    /// Whether a shard is one of its present ones, or may be in a record. Records are made only once
+    /// the transaction has ended, and only of extents that are placed.
+    fn needs(&self, holder: NodeId, key: ShardKey) -> bool {
+        self.placed().is_some_and(|it| it.lists(holder, key) || self.txn.check_open().is_err())
     }
 
     /// A temporary goes straight to this node's flash, unknown to the directory.
@@ -317,7 +327,11 @@ impl OpenExtent {
             node.count("topped_up_bytes", placed.extent.len);
         }
         location.update(placed.extent.clone());
+        let before = self.placed().map(|it| Vec::from_iter(it.extent.shards()));
         *self.stage.lock() = Stage::Placed(placed, location);
+        let mut replaced = before.unwrap_or_default();
+        replaced.retain(|&(holder, key)| node.roster.is_up(holder) && !self.needs(holder, key));
+        self.discards.discard(node, replaced).await;
         Ok(())
     }
 

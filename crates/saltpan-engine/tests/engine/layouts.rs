@@ -11,7 +11,7 @@ use saltpan_proto::{Intent, NodeId, Result};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
-use crate::pool::{Node, Pool, begin, create, operator, read};
+use crate::pool::{Node, Pool, begin, create, operator, read, total};
 
 const NODES: usize = 8;
 const SHARD_BYTES: usize = 8 << 10;
@@ -65,10 +65,6 @@ async fn sweeps_seen(node: &Node) -> Vec<usize> {
 
 async fn status(node: &Node) -> DirectoryStatus {
     node.engine.status().await.directory.unwrap()
-}
-
-fn total(nodes: &[Node], counter: &'static str) -> u64 {
-    nodes.iter().map(|node| node.engine.host().metrics().counter(counter).get()).sum()
 }
 
 #[test]

@@ -10,7 +10,7 @@ use saltpan_proto::{Intent, NodeId};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
-use crate::pool::{Node, Pool, begin, create, operator, read};
+use crate::pool::{Node, Pool, begin, create, operator, read, total};
 
 const SLAB_BYTES: usize = 900 << 10;
 const WITHIN: Duration = Duration::from_secs(9);
@@ -217,4 +217,28 @@ fn slow_writers_that_share_the_outbox_still_have_their_data_coded() {
             assert!(read(&reader.unwrap()).await.unwrap() == row.repeat(writers));
         });
     }
+}
+
+/// The directory is the first to know of the third node, so it turns the first record down.
+#[test]
+fn a_commit_whose_node_has_not_heard_of_the_third_node_is_topped_up() {
+    let topped_up = (0..4).map(|seed| {
+        World::run(seed, async |world| {
+            let (mut pool, nodes) = Pool::found(world, 2, |config| config).await;
+            let engine = &nodes[0].engine;
+            create(engine, SLAB_BYTES).await;
+            let txn = write(engine, 0).await;
+            wait_s(1).await;
+            let number = pool.add_machine();
+            let third = pool.start(number).await;
+            while nodes[1].engine.status().await.directory.unwrap().held_bytes.len() < 3 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            txn.commit(WITHIN).await.unwrap();
+            assert_eq!(third.store.shard_count(), 1, "the third node has no copy");
+            assert_eq!(engine.status().await.directory.unwrap().under_protected_bytes, 0);
+            total(&nodes, "commits_topped_up")
+        })
+    });
+    assert!(topped_up.sum::<u64>() > 0, "the writer always heard of the third node first");
 }

@@ -65,6 +65,8 @@ pub struct Heartbeat {
     pub topped_up_for: Version,
     /// How it cuts extents.
     pub coding: Coding,
+    /// The largest extent, as stored, that it can spare the memory to repair.
+    pub most_extent_bytes: u64,
     /// How long its disk takes for a call.
     pub flash_latency: Duration,
     /// How many more tasks it would take now.
@@ -89,6 +91,11 @@ pub struct HeartbeatReply {
     pub garbage: Vec<Garbage>,
     /// The nodes whose disks are far slower than the others', and should be avoided.
     pub slow_disks: Vec<NodeId>,
+    /// Those of them that are too slow to wait for, even when flash is short.
+    pub stalled_disks: Vec<NodeId>,
+    /// The least of the nodes' [`Heartbeat::most_extent_bytes`], once all have said. No new extent
+    /// may be larger.
+    pub most_extent_bytes: Option<u64>,
     /// Background work, each with a number.
     pub tasks: Vec<(u64, Task)>,
 }
@@ -110,6 +117,16 @@ pub enum Task {
     /// Give these extents, which are of one series and on one set, exactly this layout, with each holder in a failure
     /// domain of its own. Take their shards off `vacate`, and place none on `shun`. This is spreading and widening.
     Recut { extents: Vec<Extent>, layout: Layout, vacate: Vec<NodeId>, shun: Vec<NodeId> },
+}
+
+impl Task {
+    /// The stored size of the largest extent that it moves.
+    pub fn extent_bytes(&self) -> u64 {
+        let (Self::Reprotect { extents, .. } | Self::Recut { extents, .. }) = self else {
+            return 0;
+        };
+        extents.iter().map(Extent::stored_len).max().unwrap_or(0)
+    }
 }
 
 /// Which entries of a window's map a compaction rewrites.

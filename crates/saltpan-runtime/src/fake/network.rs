@@ -222,7 +222,9 @@ impl Parcel {
             let Some(handler) = to.handlers.lock().get(&service).cloned() else { return };
             let answering = handler.handle(message);
             drop(behind);
-            let answer = answering.await;
+            let mut answer = answering.await;
+            // As on a wire, the sender's memory is free once it is sent, whatever the receiver keeps.
+            answer.body = bytes::Bytes::copy_from_slice(&answer.body);
             if let Some(reply) = reply {
                 let _ = reply.send(answer);
             }

@@ -26,6 +26,12 @@ const LAG_PERCENT: u64 = 150;
 const NARROW_BELOW_PERCENT: u8 = 60;
 /// A copyset with a member this much fuller than another node's gives way to the other.
 const FULLNESS_MARGIN_PERCENT: u8 = 10;
+/// In a small pool, a holder that is this full gives way to a node
+const RELIEVE_FROM_PERCENT: u8 = 33;
+/// that is this much emptier,
+const RELIEF_MARGIN_PERCENT: u8 = 4;
+/// except in one of this many placements: a writer learns how full a node is only by writing to it.
+const PLACEMENTS_PER_LOOK: u64 = 13;
 
 /// What an extent must survive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,11 +181,32 @@ impl Candidates<'_> {
         let other = *after.iter().chain(before).find(|&&id| self.is_eligible(id)).unwrap_or(&near);
         let away = self.fill_from_ring(kept, other, (visit >> 32) % RINGS)?;
         let fullness = |set: &[NodeId]| self.worst(set, |load| load.full_percent);
-        Some(if fullness(&home) > fullness(&away).saturating_add(FULLNESS_MARGIN_PERCENT) {
-            away
-        } else {
-            home
-        })
+        let goes_away = fullness(&home) > fullness(&away).saturating_add(FULLNESS_MARGIN_PERCENT);
+        Some(self.relieve(if goes_away { away } else { home }, kept))
+    }
+
+    /// Replaces the fullest new holders. On a short ring the copysets overlap, and the nodes that are in
+    /// most of them would fill up first. In a large pool this would make too many sets.
+    fn relieve(&self, mut set: Vec<NodeId>, kept: &[Option<NodeId>]) -> Vec<NodeId> {
+        let percent = |id: NodeId| (self.load)(id).full_percent;
+        if self.rings.members().len() >= 3 * set.len()
+            || self.turn.is_multiple_of(PLACEMENTS_PER_LOOK)
+        {
+            return set;
+        }
+        let is_full = |&at: &usize| kept[at].is_none() && percent(set[at]) >= RELIEVE_FROM_PERCENT;
+        let mut full: Vec<_> = (0..set.len()).filter(is_full).collect();
+        full.sort_by_cached_key(|&at| Reverse(percent(set[at])));
+        for at in full {
+            let taken = self.domains_of(set.iter().copied().filter(|&id| id != set[at]));
+            let by_domain = self.has_enough_domains();
+            let free = (self.members())
+                .filter(|&id| self.is_eligible(id) && !taken.contains(&self.domain(id, by_domain)));
+            let emptier =
+                free.filter(|&id| percent(id) + RELIEF_MARGIN_PERCENT <= percent(set[at]));
+            set[at] = emptier.min_by_key(|&id| percent(id)).unwrap_or(set[at]);
+        }
+        set
     }
 
     /// As [`Self::fill`], but each new holder need only be in a domain that has the fewest so far. They

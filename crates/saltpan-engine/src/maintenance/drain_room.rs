@@ -1,0 +1,129 @@
+//! Whether the other nodes have room for a drain. It is worked out extent by extent, since a stripe
+//! that has too few failure domains left is cut narrower, which takes more flash on each of them.
+//!
+//! The node that is asked does this, because the directory has no time for a pass over all the data.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::directory::{Answer, Membership, NodeState, Query};
+use saltpan_proto::{
+    Error, ExtentRef, Layout, MAX_DRAIN_FILL_PERCENT, NodeId, Result, SeriesId, TOLERATED_LOSSES,
+};
+use tokio::task::yield_now;
+
+use crate::calls::unpack;
+use crate::node::Node;
+
+const SERIES_PER_QUERY: usize = 4096;
+
+/// Fails with `NoSpace` if the data would fit only by filling some node beyond the limit.
+pub(crate) async fn check(node: &Node, drained: NodeId) -> Result<()> {
+    let membership = unpack!(node.ask(Query::Membership).await?, Answer::Membership(it) => it)?;
+    let held = unpack!(node.ask(Query::Status).await?, Answer::Status(it) => it.held_bytes)?;
+    let mut plan = Plan::new(&membership, &held, drained);
+    let is_draining =
+        membership.members.get(&drained).is_some_and(|it| it.state == NodeState::Draining);
+    // The directory itself turns down a drain that leaves too few nodes.
+    if is_draining || held.get(&drained).is_none_or(|&it| it == 0) || plan.has_too_few_domains() {
+        return Ok(());
+    }
+    let mut ids = BTreeSet::new();
+    for &leaving in held.keys().filter(|id| !plan.takers.contains_key(id)) {
+        ids.extend(series_on(node, leaving).await?);
+    }
+    let mut ids = &Vec::from_iter(ids)[..];
+    while !ids.is_empty() {
+        let query = Query::Series(ids[..ids.len().min(SERIES_PER_QUERY)].to_vec());
+        let found = unpack!(node.ask(query).await?, Answer::Series(it) if !it.is_empty() => it)?;
+        ids = ids.get(found.len()..).unwrap_or_default();
+        for series in found.into_iter().flatten() {
+            if !series.extents().all(|extent| plan.place(&extent)) {
+                return Err(Error::NoSpace(format!(
+                    "draining node {drained} would leave other nodes over {MAX_DRAIN_FILL_PERCENT}% \
+                     full, since fewer nodes need more flash for the same data; add a node or delete \
+                     arrays first"
+                )));
+            }
+            yield_now().await;
+        }
+    }
+    Ok(())
+}
+
+async fn series_on(node: &Node, holder: NodeId) -> Result<Vec<SeriesId>> {
+    let (mut ids, mut after) = (Vec::new(), None);
+    loop {
+        let answer = node.ask(Query::Holdings { node: holder, after }).await?;
+        let keys = unpack!(answer, Answer::Holdings(keys) => keys)?;
+        let Some(&last) = keys.last() else { return Ok(ids) };
+        after = Some(last);
+        ids.extend(keys.iter().map(|key| key.series));
+    }
+}
+
+/// The nodes that stay, as they would be after the moves so far.
+struct Plan {
+    takers: BTreeMap<NodeId, Taker>,
+}
+
+struct Taker {
+    /// The first node of its failure domain, or itself in a pool of under three.
+    domain: NodeId,
+    /// Negative if it is over the limit.
+    room_bytes: i128,
+}
+
+impl Plan {
+    fn new(membership: &Membership, held: &BTreeMap<NodeId, u64>, drained: NodeId) -> Self {
+        let members = membership.members.iter();
+        let up = members.filter(|&(&id, it)| id != drained && it.state == NodeState::Up);
+        let domains: BTreeMap<_, _> = up.clone().rev().map(|(&id, it)| (&it.domain, id)).collect();
+        let by_domain = domains.len() > TOLERATED_LOSSES.into();
+        let takers = up.map(|(&id, member)| {
+            let limit_bytes = u128::from(member.capacity_bytes) * MAX_DRAIN_FILL_PERCENT / 100;
+            let room_bytes = limit_bytes as i128 - i128::from(held.get(&id).copied().unwrap_or(0));
+            (id, Taker { domain: if by_domain { domains[&member.domain] } else { id }, room_bytes })
+        });
+        Self { takers: takers.collect() }
+    }
+
+    fn has_too_few_domains(&self) -> bool {
+        self.takers.len() <= TOLERATED_LOSSES.into()
+    }
+
+    /// Does what repair would: keeps the layout if it can, and else takes the widest that fits.
+    fn place(&mut self, extent: &ExtentRef) -> bool {
+        let (layout, shard_bytes) = (extent.set.layout, extent.shard_bytes());
+        let kept: Vec<_> = extent.set.nodes().filter(|id| self.takers.contains_key(id)).collect();
+        if self.add(layout.width() - kept.len(), shard_bytes, &kept) {
+            return true;
+        }
+        self.change_room(&kept, shard_bytes.into());
+        let mut narrower = (1..layout.data).rev().map(|data| Layout { data, ..layout });
+        narrower.any(|it| self.add(it.width(), it.shard_bytes(extent.stored_len()), &[]))
+    }
+
+    /// Puts shards on the roomiest nodes of `count` domains other than those of `kept`, if they fit.
+    fn add(&mut self, count: usize, shard_bytes: u64, kept: &[NodeId]) -> bool {
+        let mut taken: Vec<_> = kept.iter().map(|id| self.takers[id].domain).collect();
+        let mut chosen = Vec::new();
+        while chosen.len() < count {
+            let roomiest = (self.takers.iter())
+                .filter(|(_, it)| {
+                    it.room_bytes >= shard_bytes.into() && !taken.contains(&it.domain)
+                })
+                .max_by_key(|(_, it)| it.room_bytes);
+            let Some((&id, taker)) = roomiest else { return false };
+            taken.push(taker.domain);
+            chosen.push(id);
+        }
+        self.change_room(&chosen, -i128::from(shard_bytes));
+        true
+    }
+
+    fn change_room(&mut self, nodes: &[NodeId], bytes: i128) {
+        for &id in nodes {
+            self.takers.entry(id).and_modify(|it| it.room_bytes += bytes);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+# K9: one slow disk made a pool that was 40% full refuse a rewrite
+
+**How it showed.** With one of eight disks at 0.75 s, seven nodes filled up, and the slow one stayed at 39%.
+
+**Cause.** Stripes [wait for a slow disk](short-of-flash.md) when flash is short. But one call or store that took 6 s gave the disk up for as long as it stayed slow. At that latency a shard takes several seconds,
+so it was chance whether one did, and the first test of this often passed.
+
+**Fix.** Once another node is 60% full, new stripes try a disk that was given up again. They do not while a store or an end call is running out of time, or while the disk takes over 2.5 s a call, which the leader now says.
+Such a disk cannot take a shard in time, so the pool then has the room of the other nodes, as if it were down.
+
+**Tests.** `test_room.py::one_slow_disk_does_not_make_a_pool_that_is_40_percent_full_refuse_a_rewrite`, and `engine::a_slow_disk_that_has_stalled_once_is_used_again_before_the_others_are_full`, which makes the stall certain.
+
+**Cost.** One more field in heartbeats' replies. In a pool of up to eight nodes that is over 60% full, large writes go at the slow disk's pace. An end call that has many rounds of stores left can wait for it
+more than once, and be refused for time.
