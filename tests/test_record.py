@@ -12,10 +12,12 @@ _ROLES = "cutter=1,reader=1,appender=1,totaller,lodger=1,housekeeper,exporter,fo
 def test_a_record_of_five_nodes_that_lose_their_disks_keeps_the_promises():
     command = [sys.executable, "-m", "tests.record", "--nodes", "5", "--seconds", "15"]
     command += ["--roles", _ROLES, "--faults", "pair,kill,restart,wipe,old-disk", "--ballast", "8"]
+    command += ["--first", "view-pause"]
     command += ["--datasets", "days", "--dir", os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")]
     done = subprocess.run(command, cwd=Path(__file__).parents[1], stdout=subprocess.PIPE, text=True)
     print(done.stdout)
     summary = json.loads(done.stdout.splitlines()[-1])
     assert summary["violations"] == {}
+    assert summary["checked"]["36"], "a view was read after a pause of its node"
     # Also that there were reads to check.
     assert done.returncode == 0

@@ -59,6 +59,7 @@ def main():
         help="none, or only these: "
         + ", ".join(dict.fromkeys(Operator.EPISODES + Operator.SINGLE)),
     )
+    option("--first", metavar="FAULT", help="one more fault, before the others and their time")
     option(
         "--datasets",
         default="days,casts",

@@ -256,9 +256,12 @@ class Client:
         with ThreadPoolExecutor(max(1, len(boxes))) as threads:
             list(threads.map(rank, boxes))
 
-    def saltpan(self, *words):
+    def command(self, *words):
         env = os.environ | {"SALTPAN_SOCKET": f"{self.dir}/run/node-{self.any_node()}.sock"}
-        return subprocess.run([COMMAND, *words], env=env, capture_output=True, text=True).stdout
+        return subprocess.run([COMMAND, *words], env=env, capture_output=True, text=True)
+
+    def saltpan(self, *words):
+        return self.command(*words).stdout
 
     def outsider(self):
         """A node without a vote, which has to ask others for maps."""

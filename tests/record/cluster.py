@@ -1,5 +1,6 @@
 """The nodes, each a process in a network namespace of its own."""
 
+import collections
 import contextlib
 import itertools
 import json
@@ -19,7 +20,8 @@ def shell(script, *prefix):
 
 
 class Cluster:
-    def __init__(self, args, dir):
+    def __init__(self, args, dir, log):
+        self.log, self.hosts = log, collections.defaultdict(lambda: 2)
         self.dir, self.nodes, self.has_net = dir, list(range(args.nodes)), args.isolated
         self.processes, self.spaces, self.tables = {}, [], itertools.count()
         self.command, room = args.command or COMMAND, range(args.nodes + 2)
@@ -73,7 +75,7 @@ class Cluster:
     def block(self, *directions, verdict="drop"):
         """Each direction is (senders, receivers). Returns what mends it."""
         table = f"ip cut{next(self.tables)}"
-        listed = lambda nodes: "{ " + ", ".join(f"10.0.{n}.2" for n in nodes) + " }"
+        listed = lambda nodes: "{ " + ", ".join(f"10.0.{n}.0/24" for n in nodes) + " }"
         rules = "".join(
             f"ip saddr {listed(a)} ip daddr {listed(b)} {verdict}; " for a, b in directions
         )
@@ -99,9 +101,26 @@ class Cluster:
         os.write(knobs, struct.pack("6q", 0, 0, 0, 0, 0, delay_ms))
         os.close(knobs)
 
-    def set_domain(self, n, domain):
+    def configure(self, n, key, value):
         path = self.dir / f"conf/node-{n}.toml"
-        path.write_text(re.sub("(?m)^domain = .*", f'domain = "{domain}"', path.read_text()))
+        path.write_text(
+            re.sub(f"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", path.read_text())
+        )
+
+    def address(self, n):
+        return f"10.0.{n}.{self.hosts[n]}"
+
+    def move(self, n):
+        """Gives a stopped node's machine a new address. Nothing answers at the old one."""
+        self.hosts[n] += 1
+        script = f"""ip -4 address flush dev eth0; ip address add {self.address(n)}/24 dev eth0
+            ip route replace default via 10.0.{n}.1"""
+        shell(script, "nsenter", "--net", f"--target={self.spaces[n].pid}")
+        self.configure(n, "address", f"{self.address(n)}:7461")
+
+    def set_seeds(self, seeds):
+        for n in self.nodes + self.spares:
+            self.configure(n, "seeds", [f"{self.address(each)}:7461" for each in seeds])
 
     def rebuild(self, n, *options):
         """Returns what `rebuild-directory` says."""
@@ -117,6 +136,7 @@ class Cluster:
         self.signal(signal.SIGKILL, *nodes)
         for n in nodes:
             self.processes.pop(n).wait()
+            self.log(ended=n, t=now())
 
     def run(self, via, *words, timeout=15):
         env = {k: v for k, v in os.environ.items() if not k.startswith("SALTPAN_")}

@@ -1,7 +1,10 @@
 """Episodes in which an operator acts: old disks, rebuilds, drains, racks, and a disk that hangs."""
 
+import contextlib
+import os
 import shutil
 import signal
+import subprocess
 import time
 
 from .cluster import Trouble
@@ -13,9 +16,9 @@ class Operator(Nemesis):
     EPISODES = (
         *Nemesis.EPISODES,
         *("early-disk", "stray-rebuild", "late-rebuild", "drain-pause", "rack", "hung-voter"),
-        "reboot",
+        *("reboot", "view-pause", "slow-leader", "tight-drain", "move-some", "move-all"),
     )
-    BEYOND = (*Nemesis.BEYOND, "early-disk", "late-rebuild", "hung-voter")
+    BEYOND = (*Nemesis.BEYOND, "early-disk", "late-rebuild", "hung-voter", "move-all")
 
     def harm(self, kind, *nodes):
         self.harms += [{"kind": kind, "node": n, "t": now()} for n in nodes]
@@ -98,7 +101,7 @@ class Operator(Nemesis):
             return self.pair()
         rack = self.draw.sample(cluster.nodes, 3)
         for n in rack:
-            cluster.set_domain(n, "rack")
+            cluster.configure(n, "domain", "rack")
             self.strike("restart", n)
             time.sleep(1)
             self.await_protection()
@@ -114,7 +117,7 @@ class Operator(Nemesis):
         if lost := {name for name, _ in status["lost"] if "scratch" not in name}:
             self.log(trouble=71, text=f"a protected pool lost {lost} with rack {rack}", t=now())
         for n in rack:
-            cluster.set_domain(n, f"node-{n}")
+            cluster.configure(n, "domain", f"node-{n}")
         cluster.start(*rack)
 
     def reboot(self):
@@ -146,3 +149,79 @@ class Operator(Nemesis):
                 text = f"no commit for 30 s after {self.harms}: {done and done.stderr[-300:]}"
                 return self.log(trouble=60, text=text, t=now())
             time.sleep(0.5)
+
+    def view_pause(self):
+        """A node loses its lease under a view whose version has been replaced, and comes back."""
+        sleeper, sign = self.crew.one("sleeper"), self.cluster.dir / "asleep"
+        deadline = now() + RECOVERY_S
+        while not sign.is_symlink():
+            if now() > deadline or sleeper.poll() is not None:
+                raise Trouble(60, "a whole pool gave the sleeper no view")
+            time.sleep(0.05)
+        self.strike("pause", int(os.readlink(sign)))
+        time.sleep(7)
+        self.mend()
+        self.await_protection()
+        sign.unlink()
+        with contextlib.suppress(subprocess.TimeoutExpired):  # Then it counts as hung at the end.
+            sleeper.wait(RECOVERY_S)
+
+    def slow_leader(self):
+        """The leader's disk is slow, but never hangs. See also the role `renamer`."""
+        n = self.aim("leader")
+        self.harm("slow-disk", n)
+        self.cluster.delay_disk(n, self.draw.choice([150, 150, 190]))
+        self.menders.append(lambda: self.cluster.delay_disk(n, 0))
+        time.sleep(20)
+
+    def tight_drain(self):
+        """A drain ends or is turned down, and does not fill the others.
+
+        On flash that is too tight: `--nodes 5 --flash 128MiB --ballast 250 --roles weigher`.
+        """
+        cluster, n = self.cluster, self.aim("any")
+        self.harm("drain", n)
+        self.menders.append(lambda: self.undrain(n))
+        before = self.fullest(n)
+        done = cluster.run(self.aim("any"), "drain", n, timeout=RECOVERY_S)
+        after = self.fullest(n)
+        self.log(drain=n, said=done and done.stderr[-300:], full=[before, after], t=now())
+        if not done:
+            self.log(trouble=64, text=f"drain {n} neither ended nor failed", t=now())
+        elif done.returncode and before < 0.5:
+            self.log(trouble=64, text=f"drain {n} failed: {done.stderr[-300:]}", t=now())
+        elif after > max(before, 0.9):
+            self.log(trouble=64, text=f"drain {n} left a node {after:.0%} full", t=now())
+
+    def fullest(self, but):
+        others = [n for n in self.cluster.nodes if n != but]
+        nodes = (self.cluster.status(others[0]) or self.known)["nodes"]
+        return max(
+            n["flash_used_bytes"] / n["flash_capacity_bytes"]
+            for n in nodes
+            if n["id"] != but and n.get("flash_capacity_bytes")
+        )
+
+    def move_some(self):
+        """Two nodes come back at new addresses, of which the running ones are not told."""
+        cluster = self.cluster
+        if not cluster.has_net:
+            return self.pair()
+        for _ in range(2):
+            self.strike("kill", n := self.aim())
+            cluster.move(n)
+        cluster.set_seeds(cluster.nodes)
+        self.hold()
+
+    def move_all(self):
+        """After a power cut every machine has a new address, and the nodes know two of them."""
+        cluster = self.cluster
+        if not cluster.has_net:
+            return self.power_cut()
+        self.cut_power()
+        for n in cluster.nodes:
+            cluster.move(n)
+        cluster.set_seeds(self.draw.sample(cluster.nodes, 2))
+        cluster.start(*cluster.nodes)
+        self.await_protection()
+        cluster.set_seeds(cluster.nodes)

@@ -16,7 +16,7 @@ from .client import COMMAND
 from .cluster import Cluster, Trouble
 from .log import Log, now
 from .operations import Operator
-from .roles import ROLES
+from .roles import OTHER_USERS, ROLES
 
 HANG_S = 150
 
@@ -30,10 +30,9 @@ class Crew:
         self.roles = dict(ROLES)
         if args.roles:
             asked = [each.partition("=") for each in args.roles.split(",")]
-            self.roles = {role: int(count or ROLES[role]) for role, _, count in asked}
+            self.roles = {role: int(count or ROLES[role] or 1) for role, _, count in asked}
         if os.environ.get("RECORD_CHECK_ONE_USER"):
-            self.roles.pop("spy", None)
-            self.roles.pop("squatter", None)
+            self.roles = {role: n for role, n in self.roles.items() if role not in OTHER_USERS}
         threading.Thread(target=self.watch, daemon=True).start()
 
     def spawn(self, role, number):
@@ -56,7 +55,7 @@ class Crew:
             home = random.Random(f"{self.args.seed} {role} {number}").randrange(self.args.nodes)
             env |= {"SALTPAN_HEAP": "0", "SALTPAN_SOCKET": f"{self.dir}/run/node-{home}.sock"}
             prefix = [COMMAND, "exec", "--"]
-            self.log(spills=life, t=now())
+            self.log(spills=life, node=home, t=now())
         with open(self.dir / "log" / f"client-{life}.log", "w") as log:
             command = [
                 *prefix,
@@ -78,9 +77,12 @@ class Crew:
                 for number in range(count):
                     self.spawn(role, number)
 
-    def alone(self, role):
+    def one(self, role):
         with self.lock:
-            process = self.spawn(role, 0)
+            return self.spawn(role, 0)
+
+    def alone(self, role):
+        process = self.one(role)
         with contextlib.suppress(subprocess.TimeoutExpired):
             if process.wait(300) == 0:
                 return
@@ -98,7 +100,7 @@ class Crew:
                         text = Path(self.dir, "log", f"client-{life}.log").read_text()[-700:]
                         self.log(died=life, role=role, code=process.returncode, t=now(), text=text)
                         if (
-                            role not in ("founder", "auditor")
+                            role not in ("founder", "auditor", "sleeper")
                             and not Path(self.dir, "stop").exists()
                         ):
                             self.spawn(role, number)
@@ -134,7 +136,7 @@ def record(args, dir):
     for part in ("conf", "run", "log", "records", "files"):
         (dir / part).mkdir()
     log = Log(dir, "faults")
-    cluster, crew = Cluster(args, dir), Crew(args, dir, log)
+    cluster, crew = Cluster(args, dir, log), Crew(args, dir, log)
     nemesis = Operator(cluster, crew, log, args)
     threading.Thread(target=watch_machine, args=(dir, log), daemon=True).start()
     try:
@@ -143,6 +145,8 @@ def record(args, dir):
         nemesis.await_protection()
         crew.alone("founder")
         crew.start()
+        if args.first:
+            nemesis.play(args.first)
         deadline = now() + args.seconds
         time.sleep(args.seconds if args.faults == "none" else 5)
         while now() < deadline:

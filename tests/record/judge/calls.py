@@ -6,19 +6,20 @@ import re
 import signal
 
 from ..stamps import TILED
-from .contents import Contents
+from .races import Races
 from .timeline import NOTHING_HAPPENED
 
 BOUND_S = 10.5
 
 
-class Judge(Contents):
+class Judge(Races):
     def __init__(self, record):
         super().__init__(record)
         for step in (self.fates, self.versions, self.catalog, self.sightings, self.contents):
             step()
         for step in (self.appends, self.permissions, self.calls, self.deaths, self.waits):
             step()
+        self.races(), self.room()
 
     def permissions(self):
         chmods = collections.defaultdict(list)
@@ -90,8 +91,10 @@ class Judge(Contents):
                 )
                 is_fine = result not in ("Refused", "Unavailable", "OutcomeUnknown") or is_usual
                 self.expect(is_fine, [65], "another node's restart was noticed", op)
+            if during == ["slow-leader"] and "probe" in op and not is_excused:
+                self.expect(result == "ok", [60], "a slow leader failed a small call", op)
             if "intact" in op:
-                self.expect(op["intact"], [5, 1], "the ballast has changed", op)
+                self.expect(op["intact"], [5, 1], "known bytes have changed", op)
             if "said" in op and (target := by_id.get(op["target"])):
                 fate = {"committed": "yes", "refused": "no"}[op["said"]]
                 is_fine = target.get("staged", target["fate"]) in (fate, "maybe") or not target.get(
@@ -163,10 +166,23 @@ class Judge(Contents):
                 name,
             )
 
-    def was_only_paused(self, op, until):
-        during = [e for e in self.episodes if e["t0"] <= until and op["t0"] <= e["t1"] + 2]
-        kinds = {harm["kind"] for e in during for harm in e["harms"] if harm["node"] == op["node"]}
-        return kinds - {"drain"} == {"pause"} and not any(each["beyond"] for each in during)
+    def has_ended(self, node, t0, t1):
+        """Whether the node's process ended then. That is noted a moment after it happens."""
+        return any(e["ended"] == node and t0 <= e["t"] <= t1 + 1 for e in self.events["ended"])
+
+    def may_die(self, death, views):
+        """Only the end of its own node, lost scratch bytes or the destruction excuse a SIGBUS."""
+        if death["code"] != -signal.SIGBUS or "saltpan: cannot reach" not in death["text"]:
+            return False
+        spans = [(op["node"], op["t0"]) for op in views]
+        spans += [
+            (e["node"], e["t"]) for e in self.events["spills"] if e["spills"] == death["died"]
+        ]
+        if death["role"] == "scratcher" and re.search("cannot reach .*scratch", death["text"]):
+            return any(each["t0"] < death["t"] for each in self.episodes)
+        if spans and death["t"] > self.destroyed:
+            return True
+        return any(self.has_ended(node, t0, death["t"]) for node, t0 in spans)
 
     def deaths(self):
         killed = {each["harmed"] for each in self.events["harmed"] if each["killed"]}
@@ -176,22 +192,11 @@ class Judge(Contents):
                 if op["life"] == death["died"] and op.get("view") and op["t0"] < death["t"]
                 and op.get("dropped" if "lingers" in op else "t1", math.inf) > death["t"] - 1
             ]  # fmt: skip
-            harmed = [op for op in views if self.excused(op["node"], op["t0"], death["t"])]
-            is_fair = death["code"] == -signal.SIGBUS and bool(harmed)
-            is_frail = death["role"] == "scratcher" or death["died"] in self.spilling
-            is_fair |= (
-                is_frail
-                and death["code"] == -signal.SIGBUS
-                and "saltpan: cannot reach" in death["text"]
-            )
             self.figures["programs that died"] += 1
-            if is_fair and not is_frail:
-                is_paused = all(self.was_only_paused(op, death["t"]) for op in harmed)
-                self.expect(not is_paused, [36], "a pause killed a program", views[0], str(death))
             self.expect(
-                is_fair,
-                [37, 60],
-                f"a program died with {death['code']}",
+                self.may_die(death, views),
+                [37, 36, 60],
+                f"a {death['role']} died with {death['code']}",
                 views[0] if views else None,
                 str(death),
             )
@@ -229,13 +234,8 @@ class Judge(Contents):
                 ),
                 None,
             )
-            is_calm = not any(
-                e["t0"] <= op["t1"] and op["t0"] <= e["t1"] + 2 for e in self.episodes
-            )
-            if due and (
-                op["result"] == "ok"
-                or (is_calm and op["t0"] < self.destroyed and not self.starved(op["t0"], op["t1"]))
-            ):
+            is_answer = op["result"] == "ok" or "nothing changed" in op["error"]
+            if due and (is_answer or self.is_calm(op)):
                 self.expect(
                     op.get("woke", 0) > op["since"],
                     [27],

@@ -4,7 +4,9 @@ from .catalog import Catalog
 from .copies import Copies
 from .datasets import Datasets
 from .lasting import Lasting
+from .neighbours import Neighbours
 from .observers import Observers
+from .races import Races
 from .tiles import Tiles
 
 # How many of each a run has.
@@ -29,10 +31,14 @@ ROLES |= {
 }
 ROLES |= {"scratcher": 1, "sluggard": 2, "meddler": 1, "weigher": 1, "nibbler": 1, "raker": 1}
 ROLES |= {"exporter": 1, "totaller": 2, "squatter": 1}
+ROLES |= {"historian": 1, "accountant": 1, "looker": 1, "glutton": 1}
+# These take so much of a pool, or need so much of it left, that they run only if asked for.
+ROLES |= {"hog": 0, "bystander": 0, "columnist": 0, "renamer": 0}
+OTHER_USERS = ["spy", "squatter", "glutton", "hog", "bystander"]
 KILLABLE = ["tiler", "cutter", "sweeper", "appender", "forecaster", "lodger"]
 
 
 def play(dir, role, *numbers):
-    kinds = Catalog, Copies, Datasets, Lasting, Observers, Tiles
+    kinds = Catalog, Copies, Datasets, Lasting, Neighbours, Observers, Races, Tiles
     kind = next(each for each in kinds if hasattr(each, role))
     getattr(kind(dir, role, *numbers), role)()

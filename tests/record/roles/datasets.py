@@ -110,6 +110,7 @@ class Datasets(Client):
             "scratch",
             "slow",
             "rake",
+            "attic",
         ]:
             create(pool, name, name.split("/")[0])
         ballast = pool.create("ballast", (int(os.environ["RECORD_CHECK_BALLAST"]), 1 << 17), "u8")

@@ -5,6 +5,7 @@ import os
 import re
 import sys
 import time
+from pathlib import Path
 
 from ..client import Client, Handle
 from ..log import now
@@ -117,7 +118,8 @@ class Lasting(Client):
                     finally:
                         os._exit(sys.exc_info()[0] is not None)
                 elif code := os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]):
-                    self.log(died=self.life, role="forked child", code=code, t=now(), text="")
+                    text = Path(self.dir, "log", f"client-{self.life}.log").read_text()[-700:]
+                    self.log(died=self.life, role="forked child", code=code, t=now(), text=text)
 
         while self.running(0.3):
             node, kept, names = self.any_node(), [], draw.sample(TILED, 3)

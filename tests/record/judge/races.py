@@ -1,0 +1,54 @@
+"""Checks the roles that have arrays of their own: see roles/races.py and roles/neighbours.py."""
+
+import collections
+
+from .contents import Contents
+
+
+class Races(Contents):
+    def ended(self, *kinds):
+        return [op for op in self.ops.values() if op["kind"] in kinds and "result" in op]
+
+    def races(self):
+        for op in self.ended("relic"):
+            if "relic" in op:
+                is_whole = op["relic"] == [1] * 4
+                self.expect(is_whole, [45, 43], "a named version showed an unfilled array", op)
+        for op in self.ended("peek"):
+            self.expect("nothing changed" not in op.get("error", ""), [27], "a look missed", op)
+        reads = collections.defaultdict(list)
+        for op in self.ended("ledger"):
+            if op["use"] == "read" and "rows" in op:
+                reads[op["name"]].append(op)
+        for op in self.ended("ledger"):
+            if op["use"] == "update" and op.get("made_at"):
+                earlier = (r for r in reads[op["name"]] if r["read_at"] < op["made_at"])
+                self.expect(
+                    all(r["rows"] <= op["rows"] for r in earlier),
+                    [15],
+                    "an update left out rows that were read before it",
+                    op,
+                )
+
+    def room(self):
+        for op in (op for op in self.ops.values() if "result" in op):
+            if "stored" in op:
+                self.expect(op["stored"] <= op["quota"], [79], "a user is over their quota", op)
+            if "is_blank" in op:
+                self.expect(op["is_blank"], [21, 69], "a write that raised NoSpace is there", op)
+            if "is_full" in op:
+                self.expect(op["result"] != "NoSpace", [69], "no room to read or delete", op)
+        for op in self.ended("bystand"):
+            self.expect(op["result"] != "NoSpace", [79], "a small user was left no room", op)
+            if not self.excused(op["node"], op["t0"], op["t1"]):
+                is_shut_out = op["result"] != "ok" and self.is_calm(op)
+                self.expect(not is_shut_out, [79], "a small user was turned down", op)
+                took = op["t1"] - op["t0"] - self.starved(op["t0"], op["t1"])
+                name = "slowest small user in a whole pool, s"
+                self.figures[name] = max(self.figures[name], round(took * self.is_calm(op), 2))
+        for op in self.ended("hog"):
+            self.figures[f"hog {op['way']} {op['result']}"] += 1
+
+    def is_calm(self, op):
+        is_faulty = any(e["t0"] <= op["t1"] and op["t0"] <= e["t1"] + 2 for e in self.episodes)
+        return not is_faulty and op["t0"] < self.destroyed and not self.starved(op["t0"], op["t1"])
