@@ -21,7 +21,7 @@ def shell(script, *prefix):
 
 class Cluster:
     def __init__(self, args, dir, log):
-        self.log, self.hosts = log, collections.defaultdict(lambda: 2)
+        self.log, self.ending, self.hosts = log, {}, collections.defaultdict(lambda: 2)
         self.dir, self.nodes, self.has_net = dir, list(range(args.nodes)), args.isolated
         self.processes, self.spaces, self.tables = {}, [], itertools.count()
         self.command, room = args.command or COMMAND, range(args.nodes + 2)
@@ -130,13 +130,15 @@ class Cluster:
 
     def signal(self, number, *nodes):
         for n in nodes:
+            if number in (signal.SIGKILL, signal.SIGTERM):
+                self.ending.setdefault(n, now())
             self.processes[n].send_signal(number)
 
     def kill(self, *nodes):
         self.signal(signal.SIGKILL, *nodes)
         for n in nodes:
             self.processes.pop(n).wait()
-            self.log(ended=n, t=now())
+            self.log(ended=n, t0=self.ending.pop(n), t1=now())
 
     def run(self, via, *words, timeout=15):
         env = {k: v for k, v in os.environ.items() if not k.startswith("SALTPAN_")}

@@ -75,7 +75,7 @@ class Nemesis:
                     text=f"node {n} ended by itself with {process.returncode}: {tail}",
                     t=now(),
                 )
-                self.log(ended=n, t=now())
+                self.log(ended=n, t0=now() - 30, t1=now())
                 self.harms.append({"kind": "died", "node": n, "t": now() - 30})
                 self.cluster.start(n)
 

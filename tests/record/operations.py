@@ -177,7 +177,7 @@ class Operator(Nemesis):
     def tight_drain(self):
         """A drain ends or is turned down, and does not fill the others.
 
-        On flash that is too tight: `--nodes 5 --flash 128MiB --ballast 250 --roles weigher`.
+        On flash that is too tight: `--nodes 5 --flash 128MiB --ballast 210 --roles weigher`.
         """
         cluster, n = self.cluster, self.aim("any")
         self.harm("drain", n)

@@ -79,6 +79,11 @@ class Judge(Races):
                     "a snapshot's version is gone",
                     op,
                 )
+            is_outgrown = "now means other rows" in op.get("error", "")
+            if is_outgrown and op["kind"] == "txn":
+                self.expect(
+                    "is_past_end" in op, [16], "an append refused an update of old rows", op
+                )
             during = [e["episode"] for e in self.episodes if e["t0"] <= t1 and t0 <= e["t1"] + 2]
             if (
                 during == ["one-restart"]
@@ -89,6 +94,7 @@ class Judge(Races):
                 is_usual = re.search(
                     "batch|locks|deleted|no version|their share", op.get("error", "")
                 )
+                is_usual = is_usual or (is_outgrown and "is_past_end" in op)
                 is_fine = result not in ("Refused", "Unavailable", "OutcomeUnknown") or is_usual
                 self.expect(is_fine, [65], "another node's restart was noticed", op)
             if during == ["slow-leader"] and "probe" in op and not is_excused:
@@ -167,12 +173,13 @@ class Judge(Races):
             )
 
     def has_ended(self, node, t0, t1):
-        """Whether the node's process ended then. That is noted a moment after it happens."""
-        return any(e["ended"] == node and t0 <= e["t"] <= t1 + 1 for e in self.events["ended"])
+        ends = (each for each in self.events["ended"] if each["ended"] == node)
+        return any(each["t0"] <= t1 and t0 <= each["t1"] for each in ends)
 
     def may_die(self, death, views):
         """Only the end of its own node, lost scratch bytes or the destruction excuse a SIGBUS."""
-        if death["code"] != -signal.SIGBUS or "saltpan: cannot reach" not in death["text"]:
+        words = "cannot reach" + "|a forked child will die" * (death["role"] == "forked child")
+        if death["code"] != -signal.SIGBUS or not re.search(words, death["text"]):
             return False
         spans = [(op["node"], op["t0"]) for op in views]
         spans += [

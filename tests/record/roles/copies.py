@@ -67,7 +67,13 @@ class Watched:
         return getattr(self.pool, name)
 
     def snapshot(self, name):
-        fixed = self.pool.snapshot(name)
+        return self.watch(name, self.pool.snapshot(name))
+
+    def _snapshot_to_read(self, name, *more):
+        fixed, owners = self.pool._snapshot_to_read(name, *more)
+        return self.watch(name, fixed), owners
+
+    def watch(self, name, fixed):
         self.note(tb=now(), version=fixed.version)
         self.handles = {n: Handle(fixed[n], n) for n in (f"{name}/u", f"{name}/v") if n in fixed}
         return fixed

@@ -47,16 +47,14 @@ class Races(Client):
                 self.pool(node).open(name)[:] = 1
                 self.pool(node).create_snapshot(label := f"relic-{op['op']}", name)
                 break
-        with ThreadPoolExecutor(1) as thread:
+        with ThreadPoolExecutor(32) as threads:
             while self.running(0.5):
-                restoring, versions = thread.submit(restore), set()
+                restoring, versions = threads.submit(restore), set()
                 with self.call("pin", node := self.any_node()), contextlib.ExitStack() as stack:
-                    while not restoring.done() and len(versions) < 8:
+                    while not restoring.done() and len(versions) < 32:
                         versions.add(stack.enter_context(self.pool(node).batch()).version)
-                        time.sleep(0.005)
                     restoring.result()
-                    for version in sorted(versions):
-                        self.read_at(node, name, version)
+                    list(threads.map(lambda each: self.read_at(node, name, each), versions))
                 restoring.result()
 
     def read_at(self, node, name, version):
