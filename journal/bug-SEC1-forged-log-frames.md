@@ -15,7 +15,7 @@ A file without a MAC is still read, if one of its first two pages says that it i
 both files, one after the other, so a power cut leaves one whole. Generations begin again at 1, and any with a MAC outranks all without. That also frees a log whose counter had been forged.
 One thing cannot be told after the fact: a frame that was planted before the upgrade with the very generation of its file. That first start takes it as the old release would have.
 
-**No pool reaches that conversion yet.** Only the store has it. A node refuses a whole pool of format 3 before it opens the log (REC7, which is open).
+The entries themselves are converted too: see [REC7](bug-REC7-pools-of-format-3.md).
 
 **Elsewhere.** A watermark file is read at its first page alone. A slab's slots are in a table of their own, where no shard ever lies. Neither is searched for records.
 

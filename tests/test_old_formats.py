@@ -4,9 +4,15 @@
 """
 
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
+
+from formats import fill
+from saltpan.housekeeping import truncate
+from saltpan.xarray import write_dataset
+from standins import COMMAND
 
 NODES = 5
 FORMATS = Path(__file__).with_name("formats")
@@ -51,17 +57,42 @@ def test_its_files_are_refused_also_without_the_mark_that_names_their_format(old
     assert {path: after[path] for path in before} == before
 
 
-def test_a_pool_of_format_3_is_refused_untouched(start_pool):
-    stand_ins = unpacked(start_pool, "0.2-format-3.tar.xz")
-    before = flash_of(stand_ins.dir)
-    refusal = stand_ins.command("up", check=False)
-    assert refusal.returncode != 0
-    assert "saltpan backup" in refusal.stderr
-    assert flash_of(stand_ins.dir) == before
-
-
-@pytest.mark.open_bug("REC7", strict=True)
 def test_a_pool_of_format_3_opens_with_its_data(start_pool):
     stand_ins = unpacked(start_pool, "0.2-format-3.tar.xz")
     stand_ins.up()
     assert stand_ins.connect().open("kept")[:].tolist() == list(range(1000))
+
+
+@pytest.mark.parametrize("format", [3, 4])
+def test_a_pool_that_was_killed_at_work_comes_through_and_works_on(start_pool, format):
+    stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
+    stand_ins.up()
+    pool = stand_ins.connect()
+    fill.check(pool)
+    marks = [mark.read_text() for mark in stand_ins.dir.glob("node-*/identity")]
+    assert all("format 5" in mark for mark in marks), "an older release must not open it again"
+
+    pool.open("counts")[:10] = range(1, 11)  # These were locked when it died.
+    write_dataset(fill.days(9, 10), "replaced", append_dim="time", pool=pool)
+    truncate(pool, "replaced", 2, along="time")
+    stand_ins.wait_for_health()
+    stand_ins.kill(0, 1, wipe=True)
+    fill.check(stand_ins.connect(4))
+    stand_ins.kill(2, 3, 4)
+    stand_ins.up()
+    fill.check(stand_ins.connect(0))
+
+
+def test_nodes_may_die_again_and_again_while_they_convert_format_3(start_pool):
+    stand_ins = unpacked(start_pool, "0.2-format-3-killed.tar.xz")
+    configs = sorted(stand_ins.dir.rglob("*[0-4].toml"))
+    assert len(configs) == NODES
+    for attempt in range(12):
+        starts = ([COMMAND, "node", "--config", config] for config in configs)
+        nodes = [subprocess.Popen(start, stderr=subprocess.DEVNULL) for start in starts]
+        time.sleep(0.004 * 1.6**attempt)
+        for node in nodes:
+            node.kill()
+            node.wait()
+    stand_ins.up()
+    fill.check(stand_ins.connect())

@@ -191,15 +191,12 @@ pub(crate) fn new_epoch(
 }
 
 fn apply_all(directory: &mut Directory, entries: &[Entry]) {
-    for entry in entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal) {
-        let version = Version(entry.index);
-        let _ = match codec::decode(&entry.data) {
-            Ok(Record::Command(command, steps)) => directory.apply_within(version, command, steps),
-            Ok(Record::Format4Command(command, steps)) => {
-                directory.replay_format_4(version, command, steps)
-            }
-            Ok(Record::Admit(_)) | Err(_) => continue,
-        };
+    for (at, entry) in entries.iter().enumerate() {
+        if entry.entry_type == EntryType::EntryNormal
+            && let Ok(record) = codec::decode::<Record>(&entry.data)
+        {
+            record.apply(directory, Version(entry.index), entries.get(at + 1));
+        }
     }
 }
 

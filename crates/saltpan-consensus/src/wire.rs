@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use raft::prelude::{Entry, EntryType};
+use saltpan_directory::{Directory, Effects};
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
@@ -235,6 +237,38 @@ pub(crate) enum Record {
     Admit(NodeId),
     /// With the steps that applying it may take.
     Command(Command, u64),
+    /// Like `Format4Command`. Format 3 knew no such mark, so the entry got it when its log was read.
+    Format3Command(Command, u64),
+}
+
+impl Record {
+    /// Applies its command, if it has one, by the rules under which it was logged. `next` is the entry
+    /// after it, if that is known to be committed.
+    pub fn apply(
+        self,
+        directory: &mut Directory,
+        version: Version,
+        next: Option<&Entry>,
+    ) -> Option<(Result<Applied>, Effects)> {
+        Some(match self {
+            Self::Command(command, steps) => directory.apply_within(version, command, steps),
+            Self::Format4Command(command, steps) => {
+                directory.replay_format_4(version, command, steps)
+            }
+            Self::Format3Command(command, steps) => {
+                let outcome = directory.replay_format_3(version, command, steps);
+                let next = next.filter(|next| next.entry_type == EntryType::EntryNormal);
+                if !matches!(
+                    next.map(|it| codec::decode(&it.data)),
+                    Some(Ok(Self::Format3Command(..)))
+                ) {
+                    directory.upgrade();
+                }
+                outcome
+            }
+            Self::Admit(_) => return None,
+        })
+    }
 }
 
 #[cfg(test)]

@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{LockOwner, SeenLength};
-use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, Tile, TxnId, User, Version};
+use saltpan_proto::{
+    ArrayId, Error, Incarnation, NodeId, Result, Tile, TxnId, User, Version, format_3,
+};
 use serde::{Deserialize, Serialize};
 
 /// In the order in which the leader works on a user's batches.
@@ -42,8 +44,10 @@ pub(crate) struct Batch {
     /// The bytes of its user's own arrays that it will replace, which its quota allows for.
     pub replaced_bytes: u64,
     /// For each array, the least length that an `update` range of its records depends on.
+    #[serde(deserialize_with = "format_3::lacks")]
     pub lengths: BTreeMap<ArrayId, SeenLength>,
     /// The first and the last version at which one of its staged parts got its locks.
+    #[serde(deserialize_with = "format_3::lacks")]
     pub grants: Option<(Version, Version)>,
 }
 
@@ -108,6 +112,10 @@ pub(crate) struct Batches {
 }
 
 impl Batches {
+    pub fn upgrade(&mut self) {
+        self.by_id.values_mut().for_each(|batch| batch.grants = None);
+    }
+
     pub fn get(&self, id: TxnId) -> Option<&Batch> {
         self.by_id.get(&id)
     }

@@ -15,6 +15,7 @@ mod catalog;
 mod commands;
 mod directory;
 mod footprint;
+mod format_3;
 mod index;
 mod locks;
 mod nodes;

@@ -18,13 +18,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::wear;
 
-const FORMAT: &str = "saltpan format 4";
+const FORMAT: &str = "saltpan format 5";
+/// A node reads these too. It marks the directory anew first, so that no older release opens it again.
+const READ_FORMATS: [&str; 2] = ["saltpan format 3", "saltpan format 4"];
 /// Each with what wrote it.
-const OLD_FORMATS: [(&str, &str); 3] = [
-    ("saltpan format 1", "saltpan 0.1"),
-    ("saltpan format 2", "a development version of 0.2"),
-    ("saltpan format 3", "a development version of 0.2"),
-];
+const OLD_FORMATS: [(&str, &str); 2] =
+    [("saltpan format 1", "saltpan 0.1"), ("saltpan format 2", "a development version of 0.2")];
 const IDENTITY: &str = "identity";
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
@@ -142,7 +141,7 @@ impl FlashDir {
         Ok(())
     }
 
-    /// Whether it is marked as `owner`'s. An error if it is someone else's.
+    /// Whether it is marked as `owner`'s, in this format. An error if it is someone else's.
     ///
     /// A mark that is missing or damaged does not keep a node from its own files: each of them
     /// names its pool as well.
@@ -161,6 +160,9 @@ impl FlashDir {
                      has been changed; start the pool with that version, and move its data to a new \
                      pool with `saltpan backup` and `restore`, or `saltpan export` and `import`"
                 );
+            }
+            if READ_FORMATS.iter().any(|format| found == owner.replace(FORMAT, format)) {
+                return Ok(false);
             }
             ensure!(
                 found == owner,

@@ -5,6 +5,7 @@ pub mod codec;
 pub mod directory;
 mod error;
 mod extent;
+pub mod format_3;
 mod ids;
 mod index;
 pub mod job;

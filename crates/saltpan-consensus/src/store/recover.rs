@@ -24,6 +24,8 @@ pub(crate) struct Recovered {
     pub(super) secret: Option<Secret>,
     /// A file is in the format that had no MAC.
     pub(super) has_plain_file: bool,
+    /// `contents` is from such a file.
+    pub(super) is_format_3: bool,
 }
 
 /// Where a batch is, in the order of writing.
@@ -47,7 +49,7 @@ struct Scan {
 type Frames = Vec<(usize, LogRecord)>;
 
 /// Changes nothing on the disk.
-pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, StoreError> {
+pub(super) async fn read_files(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, StoreError> {
     let secrets = read_secrets(disk, pool).await?;
     let mut recovered = Recovered { secret: secrets.first().cloned(), ..Recovered::default() };
     let (mut read_to, mut last_batch) = (Place::default(), Place::default());
@@ -69,6 +71,7 @@ pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, 
             }
         }
     }
+    recovered.is_format_3 = !read_to.has_mac;
     if last_batch > read_to {
         tracing::warn!("this node's copy of the directory is damaged; it will be fetched again");
         if let Some(contents) = &mut recovered.contents {

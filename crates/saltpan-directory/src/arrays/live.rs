@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use saltpan_proto::{Grid, Piece, Source, Tile, Version};
+use saltpan_proto::{Grid, Piece, Source, Tile, Version, format_3};
 use serde::{Deserialize, Serialize};
 
 use super::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES, within};
@@ -127,7 +127,7 @@ impl LiveMap {
             misses = if shared > 0 { 0 } else { misses + 1 };
             if shared > 0 {
                 found.push((it, shared));
-            } else if misses == MISSES_BEFORE_SKIP {
+            } else if misses == MISSES_BEFORE_SKIP && !format_3::applies() {
                 let rest = it.bytes().end.min(tile.span.end)..tile.span.end;
                 let Some((_, run)) = mask.first_run_within(rest) else { break };
                 (near, misses) = (self.segments.from(run.start + 1), 0);
@@ -168,6 +168,16 @@ impl LiveMap {
         }
         self.count(segment.tile.span.start, segment.len, segment.weight(), segment.born);
         self.tiles.insert(&self.grid, segment);
+    }
+
+    pub fn count_anew(&mut self) {
+        (self.bytes, self.windows, self.fragmented) = Default::default();
+        for it in self.segments.clone().iter() {
+            self.count(it.start, it.len, it.weight(), it.born);
+        }
+        for it in self.tiles.all.clone().iter() {
+            self.count(it.tile.span.start, it.len, it.weight(), it.born);
+        }
     }
 
     fn count(&mut self, start: u64, len: u64, weight: u64, born: Version) {

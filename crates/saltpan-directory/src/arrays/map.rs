@@ -64,6 +64,11 @@ impl VersionedMap {
         Self { live: LiveMap::new(grid), ..Self::default() }
     }
 
+    pub fn upgrade(&mut self) {
+        self.live.count_anew();
+        self.changes.forget_all();
+    }
+
     /// The memory of the newest version, and of the older ones that the horizon has yet to pass.
     pub fn unparked_memory_bytes(&self) -> u64 {
         let entries = (self.live.entries() + self.retired.recent_entries()) as u64;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::{
     Access, AccessEdit, ArrayId, ArraySpec, CatalogChange, Error, Result, STAGING_PREFIX,
-    SnapshotInfo, User, Version, check_name,
+    SnapshotInfo, User, Version, check_name, format_3,
 };
 
 use crate::Directory;
@@ -168,6 +168,9 @@ impl Directory {
         replacing: &[String],
         unchanged_since: Option<Version>,
     ) -> Result<()> {
+        if format_3::applies() {
+            self.check_unwritten(&names, unchanged_since)?;
+        }
         for name in replacing {
             let array = self.names().owned(user, name)?;
             let changed = array.last_write.max(array.last_catalog_change);
@@ -291,7 +294,9 @@ impl Directory {
         self.shares().check_flash(user, user.uid, 0)?;
         // It would keep a version as a view does.
         for (array, epoch) in readable().filter_map(|it| Some((it, it.epoch(self.version)?))) {
-            self.shares().check_may_pin(user, array, epoch)?;
+            if !format_3::applies() {
+                self.shares().check_may_pin(user, array, epoch)?;
+            }
         }
         let arrays: Vec<_> = readable().map(|array| array.info(true)).collect();
         if arrays.is_empty() {

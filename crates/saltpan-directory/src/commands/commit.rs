@@ -7,6 +7,7 @@ use saltpan_proto::directory::{ArrayWrite, Commit, SeenLength};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     ArrayId, Error, Grid, Piece, Result, Selection, Series, SeriesId, Source, Tile, TxnId, Version,
+    format_3,
 };
 
 use crate::Directory;
@@ -60,7 +61,12 @@ impl Directory {
 
         self.unmap(&cuts);
         let ids = self.list(commit.series, &new);
-        for (id, writes) in by_array(on_top.into_iter()) {
+        // The order decides which array pays for a series that several share.
+        let mut on_top = Vec::from_iter(by_array(on_top.into_iter()));
+        if format_3::applies() {
+            on_top.sort_by_key(|(id, _)| commit.writes.iter().position(|it| it.array == *id));
+        }
+        for (id, writes) in on_top {
             self.write_overlay(id, &writes, overlaid[&id]);
         }
         let appended_at = in_maps.into_iter().filter_map(|write| self.write(write)).collect();

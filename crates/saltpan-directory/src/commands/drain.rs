@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Error, Incarnation, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User};
+use saltpan_proto::{Error, Incarnation, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User, format_3};
 
 use crate::Directory;
 use crate::nodes::{FULL_COPIES, NodeRecord};
@@ -34,7 +34,8 @@ impl Directory {
         domains.extend(members.get(&node).map(|member| &member.domain));
         // Retiring it takes no domain away that is up, and its copies have somewhere to go.
         let is_lost_already = self.nodes.state(node) == Some(NodeState::Down)
-            && self.nodes.membership.has_lost_third_domain();
+            && self.nodes.membership.has_lost_third_domain()
+            && !format_3::applies();
         let too_few = if others.len() < FULL_COPIES {
             Some((others.len(), "nodes"))
         } else {

@@ -1,7 +1,7 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
 use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest, NodeState};
-use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, check_ranges};
+use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, check_ranges, format_3};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -265,6 +265,13 @@ impl Directory {
             return Ok((request, waiter.blocker));
         }
         let blocker = self.locks.find_blocker(&request, budget)?;
+        if format_3::applies() {
+            let first = blocker.and_then(|ticket| self.locks.by_ticket(ticket));
+            if first.is_some_and(|it| it.is_staged) {
+                self.check_deadlock(&request, budget)?;
+            }
+            return Ok((request, blocker));
+        }
         // A lock that it waits for may have become a batch's since it asked.
         if blocker.is_some() && self.locks.holders_blocking(&request, budget).any(|it| it.is_staged)
         {

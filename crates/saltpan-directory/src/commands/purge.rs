@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::{ArrayId, Error, Result, User, Version, check_name};
+use saltpan_proto::{ArrayId, Error, Result, User, Version, check_name, format_3};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -17,7 +17,7 @@ impl Directory {
         let deleted =
             self.arrays.old().filter(|array| array.spec.name == name && array.target.is_none());
         let listed = self.catalog.snapshots.values().flat_map(|snapshot| &snapshot.arrays);
-        let listed = listed.filter(|array| array.spec.name == name);
+        let listed = listed.filter(|array| array.spec.name == name && !format_3::applies());
         let found: Vec<&Array> = (self.names().named(name).into_iter().chain(deleted))
             .chain(listed.filter_map(|array| self.arrays.get(array.id)))
             .collect();

@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
 use saltpan_proto::status::UserStatus;
-use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
+use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User, format_3};
 
 use crate::arrays::{Array, Arrays, Epoch};
 use crate::budget::StepBudget;
 use crate::catalog::Catalog;
 use crate::commands::cuts::{by_array, under_writes};
 use crate::footprint::{ENTRY_BYTES, weight_of};
+use crate::format_3::entries_replaced;
 use crate::index::spans::length;
 use crate::nodes::Nodes;
 use crate::series::SeriesTable;
@@ -218,6 +219,8 @@ impl Shares<'_> {
     pub fn check_flash_room(self, commit: &Commit, budget: &StepBudget) -> Result<()> {
         let is_limited =
             |uid| self.quota(uid).is_some() || (!commit.user.operator && !self.has_flash(uid, 0));
+        let unpaid = StepBudget::unlimited();
+        let budget = if format_3::applies() { &unpaid } else { budget };
         let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
         for (id, writes) in by_array(commit.writes.iter()) {
             let array = self.arrays.existing(id)?;
@@ -299,7 +302,7 @@ impl Shares<'_> {
         let (uid, usage) = (user.uid, &self.arrays.usage);
         let is_assured = || {
             self.arrays.holds.open_count_of(uid) < ASSURED_BATCHES
-                && self.has_room_to_keep_more(uid)
+                && (self.has_room_to_keep_more(uid) || format_3::applies())
         };
         if user.operator
             || self.may_keep(uid, usage.of(uid, Account::Pins) + usage.of(uid, Account::Batches))
@@ -485,6 +488,9 @@ impl Shares<'_> {
 
     /// How many entries lie wholly under some writes.
     fn entries_replaced(self, writes: &[ArrayWrite], budget: &StepBudget) -> usize {
+        if format_3::applies() {
+            return entries_replaced(self.arrays, writes);
+        }
         let in_place = by_array(writes.iter().filter(|write| write.appended_rows.is_none()));
         let covered = in_place.iter().filter_map(|(&id, writes)| {
             Some(under_writes(&self.arrays.get(id)?.map.live, writes, budget).covered)

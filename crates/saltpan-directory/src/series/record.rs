@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use saltpan_proto::{ArrayId, Error, Extent, ExtentRef, Result, Series, Version};
+use saltpan_proto::{ArrayId, Error, Extent, ExtentRef, Result, Series, Version, format_3};
 use serde::{Deserialize, Serialize};
 
 use super::refcounts::Refcounts;
@@ -36,9 +36,10 @@ pub(crate) struct Record {
     /// Only scratch arrays use it.
     pub scratch: bool,
     /// Of the array that it was written for.
+    #[serde(deserialize_with = "format_3::lacks")]
     pub owner: u32,
     /// Only keeps its place in snapshots. Which extents share a domain follows from the membership.
-    unused: BTreeSet<u32>,
+    pub(super) unused: BTreeSet<u32>,
     /// For each array that it was written for, a span that holds all the bytes mapped to it.
     pub uses: Vec<(ArrayId, Range<u64>)>,
     pub born: Version,
