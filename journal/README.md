@@ -141,11 +141,16 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 | Bug | What happened |
 |---|---|
+| [CL1](bug-CL1-unsent-bytes.md) | A transaction that went over its views again could never commit |
+| [CL2](bug-CL2-doomed-writers.md) | A writer that could not commit died of SIGBUS |
 | [CL4](bug-CL4-fork-beside-threads.md) | A child that was forked beside a running thread read old bytes |
 | [CL5](bug-CL5-one-failed-view-at-a-fork.md) | After one failed write, forked workers lost every view |
+| [CL6](bug-CL6-retry-meets-its-own-lock.md) | A retry after a failed end call raised `Deadlock` |
 | [CL7](bug-CL7-read-with-a-step.md) | One thread's `a[:, ::2]` got the program or the node killed |
+| [CL8](bug-CL8-handlers-in-calls.md) | A signal handler that touched a view hung if its thread was in a call |
 | [CL9](bug-CL9-wrong-values-or-places.md) | Python committed wrong values, or at the wrong place |
 | [CL10](bug-CL10-spills-as-ordinary-memory.md) | Spilled memory was not ordinary memory |
+| [CL11](bug-CL11-the-fallback.md) | The fallback on SIGSEGV killed ordinary programs |
 | [CL12](bug-CL12-errors-at-exit.md) | A C call that failed in an `atexit` handler aborted the program |
 | [CL13](bug-CL13-fields-out-of-order.md) | Records with their fields out of order were refused |
 | [CL14](bug-CL14-slots-after-a-socket-error.md) | A socket error at the node took the memory from under open views |
@@ -153,20 +158,32 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL16](bug-CL16-appending-a-large-view.md) | Appending a large view to a file could get the program killed |
 | [CL17](bug-CL17-sigbus-in-a-child.md) | A child that could not inherit a view got SIGSEGV from it |
 | [CL18](bug-CL18-early-addresses.md) | A wait through an address from before connecting left a spilled array's old values |
+| [CL19](bug-CL19-older-fork-handlers.md) | A fork hung if an older fork handler waited for a thread that allocated |
+| [CL21](bug-CL21-code-that-stays.md) | Where MPI's code could not be changed, an early address moved the wrong bytes |
+| [CL22](bug-CL22-undefined-pointers.md) | `saltpan_view` refused a Fortran pointer that was private to an OpenMP thread |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
 | [CON4](bug-CON4-polls-that-bind.md) | The answer to a recovery poll bound nobody |
 | [CON5](bug-CON5-flash-that-hangs.md) | A voter whose flash hung could stop the pool for good |
+| [CON6](bug-CON6-slow-leader.md) | A slow leader kept the lead |
 | [CON7](bug-CON7-log-never-compacted.md) | The log of a pool that was often restarted was never compacted |
+| [CON8](bug-CON8-crawling-voter.md) | A crawling voter took the leader over its memory |
+| [CON9](bug-CON9-new-addresses.md) | A pool whose machines all had new addresses did not restart |
 | [CON10](bug-CON10-two-leaders-in-one-term.md) | Two recovery polls could lead to two leaders in one term |
+| [CON12](bug-CON12-read-before-the-fourth-record.md) | A commit was read before its fourth record, and then undone |
 | [CON13](bug-CON13-flash-that-fails.md) | A voter whose flash failed passed for one with an empty disk |
 | [CON14](bug-CON14-polls-in-turn.md) | Voters that lagged could hold recovery polls in turn for ever |
 | [DIR1](bug-DIR1-snapshot-goes-under-a-view.md) | Deleting, purging or closing a snapshot killed a reader that had just begun on it |
+| [DIR4](bug-DIR4-overlay-that-cannot-be-merged.md) | An overlay that could not be merged made its array unwritable |
+| [DIR6](bug-DIR6-part-starved-by-overlays.md) | A part was refused while others committed tiles to the same array |
 | [DIR7](bug-DIR7-cycles-through-batches.md) | Two kinds of lock cycle through a batch waited for ever |
 | [DIR8](bug-DIR8-update-and-append.md) | `update` was not serializable against an append |
 | [DIR9](bug-DIR9-look-during-publishing.md) | A look for a change missed a commit that had returned |
+| [DIR10](bug-DIR10-lost-bytes-under-an-overlay.md) | A snapshot raised `RangeLost` for bytes that it hides |
 | [DIR11](bug-DIR11-among-lost-tiles.md) | Bytes among very many lost tiles could not be read |
+| [DIR12](bug-DIR12-steps-over-lost-tiles.md) | A range that stepped over very many lost tiles could not be read |
+| [DIR13](bug-DIR13-update-beside-an-append.md) | An update in place and an append had no serial order |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -181,6 +198,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS13](bug-DS13-positions-wrap-round.md) | Positions beyond the end wrapped round |
 | [DS14](bug-DS14-writes-relabel-data.md) | A write with other coordinates relabelled stored data |
 | [DS15](bug-DS15-import-on-threads.md) | Dask workers with threads crashed in an import |
+| [DS16](bug-DS16-delayed-writes-hang.md) | More delayed writes than Dask has threads hung |
 | [DS17](bug-DS17-helper-imports-nothing.md) | A task with files of its own imported nothing, and succeeded |
 | [DS18](bug-DS18-imports-silently-wrong.md) | Imports that were silently wrong or incomplete |
 | [DS19](bug-DS19-writes-not-atomic.md) | Dataset writes were not atomic, or crossed |
@@ -202,19 +220,30 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS36](bug-DS36-not-found-for-a-hidden-name.md) | A restore whose node lost its lease raised `NotFound` for a hidden name |
 | [DS37](bug-DS37-a-moved-variable-brought-its-attributes.md) | A variable that was moved in gave a dataset another's global attributes |
 | [DS38](bug-DS38-broken-links-in-a-store.md) | A broken link in a Zarr store was imported as unwritten |
+| [DS39](bug-DS39-colleague-of-a-closed-dataset.md) | A colleague's variable left the dataset when that was made read-only |
 | [DS40](bug-DS40-receipt-expires.md) | A delayed write was made again after a day |
+| [DS41](bug-DS41-import-killed-as-it-ends.md) | An appending import that was killed as it ended appended again |
+| [DS42](bug-DS42-long-runs-of-zeros.md) | A region relabelled a long run of zeros |
 | [DS43](bug-DS43-batch-reads-a-hidden-version.md) | A batch read an array as it was while it was still being filled |
+| [DS44](bug-DS44-named-version-of-a-hidden-array.md) | A read at a named version saw an unfilled array |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
+| [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
 | [K5](bug-K5-mpi-through-dlsym.md) | MPI through `ctypes` committed halos that never arrived |
 | [K7](bug-K7-commit-on-three-nodes.md) | A commit that only three nodes had recorded was confirmed |
+| [K8](bug-K8-remedy-that-loses-nothing.md) | A waiting pool named only the rebuild |
+| [K9](bug-K9-slow-disk-given-up-for-good.md) | One slow disk made a pool that was 40% full refuse a rewrite |
 | [K10](bug-K10-assured-versions.md) | A reader with a small quota stopped an owner from rewriting |
+| [K13](bug-K13-silent-node-loses-bytes.md) | Three ways in which a silent node's programs still lost their bytes |
+| [K14](bug-K14-half-full-directory.md) | A short pause killed readers while the directory was over half full |
 | [P4](bug-P4-page-from-two-voters.md) | A page of the map from two voters read as the fill value |
 | [REC1](bug-REC1-rebuilt-node-starts-last.md) | A rebuilt node that started last undid what was saved meanwhile |
 | [REC2](bug-REC2-rebuild-beside-a-healthy-pool.md) | Rebuilding one stopped node took a healthy pool back |
 | [REC3](bug-REC3-source-changes-during-import.md) | A source that changed during its import came in as zeros, or as a mixture |
 | [REC4](bug-REC4-copy-takes-the-original-over.md) | Restarting a copy of a pool took the original over |
 | [REC5](bug-REC5-descriptors-on-old-kernels.md) | Before Linux 5.9, a view read zeros once the program had closed its descriptors |
+| [REC7](bug-REC7-pools-of-format-3.md) | A pool of format 3 was refused |
+| [REC8](bug-REC8-a-node-joins-a-copy.md) | A node that a copy lacked joined the copy |
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
 | [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
 | [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |
@@ -229,26 +258,44 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC12](bug-SEC12-backup-of-all.md) | Any user could stop the nightly backup |
 | [SEC13](bug-SEC13-escapes-and-hidden-locks.md) | `ls` printed a user's terminal escapes, and locks behind the first 1,000 could not be broken |
 | [SEC14](bug-SEC14-spliced-answers.md) | Answers that a program spliced and kept got the node killed |
+| [SEC15](bug-SEC15-spliced-pages.md) | One user's spliced pages left all others without shared memory |
+| [SEC16](bug-SEC16-many-mappings.md) | Many mappings of one user's cache stalled the others |
+| [SEC17](bug-SEC17-pipes-that-never-close.md) | A pipe that never closed stopped all new connections |
 | [SEC18](bug-SEC18-no-timer-no-work.md) | With no timer, an ended connection's input stayed |
 | [SEC19](bug-SEC19-compaction-kept-waiting.md) | A user who kept compaction waiting filled the pool |
 | [SEC20](bug-SEC20-a-restore-trusted-its-manifest.md) | An operator's restore trusted a user's manifest |
+| [SEC21](bug-SEC21-seniority.md) | A stranger's array locked other readers out of a dataset |
+| [SEC22](bug-SEC22-room-for-a-backup.md) | One user's attributes left no room for a backup's snapshot |
 | [SEC23](bug-SEC23-attribute-edit-fills-memory.md) | One edit to attributes got the directory's node killed |
+| [SEC24](bug-SEC24-millions-of-pins.md) | Millions of pins unseated the leader |
+| [SEC25](bug-SEC25-planted-libraries.md) | Another user's library was loaded |
+| [SEC26](bug-SEC26-set-user-id-programs.md) | A set-user-ID program ran its caller's library |
+| [SEC27](bug-SEC27-a-dtype-that-lies.md) | A dtype that lied made C and Fortran overrun a view |
+| [SEC28](bug-SEC28-discarded-bytes.md) | `MSG_TRUNC` put old bytes into a view |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
+| [ST4](bug-ST4-extent-without-a-place.md) | An extent that could not be placed killed its program |
 | [ST5](bug-ST5-outbox-held-by-stuck-work.md) | Work that could not get on held the outbox, and its node's commits stalled |
 | [ST6](bug-ST6-drain-and-open-transactions.md) | `drain` returned while other nodes' open transactions needed the node |
 | [ST7](bug-ST7-lost-bytes-of-old-versions.md) | `status` said `healthy` while a snapshot's bytes were lost |
 | [ST8](bug-ST8-rebalancing-and-domains.md) | Rebalancing never ended once racks were uneven |
+| [ST9](bug-ST9-abandoned-shards.md) | Shards that a re-cut left stayed on flash until their job ended |
+| [ST10](bug-ST10-drain-misjudges-room.md) | `drain` misjudged the room, and could wait for ever |
+| [ST11](bug-ST11-small-nodes-and-large-extents.md) | Repair got small nodes killed in a pool of mixed sizes |
 | [ST12](bug-ST12-only-node-of-a-third-domain.md) | The only node of a third domain was a single point of failure |
+| [ST13](bug-ST13-damaged-cached-shard.md) | A damaged shard in the shard cache left the pool `degraded` |
 | [ST14](bug-ST14-failed-sync-without-direct-io.md) | Without direct I/O, a failed sync could be reported to the wrong write |
 | [ST15](bug-ST15-open-transaction-and-new-domains.md) | A transaction that was open while the domains changed was acknowledged unspread |
 | [ST16](bug-ST16-refused-as-the-pool-grows.md) | A write was refused just after the pool had grown |
+| [ST17](bug-ST17-small-pools-fill-unevenly.md) | A pool a little larger than a stripe refused writes at under 80% full |
 
 The designs and checks that several of them share:
 
 - [Pages of a spill that are dropped with the library unaware](dropped-pages.md)
 - [Two histories of one directory](histories.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
+- [Needless refusals](needless-refusals.md)
 - [One change to a dataset is one commit](one-commit.md)
 - [A second reading of the change that followed `817c83f`](reading-the-speed-work.md)
+- [Loose ends of security: suspicions, the libraries, and two promises](security-loose-ends.md)
