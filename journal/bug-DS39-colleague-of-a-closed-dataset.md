@@ -11,4 +11,4 @@
 **Cost.** One change of attributes for each shared array, the first time. It stays if the write then fails, and it refuses an owner's rewriting append that it crosses. `chmod` no longer
 makes such a colleague a stranger; writing the dataset anew does. Variables that were added before this have no note until their owner adds another.
 
-An array that a colleague makes with `create`, in another group, has no note and is still left out. That is DS45, which is open.
+[DS45](bug-DS45-colleagues-plain-array.md) does the same for `create`.

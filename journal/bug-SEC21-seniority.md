@@ -10,7 +10,11 @@ in, and an owner replaces all of theirs. A record lasts until the prefix is empt
 It is still an error if those do not trust each other, if the name is a folder of several datasets, if the record is newer than the snapshot that is read, or if two strangers came at once.
 They did if an operator moved them together, or if both were there in format 4. Prefixes of more than eight parts have no record.
 
-**Tests.** In `tests/regressions/test_strangers.py`, `a_stranger_locks_no_reader_out` and the two after it.
+**Coming first is not enough.** A stranger can do so while a dataset is staged, or before it is restored, moved or given a group, and readers then got the stranger's arrays.
+So the first owner's must have been written as a dataset, and the later ones must not. Otherwise it is the old error. That leaves SEC34 open: a stranger who brings a variable of a
+dataset still locks readers out. Whatever an owner may do after a stranger, a stranger may do after an owner, so only refusing the owner's write would tell them apart.
+
+**Tests.** In `tests/regressions/test_strangers.py`, `a_stranger_locks_no_reader_out` and the two after it, `a_stranger_who_c*` and `a_reader_does_not_get_*`. `lengths.rs` replays format 4.
 
 **Cost.** Raft snapshots have one more field, and both protocols one more question. A record takes about 150 bytes, which only the fixed charge for an array covers.
-A name is its first user's: if a stranger takes it while a new dataset is staged, the writer is warned, and other readers get the stranger's arrays, with a warning, until one of them moves.
+Whoever makes plain arrays inside another user's dataset is a stranger there, although they may not have known of it.

@@ -6,7 +6,8 @@ whose dataset they have added to, or who have added to theirs. Their own arrays 
 Only what is trusted already is asked, so nothing that a stranger says or sets can let them in.
 
 A user with arrays under the name takes those that they trust; the others are *strangers*. Any other
-reader takes those of the owner who came first, as the directory has it, and of their colleagues.
+reader takes those of the owner who came first, as the directory has it, and of their colleagues,
+if those were written as a dataset and the others were not.
 """
 
 from __future__ import annotations
@@ -16,13 +17,14 @@ import json
 import os
 import warnings
 from collections.abc import Container, Sequence
+from functools import partial
 from itertools import accumulate
 from typing import Any
 
 from saltpan import _native
 from saltpan._client import Client
 from saltpan.array import LAYOUT_KEY, Array
-from saltpan.errors import NotFound, PermissionDenied
+from saltpan.errors import Error, NotFound, PermissionDenied
 
 READ, WRITE = 0o4, 0o2
 
@@ -139,12 +141,20 @@ def of_senior(
     if trusted == owners or not (seniors <= trusted and is_dataset) or _doubt(pool, kept, trusted):
         return None
     left_out = [it for it in infos if it.owner not in trusted]
+    # A stranger can come first too: while a dataset is staged, or before it is restored or moved.
+    was_dataset = partial(_was_written_as_dataset, pool)
+    if not any(map(was_dataset, kept)) or any(map(was_dataset, left_out)):
+        return None
     warnings.warn(
         f"this name mixes the arrays of several users; {left_out[0].name!r} of uid "
         f"{left_out[0].owner}, who came later, is left out ({len(left_out)} in all)",
         stacklevel=4,
     )
     return trusted
+
+
+def _was_written_as_dataset(pool: Client, array: _native.ArrayInfo) -> bool:
+    return "storage" in _layout(pool, array)
 
 
 def _is_root(pool: Client, name: str, array: _native.ArrayInfo) -> bool:
@@ -198,6 +208,22 @@ def join(pool: Client, dataset: Infos, owners: Container[int]) -> None:
         if each.owner in owners and is_shared(each) and os.geteuid() not in _joined(pool, each):
             with contextlib.suppress(NotFound):
                 Array(pool, each)._edit_attrs(note)
+
+
+def join_beside(pool: Any, name: str) -> None:
+    """The same before the caller makes an array, if it is their first beside those of colleagues.
+
+    It will have the caller's own group, which would not show that they are in the shared one.
+    """
+    prefix = name.rpartition("/")[0]
+    if not prefix or set(os.getgroups()) <= {os.getegid()} or is_operator(pool):
+        return
+    earlier = {uid for _, uid in pool._connection().arrivals(prefix)}
+    if earlier and os.geteuid() not in earlier:
+        listed = pool._arrays(prefix, with_attrs=False)
+        beside = [it for it in listed if it.name.rpartition("/")[0] == prefix and is_shared(it)]
+        with contextlib.suppress(Error, ValueError):  # No other user's array may stop this one.
+            join(pool, [*{it.owner: it for it in beside}.values()], earlier)
 
 
 def replaceable(pool: Any, name: str, root: str) -> list[_native.ArrayInfo]:

@@ -16,7 +16,8 @@ from saltpan.pool import Pool
 
 _MEANING = ("units", "calendar", "scale_factor", "add_offset")
 _COORDINATES = re.compile(r'"coordinates": ("(?:[^"\\]|\\.)*")')
-_MOST_LABEL_BYTES = 64 << 30
+_MOST_LABEL_BYTES = 32 << 40
+"""A view of so many still fits in a program's addresses, and its zeros take no time."""
 
 
 def write_zeros(infos: Sequence[Any], copies: Sequence[Array]) -> None:

@@ -97,7 +97,7 @@ class Stage:
             if earlier:
                 warnings.warn(
                     f"this name mixes the arrays of several users; uid {earlier[0].owner} has made "
-                    f"{earlier[0].name!r} meanwhile, and other readers get that; move yours",
+                    f"{earlier[0].name!r} meanwhile, so other readers need `owners=[UID]`",
                     stacklevel=2,
                 )
             if self._whole != self._name:

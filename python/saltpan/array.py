@@ -206,6 +206,9 @@ class Array:
         """Declare a range to read and write. Only the blocks that change are written.
 
         The range is held exclusively from begin to end. The arguments are those of `read`.
+
+        An index that is open at the end of axis 0 is `Refused` if rows are appended meanwhile.
+        Beside appends, give it a stop: `np.s_[: len(array)]`.
         """
         return self._declare("update", index, sweeps, pattern, timeout)
 

@@ -164,6 +164,15 @@ def test_a_program_appends_the_same_file_as_often_as_it_likes(pool, tmp_path):
     assert values(pool) == [1, 2, 2, 2]
 
 
+def test_a_programs_own_append_does_not_vouch_for_a_later_one(stand_ins, pool, tmp_path):
+    write_dataset(rows(1), "d", pool=pool)
+    rows(2).to_netcdf(path := tmp_path / "more.nc")
+    append_file(pool, path)
+    stand_ins.command("import", path, "d", "--along=time", "--append", "--start=2")
+    with pytest.raises(ValueError, match="`--start 3`"):
+        append_file(pool, path)
+
+
 def test_files_that_were_cut_off_are_appended_again(pool, tmp_path, monkeypatch):
     append_and_die(pool, path := tmp_path / "more.nc", monkeypatch, has_receipt=False)
     housekeeping.truncate(pool, "d", 1, along="time")
@@ -246,6 +255,18 @@ def test_a_region_does_not_relabel_restored_zeros(pool, tmp_path, source):
         housekeeping.back_up(pool, "d", tmp_path / "backup")
         housekeeping.restore_backup(pool, tmp_path / "backup", overwrite=True)
     part = stored[["u"]].isel(x=[0]).assign_coords(zone=("x", [1]))
+    with pytest.raises(ValueError, match="'zone'"):
+        write_dataset(part, "d", region={"x": slice(1)}, pool=pool)
+
+
+def test_a_region_does_not_relabel_a_vast_run_of_restored_zeros(pool):
+    for name in ("u", "v"):
+        pool.create(f"d/{name}", 1 << 36, "i4", dims=["x"], attrs={"coordinates": "zone"})
+    with pool.create("d/zone", 1 << 36, "i4", dims=["x"]).write():
+        pass
+    pool.create_snapshot("s")
+    housekeeping.restore_snapshot(pool, "s")
+    part = xr.Dataset({"u": ("x", [1])}, {"zone": ("x", [1])})
     with pytest.raises(ValueError, match="'zone'"):
         write_dataset(part, "d", region={"x": slice(1)}, pool=pool)
 

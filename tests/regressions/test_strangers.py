@@ -384,7 +384,6 @@ def test_seniority_picks_nobody_in_a_folder_of_datasets_or_in_an_older_snapshot(
         opened(pool, "all/d", snapshot="s")
 
 
-@pytest.mark.open_bug("DS45", strict=True)
 def test_an_array_that_a_colleague_creates_in_another_group_is_a_variable(be):
     share(be)
     with be(COLLEAGUE) as pool:
@@ -471,3 +470,83 @@ def test_a_backup_needs_no_named_snapshot_for_more_arrays_than_a_transaction_has
     housekeeping.back_up(pool, "", tmp_path / "backup")
     manifest = json.loads((tmp_path / "backup/manifest.json").read_text())
     assert manifest["arrays"] == [{"count": 16_400, "value": 1}]
+
+
+def test_a_stranger_who_comes_while_a_dataset_is_staged_does_not_get_its_readers(stand_ins, be):
+    pool = stand_ins.connect(1)
+    write_dataset(OCEAN, "theirs", pool=pool)
+    pool.chown("theirs/temp", STRANGER, STRANGER)
+
+    def plant(values):
+        stand_ins.run(1, "pool.move('theirs/temp', 'd/x')", uid=STRANGER)
+        return values
+
+    slow = OCEAN.temp.chunk().data.map_blocks(plant, meta=np.empty(0))
+    write_dataset(xr.Dataset({"temp": ("depth", slow)}), "d", pool=pool)
+    pool.chown("d/temp", OWNER, OWNER)
+    with be(READER) as pool:
+        with pytest.raises(saltpan.PermissionDenied, match="owners="):
+            opened(pool)
+        assert sorted(opened(pool, owners=[OWNER])) == ["temp"]
+
+
+@pytest.mark.parametrize("how", ["restored", "moved", "group"])
+def test_a_stranger_who_came_first_does_not_get_the_readers_of_a_dataset(be, how):
+    name = "e/g" if how == "group" else "d"
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "e", pool=pool)
+        pool.create_snapshot("s", "e")
+    with be(STRANGER) as pool:
+        write_dataset(OCEAN.rename(temp="x"), "theirs", pool=pool)
+        pool.move("theirs/x", f"{name}/x")
+    with be(OWNER) as pool:
+        if how == "restored":
+            housekeeping.restore_snapshot(pool, "s", "e", to="d")
+        elif how == "moved":
+            pool.move("e/temp", "d/temp")
+        else:
+            write_dataset(OCEAN.expand_dims("y"), "e", group="g", mode="w", pool=pool)
+    with be(READER) as pool, pytest.raises(saltpan.PermissionDenied, match="owners="):
+        opened(pool, name)
+
+
+def test_a_reader_does_not_get_one_users_part_of_a_folder_of_arrays(be):
+    for uid in (STRANGER, OWNER):
+        with be(uid) as pool:
+            pool.create(f"results/{uid}", 1)
+    with be(READER) as pool, pytest.raises(saltpan.PermissionDenied, match="owners="):
+        opened(pool, "results")
+
+
+@pytest.mark.open_bug("SEC34", strict=True)
+def test_a_strangers_variable_of_another_dataset_locks_no_reader_out(be):
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", pool=pool)
+    with be(STRANGER) as pool:
+        write_dataset(OCEAN, "theirs", pool=pool)
+        pool.move("theirs/temp", "d/x")
+    with be(READER) as pool:
+        assert sorted(opened(pool)) == ["temp"]
+
+
+def test_a_colleagues_array_lets_no_stranger_in_and_stays_in_a_closed_dataset(be):
+    share(be)
+    for uid, name in ((STRANGER, "d/z"), (COLLEAGUE, "d/salt")):
+        with be(uid, also_in=[PROJECT + 1]) as pool:
+            pool.create(name, 2, dims=["depth"])
+    with be(OWNER) as pool:
+        pool.chmod("d/temp", 0o444)
+        assert sorted(opened(pool)) == ["salt", "temp"]
+    with be(COLLEAGUE) as pool:  # Making an array there is no consent to trust its owner.
+        assert sorted(opened(pool)) == ["salt"]
+
+
+@pytest.mark.open_bug("DS46", strict=True)
+def test_an_array_that_a_colleagues_c_program_creates_is_a_variable(be, monkeypatch):
+    """C, Fortran and Rust make the same call as Python, without its note."""
+    share(be)
+    monkeypatch.setattr(saltpan._owners, "join_beside", lambda *_: None, raising=False)
+    with be(COLLEAGUE) as pool:
+        pool.create("d/salt", 2, dims=["depth"])
+    with be(OWNER) as pool:
+        assert sorted(opened(pool)) == ["salt", "temp"]

@@ -249,10 +249,12 @@ class Join:
                 f"{self.name!r} has {old.length} steps, so the files cannot start at step "
                 f"{self.start}; look whether it has them already"
             )
-        if _RETURNED.isdisjoint(records) and (starts := self._held_starts(records, old, files)):
+        starts = self._held_starts(records, old, files)
+        known = self._held_starts(_RETURNED.intersection(records), old, files)
+        if starts and max(starts) not in known:
             raise ValueError(
-                f"these files were appended to {self.name!r} already, at step {max(starts)}; to "
-                f"append them once more, pass `--start {old.length}`"
+                f"these files were appended to {self.name!r} already, at step "
+                f"{max(starts)}; to append them once more, pass `--start {old.length}`"
             )
         return old.length
 

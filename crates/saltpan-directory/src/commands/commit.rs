@@ -120,7 +120,7 @@ impl Directory {
                 && later_grant.is_none_or(was_as_seen);
             if !goes_first && !arrays.is_empty() {
                 return Err(Error::Refused(format!(
-                    "array {:?} has gone from {} to {rows} rows, so its update range now means other rows; run it again, or give that range a start and a stop",
+                    "array {:?} has gone from {} to {rows} rows, so its update range now means other rows; run it again, or give that range a start and a stop within the array",
                     array.spec.name, seen.rows
                 )));
             }

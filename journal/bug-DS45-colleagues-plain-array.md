@@ -1,0 +1,14 @@
+# DS45: an array that a colleague created was left out of a shared dataset
+
+**How it showed.** A colleague made `d/salt` with `create`. The owner opened `d` without it, with a warning.
+
+**Cause.** The array has its maker's primary group, so nothing showed that they are in the group that shares the dataset.
+
+**Fix.** Before a user's first array beside another's shared ones, `Pool.create` leaves the note of [DS39](bug-DS39-colleague-of-a-closed-dataset.md) in one array of each such owner.
+Trust goes one way only. Anyone can put a shared array where a user is about to make one, so making it is no consent. The colleague and third users say `owners=`.
+
+**Tests.** In `tests/regressions/test_strangers.py`, `an_array_that_a_colleague_creates_*` and `a_colleagues_array_lets_no_stranger_in_*`.
+
+**Cost.** For a user with more than one group, `create` asks the directory one more question, and lists the prefix the first time.
+
+An array from C, Fortran or Rust has no note, nor has one that was made before the dataset was shared. That is DS46, which is open. `chown` to the shared group mends it.
