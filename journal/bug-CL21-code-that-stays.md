@@ -12,8 +12,10 @@ sees the completion, or when MPI uses the request again.
 A buffer that spans more than can be pinned is left to page faults. MPI's own loads and stores wait for those, and a single copy or a socket fails loudly.
 A network card would not, nor would a file without `saltpan exec`, so there the program is stopped with the remedy.
 
-**Tests.** Those of `tests/regressions/test_mpi_lookups.py` that end in `where_code_is_fixed`.
+A commit is still refused until a wrapper has seen each request complete that receives into its views, since a program that forgets to wait would commit half a message.
+
+**Tests.** `test_a_commit_is_refused_while_a_receive_is_under_way`, and those of `tests/regressions/test_mpi_lookups.py` that end in `where_code_is_fixed`.
 
 **Cost.** None where the jumps can be written. Elsewhere, AArch64 included, such a call brings all that its buffer spans into memory, also the gaps of a column.
-If that is over half of the node, it is stopped on a machine with RDMA, and a single copy of it fails, although a mirror would have served a program with no early address.
-A commit is not refused there while a receive is under way. Pins whose end no wrapper sees may last as long as the program.
+If that is over half of the node, it is stopped on a machine with RDMA, and a single copy of it fails, although a mirror would have served a program with no early address. That is CL27.
+A commit is not refused there if the program has left out the call that completes an `MPI_Get`. Pins whose end no wrapper sees may last as long as the program.

@@ -134,9 +134,36 @@ def reports(job):
     return [line for line in job.stdout.splitlines() if " UCX " not in line]  # It changes code too.
 
 
-@pytest.mark.parametrize("kept", ["ctypes", "address"])
-def test_an_early_wait_spoils_no_commit_where_code_is_fixed(stand_ins, public_dir, kept):
-    assert reports(run_with_fixed_code(stand_ins, public_dir, kept, "view")) == ["right"] * 3
+@pytest.mark.parametrize(("kept", "outcome"), [("ctypes", "right"), ("address", "refused")])
+def test_an_early_wait_spoils_no_commit_where_code_is_fixed(stand_ins, public_dir, kept, outcome):
+    assert reports(run_with_fixed_code(stand_ins, public_dir, kept, "view")) == [outcome] * 3
+
+
+_NO_WAIT = """
+from mpi4py import MPI
+world, array = MPI.COMM_WORLD, connect()
+try:
+    with array.update() as x:
+        if sys.argv[1] == "persistent":
+            (request := world.Recv_init(x[10], (rank - 1) % 3)).Start()
+        else:
+            request = world.Irecv(x[10], (rank - 1) % 3)
+    report(array)
+except saltpan.Refused:
+    os.write(1, b"refused\\n")
+request.Cancel()
+world.Barrier()
+"""
+
+
+@pytest.mark.parametrize("kind", ["plain", "persistent"])
+@pytest.mark.parametrize("is_fixed", [True, False], ids=["fixed code", "control"])
+def test_a_commit_is_refused_while_a_receive_is_under_way(stand_ins, public_dir, is_fixed, kind):
+    if is_fixed:
+        job = run_with_fixed_code(stand_ins, public_dir, kind, code=_NO_WAIT)
+    else:
+        job = run(MPICH, stand_ins, public_dir, _NO_WAIT, kind)
+    assert [line for line in reports(job) if line in ("wrong", "refused")] == ["refused"] * 3
 
 
 @pytest.mark.usefixtures("all_spilled")
@@ -144,11 +171,7 @@ def test_an_early_wait_loses_no_message_where_code_is_fixed(stand_ins, public_di
     assert reports(run_with_fixed_code(stand_ins, public_dir, "address", "spill")) == ["right"] * 3
 
 
-@pytest.mark.usefixtures("all_spilled")
-@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
-def test_a_column_beyond_memory_is_received_where_code_is_fixed(stand_ins, public_dir, preload):
-    """It spans too much to be pinned, so a single copy cannot reach it."""
-    code = """
+_COLUMN = """
 from mpi4py import MPI
 mpi, world = ctypes.CDLL(os.environ["MPI4PY_LIBMPI"]), MPI.COMM_WORLD
 wait, status = by_address(mpi.MPI_Wait), MPI.Status()
@@ -160,13 +183,31 @@ world.Send(np.full(100 * 1000, rank + 1), (rank + 1) % 3)
 call(wait, MPI._addressof(request), MPI._addressof(status))
 report(x[:, :1000].T)
 """
-    job = run_with_fixed_code(stand_ins, public_dir, code=code, preload=preload)
+
+
+@pytest.mark.usefixtures("all_spilled")
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
+def test_a_column_beyond_memory_is_received_where_code_is_fixed(stand_ins, public_dir, preload):
+    """It spans too much to be pinned, so a single copy cannot reach it."""
+    job = run_with_fixed_code(stand_ins, public_dir, code=_COLUMN, preload=preload)
     assert "wrong" not in job.stdout
     if "use a blocking call" in job.stdout:
         pytest.skip("this machine has RDMA")
     assert reports(job) == ["right"] * 3 or "leave single copy off" in job.stdout
-    job = run_with_fixed_code(stand_ins, public_dir, code=code, preload=True, settings={})
+    job = run_with_fixed_code(stand_ins, public_dir, code=_COLUMN, preload=True, settings={})
     assert reports(job) == ["right"] * 3
+
+
+@pytest.mark.usefixtures("all_spilled")
+@pytest.mark.open_bug("CL27")
+def test_a_column_beyond_memory_is_received_by_single_copy_where_code_is_fixed(
+    stand_ins, public_dir
+):
+    """The program keeps no early address, so a mirror would serve it."""
+    code = _COLUMN.replace(
+        "call(wait, MPI._addressof(request), MPI._addressof(status))", "request.Wait()"
+    )
+    assert reports(run_with_fixed_code(stand_ins, public_dir, code=code)) == ["right"] * 3
 
 
 # Only the calls that are given a buffer are looked up after the program has connected.

@@ -95,13 +95,14 @@ impl Call {
         let (lent, in_views): (Vec<_>, Vec<_>) = in_views.into_iter().partition(|(buffer, _)| {
             may_be_bypassed && (buffer.is_received || signature.is_persistent)
         });
-        let pins = lent.iter().filter_map(|(_, parts)| lend(self.next.name(), parts)).collect();
+        let loans =
+            lent.iter().map(|(it, parts)| lend(self.next.name(), parts, it.is_received)).collect();
         let replace = |(buffer, parts)| {
             Mirror::replace(&mut arguments, signature, buffer, parts, outlives_call)
         };
         let mirrors = in_views.into_iter().map(replace).collect();
         let is_partitioned = matches!(signature.buffers[0].shape, Shape::Partitioned { .. });
-        let operation = Operation::new(mirrors, pins, signature.is_persistent, is_partitioned);
+        let operation = Operation::new(mirrors, loans, signature.is_persistent, is_partitioned);
         operation.each(|mirror| mirror.load(|_| true));
         let result = self.forward(&arguments);
         // MPICH 4 does a persistent collective's local copies already when it is set up.
@@ -207,6 +208,7 @@ impl Call {
     fn start(&self, arguments: &Arguments, given: Requests) -> c_int {
         let before = arguments.requests(given);
         for operation in before.iter().flat_map(|&request| pending::get(Key::Request(request))) {
+            operation.set_under_way(true);
             // The partitions of a send are loaded as each is declared ready.
             operation.each(|mirror| {
                 let is_due = mirror.is_received || !operation.is_partitioned;
@@ -258,7 +260,7 @@ impl Call {
     fn free_request(&self, arguments: &Arguments) -> c_int {
         let request = arguments.listed_handle(0, 0);
         let operations = pending::take(Key::Request(request)..=Key::Request(request));
-        let may_be_active = |it: &Operation| it.any(Mirror::is_active) || it.has_pins();
+        let may_be_active = |it: &Operation| it.any(Mirror::is_active) || it.has_loans();
         if !operations.iter().any(|it| may_be_active(it)) || is_complete(request) {
             operations.iter().for_each(|operation| operation.finish());
             return self.forward(arguments);

@@ -1,6 +1,8 @@
 //! Gives MPI a view itself, where the call that starts or completes the operation may pass no
 //! wrapper, and so could not load or store a mirror. See journal/bug-CL21-code-that-stays.md.
 
+use std::ops::Range;
+
 use super::arguments::Part;
 use super::mirror::hull;
 use super::windows::has_remote_access;
@@ -8,9 +10,25 @@ use crate::client::{self, Pin};
 use crate::spans;
 use crate::support::die;
 
+/// A buffer that MPI has been given itself.
+pub struct Loan {
+    addresses: Range<usize>,
+    is_received: bool,
+    /// As far as the wrappers have seen.
+    pub is_under_way: bool,
+    _pin: Option<Pin>,
+}
+
+impl Loan {
+    pub fn is_receiving(&self, addresses: &Range<usize>) -> bool {
+        let overlaps = self.addresses.start < addresses.end && addresses.start < self.addresses.end;
+        self.is_received && self.is_under_way && overlaps
+    }
+}
+
 /// Keeps a buffer in memory for the call of this name. If there is no room, it is left to page faults,
 /// provided that whatever cannot wait for those fails loudly.
-pub fn lend(name: &str, parts: &[Part]) -> Option<Pin> {
+pub fn lend(name: &str, parts: &[Part], is_received: bool) -> Loan {
     let bounds = hull(parts.iter().map(Part::bounds));
     // Programs often give a receive a count that runs past the end of an array.
     let end = spans::end_of(bounds.start).map_or(bounds.end, |end| end.min(bounds.end));
@@ -25,5 +43,5 @@ pub fn lend(name: &str, parts: &[Part]) -> Option<Pin> {
             end - bounds.start
         ));
     }
-    pin
+    Loan { addresses: bounds.start..end, is_received, is_under_way: true, _pin: pin }
 }

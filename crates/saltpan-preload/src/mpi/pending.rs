@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
+use super::lending::Loan;
 use super::library::{is_complete, mpi};
 use super::mirror::Mirror;
-use crate::client::Pin;
 use crate::support::lock;
 
 /// What the program will name when it completes an operation.
@@ -25,7 +25,7 @@ pub struct Operation {
     /// Empty once it is over for good.
     mirrors: Mutex<Vec<Mirror>>,
     /// Likewise, for the buffers that have no mirror.
-    pins: Mutex<Vec<Pin>>,
+    loans: Mutex<Vec<Loan>>,
     pub is_persistent: bool,
     pub is_partitioned: bool,
 }
@@ -37,20 +37,24 @@ static ORPHANS: Mutex<Vec<(usize, Vec<Arc<Operation>>)>> = Mutex::new(Vec::new()
 impl Operation {
     pub fn new(
         mirrors: Vec<Mirror>,
-        pins: Vec<Pin>,
+        loans: Vec<Loan>,
         is_persistent: bool,
         is_partitioned: bool,
     ) -> Arc<Self> {
         Arc::new(Self {
             mirrors: Mutex::new(mirrors),
-            pins: Mutex::new(pins),
+            loans: Mutex::new(loans),
             is_persistent,
             is_partitioned,
         })
     }
 
-    pub fn has_pins(&self) -> bool {
-        !lock(&self.pins).is_empty()
+    pub fn has_loans(&self) -> bool {
+        !lock(&self.loans).is_empty()
+    }
+
+    pub fn set_under_way(&self, is_under_way: bool) {
+        lock(&self.loans).iter_mut().for_each(|loan| loan.is_under_way = is_under_way);
     }
 
     pub fn each(&self, work: impl FnMut(&mut Mirror)) {
@@ -64,9 +68,10 @@ impl Operation {
     /// Stores what was received. It does no harm to call this again.
     pub fn finish(&self) {
         self.each(|mirror| mirror.store(|_| true));
+        self.set_under_way(false);
         if !self.is_persistent {
             lock(&self.mirrors).clear();
-            lock(&self.pins).clear();
+            lock(&self.loans).clear();
         }
     }
 }
@@ -76,8 +81,14 @@ pub fn is_empty() -> bool {
 }
 
 pub extern "C" fn is_receiving(start: usize, end: usize) -> bool {
-    let all: Vec<_> = lock(&PENDING).values().flatten().cloned().collect();
-    all.iter().any(|operation| operation.any(|mirror| mirror.is_receiving(&(start..end))))
+    let all = lock(&PENDING).clone();
+    let has_loan = |it: &Operation| lock(&it.loans).iter().any(|it| it.is_receiving(&(start..end)));
+    all.iter().any(|(key, operations)| {
+        operations.iter().any(|it| {
+            it.any(|mirror| mirror.is_receiving(&(start..end)))
+                || !matches!(key, Key::Window { .. }) && has_loan(it)
+        })
+    })
 }
 
 pub fn insert(key: Key, operation: Arc<Operation>) {
@@ -85,11 +96,11 @@ pub fn insert(key: Key, operation: Arc<Operation>) {
     let operations = pending.entry(key).or_default();
     if let Key::Request(_) = key {
         // MPI has used the request again, so these are over, even if no wrapper saw that.
-        operations.iter().for_each(|operation| lock(&operation.pins).clear());
+        operations.iter().for_each(|operation| lock(&operation.loans).clear());
     }
     // A one-sided call with a request has two keys, and the program may never use the second.
     if operations.len().is_power_of_two() {
-        operations.retain(|operation| operation.any(|_| true) || operation.has_pins());
+        operations.retain(|operation| operation.any(|_| true) || operation.has_loans());
     }
     operations.push(operation);
 }
