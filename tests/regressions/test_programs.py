@@ -290,6 +290,28 @@ def test_a_fork_that_cannot_make_stores_wait_gives_no_wrong_values(run_c):
     assert run_c(RECORDS + source, seconds=60, SALTPAN_HEAP="0") == "right"
 
 
+@pytest.mark.open_bug("CL26")
+def test_a_child_has_what_was_spilled_while_the_oldest_fork_handler_waited(run_c):
+    source = r"""
+        static volatile int is_asked;
+        static char *volatile allocated;
+        static void await_thread(void) { for (is_asked = 1; !allocated;) usleep(99); }
+        static void add_handler(void) { pthread_atfork(await_thread, NULL, NULL); }
+        __attribute__((section(".preinit_array"), used)) static void *early = add_handler;
+        static void *allocate(void *unused) {
+            while (!is_asked) usleep(99);
+            return allocated = memset(malloc(2 << 20), 7, 2 << 20);
+        }
+        int main(void) {
+            connect_without_privilege();
+            pthread_create(&(pthread_t){0}, NULL, allocate, NULL);
+            if (fork() == 0) _exit(!printf("%d", allocated[1 << 20]));
+            wait(NULL);
+        }
+    """
+    assert run_c(PAST_THE_LIBRARY + source, seconds=60, SALTPAN_HEAP="0") == "7"
+
+
 def test_an_older_fork_handler_may_wait_for_a_thread_that_allocates(run_c):
     """A large allocation waits for the fork, with no limit, and the handler for the allocation."""
     source = r"""

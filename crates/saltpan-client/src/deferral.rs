@@ -11,6 +11,8 @@ const RUN_EVERY: Duration = Duration::from_millis(10);
 /// These come from the thread's own instructions, and kill it if they are blocked.
 const SYNCHRONOUS: [libc::c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGSYS];
+/// Unless they have a handler, these must end a program even in a fault that is never served.
+const ENDING: [libc::c_int; 3] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM];
 
 thread_local! {
     /// The mask that the program gave this thread, and since when it is replaced.
@@ -51,12 +53,25 @@ pub(crate) fn run_due_handlers() {
     }
 }
 
+pub(crate) fn is_handled(signal: libc::c_int) -> bool {
+    // SAFETY: a zeroed action is valid, and the call only fills it in.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action);
+        ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction)
+    }
+}
+
 fn defer() {
     // SAFETY: a zeroed set is valid, and the calls only change this thread's mask.
     unsafe {
         let (mut blocked, mut own) = (std::mem::zeroed(), std::mem::zeroed());
         libc::sigfillset(&mut blocked);
-        SYNCHRONOUS.into_iter().for_each(|signal| _ = libc::sigdelset(&mut blocked, signal));
+        for signal in
+            SYNCHRONOUS.into_iter().chain(ENDING.into_iter().filter(|&it| !is_handled(it)))
+        {
+            libc::sigdelset(&mut blocked, signal);
+        }
         libc::pthread_sigmask(libc::SIG_BLOCK, &blocked, &mut own);
         // The call may open a view whose faults come by this signal.
         libc::sigdelset(&mut own, libc::SIGSEGV);

@@ -16,7 +16,7 @@ use std::sync::{Mutex, MutexGuard, Once, OnceLock, TryLockError};
 use crate::fd_table::{Entry, FdTable};
 use crate::fork_gate::{self, Gate, Passage};
 use crate::mapping::{self, Rights};
-use crate::{Error, Result, background, interposer, lock};
+use crate::{Error, Result, background, deferral, interposer, lock};
 
 /// What a child must not have.
 pub(crate) struct ForkState {
@@ -212,13 +212,11 @@ struct DeferredSignals(libc::sigset_t);
 
 impl DeferredSignals {
     fn new() -> Self {
-        // SAFETY: zeroed sets and actions are valid, and the calls only change this thread's mask.
+        // SAFETY: zeroed sets are valid, and the calls only change this thread's mask.
         unsafe {
             let (mut handled, mut before) = (std::mem::zeroed(), std::mem::zeroed());
             for signal in (1..=libc::SIGRTMAX()).filter(|&signal| signal != libc::SIGSEGV) {
-                let mut action: libc::sigaction = std::mem::zeroed();
-                libc::sigaction(signal, std::ptr::null(), &mut action);
-                if ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction) {
+                if deferral::is_handled(signal) {
                     libc::sigaddset(&mut handled, signal);
                 }
             }

@@ -70,7 +70,7 @@ fn load(chosen: Option<OsString>) -> Option<&'static Interface> {
     };
     let path = chosen.map(PathBuf::from).or_else(installed)?;
     let path = CString::new(path.into_os_string().into_vec()).ok()?;
-    // SAFETY: loading it runs nothing that changes the process.
+    // SAFETY: loading it changes nothing, except that this thread stops blocking SIGSEGV.
     unsafe {
         libc::dlopen(path.as_ptr(), libc::RTLD_NOW | libc::RTLD_GLOBAL | libc::RTLD_NODELETE)
     };

@@ -11,13 +11,25 @@ use std::sync::Once;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI32, AtomicUsize};
 
-use libc::{SIG_DFL, SIG_IGN, SIGSEGV, sigaction, sighandler_t, siginfo_t, sigset_t};
+use libc::{SIG_DFL, SIG_IGN, SIGSEGV, nfds_t, sigaction, sighandler_t, siginfo_t, sigset_t};
 
 use crate::client;
 use crate::next::{self, interpose};
 
-const WRAPPED: [&CStr; 5] =
-    [c"sigaction", c"signal", c"__sysv_signal", c"sigprocmask", c"pthread_sigmask"];
+type Pointer = *mut c_void;
+
+const WRAPPED: [&CStr; 10] = [
+    c"sigaction",
+    c"signal",
+    c"__sysv_signal",
+    c"sigprocmask",
+    c"pthread_sigmask",
+    c"sigsuspend",
+    c"pselect",
+    c"ppoll",
+    c"__ppoll_chk",
+    c"epoll_pwait",
+];
 /// How many changes of the action may overlap one reading of it.
 const KEPT_ACTIONS: usize = 64;
 
@@ -38,6 +50,23 @@ static CHANGES: AtomicUsize = AtomicUsize::new(0);
 static CURRENT: AtomicUsize = AtomicUsize::new(0);
 /// The process whose actions they are, if any. A child of `vfork` shares the memory, but not those.
 static OWNER: AtomicI32 = AtomicI32::new(0);
+
+/// How many runs of the program's handler have not returned, of those that asked to block the signal.
+static RUNNING: AtomicUsize = AtomicUsize::new(0);
+
+/// A program inherits its mask, perhaps from a parent that does not have this library.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static UNBLOCK_EARLY: extern "C" fn() = unblock_faults;
+
+extern "C" fn unblock_faults() {
+    // SAFETY: a zeroed set is valid, and the call only changes this thread's mask.
+    unsafe {
+        let mut faults = std::mem::zeroed();
+        libc::sigaddset(&mut faults, SIGSEGV);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, &faults, null_mut());
+    }
+}
 
 /// Returns the program's action, and sets another if one is given.
 fn exchange(new: Option<sigaction>) -> sigaction {
@@ -65,6 +94,36 @@ fn without_faults(mut signals: sigset_t) -> sigset_t {
     signals
 }
 
+/// Makes a call with a mask, if it has one, that lets faults in.
+unsafe fn allowing_faults(
+    mask: *const sigset_t,
+    call: impl FnOnce(*const sigset_t) -> c_int,
+) -> c_int {
+    // SAFETY: the caller has promised the C library a valid set, or none.
+    let mask = unsafe { mask.as_ref() }.map(|&it| without_faults(it));
+    call(mask.as_ref().map_or(null(), std::ptr::from_ref))
+}
+
+/// For the handlers that were installed before `sigaction` had its wrapper.
+fn allow_faults_in_handlers() {
+    for signal in (1..=libc::SIGRTMAX()).filter(|&signal| signal != SIGSEGV) {
+        let mut old = action(SIG_DFL, 0);
+        // SAFETY: the action is the program's, with one signal less in its mask.
+        unsafe {
+            __sigaction(signal, null(), &mut old);
+            if ![SIG_DFL, SIG_IGN].contains(&old.sa_sigaction)
+                && libc::sigismember(&old.sa_mask, SIGSEGV) == 1
+            {
+                __sigaction(
+                    signal,
+                    &sigaction { sa_mask: without_faults(old.sa_mask), ..old },
+                    null_mut(),
+                );
+            }
+        }
+    }
+}
+
 pub extern "C" fn keep_fault_handler() {
     static STARTED: Once = Once::new();
     extern "C" fn take_over() {
@@ -83,8 +142,20 @@ pub extern "C" fn keep_fault_handler() {
         }
         if !client::is_preloaded() {
             next::wrap_late(&WRAPPED);
+            allow_faults_in_handlers();
         }
     });
+}
+
+/// Whether the program's handler has itself crashed, on the alternate stack. Run again and again, it
+/// would overrun that stack and start from its top, for ever. On any other, the kernel ends that.
+fn has_handler_crashed(context: &libc::ucontext_t) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    let interrupted = context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize;
+    #[cfg(target_arch = "aarch64")]
+    let interrupted = context.uc_mcontext.sp as usize;
+    let stack = &context.uc_stack;
+    RUNNING.load(SeqCst) > 0 && interrupted.wrapping_sub(stack.ss_sp.addr()) < stack.ss_size
 }
 
 /// Does what the kernel would have done with the program's action.
@@ -93,7 +164,9 @@ extern "C" fn run_programs(signal: c_int, info: *mut siginfo_t, context: *mut c_
     let sigaction { sa_sigaction: handler, sa_flags: flags, sa_mask: mask, .. } = exchange(None);
     // SAFETY: the kernel passes a valid `siginfo_t`, and gives every handler these arguments.
     unsafe {
-        match handler {
+        let has_crashed =
+            context.cast::<libc::ucontext_t>().as_ref().is_some_and(has_handler_crashed);
+        match if has_crashed && (*info).si_code > 0 { SIG_DFL } else { handler } {
             SIG_IGN if (*info).si_code <= 0 => {}
             SIG_DFL | SIG_IGN => {
                 __sigaction(signal, &action(SIG_DFL, 0), null_mut());
@@ -104,7 +177,10 @@ extern "C" fn run_programs(signal: c_int, info: *mut siginfo_t, context: *mut c_
                     exchange(Some(action(SIG_DFL, 0)));
                 }
                 libc::pthread_sigmask(libc::SIG_BLOCK, &without_faults(mask), null_mut());
+                let blocks = usize::from(flags & libc::SA_NODEFER == 0);
+                RUNNING.fetch_add(blocks, SeqCst);
                 std::mem::transmute::<usize, Handler>(handler)(signal, info, context);
+                RUNNING.fetch_sub(blocks, SeqCst);
             }
         }
     }
@@ -117,6 +193,25 @@ interpose! {
             Some(&new) => next(how, &without_faults(new), old),
             None => next(how, new, old),
         }
+    }
+    // Handlers that run during these waits have the wait's mask.
+    ["sigsuspend"] next(mask: *const sigset_t) -> c_int {
+        allowing_faults(mask, |mask| next(mask))
+    }
+    ["pselect"]
+    next(count: c_int, a: Pointer, b: Pointer, c: Pointer, limit: Pointer, mask: *const sigset_t) -> c_int {
+        allowing_faults(mask, |mask| next(count, a, b, c, limit, mask))
+    }
+    ["ppoll"] next(files: Pointer, count: nfds_t, limit: Pointer, mask: *const sigset_t) -> c_int {
+        allowing_faults(mask, |mask| next(files, count, limit, mask))
+    }
+    ["__ppoll_chk"]
+    next(files: Pointer, count: nfds_t, limit: Pointer, mask: *const sigset_t, room: usize) -> c_int {
+        allowing_faults(mask, |mask| next(files, count, limit, mask, room))
+    }
+    ["epoll_pwait"]
+    next(epoll: c_int, events: Pointer, most: c_int, limit_ms: c_int, mask: *const sigset_t) -> c_int {
+        allowing_faults(mask, |mask| next(epoll, events, most, limit_ms, mask))
     }
     ["sigaction"] next(signal: c_int, new: *const sigaction, old: *mut sigaction) -> c_int {
         if is_kept(signal) {

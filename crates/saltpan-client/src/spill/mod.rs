@@ -90,7 +90,7 @@ pub fn size_on_heap(address: Address) -> Option<usize> {
 pub unsafe fn forget(address: Address, is_freed: bool) {
     // glibc keeps a freed block in its thread's arena, where no other thread can use it and where
     // `malloc_trim` leaves it. Fresh pages are slower, so they go back only if memory is short.
-    if let Some(bytes) = heap::remove(address)
+    if let Some(bytes) = deferring_signals(|| heap::remove(address))
         && is_freed
         && claim::is_short_of(2 * bytes)
         && rustix::thread::gettid() != rustix::process::getpid()

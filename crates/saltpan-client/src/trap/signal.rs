@@ -6,8 +6,8 @@
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64, Ordering};
-use std::time::Instant;
+use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use rustix::io::{Errno, Result};
 use rustix::thread::futex;
@@ -15,23 +15,45 @@ use rustix::thread::futex;
 use super::{Fault, Waker};
 use crate::{fork, interposer};
 
-const ASLEEP: u32 = 0;
-const RESUME: u32 = 1;
-const DISOWN: u32 = 2;
+// The states of a report. It is free unless its thread is asleep.
+const ASLEEP: u32 = 1;
+const RESUMED: u32 = 2;
+const DISOWNED: u32 = 3;
+const STATES: u32 = 4;
+/// With more faults under way, a thread waits and tries again.
+const MAX_REPORTS: usize = 1024;
 
 unsafe extern "C" {
     /// The C library's `sigaction`, under a name that the preloaded library does not wrap.
     fn __sigaction(signal: c_int, new: *const libc::sigaction, old: *mut libc::sigaction) -> c_int;
 }
 
-/// A fault, on the stack of the thread that waits in the handler.
+/// A fault. It is not on its thread's stack, since another signal's handler may jump out of the wait.
 struct Report {
-    address: usize,
-    thread: u32,
-    verdict: AtomicU32,
+    /// Its thread sleeps on this. It counts up, and the remainder by [`STATES`] is the state.
+    turn: AtomicU32,
+    address: AtomicUsize,
+    thread: AtomicU32,
     earlier: AtomicPtr<Report>,
 }
 
+impl Report {
+    /// Takes it if it is free, and returns its turn. If the last thread has yet to see its verdict,
+    /// that one tries its access again.
+    fn claim(&self) -> Option<u32> {
+        let next = |turn: u32| (turn - turn % STATES).wrapping_add(STATES + ASLEEP);
+        let take = |turn| (turn % STATES != ASLEEP).then(|| next(turn));
+        self.turn.fetch_update(Ordering::SeqCst, Ordering::SeqCst, take).ok().map(next)
+    }
+
+    fn answer(&self, verdict: u32) {
+        self.turn.fetch_add(verdict - ASLEEP, Ordering::SeqCst);
+        let _ = futex::wake(&self.turn, futex::Flags::PRIVATE, i32::MAX as u32);
+    }
+}
+
+// SAFETY: a zeroed report is a free one.
+static ALL_REPORTS: [Report; MAX_REPORTS] = unsafe { std::mem::zeroed() };
 /// The newest report that the listener has not taken.
 static REPORTS: AtomicPtr<Report> = AtomicPtr::new(std::ptr::null_mut());
 /// How many there have been. The listener sleeps on this.
@@ -53,6 +75,7 @@ pub(super) struct Signals;
 impl Signals {
     pub(super) fn install() -> Result<Self> {
         REPORTS.store(std::ptr::null_mut(), Ordering::SeqCst);
+        ALL_REPORTS.iter().for_each(|report| report.turn.store(0, Ordering::SeqCst));
         GENERATION.store(fork::generation(), Ordering::SeqCst);
         interposer::keep_fault_handler();
         Self.come_first()?;
@@ -94,35 +117,29 @@ impl Signals {
         if next.is_null() {
             let _ = futex::wait(&REPORTED, futex::Flags::PRIVATE, reported, None);
         }
-        // SAFETY: a report stays until it has its verdict, and is not looked at after `caught`.
-        while let Some(Report { address, thread, verdict, earlier }) = unsafe { next.as_ref() } {
-            next = earlier.load(Ordering::SeqCst);
-            let waker = Waker::Signal(Sleeper(std::ptr::from_ref(verdict).expose_provenance()));
-            caught(Fault { address: *address, thread: *thread, since: Instant::now(), waker });
+        // SAFETY: reports are static.
+        while let Some(report) = unsafe { next.as_ref() } {
+            next = report.earlier.load(Ordering::SeqCst);
+            caught(Fault {
+                address: report.address.load(Ordering::SeqCst),
+                thread: report.thread.load(Ordering::SeqCst),
+                since: Instant::now(),
+                waker: Waker::Signal(Sleeper(report)),
+            });
         }
     }
 }
 
-/// The address of the word that a thread in the handler sleeps on.
-pub(super) struct Sleeper(usize);
+/// A thread in the handler, unless it has jumped out.
+pub(super) struct Sleeper(&'static Report);
 
 impl Sleeper {
     pub(super) fn resume(self) {
-        self.wake(RESUME);
+        self.0.answer(RESUMED);
     }
 
     pub(super) fn pass_on(self) {
-        self.wake(DISOWN);
-    }
-
-    fn wake(self, verdict: u32) {
-        let word = std::ptr::with_exposed_provenance::<AtomicU32>(self.0);
-        // SAFETY: the word is on the sleeper's stack until this store, provided that no other
-        // signal's handler jumps out of the fault. After it, the address is only a key.
-        unsafe {
-            (*word).store(verdict, Ordering::Release);
-            libc::syscall(libc::SYS_futex, word, libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG, 1);
-        }
+        self.0.answer(DISOWNED);
     }
 }
 
@@ -130,7 +147,7 @@ extern "C" fn handle(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_
     // SAFETY: the kernel passes a valid `siginfo_t`, and `errno` is this thread's.
     let (from_kernel, address, errno) =
         unsafe { ((*info).si_code > 0, (*info).si_addr().addr(), *libc::__errno_location()) };
-    let served = from_kernel && report(address) == RESUME;
+    let served = from_kernel && report(address);
     // SAFETY: as above.
     unsafe { *libc::__errno_location() = errno };
     if !served {
@@ -138,23 +155,31 @@ extern "C" fn handle(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_
     }
 }
 
-fn report(address: usize) -> u32 {
+/// Waits for the verdict on a fault, and says whether the access is to be tried again.
+fn report(address: usize) -> bool {
     if GENERATION.load(Ordering::SeqCst) != fork::generation() {
-        return DISOWN;
+        return false;
     }
     let thread = rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs();
-    let report = Report { address, thread, verdict: ASLEEP.into(), earlier: AtomicPtr::default() };
+    let (before, from_own) = ALL_REPORTS.split_at(thread as usize % MAX_REPORTS);
+    let Some((report, turn)) = from_own.iter().chain(before).find_map(|it| Some((it, it.claim()?)))
+    else {
+        let pause = futex::Timespec::try_from(Duration::from_millis(1)).unwrap_or_default();
+        let _ = rustix::thread::nanosleep(&pause);
+        return true;
+    };
+    report.address.store(address, Ordering::SeqCst);
+    report.thread.store(thread, Ordering::SeqCst);
     let _ = REPORTS.fetch_update(Ordering::SeqCst, Ordering::SeqCst, |earlier| {
         report.earlier.store(earlier, Ordering::SeqCst);
-        Some((&raw const report).cast_mut())
+        Some(std::ptr::from_ref(report).cast_mut())
     });
     REPORTED.fetch_add(1, Ordering::SeqCst);
     let _ = futex::wake(&REPORTED, futex::Flags::PRIVATE, 1);
-    let verdict = &report.verdict;
-    while verdict.load(Ordering::Acquire) == ASLEEP {
-        let _ = futex::wait(verdict, futex::Flags::PRIVATE, ASLEEP, None);
+    while report.turn.load(Ordering::SeqCst) == turn {
+        let _ = futex::wait(&report.turn, futex::Flags::PRIVATE, turn, None);
     }
-    verdict.load(Ordering::Acquire)
+    report.turn.load(Ordering::SeqCst) != turn + (DISOWNED - ASLEEP)
 }
 
 fn pass_on(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
