@@ -12,6 +12,10 @@ All are still refused above three quarters, which takes several users, or if nob
 
 **Cost.** On a node with a `cgroup`, a user whose program is outside it caches at most 3/8 of a small node, or all but 16 GiB of a large one, and beyond that their oldest blocks go first.
 The cache keeps one more index. A node with no `cgroup` cannot see such pages: they are the machine's memory, like a program's own.
+Sweeps of 120 MiB by such a user on a node of 256 MiB took 0.6 s, against 0.05 s for an operator: a sweep that does not fit finds none of its blocks again.
 
 **Tests.** `test_a_workspace_that_is_spliced_and_kept_does_not_stop_others`, `test_a_cache_that_is_spliced_and_kept_does_not_stop_others`,
 `a_user_who_was_busy_whenever_another_kept_pages_is_served_and_then_cleared`.
+
+**Left open: SEC36.** Whoever was busy throughout is blamed alike. If the guilty user then stops, the turns never end, and the next rise, such as for answers that are left unread, puts the busy one alone
+ahead, and refused. Two users together can do the same. To clear a user who behaves for a while would not do: a guilty one would behave too, and then take more, until all are refused.

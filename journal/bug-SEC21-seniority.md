@@ -18,3 +18,7 @@ dataset still locks readers out. Whatever an owner may do after a stranger, a st
 
 **Cost.** Raft snapshots have one more field, and both protocols one more question. A record takes about 150 bytes, which only the fixed charge for an array covers.
 Whoever makes plain arrays inside another user's dataset is a stranger there, although they may not have known of it.
+
+**A gap.** A stranger who came first stayed senior after an operator had cleared their arrays out, and if they returned with a variable of a dataset, readers got that in place of the owner's plain arrays. A record now counts each owner's arrays. One whose last an operator
+takes away is only as senior as the next, so readers get an error, as they do if an operator deletes a whole dataset beside a stranger's array and restores it (`a_stranger_who_has_gone_*`).
+A stranger who leaves unasked and returns looks exactly like an owner who deletes a dataset and restores it, and stays senior. That is SEC37, which is open. Only `create` writes beside an earlier stranger unwarned.

@@ -12,3 +12,5 @@ A nameless snapshot of too many arrays is kept by an open batch, which holds its
 
 **Cost.** One user's attributes can fill 40% of the directory, not 66%, and bare arrays about a tenth less than before. One who is over that after an upgrade must delete some before writing more. Only one
 snapshot of all is assured. A nameless snapshot of that many arrays keeps old versions of all that its user may read, and ends if its node loses its lease. Format 4's entries are replayed by the old rule.
+
+`status` at first did not name a user who was refused for that room, since it left out what their next description would add to it (`test_a_user_who_fills_the_directory_stops_nobody_else`).

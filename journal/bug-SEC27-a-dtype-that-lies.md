@@ -4,7 +4,7 @@
 
 **Cause.** The pool does not interpret dtypes, and only Python compared the two sizes.
 
-**Fix.** C gives such a dtype as raw bytes, `|V1`, as Python does, so Fortran refuses the pointer. `SALTPAN_EXIST_OK` compares the size too.
+**Fix.** C gives such a dtype as raw bytes, `|V1`, as Python does, so Fortran refuses the pointer. `SALTPAN_EXIST_OK` compares the size too. Text and times are checked like numbers.
 
 **Cost.** None.
 

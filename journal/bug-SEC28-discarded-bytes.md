@@ -4,7 +4,7 @@
 
 **Cause.** TCP counts such bytes and does not copy them. The preloaded library copied that many back from its staging buffer.
 
-**Fix.** Such a call goes straight to the kernel.
+**Fix.** Such a call goes straight to the kernel. So does one on Multipath TCP, whose test runs only where the kernel has that.
 
 **Cost.** One more system call for a receive into a view with that flag.
 

@@ -21,3 +21,17 @@ MPI's mirrors, which are loaded before they receive. `SALTPAN_EXIST_OK` opens a 
   overwrite near the quota. It needs compaction on demand, of extents that are more than half live.
 - **A reader over its limit may keep two versions, and its other reads work** (SEC32). Where the flash has no room for the second and the owner's next rewrite, one of the two must be refused,
   and [K10](bug-K10-assured-versions.md) chose the reader. A short read could be allowed only if it could be revoked.
+
+## What was tried on those that stay open
+
+- **SEC29.** The shipped configuration now has port 461, and the shipped unit may bind it (`test_no_user_can_take_the_port_of_a_node_that_is_installed_as_shipped`). That costs the node one capability.
+  NFS and `bindresvport` take higher ports. A port from 1024 up goes to whoever binds it first, and a node that moved would be outside its firewall's rules, so that case stays open.
+  The port of the metrics was [SEC35](bug-SEC35-the-port-of-the-metrics.md).
+- **SEC30.** A lower cap for other users, inside the stand-in's, was tried by hand. At 3/8 and at 3/4 of it the node outlived the filled file, and spilling went on. But either killed a program with 800 MiB
+  of small objects, which runs in a cap of 1 GiB. Nor does 3/4 leave room for the 3/8 that the same user may map from outside. So any cap that is safe kills ordinary programs.
+- **SEC31.** Compaction now also takes extents of which an eighth is dead, while their owner's quota has no room for all their dead bytes (`is_due_for_quota`). Runs, tiles and ranges with steps came to rest within the
+  quota in about 10 s, and were not rewritten again. That costs up to seven bytes of writes for each that is freed, for such owners alone, and one more index, which is not saved. It cannot help where a snapshot
+  or a batch has the array, since the old extent would stay, nor while the owner goes on overwriting. Only a charge would bound those.
+- **SEC32.** Without the refusal its test passes, and K10's fails: the owner gets `NoSpace`. The flash cannot hold both, so it needs reads that can be revoked.
+- **SEC33.** With a node that never unmapped part of a workspace, the test passed: 4 ms for a read, against 129 ms. But a program that names a new part each time still made that 88 ms. Mapping a whole
+  workspace before the program has it takes too much address space, and it must still be unmapped.

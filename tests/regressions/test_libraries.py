@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 
@@ -97,24 +98,42 @@ def test_a_set_group_id_program_loads_nothing_that_its_caller_names(
 
 
 @pytest.mark.parametrize(
-    ("item_bytes", "told"), [(8, ["<f8", "taken"]), (1, ["|V1", "refused"])], ids=["control", "lie"]
+    ("dtype", "item_bytes", "told"),
+    [
+        pytest.param("<f8", 8, ["<f8", "taken"], id="control"),
+        pytest.param("<f8", 1, ["|V1", "refused"], id="lie"),
+        pytest.param("<U2", 8, ["<U2", "refused"], id="text"),
+        pytest.param("<U2", 2, ["|V2", "refused"], id="text-lie"),
+        pytest.param("<M8[ns]", 8, ["<M8[ns]", "refused"], id="time"),
+        pytest.param("<M8[ns]", 1, ["|V1", "refused"], id="time-lie"),
+    ],
 )
 def test_c_is_not_told_a_dtype_that_is_larger_than_the_elements(
-    stand_ins, pool, public_dir, item_bytes, told
+    stand_ins, pool, public_dir, dtype, item_bytes, told
 ):
     """Fortran would make a pointer to eight times the view's bytes, and C would loop over them."""
-    spec = {"name": "forged", "shape": [1000], "dtype": "<f8", "item_bytes": item_bytes}
+    spec = {"name": "forged", "shape": [1000], "dtype": dtype, "item_bytes": item_bytes}
     spec |= {"scratch": False, "attrs": "{}", "fill": []}
     pool._connection().create(json.dumps(spec), 0o666)
     program = program_with_a_copy_of_the_library(public_dir / "mine", public_dir / "mine")
     assert printed(program, stand_ins.dir, "/", "forged") == ["connected", *told]
 
 
-def test_bytes_that_tcp_discards_do_not_put_old_ones_into_a_view(stand_ins, pool, unprivileged):
-    code = """
+@pytest.mark.parametrize(
+    "protocol", [socket.IPPROTO_TCP, socket.IPPROTO_MPTCP], ids=["tcp", "mptcp"]
+)
+def test_bytes_that_tcp_discards_do_not_put_old_ones_into_a_view(
+    stand_ins, pool, unprivileged, protocol
+):
+    try:
+        socket.socket(proto=protocol).close()
+    except OSError:
+        pytest.skip("this kernel does not have that protocol")
+    code = f"""
         import socket
-        listener = socket.create_server(("127.0.0.1", 0))
-        (sender := socket.socket()).connect(listener.getsockname())
+        (listener := socket.socket(proto={protocol})).bind(("127.0.0.1", 0))
+        listener.listen()
+        (sender := socket.socket(proto={protocol})).connect(listener.getsockname())
         receiver, _ = listener.accept()
         with pool.create("discarded", 64 << 20, "u1").write() as y:
             sender.sendall(b"private" * 200)

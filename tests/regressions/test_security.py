@@ -8,6 +8,7 @@ import os
 import re
 import resource
 import shutil
+import socket
 import stat
 import struct
 import subprocess
@@ -392,6 +393,44 @@ def test_a_cache_that_is_spliced_and_kept_does_not_stop_others(start_pool, as_us
     assert stand_ins.counters("oom_kills") == [0] and is_running(stand_ins)
 
 
+@pytest.mark.open_bug("SEC36")
+def test_a_user_is_not_refused_for_pages_that_another_keeps(start_pool, as_user):
+    """A busy user is blamed alike for what another keeps, and alone for any later rise while the
+    other is idle, as for answers that the other leaves unread."""
+    stand_ins = capped(start_pool(1))
+    stand_ins.connect().create("a", 8 * MIB, "u1", mode=0o644)[:] = 1
+    stand_ins.connect().create("b", 1, attrs={"text": "x" * 200_000})
+    hostile, victim = as_user(stand_ins), as_user(stand_ins, VICTIM)
+    victim("""
+        own, done = pool.create("own", 32 << 20, "u1"), threading.Event()
+        def work():
+            while not done.is_set():
+                own[:] = 1
+                own[:]
+        threading.Thread(target=work, daemon=True).start()
+    """)
+    hostile("KEEPS = True")
+    hostile(KEEP_PAGES)
+    hostile("""
+        node.call(SPILL, 1, 1 << 20)
+        for _ in range(70):
+            node.call(LOAD, 1, 0, 0, 1 << 20, 0)
+            for at in range(0, 1 << 20, 1 << 16):
+                take(node.workspace, 1 << 16, at)
+            mmap.mmap(node.workspace, 1 << 20).madvise(mmap.MADV_REMOVE)
+            time.sleep(0.05)
+        time.sleep(1)
+        unread = []
+        for _ in range(180):
+            try: unread.append(Raw())
+            except ValueError: break  # It may have no more connections.
+            unread[-1].post(2, 1, ord("b"))
+            time.sleep(0.01)
+        time.sleep(1)
+    """)
+    assert victim("done.set()\npool.open('a')[:].sum()") == str(8 * MIB)
+
+
 def test_many_mappings_of_one_users_cache_do_not_stall_others(start_pool, as_user):
     """Freeing a block visits every mapping of it, on the thread of whoever needs the room."""
     stand_ins = start_pool(1)
@@ -459,6 +498,24 @@ def test_many_mappings_of_one_users_workspace_do_not_stall_others(start_pool, as
     assert beside < 3 * alone + 0.01, (beside, alone)
 
 
+@contextlib.contextmanager
+def running_node(stand_ins, *wrapper):
+    """Starts node 0 as a machine's service does. `up` would move a stand-in to another port."""
+    config = stand_ins.dir / "conf/node-0.toml"
+
+    def answers():
+        with contextlib.suppress(saltpan.Error):
+            return stand_ins.connect().list() == []
+
+    with subprocess.Popen([*wrapper, COMMAND, "node", "--config", config]) as node:
+        try:
+            wait_until(lambda: node.poll() is not None or answers(), "the node")
+            assert node.poll() is None
+            yield
+        finally:
+            node.kill()
+
+
 @pytest.mark.open_bug("SEC29", strict=True)
 def test_a_user_who_takes_a_nodes_port_does_not_keep_it_from_starting(start_pool, as_user):
     stand_ins = start_pool(3)
@@ -474,6 +531,53 @@ def test_a_user_who_takes_a_nodes_port_does_not_keep_it_from_starting(start_pool
             assert node.poll() is None
         finally:
             node.kill()
+
+
+def test_no_user_can_take_the_port_of_a_node_that_is_installed_as_shipped(start_pool, as_user):
+    deploy = Path(standins.__file__).parent.parent / "deploy"
+    port = int(re.search(r'address = ".*:(\d+)"', (deploy / "node.toml").read_text())[1])
+    if Path("/proc/sys/net/ipv4/ip_unprivileged_port_start").read_text() != "1024\n":
+        pytest.skip("this machine does not keep the usual ports from its users")
+    if not shutil.which("setpriv"):
+        pytest.skip("needs setpriv")
+    stand_ins, host = (
+        start_pool(1),
+        "127.{}.{}.{}".format(*np.random.default_rng().integers(1, 255, 3)),
+    )
+    config = stand_ins.dir / "conf/node-0.toml"
+    stand_ins.kill(0)
+    config.write_text(re.sub(r"127\.0\.0\.1:\d+", f"{host}:{port}", config.read_text()))
+    assert as_user(None)(f"socket.create_server({host, port})") == "PermissionError"
+
+    def granted(setting):
+        unit = (deploy / "systemd/saltpan.service").read_text()
+        names = "".join(re.findall(f"^{setting}=(.*)", unit, re.MULTILINE)).split()
+        return ",".join(["-all", *(name.replace("CAP_", "+").lower() for name in names)])
+
+    ambient, bounding = granted("AmbientCapabilities"), granted("CapabilityBoundingSet")
+    as_the_unit = ["setpriv", "--securebits=+noroot", "--no-new-privs", f"--inh-caps={ambient}"]
+    as_the_unit += [f"--ambient-caps={ambient}", f"--bounding-set={bounding}"]
+    with running_node(stand_ins, *as_the_unit):
+        assert stand_ins.connect().create("a", 4).shape == (4,)
+
+
+def test_a_user_who_takes_the_port_of_the_metrics_does_not_keep_a_node_from_starting(
+    start_pool, as_user
+):
+    stand_ins, hostile = start_pool(1), as_user(None)
+    stand_ins.kill(0)
+    host = "127.{}.{}.{}".format(*np.random.default_rng().integers(1, 255, 3))
+    port = int(hostile(f"(taken := socket.create_server({host, 0})).getsockname()[1]"))
+    config = stand_ins.dir / "conf/node-0.toml"
+    config.write_text(f'metrics = "{host}:{port}"\n{config.read_text()}')
+
+    def is_served():
+        with socket.socket() as scraper:
+            return scraper.connect_ex((host, port)) == 0
+
+    with running_node(stand_ins):
+        hostile("taken.close()")
+        wait_until(is_served, "the metrics")
 
 
 @pytest.mark.parametrize("filled_mib", [1, 300], ids=["control", "filled"])
@@ -643,18 +747,22 @@ def test_a_user_who_keeps_compaction_waiting_cannot_fill_the_pool(start_pool, as
     assert victim(write.format("second")) == "None", stand_ins.command("quota").stdout
 
 
-@pytest.mark.open_bug("SEC31", strict=True)
-def test_dead_bytes_do_not_take_a_user_past_their_quota(start_pool, as_user):
-    """Compaction leaves an extent that is over half live, and its dead bytes are not charged."""
+@pytest.mark.parametrize("has_snapshot", [False, True], ids=["alone", "snapshot"])
+@pytest.mark.open_bug("SEC31", cases=["snapshot"])
+def test_dead_bytes_do_not_take_a_user_past_their_quota(start_pool, as_user, has_snapshot):
+    """The dead bytes of an extent that is over half live are not charged, and compaction cannot free
+    them while a snapshot has that extent."""
     stand_ins = start_pool(3)
     hostile = as_user(stand_ins)
     stand_ins.command("quota", hostile("os.getuid()"), "16MiB")
-    hostile("""
+    hostile(f"""
         for n in range(24):
             array = pool.create(str(n), (16, 1 << 16), "u1")
             array[:] = np.frombuffer(os.urandom(1 << 20), "u1").reshape(array.shape)
             with pool.transaction(array.write(np.s_[9:])):
                 pass
+            if {has_snapshot}:
+                pool.create_snapshot(str(n), str(n))
         None
     """)
     with_copies = 3 * 17 * MIB

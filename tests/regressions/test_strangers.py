@@ -366,6 +366,33 @@ def test_a_dataset_stays_senior_to_an_older_array_that_is_moved_in(be, public_di
         assert export_dataset(pool, "d", public_dir / "d.nc", snapshot="mixed") == ["d/temp"]
 
 
+@pytest.mark.parametrize("how", ["deleted", "moved", "left"])
+@pytest.mark.open_bug("SEC37", cases=["left"], strict=True)
+def test_a_stranger_who_has_gone_does_not_return_as_the_senior(be, how):
+    with be(STRANGER) as pool:
+        pool.create("d/z", 0)
+    with be(OWNER) as pool:
+        pool.create("d/temp", 2, dims=["depth"])
+    with be(STRANGER if how == "left" else 0) as pool:
+        pool.move("d/z", "z") if how == "moved" else pool.delete("d/z")
+    with be(STRANGER) as pool:
+        write_dataset(OCEAN, "e", pool=pool)
+        pool.rename({"e/temp": "d/salt"})
+    with be(READER) as pool, pytest.raises(saltpan.PermissionDenied):
+        opened(pool)
+
+
+def test_an_owner_stays_senior_if_an_operator_deletes_only_some_of_their_arrays(be):
+    with be(OWNER) as pool:
+        write_dataset(OCEAN.assign(salt=OCEAN.temp), "d", pool=pool)
+    with be(STRANGER) as pool:
+        pool.create("d/z", 0)
+    with be(0) as pool:
+        pool.delete("d/salt")
+    with be(READER) as pool:
+        assert list(opened(pool)) == ["temp"]
+
+
 def test_seniority_picks_nobody_in_a_folder_of_datasets_or_in_an_older_snapshot(be):
     for uid, name in ((OWNER, "all/d"), (STRANGER, "all/e")):
         with be(uid) as pool:

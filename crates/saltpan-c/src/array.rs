@@ -28,10 +28,17 @@ impl Array {
 /// the dtype. One that names another size is given as raw bytes, as in Python.
 fn checked_dtype(spec: &ArraySpec) -> String {
     let code = spec.dtype.trim_start_matches(['<', '>', '|', '=']);
-    match code.strip_prefix(['b', 'i', 'u', 'f', 'c', 'S', 'V']) {
-        Some(size) if size != spec.item_bytes.to_string() => format!("|V{}", spec.item_bytes),
-        _ => spec.dtype.clone(),
-    }
+    let is_sound = match code.split_at_checked(1) {
+        Some(("b" | "i" | "u" | "f" | "c" | "S" | "V", size)) => {
+            size == spec.item_bytes.to_string()
+        }
+        Some(("U", letters)) => {
+            letters.parse::<u32>().is_ok_and(|it| u64::from(it) * 4 == spec.item_bytes)
+        }
+        Some(("M" | "m", _)) => spec.item_bytes == 8,
+        _ => true,
+    };
+    if is_sound { spec.dtype.clone() } else { format!("|V{}", spec.item_bytes) }
 }
 
 /// NumPy's full name for a number's code, and its size.

@@ -21,7 +21,8 @@ pub(crate) struct Seniority(BTreeMap<Digest, Record>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Record {
-    arrays: u64,
+    /// How many each owner has there. None is zero.
+    arrays: Vec<(u32, u64)>,
     /// When each owner first had an array there, in order. It outlasts that owner's arrays, so
     /// replacing them all loses nothing.
     arrivals: Vec<(Version, u32)>,
@@ -42,23 +43,27 @@ impl Seniority {
     ) {
         for prefix in prefixes(name) {
             let record = self.0.entry(digest_of(prefix)).or_default();
-            if record.arrays == 0 {
+            if record.arrays.is_empty() {
                 let earlier = Version(now.0.saturating_sub(1));
                 record.arrivals.extend(owner_of(prefix).map(|uid| (earlier, uid)));
             }
-            record.arrays += 1;
+            record.count(owner, 1);
             if record.arrivals.len() < MAX_OWNERS && record.arrival_of(owner).is_none() {
                 record.arrivals.push((now, owner));
             }
         }
     }
 
-    /// An array loses a name.
-    pub fn remove(&mut self, name: &str) {
+    /// An array loses a name. An operator who takes away its owner's last one may be clearing out a
+    /// stranger, or about to restore the dataset. So that owner is then only as senior as the next.
+    pub fn remove(&mut self, name: &str, owner: u32, is_by_operator: bool) {
         for key in prefixes(name).map(digest_of) {
-            match self.0.get_mut(&key) {
-                Some(record) if record.arrays > 1 => record.arrays -= 1,
-                _ => drop(self.0.remove(&key)),
+            let Some(record) = self.0.get_mut(&key) else { continue };
+            let left = record.count(owner, -1);
+            if record.arrays.is_empty() {
+                self.0.remove(&key);
+            } else if left == 0 && is_by_operator {
+                record.demote(owner);
             }
         }
     }
@@ -66,8 +71,10 @@ impl Seniority {
     /// An array's new owner is as senior as its old one.
     pub fn hand_over(&mut self, name: &str, from: u32, to: u32) {
         for key in prefixes(name).map(digest_of) {
-            if let Some(record) = self.0.get_mut(&key)
-                && let Some(since) = record.arrival_of(from)
+            let Some(record) = self.0.get_mut(&key) else { continue };
+            record.count(from, -1);
+            record.count(to, 1);
+            if let Some(since) = record.arrival_of(from)
                 && record.arrival_of(to).is_none_or(|own| own > since)
             {
                 record.arrivals.retain(|&(_, uid)| uid != to);
@@ -84,6 +91,25 @@ impl Seniority {
 }
 
 impl Record {
+    /// Returns how many arrays the owner has now.
+    fn count(&mut self, owner: u32, change: i64) -> u64 {
+        let at = self.arrays.iter().position(|&(uid, _)| uid == owner);
+        let count = at.map_or(0, |at| self.arrays.swap_remove(at).1).saturating_add_signed(change);
+        self.arrays.extend((count > 0).then_some((owner, count)));
+        count
+    }
+
+    /// Leaves an owner no earlier than the first of those who have arrays there.
+    fn demote(&mut self, owner: u32) {
+        let is_present = |uid| self.arrays.iter().any(|it| it.0 == uid);
+        let first = self.arrivals.iter().find(|it| is_present(it.1)).or(self.arrivals.last());
+        let first = first.map_or(Version(0), |it| it.0);
+        for (since, _) in self.arrivals.iter_mut().filter(|it| it.1 == owner) {
+            *since = first.max(*since);
+        }
+        self.arrivals.sort();
+    }
+
     fn arrival_of(&self, owner: u32) -> Option<Version> {
         self.arrivals.iter().find(|&&(_, uid)| uid == owner).map(|&(since, _)| since)
     }

@@ -134,7 +134,7 @@ impl Config {
             let valid = address.rsplit_once(':').is_some_and(|(host, port)| {
                 !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
             });
-            ensure!(valid, "{address:?} is not an address; write one like \"host.example:7461\"");
+            ensure!(valid, "{address:?} is not an address; write one like \"host.example:461\"");
         }
         ensure!(
             !self.address.starts_with("0.0.0.0:") && !self.address.starts_with("[::]:"),

@@ -1,9 +1,10 @@
 //! The node's metrics in Prometheus's text format, at `/metrics`.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::bail;
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
@@ -32,13 +33,43 @@ pub struct Sources {
     pub store: ShardStore,
 }
 
-pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
-    let bound = TcpListener::bind(address).await;
-    bound.map_err(|error| anyhow!("cannot serve metrics on {address}: {error}; change `metrics`"))
+/// Where the page is served. Any user can take a port while the node is down, so one that is in use
+/// does not keep the node from starting.
+pub enum Port {
+    Bound(TcpListener),
+    InUse(String),
+}
+
+impl Port {
+    pub async fn bind(address: &str) -> anyhow::Result<Self> {
+        match TcpListener::bind(address).await {
+            Ok(listener) => Ok(Self::Bound(listener)),
+            Err(error) if error.kind() == ErrorKind::AddrInUse => Ok(Self::InUse(address.into())),
+            Err(error) => bail!("cannot serve metrics on {address}: {error}; change `metrics`"),
+        }
+    }
+
+    async fn wait_until_bound(self) -> TcpListener {
+        let address = match self {
+            Self::Bound(listener) => return listener,
+            Self::InUse(address) => address,
+        };
+        tracing::warn!(
+            address,
+            "the port of `metrics` is in use; none are served until it is free"
+        );
+        loop {
+            tokio::time::sleep(ACCEPT_RETRY).await;
+            if let Ok(listener) = TcpListener::bind(&address).await {
+                return listener;
+            }
+        }
+    }
 }
 
 /// Anyone who can reach the port gets the page, so it names no array and no user.
-pub async fn serve(listener: TcpListener, sources: Sources) {
+pub async fn serve(port: Port, sources: Sources) {
+    let listener = port.wait_until_bound().await;
     let (sources, turns) = (Arc::new(sources), Arc::new(Semaphore::new(MAX_SCRAPES)));
     while let Ok(turn) = turns.clone().acquire_owned().await {
         let Ok((stream, _)) = listener.accept().await else {

@@ -117,7 +117,7 @@ fn discards(socket: c_int, flags: c_int) -> bool {
     };
     flags & (libc::MSG_TRUNC | libc::MSG_ERRQUEUE) == libc::MSG_TRUNC
         && keeping_errno(ask) == 0
-        && protocol == libc::IPPROTO_TCP
+        && matches!(protocol, libc::IPPROTO_TCP | libc::IPPROTO_MPTCP)
 }
 
 /// A place in a file, `done` bytes on. For `preadv2`, -1 is the file's own position.

@@ -105,6 +105,12 @@ impl Directory {
         }
     }
 
+    fn note_departure(&mut self, name: &str, id: ArrayId, is_by_operator: bool) {
+        if let Some(array) = self.arrays.get(id) {
+            self.seniority.remove(name, array.access.owner, is_by_operator);
+        }
+    }
+
     pub(crate) fn check_create(
         &self,
         user: &User,
@@ -142,15 +148,15 @@ impl Directory {
 
     fn delete(&mut self, user: &User, name: &str) -> Result<()> {
         self.names().owned(user, name)?;
-        self.remove(name);
+        self.remove(name, user.operator);
         Ok(())
     }
 
-    pub(crate) fn remove(&mut self, name: &str) {
+    pub(crate) fn remove(&mut self, name: &str, is_by_operator: bool) {
         let Some(id) = self.catalog.names.remove(name) else { return };
         let version = self.version;
         self.catalog.touch(name, version);
-        self.seniority.remove(name);
+        self.note_departure(name, id, is_by_operator);
         self.arrays.update(id, |array| {
             array.map.clear(version);
             array.overlay.clear(version);
@@ -181,7 +187,7 @@ impl Directory {
             }
         }
         let targets = self.check_rename(user, &names, replacing)?;
-        self.apply_rename(&names, replacing, targets);
+        self.apply_rename(user, &names, replacing, targets);
         Ok(())
     }
 
@@ -220,6 +226,7 @@ impl Directory {
 
     pub(crate) fn apply_rename(
         &mut self,
+        user: &User,
         names: &[(String, String)],
         replacing: &[String],
         targets: BTreeMap<&String, ArrayId>,
@@ -230,10 +237,11 @@ impl Directory {
                 self.note_arrival(to, owner);
             }
         }
-        replacing.iter().for_each(|name| self.remove(name));
+        replacing.iter().for_each(|name| self.remove(name, user.operator));
         for (from, _) in names {
-            self.seniority.remove(from);
-            self.catalog.names.remove(from);
+            if let Some(id) = self.catalog.names.remove(from) {
+                self.note_departure(from, id, user.operator);
+            }
             self.catalog.touch(from, self.version);
         }
         for (to, id) in targets {

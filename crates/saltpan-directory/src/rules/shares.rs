@@ -369,7 +369,10 @@ impl Shares<'_> {
     fn limits_reached(self, uid: u32) -> Vec<Limit> {
         let (total, used_bytes) = (self.arrays.usage.total_of(uid), self.quota_used_bytes(uid));
         let is_operator = self.catalog.operators.contains(&uid);
-        let has_memory = self.has_memory(uid, is_operator, total.memory_bytes / 8, Level::Ordinary);
+        let added_to_backup = self.added_to_backup.and(Some(self.arrays.copies.bytes_of(uid) / 8));
+        let grown = Self { added_to_backup, ..self };
+        let has_memory =
+            grown.has_memory(uid, is_operator, total.memory_bytes / 8, Level::Ordinary);
         let reached = [
             (Limit::Quota, self.quota(uid).is_some_and(|it| used_bytes > it - it.div_ceil(64))),
             (Limit::Flash, !is_operator && total.data_bytes > 0 && !self.has_flash(uid, 32)),
@@ -476,6 +479,12 @@ impl Shares<'_> {
         usage.of(uid, Account::Arrays).data_bytes
             + usage.of(uid, Account::Snapshots).data_bytes
             + self.paid_dead_bytes(uid)
+    }
+
+    /// Whether an owner would be over their quota if they paid for all that compaction could free.
+    pub fn is_over_quota_with_slack(self, uid: u32) -> bool {
+        let slack_bytes = || self.series.slack().get(&uid).map_or(0, |it| it.bytes);
+        self.quota(uid).is_some_and(|quota| self.quota_used_bytes(uid) + slack_bytes() > quota)
     }
 
     /// Compaction soon frees those that no old version keeps, so a sweep or two of them are not paid

@@ -32,6 +32,7 @@ pub(super) struct Compaction {
     next_overlaid_window: (ArrayId, u64),
     next_costly_window: (ArrayId, u64),
     next_wasteful: ExtentId,
+    next_over_quota: (u32, ExtentId),
     next_damaged: ExtentId,
     pub queue: VecDeque<Target>,
     /// No target of the queue is planned before this.
@@ -57,11 +58,50 @@ impl Compaction {
         let wasteful =
             extents_from(directory, wasteful, self.next_wasteful, |it| it.wasteful.keys().copied());
         let damaged = take_turn(damaged, &mut self.next_damaged);
-        let wasteful = take_turn(wasteful, &mut self.next_wasteful);
+        let mut wasteful = take_turn(wasteful, &mut self.next_wasteful);
+        let over_quota = of_owners_over_quota(directory, self.next_over_quota);
+        let over_quota = take_turn(over_quota, &mut self.next_over_quota);
+        wasteful.extend(over_quota.into_iter().map(|(_, id)| id));
         let evacuations = damaged.into_iter().chain(wasteful).map(Target::Evacuate);
         let windows = windows.into_iter().map(|(id, at)| Target::Defragment(id, at));
         evacuations.chain(windows).collect()
     }
+}
+
+/// The extents, from `first` on, of the series whose dead bytes take their owners past their quotas.
+/// Those that are mostly dead are candidates anyway.
+fn of_owners_over_quota(
+    directory: &Directory,
+    first: (u32, ExtentId),
+) -> impl Iterator<Item = (u32, ExtentId)> {
+    let owners = directory.series.slack().range(first.0..);
+    let over = owners.filter(|&(&uid, _)| directory.shares().is_over_quota_with_slack(uid));
+    over.flat_map(move |(&uid, slack)| {
+        let from = if uid == first.0 { first.1 } else { ExtentId::default() };
+        let extents = extents_from(directory, &slack.series, from, |record| {
+            record
+                .series
+                .extents()
+                .map(|it| it.number)
+                .filter(|it| !record.wasteful.contains_key(it))
+        });
+        extents.map(move |id| (uid, id))
+    })
+}
+
+/// Whether to rewrite an extent that is mostly live, to bring its owner back within their quota. If a
+/// snapshot or a batch kept the old one, that would only add to what they hold.
+pub(super) fn is_due_for_quota(
+    directory: &Directory,
+    record: &Record,
+    number: u32,
+    quiet: Version,
+) -> bool {
+    let arrays = &directory.arrays;
+    let is_kept = |it: &Array| !it.snapshots.is_empty() || arrays.holds.on(it).next().is_some();
+    record.is_worth_trimming(number, quiet)
+        && directory.shares().is_over_quota_with_slack(record.owner)
+        && !record.uses.iter().filter_map(|it| arrays.get(it.0)).any(is_kept)
 }
 
 /// The fragmented windows, from `first` on, under overlays that there is no memory to merge. Other

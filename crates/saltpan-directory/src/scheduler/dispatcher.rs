@@ -112,7 +112,8 @@ impl Dispatcher {
                         record.live_bytes > 0 && self.repair.is_given_up(now, extent.set)
                     }
                     _ => {
-                        record.is_worth_rewriting(number, quiet)
+                        (record.is_worth_rewriting(number, quiet)
+                            || compaction::is_due_for_quota(directory, record, number, quiet))
                             && !record.uses.iter().any(|it| is_held(it.0))
                     }
                 }

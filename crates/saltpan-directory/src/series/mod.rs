@@ -62,8 +62,17 @@ struct Indexes {
     wasteful: BTreeSet<SeriesId>,
     /// By owner, and only those that are not zero.
     dead: BTreeMap<u32, DeadBytes>,
+    /// Likewise.
+    slack: BTreeMap<u32, Slack>,
     extents: u64,
     memory_bytes: u64,
+}
+
+/// All the dead bytes of one owner that compaction could free, and the series that have them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Slack {
+    pub bytes: u64,
+    pub series: BTreeSet<SeriesId>,
 }
 
 impl Indexes {
@@ -78,7 +87,20 @@ impl Indexes {
         self.count_dead(record, add);
     }
 
+    fn count_slack(&mut self, record: &Record, add: bool) {
+        let bytes = record.slack_bytes();
+        if bytes > 0 {
+            let slack = self.slack.entry(record.owner).or_default();
+            slack.bytes = if add { slack.bytes + bytes } else { slack.bytes - bytes };
+            set_member(&mut slack.series, record.series.id, add);
+            if slack.bytes == 0 {
+                self.slack.remove(&record.owner);
+            }
+        }
+    }
+
     fn count_dead(&mut self, record: &Record, add: bool) {
+        self.count_slack(record, add);
         let dead = record.dead_bytes();
         if dead.total() > 0 {
             let sum = self.dead.entry(record.owner).or_default();
@@ -150,6 +172,11 @@ impl SeriesTable {
     /// The series that have extents which are mostly dead.
     pub fn wasteful(&self) -> &BTreeSet<SeriesId> {
         &self.indexes.wasteful
+    }
+
+    /// By owner.
+    pub fn slack(&self) -> &BTreeMap<u32, Slack> {
+        &self.indexes.slack
     }
 
     pub fn dead_bytes_of(&self, owner: u32) -> DeadBytes {

@@ -111,6 +111,22 @@ impl Record {
             && self.wasteful.get(&number).is_some_and(|&it| it <= quiet)
     }
 
+    /// Whether an eighth of an extent is dead, and its series has lost no bytes since `quiet`.
+    pub fn is_worth_trimming(&self, number: u32, quiet: Version) -> bool {
+        let Some(extent) = self.series.get(number) else { return false };
+        let dead_bytes = extent.plain_len().saturating_sub(self.kept.of(&self.series, number));
+        self.slack_bytes() > 0
+            && self.touched <= quiet
+            && dead_bytes > (extent.plain_len() / 8).max(MIN_WASTE_BYTES)
+    }
+
+    /// All its dead bytes, if compaction could free them and they are not too few for that.
+    pub(super) fn slack_bytes(&self) -> u64 {
+        let bytes = self.plain_bytes.saturating_sub(self.live_bytes);
+        let is_movable = self.live_bytes > 0 && self.live_bytes == self.kept.total();
+        if is_movable && bytes > MIN_WASTE_BYTES { bytes } else { 0 }
+    }
+
     /// Compaction keeps a series about half full, so only the dead bytes beyond that count.
     pub(super) fn dead_bytes(&self) -> DeadBytes {
         let kept_bytes = self.kept.total();
