@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+import time
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
@@ -11,6 +12,8 @@ from saltpan.errors import OutcomeUnknown, Refused, Unavailable
 Begun = TypeVar("Begun")
 
 _HOLD_THREAD_S = 1
+_NO_BATCH = "batches open"
+"""In the error of crates/saltpan-directory/src/commands/staging.rs."""
 
 
 @contextlib.contextmanager
@@ -46,9 +49,25 @@ def without_holding_a_thread(
         return begin(timeout)
     with contextlib.suppress(Unavailable):
         return begin(_HOLD_THREAD_S)
+    _secede()
+    return begin(None if timeout is None else timeout - _HOLD_THREAD_S)
+
+
+def once_a_batch_is_free(begin: Callable[[], Begun]) -> Begun:
+    """Call `begin`, which opens a batch. Tasks that wait for locks may have all that a user may."""
+    while True:
+        try:
+            return begin()
+        except Unavailable as error:
+            if _NO_BATCH not in str(error) or _current_worker() is None:
+                raise
+        _secede()
+        time.sleep(_HOLD_THREAD_S)
+
+
+def _secede() -> None:
     with contextlib.suppress(AttributeError, KeyError):  # This thread is not one of the pool's.
         sys.modules["distributed"].secede()
-    return begin(None if timeout is None else timeout - _HOLD_THREAD_S)
 
 
 def _current_worker() -> Any:

@@ -468,6 +468,26 @@ def test_delayed_writes_that_are_computed_together_end(stand_ins, pool, kind, co
         client.gather(distributed.wait(client.compute(later), timeout=45).done)
 
 
+def test_a_delayed_write_waits_while_others_have_all_of_its_users_batches(stand_ins, pool):
+    """Each of hundreds of overlapping regions has one while it waits for its locks."""
+    write_dataset(rows(0, 2), "d", pool=pool)
+    region = {"time": slice(0, 2)}
+    later = write_dataset(rows(2, 4).chunk(), "d", region=region, compute=False, pool=pool)
+    with two_workers(stand_ins, threads=1) as client:
+        with contextlib.ExitStack() as batches:
+            for _ in range(256):
+                batches.enter_context(pool.batch())
+            write = client.compute(later)
+
+            def has_tried():
+                waiting = client.run(lambda dask_worker: len(dask_worker.state.long_running))
+                return write.done() or any(waiting.values())
+
+            wait_until(has_tried, "the task's first try")
+        write.result(60)
+    assert pool.open("d/v")[:].tolist() == [2, 3]
+
+
 def test_a_delayed_append_is_made_once_although_its_worker_dies(stand_ins, pool):
     """Dask computes a result again when the worker that kept it is lost."""
     write_dataset(rows(0, 2), "d", pool=pool)

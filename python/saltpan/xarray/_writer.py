@@ -13,9 +13,10 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from saltpan import _dataset, _encoding, _indexing, _owners, _staging
-from saltpan._dask import moving_off_a_dead_node
+from saltpan._dask import moving_off_a_dead_node, once_a_batch_is_free
 from saltpan._revision import Revision
 from saltpan.array import Array
+from saltpan.batch import Batch
 from saltpan.errors import AlreadyExists, Error, NotFound, OutcomeUnknown, Refused, Unavailable
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
@@ -313,7 +314,13 @@ def _holders(stored: _dataset.Dataset) -> list[_dataset.Variable]:
 @contextlib.contextmanager
 def _open_batch(pool: Pool, revision: Revision, writes: Sequence[_Write]) -> Iterator[str]:
     """A batch that locks all its regions at once, so that two such writes take turns."""
-    with revision.carried_by(batch := pool.batch()):
+    with contextlib.ExitStack() as stack:
+
+        def begin() -> Batch:
+            stack.enter_context(revision.carried_by(batch := pool.batch()))
+            return batch
+
+        batch = once_a_batch_is_free(begin)
         regions = [each.array.write(each.index) for each in writes if not each.is_staged]
         # A region of more runs than one range may have is locked a chunk at a time instead.
         with contextlib.suppress(ValueError), pool.transaction(*regions, batch=batch).copying():
