@@ -69,3 +69,9 @@ run fell from 43 s to 13. The seed, the loads and the alarm are the same. With a
 `test_two_voters_return_with_bad_disks_and_then_two_others_are_lost[flipped]` waits for both nodes to find damage. If flipping the bits took over 3 s, repair replaced
 their shards meanwhile, and they rightly deleted them unread; a pause there fails it every time. The other nodes are now held still until the two run again, and all
 its assertions stay. The other order is a case of its own, `flipped late`.
+
+## Two tests that count requests
+
+`a_cold_block_takes_one_request…` and `a_strip_of_every_block…` each failed once, on a machine with a load of several hundred. Neither was changed. They passed 72 runs with six copies on two cores,
+and with calls delayed by up to 2.5 s. Both fail in the same assertions if a holder's call takes over 6 s: the node then rightly works round that holder, with more requests.
+So the likely cause is a stall of the disk that the tests' nodes share, and they need one that answers within 6 s.
