@@ -6,7 +6,7 @@
 so it was chance whether one did, and the first test of this often passed.
 
 **Fix.** Once another node is 60% full, new stripes try a disk that was given up again. They do not while a store or an end call is running out of time, or while the disk takes over 2.5 s a call, which the leader now says.
-Such a disk cannot take a shard in time, so the pool then has the room of the other nodes, as if it were down.
+Such a disk cannot take a shard in time, so the pool then has the room of the other nodes, as if it were down. So it has from about 1.5 s a call, where the disk is tried and its puts time out. That is known issue K17.
 
 **Tests.** `test_room.py::one_slow_disk_does_not_make_a_pool_that_is_40_percent_full_refuse_a_rewrite`, and `engine::a_slow_disk_that_has_stalled_once_is_used_again_before_the_others_are_full`, which makes the stall certain.
 

@@ -7,7 +7,7 @@
 **Fix.** Each heartbeat says how large an extent its node can repair: a quarter of its memory, or what it writes itself. Writers keep to the least of those, so any node can repair what is new.
 A task for a larger extent, from before a small node joined, is passed on to a node that has room, or failing that to one with half as much.
 
-If no such node is up, the extent is not repaired until one is, and `status` says that repair has stalled. That takes a pool which had large nodes alone, and now has only nodes of under 120 MiB.
+If no such node is up, the extent is not repaired until one is, and `status` says that repair has stalled. That takes a pool which had large nodes alone, and now has only nodes of under 120 MiB. It is known issue ST19.
 
 **Tests.** `test_storage.py::repair_does_not_kill_small_nodes_with_the_extents_of_a_large_one`, `engine::a_large_node_writes_no_extent_that_the_small_ones_could_not_repair`,
 `engine::small_nodes_are_given_no_task_for_large_extents_from_before_they_joined`.

@@ -95,26 +95,31 @@ impl Plan {
     fn place(&mut self, extent: &ExtentRef) -> bool {
         let (layout, shard_bytes) = (extent.set.layout, extent.shard_bytes());
         let kept: Vec<_> = extent.set.nodes().filter(|id| self.takers.contains_key(id)).collect();
-        if self.add(layout.width() - kept.len(), shard_bytes, &kept) {
+        // What already shares a domain may go on doing so.
+        let domains: BTreeSet<_> = kept.iter().map(|id| self.takers[id].domain).collect();
+        let may_share = domains.len() < kept.len();
+        if self.add(layout.width() - kept.len(), shard_bytes, &kept, may_share) {
             return true;
         }
         self.change_room(&kept, shard_bytes.into());
         let mut narrower = (1..layout.data).rev().map(|data| Layout { data, ..layout });
-        narrower.any(|it| self.add(it.width(), it.shard_bytes(extent.stored_len()), &[]))
+        narrower.any(|it| self.add(it.width(), it.shard_bytes(extent.stored_len()), &[], may_share))
     }
 
     /// Puts shards on the roomiest nodes of `count` domains other than those of `kept`, if they fit.
-    fn add(&mut self, count: usize, shard_bytes: u64, kept: &[NodeId]) -> bool {
-        let mut taken: Vec<_> = kept.iter().map(|id| self.takers[id].domain).collect();
+    /// If they `may_share` domains, any other nodes will do.
+    fn add(&mut self, count: usize, shard_bytes: u64, kept: &[NodeId], may_share: bool) -> bool {
+        let domain = |id: NodeId| if may_share { id } else { self.takers[&id].domain };
+        let mut taken: Vec<_> = kept.iter().map(|&id| domain(id)).collect();
         let mut chosen = Vec::new();
         while chosen.len() < count {
             let roomiest = (self.takers.iter())
-                .filter(|(_, it)| {
-                    it.room_bytes >= shard_bytes.into() && !taken.contains(&it.domain)
+                .filter(|&(&id, it)| {
+                    it.room_bytes >= shard_bytes.into() && !taken.contains(&domain(id))
                 })
                 .max_by_key(|(_, it)| it.room_bytes);
-            let Some((&id, taker)) = roomiest else { return false };
-            taken.push(taker.domain);
+            let Some((&id, _)) = roomiest else { return false };
+            taken.push(domain(id));
             chosen.push(id);
         }
         self.change_room(&chosen, -i128::from(shard_bytes));

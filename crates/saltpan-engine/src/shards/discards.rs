@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use saltpan_proto::directory::{Answer, Query, Verdict};
 use saltpan_proto::{NodeId, ShardKey};
 use tokio::time::timeout;
 
@@ -35,4 +36,20 @@ impl Discards {
         };
         join_all(shards.into_iter().map(discard)).await;
     }
+}
+
+/// Those of a repair's `shards` that the directory has no use for. If their extent has lost more holders
+/// since the repair read it, it takes them back as last copies. Silence is no reason to delete one.
+pub(super) async fn without_last_copies(
+    node: &Node,
+    shards: Vec<(NodeId, ShardKey)>,
+) -> Vec<(NodeId, ShardKey)> {
+    let if_unwanted = |(holder, key)| async move {
+        let query = Query::Verdicts { node: holder, shards: vec![key] };
+        let Ok(Ok(Answer::Verdicts(it))) = timeout(ANSWER_WITHIN, node.ask(query)).await else {
+            return None;
+        };
+        matches!(it[..], [Verdict::Undecided | Verdict::Garbage]).then_some((holder, key))
+    };
+    join_all(shards.into_iter().map(if_unwanted)).await.into_iter().flatten().collect()
 }

@@ -1,6 +1,8 @@
 //! Pools that are short of flash, or whose nodes differ in size.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -200,6 +202,24 @@ fn a_drain_is_turned_down_only_if_the_narrower_stripes_would_not_fit() {
     }
 }
 
+/// As 5+2 the data takes 89% of the seven. While the old cuts are there too, holders are full for moments.
+#[test]
+fn repair_cuts_nothing_narrower_for_a_holder_that_is_full_only_for_a_moment() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let (_pool, nodes) = Pool::with_flash(world, 8, 16 << 20, small).await;
+            let engine = &nodes[0].engine;
+            fill(engine, 94 * EXTENT_BYTES).await;
+            engine.drain(&operator(), NodeId(7)).await.unwrap();
+            for _ in 0..200 {
+                sleep(Duration::from_millis(100)).await;
+                assert!(nodes.iter().flat_map(|it| it.store.keys()).all(|it| it.name.data >= 5));
+            }
+            assert_eq!(engine.status().await.nodes[7].state, NodeState::Drained);
+        });
+    }
+}
+
 /// Node 0 writes extents of 6 MiB. The others can spare a quarter of their memory for one.
 fn mixed(others_bytes: u64) -> impl Fn(Config) -> Config {
     move |config| match config.node.0 {
@@ -235,5 +255,106 @@ fn small_nodes_are_given_no_task_for_large_extents_from_before_they_joined() {
         assert!(added.iter().all(|node| node.store.shard_count() > 0));
         assert_eq!(total(&added, "repaired_bytes"), 0);
         assert_intact(&nodes[0].engine, 120 << 20).await;
+    });
+}
+
+/// Two holders are lost, and repair has made one of their shards anew when a third goes. No other
+/// cut fits, so the repair gives up.
+#[test]
+fn a_repair_does_not_discard_a_shard_that_has_become_a_last_copy() {
+    World::run(0, async |world| {
+        let (mut pool, nodes) = Pool::with_flash(world, 8, 256 << 10, small).await;
+        fill(&nodes[0].engine, EXTENT_BYTES).await;
+        let numbers = [(); 2].map(|()| pool.add_machine());
+        let added = join_all(numbers.map(|number| pool.start(number))).await;
+        wait_s(20).await;
+        pool.disks[9].set_hung(true);
+        nodes[6..].iter().for_each(|node| node.host.kill());
+        while added[0].store.shard_count() == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let repairs = |node: &Node| node.engine.host().metrics().counter("shards_sent").get() > 0;
+        let third = (1..6).rfind(|&it| !repairs(&nodes[it])).unwrap();
+        nodes[third].host.kill();
+        wait_s(30).await;
+        assert!(total(&added, "shards_taken_back") > 0, "the shard was never needed");
+        assert_intact(&nodes[0].engine, EXTENT_BYTES).await;
+    });
+}
+
+/// Three racks would need three copies, for which there is no room. So the stripes stay as they are.
+#[test]
+fn a_node_is_drained_onto_a_new_one_although_its_stripes_share_domains() {
+    World::run(0, async |world| {
+        let racks = Rc::new(Cell::new(9));
+        let count = racks.clone();
+        let configure =
+            move |it: Config| Config { domain: (it.node.0 % count.get()).to_string(), ..small(it) };
+        let (mut pool, mut nodes) = Pool::with_flash(world, 8, 16 << 20, configure).await;
+        fill(&nodes[0].engine, 90 * EXTENT_BYTES).await;
+        racks.set(3);
+        nodes.iter().for_each(|node| node.host.kill());
+        nodes = join_all((0..8).map(|number| pool.start(number))).await;
+        wait_s(60).await;
+        let number = pool.add_machine();
+        let _added = pool.start(number).await;
+        wait_s(5).await;
+        let engine = &nodes[0].engine;
+        engine.drain(&operator(), NodeId(2)).await.unwrap();
+        wait_s(120).await;
+        assert_eq!(engine.status().await.nodes[2].state, NodeState::Drained);
+        assert_intact(engine, 90 * EXTENT_BYTES).await;
+    });
+}
+
+/// Seven large nodes and a small one are left, and each stripe needs all eight unless it is cut narrower.
+#[test]
+#[should_panic(expected = "over 90% full")] // Known issue ST18.
+fn a_drain_that_is_accepted_leaves_no_node_over_90_percent_full() {
+    World::run(0, async |world| {
+        let (mut pool, mut nodes) = Pool::with_flash(world, 9, 16 << 20, small).await;
+        pool.flash_bytes = 4 << 20;
+        nodes[0].host.kill();
+        nodes[0] = pool.start(0).await;
+        wait_s(20).await;
+        fill(&nodes[1].engine, 40 * EXTENT_BYTES).await;
+        wait_s(30).await;
+        nodes[1].engine.drain(&operator(), NodeId(8)).await.unwrap();
+        wait_s(120).await;
+        assert_eq!(nodes[1].engine.status().await.nodes[8].state, NodeState::Drained);
+        assert!(nodes[0].store.used_bytes() <= pool.flash_bytes / 10 * 9, "over 90% full");
+    });
+}
+
+/// Two versions take 80% of the flash. No put gets through in time, so the disk stays half empty.
+#[test]
+#[should_panic(expected = "NoSpace")] // Known issue K17.
+fn a_disk_that_takes_seconds_does_not_make_a_pool_refuse_a_rewrite_that_fits() {
+    const BYTES: usize = 51 * EXTENT_BYTES;
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::with_flash(world, 8, 16 << 20, small).await;
+        fill(&nodes[0].engine, BYTES).await;
+        pool.disks[7].set_latency_ms(1800..1801);
+        write(&nodes[0].engine, BYTES).await.commit(WITHIN).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "not repaired")] // Known issue ST19.
+fn large_extents_are_repaired_when_only_small_nodes_are_left() {
+    World::run(0, async |world| {
+        let memory_bytes = Rc::new(Cell::new(10 << 30));
+        let memory = memory_bytes.clone();
+        let configure = move |it: Config| Config {
+            compress: false,
+            ..Config::new(it.node, it.address, memory.get())
+        };
+        let (pool, nodes) = Pool::found(world, 8, configure).await;
+        fill(&nodes[0].engine, 40 << 20).await;
+        memory_bytes.set(64 << 20);
+        nodes.iter().for_each(|node| node.host.kill());
+        let nodes = join_all((0..7).map(|number| pool.start(number))).await;
+        wait_s(60).await;
+        assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0, "not repaired");
     });
 }
