@@ -67,6 +67,7 @@ def main():
     )
     option("--memory", default="512MiB,1GiB,384MiB", help="of each node in turn")
     option("--flash", default="1GiB")
+    option("--flash-cache", default="32MiB", help="of every second node")
     option(
         "--ballast", type=int, default=128, help="MiB of data that only repair and drain work on"
     )

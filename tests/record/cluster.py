@@ -51,7 +51,7 @@ class Cluster:
                 "flash": args.flash,
                 "layout": args.layout,
             }
-            settings |= {"flash_cache": "32MiB" if n % 2 else "0B"}
+            settings |= {"flash_cache": args.flash_cache if n % 2 else "0B"}
             text = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
             Path(dir, "conf", f"node-{n}.toml").write_text(text)
             self.delay_disk(n, 0)

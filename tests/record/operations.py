@@ -123,7 +123,8 @@ class Operator(Nemesis):
     def reboot(self):
         """Nodes are away for so long that repair begins. Afterwards the pool takes writes again.
 
-        On flash that is nearly full: `--nodes 5 --flash 128MiB --ballast 168 --roles weigher`.
+        On flash that repair fills:
+        `--nodes 5 --flash 128MiB --flash-cache 0B --ballast 168 --roles weigher`.
         """
         for _ in range(2):
             self.strike("kill", self.aim("any"))

@@ -28,7 +28,7 @@ FAMILIES = {  # `swapped` arrays are stored with their first two axes exchanged.
     "scratch": Family(15, (12, 128, 512), FILL_VALUE, True),  # One copy, so each fault loses some.
     "rake": Family(17, (64, 10_000), FILL_VALUE, True),  # 5,000 columns, with holes between them.
     "slow": Family(16, (16, 256, 512), 0, True),  # Its transactions and batches outlast faults.
-    "attic": Family(18, (16, 128, 512), 0, True),  # A view of it sleeps through a pause.
+    "attic": Family(18, (128, 128, 512), 0, True),  # Too large to be fetched at the begin.
 }
 TILED = ["mosaic", "comb", "field", "smooth"]
 FILL, ZERO, GARBAGE = 0, 1, 2  # What an element may be, besides a call's number.

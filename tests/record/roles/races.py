@@ -141,7 +141,7 @@ class Races(Client):
 
     def sleeper(self):
         """Reads a view for the first time after its version was replaced and its node paused."""
-        box, kept = whole("attic"), []
+        box, kept = whole("attic", 16), []
         node, other = self.draw.sample(range(self.nodes), 2)
 
         def overwrite():
@@ -154,8 +154,8 @@ class Races(Client):
             while os.path.islink(f"{self.dir}/asleep") and self.running(0.1):
                 pass
             op, handle, _, _, view = kept[0]
-            self.saw(op, handle, box, view, "kept")
+            self.saw(op, handle, box, view[:16], "kept")
 
         overwrite()
         while not kept and self.running(0.1):
-            self.one(node, "attic", "read", box, view=True, kept=kept, gate=sleep)
+            self.one(node, "attic", "read", None, view=True, kept=kept, gate=sleep)
