@@ -96,9 +96,13 @@ class Cluster:
                 )
 
     def delay_disk(self, n, delay_ms):
-        """Each read, write and sync of the node's flash takes this long. See history/spoiler.c."""
+        """Each read, write and sync of the node's flash takes this long."""
+        self.spoil_disk(n, delay_ms=delay_ms)
+
+    def spoil_disk(self, n, read_errno=0, garbles_reads=0, delay_ms=0):
+        """See history/spoiler.c."""
         knobs = os.open(self.dir / "run" / f"node-{n}.knobs", os.O_WRONLY | os.O_CREAT, 0o644)
-        os.write(knobs, struct.pack("6q", 0, 0, 0, 0, 0, delay_ms))
+        os.write(knobs, struct.pack("6q", 0, 0, 0, read_errno, garbles_reads, delay_ms))
         os.close(knobs)
 
     def configure(self, n, key, value):

@@ -1,6 +1,7 @@
 """The faults."""
 
 import contextlib
+import errno
 import itertools
 import os
 import random
@@ -23,6 +24,7 @@ class Nemesis:
 
     NETWORK = ("isolate", "partial", "deaf", "mute", "resets", "slow-link")
     SINGLE = ("kill", "restart", "pause", "wipe", "old-disk", "drain", "hung-disk", *NETWORK)
+    SINGLE += ("bad-bits", "read-errors")
     EPISODES = ("pair",) * 5 + ("mid-call",) * 4 + ("flicker",) * 2 + ("clients", "three")
     EPISODES += ("power-cut", "drain-then-two", "repair", "lagging", "grow", "one-restart")
     BEYOND = ("three", "power-cut", "last-power-cut", "destroy")  # Any call may fail in these.
@@ -100,6 +102,9 @@ class Nemesis:
         elif kind == "hung-disk":
             cluster.delay_disk(n, 15_000)
             self.menders.append(lambda: cluster.delay_disk(n, 0))
+        elif kind in ("bad-bits", "read-errors"):
+            cluster.spoil_disk(n, errno.EIO * (kind == "read-errors"), kind == "bad-bits")
+            self.menders.append(lambda: cluster.spoil_disk(n))
         elif kind == "slow-link":
             rate = draw.choice([8, 24, 80])
             shell(f"tc qdisc add dev to{n} root tbf rate {rate}mbit burst 64k latency 20ms")

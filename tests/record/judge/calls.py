@@ -211,9 +211,8 @@ class Judge(Races):
             self.expect(False, [each["trouble"]], "trouble", None, each["text"])
         for each in self.episodes:
             self.checked.update([66] + [61] * (each["episode"] != "destroy"))
-            self.checked.update(
-                59 for harm in each["harms"] if harm["kind"] in ("wipe", "old-disk")
-            )
+            promises = {"wipe": 59, "old-disk": 59, "bad-bits": 59, "read-errors": 68}
+            self.checked.update(promises[h["kind"]] for h in each["harms"] if h["kind"] in promises)
         self.checked[64] += len(self.events["drained"])
         self.checked[72] += sum(
             each["key"] == "retire" and each["code"] == 0 for each in self.events["key"]

@@ -11,9 +11,11 @@ class Races(Contents):
 
     def races(self):
         for op in self.ended("relic"):
+            if "is_after" in op:
+                self.expect(op["result"] != "NotFound", [45], "a restored array was NotFound", op)
             if "relic" in op:
                 is_whole = op["relic"] == [1] * 4
-                self.expect(is_whole, [45, 43], "a named version showed an unfilled array", op)
+                self.expect(is_whole, [45], "a named version showed an unfilled array", op)
         for op in self.ended("peek"):
             self.expect("nothing changed" not in op.get("error", ""), [27], "a look missed", op)
         reads = collections.defaultdict(list)

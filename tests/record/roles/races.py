@@ -55,12 +55,14 @@ class Races(Client):
                         versions.add(stack.enter_context(self.pool(node).batch()).version)
                     restoring.result()
                     list(threads.map(lambda each: self.read_at(node, name, each), versions))
+                    last = stack.enter_context(self.pool(node).batch()).version
+                    self.read_at(node, name, last, is_after=True)
                 restoring.result()
 
-    def read_at(self, node, name, version):
+    def read_at(self, node, name, version, **facts):
         from saltpan.array import Array, Pin
 
-        with self.call("relic", node, named=version) as (_, note):
+        with self.call("relic", node, named=version, **facts) as (_, note):
             pool = self.pool(node)
             note(relic=Array(pool, pool._connection().open(name), Pin(version))[:].tolist())
 
