@@ -87,6 +87,28 @@ def test_a_pool_takes_writes_again_after_nodes_have_rebooted(
     stand_ins.run(0, write, uid=unprivileged)
 
 
+@pytest.mark.parametrize("mib", [168, 24], ids=["44-percent", "control"])
+@pytest.mark.open_bug("ST21", cases=["44-percent"])
+def test_a_small_write_commits_while_two_of_five_nodes_are_down(start_pool, unprivileged, mib):
+    """Repair cuts every stripe as three copies, which do not fit. It goes on beyond the share that
+    users may fill, so their writes raise NoSpace until a node is back."""
+    stand_ins = start_pool(5, "--flash", "128MiB")
+    fill(stand_ins, "a", mib)
+    stand_ins.connect().create("b", 1 << 16, "u1", mode=0o666)
+    stand_ins.kill(3, 4)
+    wait_until(lambda: stand_ins.counters("state")[3:] == ["down"] * 2, "the loss to be known")
+
+    def has_repair_ended():
+        is_full = max(percent_full(stand_ins)) > 92
+        return is_full or stand_ins.status()["under_protected_bytes"] == 0
+
+    comes_true(has_repair_ended, 40)
+    print("percent full:", percent_full(stand_ins))
+    stand_ins.run(
+        0, 'pool.open("b")[:] = np.frombuffer(os.urandom(1 << 16), "u1")', uid=unprivileged
+    )
+
+
 def test_a_drain_that_would_leave_the_others_over_90_percent_full_is_turned_down(start_pool):
     """Stripes are cut narrower for fewer nodes. This drain would fill the other three to the brim,
     and never end."""
