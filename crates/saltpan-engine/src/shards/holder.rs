@@ -63,7 +63,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
 }
 
 async fn offer(node: &Node, bytes: u64, payer: Payer) -> Result<Reply, Failure> {
-    if bytes > LARGEST_SHARD_BYTES {
+    if bytes > LARGEST_SHARD_BYTES.min(node.config.most_shard_bytes()) {
         return Err(Failure::Full);
     }
     check_room(node, payer, bytes)?;

@@ -258,6 +258,27 @@ fn small_nodes_are_given_no_task_for_large_extents_from_before_they_joined() {
     });
 }
 
+/// Three nodes keep copies of 40 MiB. The fourth has 64 MiB of memory in all.
+#[test]
+fn a_small_node_takes_no_copy_that_would_get_it_killed() {
+    World::run(0, async |world| {
+        let configure = |it: Config| {
+            let memory_bytes = if it.node.0 == 3 { 64 << 20 } else { 10 << 30 };
+            Config { compress: false, ..Config::new(it.node, it.address, memory_bytes) }
+        };
+        let (mut pool, nodes) = Pool::found(world, 3, configure).await;
+        fill(&nodes[0].engine, 40 << 20).await;
+        write(&nodes[0].engine, 1 << 20).await.commit(WITHIN).await.unwrap();
+        let number = pool.add_machine();
+        let small = pool.start(number).await;
+        wait_s(5).await;
+        nodes[2].host.kill();
+        wait_s(15).await;
+        assert_eq!(small.store.shard_count(), 1, "it takes the small copy alone");
+        assert_intact(&small.engine, 40 << 20).await;
+    });
+}
+
 /// Two holders are lost, and repair has made one of their shards anew when a third goes. No other
 /// cut fits, so the repair gives up.
 #[test]
