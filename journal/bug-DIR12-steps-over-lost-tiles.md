@@ -7,6 +7,6 @@
 **Fix.** An answer that runs out of steps marks the range as unchecked. The node pins the version, and has the check finished with further questions, each for a few thousand entries of the map.
 Its begin returns only then, or raises `RangeLost`.
 
-**Cost.** Such a begin takes a round trip for each 2,048 tiles or 1,024 runs in its span, and the lost run that it names need not be the first. The nodes' protocol has one more question.
+**Cost.** Such a begin takes a round trip for each 2,048 tiles or 1,024 runs in its span, or for fewer if they lie under an overlay, and the lost run that it names need not be the first. The nodes' protocol has one more question.
 
-**Test.** `a_range_that_steps_over_very_many_lost_tiles_stays_readable`.
+**Tests.** `a_range_that_steps_over_very_many_lost_tiles_stays_readable`, and on real nodes `test_a_range_that_steps_over_very_many_lost_tiles_is_checked_in_pages`.

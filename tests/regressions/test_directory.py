@@ -146,6 +146,26 @@ def test_a_snapshot_reads_what_lies_over_lost_bytes(start_pool, rows_are_tiles):
         kept[:, 7:9]
 
 
+def test_a_range_that_steps_over_very_many_lost_tiles_is_checked_in_pages(start_pool):
+    """One answer cannot look through so many losses, so the node has to go on asking."""
+    stand_ins = start_pool(5, memory="1GiB")
+    doomed = (stand_ins.leader() + 1) % 5
+    a = stand_ins.connect((doomed + 1) % 5).create("a", (64, 80_000), "u1", scratch=True)
+    there = stand_ins.connect(doomed)
+    lossy = there.open("a")
+    for start in range(0, 80_000, 1000):
+        columns = [lossy.write(np.s_[:, at]) for at in range(start, start + 1000, 2)]
+        with there.transaction(*columns) as views:
+            for view in views:
+                view[:] = 1
+    a[:, 79_997] = 2
+    stand_ins.kill(doomed)
+    wait_until(lambda: stand_ins.status()["nodes"][doomed]["state"] == "down", "the node's loss")
+    assert a[:, 1::2].sum() == 2 * 64
+    with pytest.raises(saltpan.RangeLost), a.read(np.s_[:, 1::79_997]):
+        pass
+
+
 # Cycles of locks that go through a batch
 
 

@@ -111,12 +111,13 @@ def test_a_pause_of_its_node_does_not_kill_a_program(start_pool, intent, pause_s
 
 
 def test_a_write_over_its_quota_costs_a_paused_node_nothing(start_pool, second_user):
-    """Any shard that was turned down ended the keeping, even if no room would have let it in."""
+    """Any shard that was turned down ended the keeping, even if no room would have let it in.
+    The array is larger than the node's memory, or it would have been read ahead."""
     stand_ins = start_pool(5)
     stand_ins.command("quota", second_user, "1MiB")
     node = (stand_ins.leader() + 1) % 5
-    array = stand_ins.connect((node + 1) % 5).create("a", 8 * MIB, "u1")
-    array[:] = noise(0, 8 * MIB)
+    array = stand_ins.connect((node + 1) % 5).create("a", 300 * MIB, "u1")
+    array[:] = noise(0, 300 * MIB)
     with as_user(second_user):
         other = stand_ins.connect((node + 1) % 5).create("b", 400 * MIB, "u1")
     code = """
@@ -134,7 +135,33 @@ def test_a_write_over_its_quota_costs_a_paused_node_nothing(start_pool, second_u
     stand_ins.signal(signal.SIGCONT, node)
     stand_ins.wait_for_health()
     program.tell()
-    assert ends_within(program, 150) == str(noise(0, 8 * MIB).sum(dtype="u8"))
+    assert ends_within(program, 150) == str(noise(0, 300 * MIB).sum(dtype="u8"))
+
+
+@pytest.mark.open_bug("K15")
+def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_pool):
+    """Nobody knows what the rest of a write will take, so 64 MiB are given up for one of 400."""
+    stand_ins = start_pool(5, "--flash", "64MiB", memory="64MiB")
+    node = (stand_ins.leader() + 1) % 5
+    pool = stand_ins.connect((node + 1) % 5)
+    array, other = pool.create("a", 64 * MIB, "u1"), pool.create("b", 400 * MIB, "u1")
+    array[:] = noise(0, 64 * MIB)
+    code = """
+        with pool.open("a").read() as x:
+            input("open\\n")
+            print(x.sum(dtype="u8"))
+    """
+    program = stand_ins.start(node, code)
+    program.hear()
+    stand_ins.signal(signal.SIGSTOP, node)
+    array[:] = 1
+    time.sleep(5)
+    with pytest.raises(saltpan.NoSpace):
+        other[:] = noise(1, 400 * MIB)
+    stand_ins.signal(signal.SIGCONT, node)
+    stand_ins.wait_for_health()
+    program.tell()
+    assert ends_within(program, 150) == str(noise(0, 64 * MIB).sum(dtype="u8"))
 
 
 def test_a_write_that_needs_the_flash_gets_what_is_kept_for_a_silent_node(start_pool):

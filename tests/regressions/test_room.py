@@ -99,6 +99,19 @@ def test_rows_that_are_put_in_order_keep_their_values(start_pool):
         assert (array[start : start + 256] == np.arange(start + 1, start + 257)[:, None]).all()
 
 
+@pytest.mark.open_bug("K11")
+def test_backward_sweeps_of_several_ranges_commit(start_pool):
+    """No one range has enough rows to have them put in order, but together they are too many."""
+    stand_ins = start_pool(3, memory="64MiB")
+    with as_user():
+        pool = stand_ins.connect()
+    array, row = pool.create("a", (4, 10 << 10, 64 << 10), "u1"), np.ones(64 << 10, "u1")
+    with pool.transaction(*map(array.write, range(4))).copying() as transaction:
+        for part in range(4):
+            for number in reversed(range(array.shape[1])):
+                transaction.write_from(row, start=number * row.size, range=part)
+
+
 # ---- Old versions that another user keeps
 
 

@@ -10,8 +10,7 @@ use saltpan_proto::{
 };
 
 use crate::arrays::{Array, MapAt, VersionedMap};
-use crate::budget::{StepBudget, TILE_STEPS};
-use crate::commands::cuts::{outline, steps_to_outline};
+use crate::budget::{PUBLISHING, StepBudget, TILE_STEPS};
 use crate::index::spans::{intersection, length};
 use crate::nodes::Nodes;
 use crate::series::SeriesTable;
@@ -57,26 +56,31 @@ fn first_selected(
     selection.runs_of(packed).next()
 }
 
-/// The outline of what the upper layer has around a range. Too little if the budget runs out.
-fn on_top(map: &MapAt, selection: &Selection, budget: &StepBudget) -> Vec<Tile> {
+/// What the upper layer does not hide of a tile of the lower one. Too little if the budget runs out.
+fn shown_of(map: &MapAt, tile: Tile, budget: &StepBudget) -> Vec<Tile> {
     let [_, ((_, upper), version)] = map.layers();
     let grid = upper.live.grid();
-    let all = grid.tile_of_run(&Piece { bytes: selection.span(), source: Source::Hole });
-    let tiles = near(grid, &all, selection).map(|it| upper.tiles_under(version, &it, budget));
-    let tiles = tiles.filter(|it| budget.try_spend(steps_to_outline(grid, it.len())));
-    outline(grid, upper.pieces(version, selection.span(), budget), tiles.unwrap_or_default())
-}
-
-/// What is left of a tile without the `cutters`. Too much if the budget runs out.
-fn subtract(grid: &Grid, tile: Tile, cutters: &[Tile], budget: &StepBudget) -> Vec<Tile> {
-    let mut left = vec![tile];
-    for cutter in cutters {
-        if left.is_empty() || !budget.try_spend(TILE_STEPS * left.len() as u64) {
-            break;
+    let mut above = upper.tiles_under(version, &tile, budget);
+    above.extend(upper.pieces(version, tile.span.clone(), budget).map(|it| grid.tile_of_run(&it)));
+    above.sort_unstable_by_key(|it| (it.corners(), it.span.start));
+    let (mut shown, mut left) = (Vec::new(), vec![(tile, Vec::from_iter(&above))]);
+    while let Some((tile, mut cutters)) = left.pop().filter(|_| !budget.is_spent()) {
+        if cutters.is_empty() {
+            shown.push(tile);
+            continue;
         }
-        left = grid.without(left, cutter);
+        // Cutting in the middle leaves each part about half of the other cutters.
+        let middle = cutters.remove(cutters.len() / 2);
+        for part in grid.without(vec![tile], middle) {
+            let (bounds, span) = (grid.bounds(&part), part.span.clone());
+            let may_cut = |it: &&Tile| {
+                !intersection(&it.span, &span).is_empty() && grid.may_meet(it.corners(), &bounds)
+            };
+            budget.try_spend(TILE_STEPS + cutters.len() as u64);
+            left.push((part, cutters.iter().copied().filter(may_cut).collect()));
+        }
     }
-    left
+    shown
 }
 
 /// Only unreadable series cost any steps, so the caller's ranges are not to blame.
@@ -129,29 +133,47 @@ impl<'a> Losses<'a> {
     ) -> Result<Option<LossCursor>> {
         let Range { start, end } = selection.span();
         for (place, ((_, layer), version)) in map.layers().into_iter().enumerate() {
-            let [runs_from, tiles_from] = &mut cursor[place];
+            let ([runs_from, tiles_from], grid) = (&mut cursor[place], layer.live.grid());
             let (mut pieces, mut covers) = (Vec::new(), start.max(*runs_from)..end);
             if !covers.is_empty() {
                 (covers, pieces) = layer.page(version, covers);
             }
-            *runs_from = covers.end;
+            let runs = Vec::from_iter(pieces.iter().map(|it| grid.tile_of_run(it)));
+            let stop = self.check_entries(map, place, &runs, selection, budget)?;
+            *runs_from = stop.unwrap_or(covers.end);
             covers = start..end;
             let (tiles, more) = layer.tiles(version, &mut covers, *tiles_from);
-            *tiles_from = more.unwrap_or(covers.end);
-            self.judge(map, place, selection, budget, |counts| {
-                let reachable = move |node| self.nodes.state(node).is_some_and(counts);
-                let runs = pieces.iter().flat_map(move |it| self.unreadable_in(it, reachable));
-                let grid = layer.live.grid();
-                let tiles = tiles.iter().filter(|it| !grid.selected(it, selection).is_empty());
-                let tiles = tiles.flat_map(|it| self.unreadable_in_tile(grid, it, reachable));
-                let tiles = tiles.take_while(|_| budget.try_spend(8)).collect();
-                (runs.take_while(|_| budget.try_spend(1)), tiles)
-            })?;
-        }
-        if budget.is_spent() {
-            return Err(too_many_away(map.array.0));
+            let stop = self.check_entries(map, place, &tiles, selection, budget)?;
+            *tiles_from = stop.or(more).unwrap_or(covers.end);
         }
         Ok(cursor.as_flattened().iter().any(|&from| from < end).then_some(cursor))
+    }
+
+    /// Checks some entries of a layer, which ascend. Says where the first starts that the budget did not
+    /// reach. Each is finished once it is begun, so that every page gets further.
+    fn check_entries(
+        self,
+        map: &MapAt,
+        layer: usize,
+        entries: &[Tile],
+        selection: &Selection,
+        budget: &StepBudget,
+    ) -> Result<Option<u64>> {
+        let grid = map.array.0.map.live.grid();
+        for entry in entries.iter().filter(|it| !grid.selected(it, selection).is_empty()) {
+            if budget.is_spent() {
+                return Ok(Some(entry.span.start));
+            }
+            let work = StepBudget::full(PUBLISHING);
+            self.judge(map, layer, selection, &work, |counts| {
+                let reachable = move |node| self.nodes.state(node).is_some_and(counts);
+                let lost = self.unreadable_in_tile(grid, entry, reachable);
+                (std::iter::empty(), lost.take_while(|_| work.try_spend(8)).collect())
+            })?;
+            work.check().map_err(|_| too_many_away(map.array.0))?;
+            budget.try_spend(work.used());
+        }
+        Ok(None)
     }
 
     /// Fails if a selected byte shows of what `find` gives: the runs and tiles of one layer that the nodes
@@ -165,23 +187,19 @@ impl<'a> Losses<'a> {
         find: impl Fn(fn(NodeState) -> bool) -> (R, Vec<Tile>),
     ) -> Result<()> {
         let (array, grid) = (map.array.0, map.array.0.map.live.grid());
+        let [_, ((_, upper), _)] = map.layers();
+        let may_be_hidden = layer == 0 && upper.live.entries() + upper.retired.entries() > 0;
         let first_lost = |counts| {
             let (runs, tiles) = find(counts);
-            let first = first_selected(runs, &tiles, grid, selection, budget)?;
-            let trial = StepBudget::of_steps(budget.left() / 4);
-            let hidden = if layer == 0 { on_top(map, selection, &trial) } else { Vec::new() };
-            let shown = (!hidden.is_empty()).then(|| {
-                let run = |bytes| grid.tile_of_run(&Piece { bytes, source: Source::Hole });
-                let lost = find(counts).0.map(run).chain(tiles);
-                let lost = lost.take_while(|_| trial.try_spend(TILE_STEPS));
-                let lost = lost.filter_map(|it| near(grid, &it, selection));
-                Vec::from_iter(lost.flat_map(|it| subtract(grid, it, &hidden, &trial)))
-            });
-            let is_whole = budget.try_spend(trial.used()) && !trial.is_spent();
-            match shown.filter(|_| is_whole) {
-                Some(shown) => first_selected(std::iter::empty(), &shown, grid, selection, budget),
-                None => Some(first),
+            if !may_be_hidden {
+                return first_selected(runs, &tiles, grid, selection, budget);
             }
+            let run = |bytes| grid.tile_of_run(&Piece { bytes, source: Source::Hole });
+            let is_selected = |it: &Tile| !grid.selected(it, selection).is_empty();
+            let lost = runs.map(run).chain(tiles).take_while(|_| budget.try_spend(TILE_STEPS));
+            let lost = lost.filter_map(|it| near(grid, &it, selection)).filter(is_selected);
+            let shown = lost.flat_map(|it| shown_of(map, it, budget)).filter(is_selected);
+            first_selected(std::iter::empty(), &Vec::from_iter(shown), grid, selection, budget)
         };
         if first_lost(NodeState::serves).is_none() {
             return Ok(());

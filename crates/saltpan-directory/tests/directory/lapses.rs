@@ -199,6 +199,33 @@ fn a_full_directory_gives_up_kept_versions_only_for_a_commit_that_needs_their_me
     }
 }
 
+/// A snapshot keeps the same version, so the release frees nothing, and the commit is refused after all.
+#[test]
+#[should_panic(expected = "given up for nothing")] // Known issue K16.
+fn kept_versions_are_not_given_up_for_room_that_a_snapshot_holds_too() {
+    let mut pool = Pool::new(4);
+    let (array, other) = (pool.create(spec("a", &[600 << 20])), pool.create(spec("b", &[1])));
+    pool.write(array, 0..600 << 20);
+    pool.write(other, 0..1);
+    let snapshot = CatalogChange::CreateSnapshot { name: "s".into(), prefix: "a".into() };
+    pool.catalog(1, snapshot).unwrap();
+    let (version, mut leader) = (pool.version(), Leader::new(pool));
+    leader.working = false;
+    leader.silent.insert(3);
+    leader.run_ms(5000);
+    leader.pool.write(other, 0..1);
+    leader.pool.write(array, 0..600 << 20);
+    leader.run_ms(10_000);
+    assert!(leader.pool.map(other, version, 0..1).is_ok(), "nobody is waiting");
+    let append = Command::Commit(leader.pool.append_record(other, 1));
+    let is_committed = (0..50).any(|_| {
+        leader.run_ms(100);
+        matches!(leader.pool.log(append.clone()), Ok(Applied::Committed(_)))
+    });
+    let is_kept = leader.pool.map(other, version, 0..1).is_ok();
+    assert!(is_committed || is_kept, "a paused reader's version was given up for nothing");
+}
+
 #[test]
 fn a_commit_over_its_share_of_flash_waits_for_the_kept_versions_to_go() {
     let mut pool = Pool::new(4);

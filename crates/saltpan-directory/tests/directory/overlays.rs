@@ -244,6 +244,21 @@ fn an_overlay_that_cannot_be_merged_stops_no_overwrite_and_no_truncation() {
     }
 }
 
+/// The part needs one entry, but has to wait for a merge, and that for compaction.
+#[test]
+#[should_panic(expected = "found no room")] // Known issue DIR14.
+fn an_overlay_that_cannot_be_merged_stops_no_batch() {
+    let (mut pool, array) = stuck();
+    let (batch, day) = (pool.open_batch(0), Index(vec![Axis::At(5)]));
+    let part = pool.lock_part(batch, 1, &[Declared { array, intent: Intent::Write(day.clone()) }]);
+    let stage = stage_command(batch, pool.tile_record(part, array, &day, 0..1 << 16, false));
+    let is_staged = (0..50).any(|_| {
+        pool.collect(&[]);
+        matches!(pool.log(stage.clone()), Ok(Applied::Committed(_)))
+    });
+    assert!(is_staged, "the part found no room");
+}
+
 #[test]
 fn compaction_makes_the_room_to_merge_an_overlay() {
     let (pool, array) = stuck();

@@ -88,6 +88,24 @@ fn bytes_that_a_snapshot_does_not_show_cannot_make_it_lost() {
     assert_eq!(shown, Some(Error::RangeLost { array: "a".into(), bytes: 1..3 }));
 }
 
+#[test]
+fn hundreds_of_lost_rows_do_not_make_hundreds_of_columns_over_them_lost() {
+    let mut pool = Pool::new(6);
+    let array = pool.create(spec("a", &[300, 1000]));
+    (0..300).for_each(|at| commit(&mut pool, array, &Index(vec![Axis::At(at)]), 1000, 3));
+    pool.lock(0, &[write(array, &column(999))]);
+    (0..800).step_by(2).for_each(|at| commit(&mut pool, array, &column(at), 300, 0));
+    // Column 800 lies over all the rows but the last.
+    commit(&mut pool, array, &Index(vec![Axis::range(0, 299), Axis::At(800)]), 299, 0);
+    (3..6).for_each(|node| pool.expire(node));
+    let begin = |stop| {
+        let columns = Axis::Slice { start: None, stop: Some(stop), step: 2 };
+        pool.begin(array, Index(vec![Axis::ALL, columns]), None).err()
+    };
+    assert_eq!(begin(800), None);
+    assert_eq!(begin(801), Some(Error::RangeLost { array: "a".into(), bytes: 299_800..299_801 }));
+}
+
 /// The entry that merges an overlay does nothing else, so another rank can always start a new one first.
 #[test]
 fn a_part_is_staged_although_other_ranks_commit_between_its_attempts() {
