@@ -9,4 +9,5 @@
 **Cost.** None without losses. If one answer has too few steps for the subtraction, it is [finished in pages](bug-DIR12-steps-over-lost-tiles.md). The first fix gave up instead,
 so 400 separate columns over 300 lost rows still counted as lost.
 
-**Tests.** `bytes_that_a_snapshot_does_not_show_cannot_make_it_lost`, `hundreds_of_lost_rows_do_not_make_hundreds_of_columns_over_them_lost` and `test_a_snapshot_reads_what_lies_over_lost_bytes`.
+**Tests.** `bytes_that_a_snapshot_does_not_show_cannot_make_it_lost`, `hundreds_of_lost_rows_do_not_make_hundreds_of_columns_over_them_lost`,
+`test_a_snapshot_reads_what_lies_over_lost_bytes` and `test_a_snapshot_shows_the_right_bytes_around_a_box_that_hides_lost_ones`.

@@ -146,6 +146,30 @@ def test_a_snapshot_reads_what_lies_over_lost_bytes(start_pool, rows_are_tiles):
         kept[:, 7:9]
 
 
+def test_a_snapshot_shows_the_right_bytes_around_a_box_that_hides_lost_ones(start_pool):
+    """The box also hides parts of intact tiles, so those are read in pieces."""
+    stand_ins, draw = start_pool(5), np.random.default_rng(0)
+    doomed = (stand_ins.leader() + 1) % 5
+    pool = stand_ins.connect((doomed + 1) % 5)
+    a = pool.create("a", (60, 70, 64), "u4", scratch=True, fill_value=7)
+    expected = np.full(a.shape, 7, "u4")
+
+    def write(array, index):
+        array[index] = expected[index] = draw.integers(1 << 32, size=expected[index].shape)
+
+    for row in range(0, 58, 2):
+        write(a, np.s_[row : row + 2, :, : 63 if row % 4 else 64])
+    write(stand_ins.connect(doomed).open("a"), np.s_[5:55, 25:30, 10:17])
+    with a.update(np.s_[0, 0, 0]).copying():
+        write(a, np.s_[3:59, 24:32, 8:18])
+        pool.create_snapshot("s", "a")
+    stand_ins.kill(doomed)
+    wait_until(lambda: stand_ins.status()["nodes"][doomed]["state"] == "down", "the node's loss")
+    kept = stand_ins.connect((doomed + 2) % 5).open_snapshot("s")["a"]
+    for index in (np.s_[:], np.s_[1::3, 20:40:2, 9:], np.s_[7:9, 27]):
+        assert np.array_equal(kept[index], expected[index])
+
+
 def test_a_range_that_steps_over_very_many_lost_tiles_is_checked_in_pages(start_pool):
     """One answer cannot look through so many losses, so the node has to go on asking."""
     stand_ins = start_pool(5, memory="1GiB")
