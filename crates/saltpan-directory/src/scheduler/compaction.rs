@@ -104,14 +104,20 @@ pub(super) fn is_due_for_quota(
         && !record.uses.iter().filter_map(|it| arrays.get(it.0)).any(is_kept)
 }
 
-/// The fragmented windows, from `first` on, under overlays that there is no memory to merge. Other
-/// overlays are about to be merged, which would make a rewrite void.
+/// A staging array is never remapped. An overlay is about to be merged, which would make a rewrite void,
+/// unless there is no memory for that.
+fn can_be_compacted(directory: &Directory, array: &Array) -> bool {
+    array.target.is_none()
+        && !(array.has_overlay() && directory.shares().has_room_to_merge(array.access.owner))
+}
+
+/// The fragmented windows, from `first` on, under overlays that there is no memory to merge.
 fn under_stuck_overlays(
     directory: &Directory,
     first: (ArrayId, u64),
 ) -> impl Iterator<Item = (ArrayId, u64)> {
     let arrays = directory.arrays.overlaid().filter(move |array| array.id >= first.0);
-    let stuck = arrays.filter(|array| !directory.shares().has_room_to_merge(array.access.owner));
+    let stuck = arrays.filter(|array| can_be_compacted(directory, array));
     stuck.flat_map(move |array| {
         let from = if array.id == first.0 { first.1 } else { 0 };
         array.map.live.fragmented_from(from).map(|number| (array.id, number))
@@ -196,7 +202,8 @@ pub(super) fn is_window_due(
     number: u64,
     quiet: Version,
 ) -> bool {
-    directory.arrays.get(id).is_some_and(|array| match array.map.live.fragmented_window(number) {
+    let array = directory.arrays.get(id).filter(|array| can_be_compacted(directory, array));
+    array.is_some_and(|array| match array.map.live.fragmented_window(number) {
         Some(window) => {
             window.touched <= quiet
                 || window.commits >= BUSY_COMMITS

@@ -265,8 +265,25 @@ fn compaction_makes_the_room_to_merge_an_overlay() {
     let mut leader = Leader::new(pool);
     leader.working = false;
     leader.run_ms(4000);
-    let compacts = |(_, task): &(_, Task)| matches!(task, Task::Compact { array: id, rewrite: Rewrite::All, .. } if *id == array);
+    let compacts = |(_, task): &(_, Task)| matches!(task, Task::Compact { array: id, bytes, rewrite: Rewrite::All, .. } if *id == array && bytes.start >= 4 << 20);
     assert!(leader.tasks.iter().any(compacts), "{:?}", leader.tasks);
+}
+
+/// A rewrite of a staging array is turned down, so it would be made again and again.
+#[test]
+fn what_a_batch_has_staged_is_not_compacted_in_a_directory_that_is_filling() {
+    let mut pool = Pool::new(3);
+    let (array, batch) = (pool.create(spec("a", &[100_000])), pool.open_batch(0));
+    pool.stage(batch, array, 0, 100, 1000);
+    let (mut join, footprint_bytes) = (pool.join_command(2), pool.directory.footprint_bytes());
+    let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
+    *directory_bytes = 3 * footprint_bytes;
+    pool.must(join);
+    pool.must(Command::Ready { node: NodeId(2), incarnation: pool.incarnation(2) });
+    let mut leader = Leader::new(pool);
+    leader.working = false;
+    leader.run_ms(10_000);
+    assert!(leader.tasks.is_empty(), "{:?}", leader.tasks);
 }
 
 /// One log entry does not merge so many, and the others would add more between any two.
