@@ -12,5 +12,6 @@ A transaction that has failed also stops sending its extents, which would keep t
 
 **Cost.** A failed end call takes one more round trip to the directory. A commit gives its stores 0.4 s less.
 
-**Tests.** `test_a_transaction_may_be_run_again_as_soon_as_its_end_call_has_failed`, `test_a_retry_does_not_deadlock_after_the_network_has_made_an_end_call_too_slow`, and the gateway's
-`a_thread_does_not_meet_the_locks_of_a_transaction_that_it_has_left`. The end call of `test_a_range_is_free_once_an_end_call_has_run_out_of_time` now succeeds ([CL1](bug-CL1-unsent-bytes.md)).
+**Tests.** `gateway::a_failed_end_call_frees_its_locks_without_waiting_for_its_stores` and `client::a_failed_end_call_returns_only_once_its_locks_are_free` hold the two halves still, and so cannot
+pass by chance. `test_a_transaction_may_be_run_again_as_soon_as_its_end_call_has_failed` and `gateway::a_thread_does_not_meet_the_locks_of_a_transaction_that_it_has_left` try many moments.
+The end call of `test_a_range_is_free_once_an_end_call_has_run_out_of_time` now succeeds ([CL1](bug-CL1-unsent-bytes.md)).

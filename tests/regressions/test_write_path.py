@@ -1,11 +1,14 @@
 """Transactions that cannot commit, or that only just can."""
 
-import subprocess
+import contextlib
+import time
 
+import numpy as np
 import pytest
 
+import saltpan
 from regressions.support import ends_within
-from regressions.test_programs import STEPS, at_one_gigabit  # noqa: F401 (a fixture)
+from regressions.test_programs import at_one_gigabit  # noqa: F401 (a fixture)
 
 _PASSES = """
     rows, dice = int(sys.argv[2]), np.random.default_rng(0)
@@ -48,38 +51,67 @@ def test_doomed_writers_read_back_what_they_stored(start_pool, unprivileged, cau
     assert [ends_within(program, 200) for program in programs] == [cause] * 2
 
 
-def test_a_retry_does_not_deadlock_after_the_network_has_made_an_end_call_too_slow(
-    at_one_gigabit,  # noqa: F811
-    second_user,
-):
-    """The network is then so full that the voters may not hear each other, which is `Unavailable`."""
-    code = f"""{STEPS}
-    import contextlib
+_IDLE_RANK = """
+    array = pool.create(sys.argv[1], (10, 1 << 17), "u8")
+    rows = np.random.default_rng(0).integers(1 << 63, size=array.shape, dtype="u8")
+    input("created\\n")
     try:
-        with fields[0].write(np.s_[:100]) as view:
-            for step in range(3):
-                for row in view:
-                    row += np.random.random(len(row))
+        with array.write() as y:
+            y[:] = rows
             input("written\\n")
-    except (saltpan.Refused, saltpan.Unavailable):
-        with contextlib.suppress(saltpan.Unavailable), fields[0].update(0):
-            pass
-        print("no deadlock")
+            assert (y == rows).all()
+    except saltpan.NoSpace:
+        print("no space")
+"""
+
+
+def test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken(start_pool, unprivileged):
+    """Their stores were all answered, so no failed store tells them to take their bytes back."""
+    stand_ins = start_pool(1, "--flash", "64MiB", memory="256MiB")
+    ranks = [stand_ins.start(0, _IDLE_RANK, rank, uid=unprivileged) for rank in range(6)]
+    for rank in ranks:
+        rank.hear()
+    filler = stand_ins.connect().create("filler", (100, 1 << 17), "f8")
+    with contextlib.suppress(saltpan.NoSpace):
+        for row in range(100):
+            filler[row] = np.random.random(1 << 17)
+    for rank in ranks:
+        rank.tell()
+        rank.hear()
+    time.sleep(10)  # An extent waits 6 s for flash, and then 2 s for memory.
+    for rank in ranks:
+        rank.tell()
+    assert [ends_within(rank, 120) for rank in ranks] == ["no space"] * len(ranks)
+
+
+@pytest.mark.open_bug("CL28")
+def test_a_transaction_of_hundreds_of_small_views_commits(at_one_gigabit, second_user):  # noqa: F811
+    """Each view keeps all of its 2 MiB for the end call, which cannot send 800 MiB in time."""
+    code = """
+        fields = [pool.create(f"f{nth}", 1 << 18, "f8") for nth in range(400)]
+        with pool.transaction(*[field.write() for field in fields]) as views:
+            for view in views:
+                view[:] = np.random.random(len(view))
     """
-    program = at_one_gigabit.start(0, code, uid=second_user)
-    assert program.hear() == "written"
-    slower = "tc qdisc change dev lo root tbf rate 20mbit burst 1mb latency 50ms"
-    network = f"--net=/proc/{at_one_gigabit.counters('pid')[0]}/ns/net"
-    subprocess.run(["nsenter", network, *slower.split()], check=True)
-    program.tell()
-    assert ends_within(program, 120) == "no deadlock"
+    ends_within(at_one_gigabit.start(0, code, uid=second_user), 120)
+
+
+def test_a_column_that_fits_in_one_commit_writes_only_its_pages(start_pool, second_user):
+    """Whole blocks would take several times the flash, which its user may not have."""
+    code = """
+        with pool.create("a", (80_000, 4096), "f4").update() as y:
+            y[:, 0] = 1
+    """
+    stand_ins = start_pool(1)
+    ends_within(stand_ins.start(0, code, uid=second_user), 200)
+    assert stand_ins.counters("extents_plain_bytes")[0] < 1.1 * 80_000 * 4096
 
 
 @pytest.mark.parametrize("intent", ["update", "write"])
 def test_a_long_column_leaves_the_bytes_between_as_they_were(start_pool, second_user, intent):
     """Its blocks are written whole, with what lies between its pages."""
     code = f"""
-        a = pool.create("a", (120_000, 2048), "f4")
+        a = pool.create("a", (160_000, 2048), "f4")
         a[:] = 7
         with a.{intent}() as y:
             y[:, 0] = 1

@@ -15,7 +15,7 @@ use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::net::{self, SendFlags, Shutdown};
-use saltpan_proto::local::{Call, Reply, ToNode, ToProgram};
+use saltpan_proto::local::{Call, Handle, Reply, ToNode, ToProgram};
 
 use crate::descriptor::PrivateFd;
 use crate::interrupt::WaitLimit;
@@ -34,6 +34,8 @@ pub(crate) struct Link {
     pub(crate) memory: Arc<Memory>,
     /// Called whenever unused memory is handed back.
     pub(crate) on_tick: OnceLock<fn(&Link)>,
+    /// Called when a transaction has bytes to take back. It must not block.
+    pub(crate) on_stranded: OnceLock<Box<dyn Fn(Handle, Error) + Send + Sync>>,
     socket: PrivateFd,
     /// What the background thread waits on.
     epoll: PrivateFd,
@@ -83,6 +85,7 @@ impl Link {
             node,
             memory,
             on_tick: OnceLock::new(),
+            on_stranded: OnceLock::new(),
             socket,
             epoll,
             inbox: Mutex::new(inbox),
@@ -302,6 +305,9 @@ impl Link {
                 Ok(Some(ToProgram::Allowance { slots, streaming, unsent_bytes })) => {
                     self.memory.most_unsent_bytes.store(unsent_bytes, Ordering::Relaxed);
                     self.memory.handle_allowance(&|want| self.ask_for_room(want), slots, streaming)
+                }
+                Ok(Some(ToProgram::Stranded { txn, error })) => {
+                    self.on_stranded.get().inspect(|salvage| salvage(txn, error));
                 }
                 Ok(None) => break filled,
                 Err(error) => break Err(error),

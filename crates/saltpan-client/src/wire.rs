@@ -156,7 +156,7 @@ impl Greeted {
         loop {
             match self.inbox.next()? {
                 Some(ToProgram::Reply { reply, .. }) => return Ok(reply),
-                Some(ToProgram::Allowance { .. }) => {}
+                Some(ToProgram::Allowance { .. } | ToProgram::Stranded { .. }) => {}
                 None => {
                     match wait_limit.next_sleep() {
                         Ok(sleep) => await_readable(&self.socket, sleep),

@@ -257,6 +257,9 @@ pub enum ToProgram {
     /// `streaming` programs, itself included, share the read-ahead that keeps the node busy.
     /// Its views may keep `unsent_bytes` of stores back for their end calls.
     Allowance { slots: u32, streaming: u32, unsent_bytes: u64 },
+    /// A transaction takes no more stores, and some that were answered are on no flash. Its views
+    /// should [`Call::Salvage`] them at once.
+    Stranded { txn: Handle, error: Error },
 }
 
 /// The answer to a [`Call`].

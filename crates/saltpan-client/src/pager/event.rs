@@ -5,13 +5,13 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use saltpan_paging::{BatchId, Forecast};
-use saltpan_proto::local::Reply;
+use saltpan_proto::local::{Handle, Reply};
 
 use super::PinUser;
-use crate::Result;
 use crate::memory::Slot;
 use crate::trap::{Fault, Span};
 use crate::view_spec::ViewSpec;
+use crate::{Error, Result};
 
 /// What the pager hears. Its queue is bounded by what can be outstanding: a fault for each thread,
 /// an answer for each slot, and a few events for each view, pin and copy call. The pager never waits
@@ -36,6 +36,10 @@ pub(super) enum Event {
         view: u64,
         number: u64,
         reply: Result<Reply>,
+    },
+    Stranded {
+        txn: Handle,
+        error: Error,
     },
     Salvaged {
         view: u64,

@@ -53,6 +53,9 @@ impl Pager {
         crate::descriptor::spawn_with("saltpan-pager", &descriptors, move || server.run(&inbox))?;
         let wake = events.clone();
         link.memory.watch_room(move || drop(wake.send(Event::RoomChanged)));
+        let tell = events.clone();
+        let salvage = move |txn, error| drop(tell.send(Event::Stranded { txn, error }));
+        link.on_stranded.get_or_init(|| Box::new(salvage));
         Ok(Self { link: Arc::clone(link), trap, events })
     }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use saltpan_paging::{Access, Action, BatchId, Policy, Runs, ViewId};
 use saltpan_proto::PAGE_BYTES;
-use saltpan_proto::local::{Reply, ToNode};
+use saltpan_proto::local::{Handle, Reply, ToNode};
 
 use super::PinUser;
 use super::allowance::Allowance;
@@ -126,6 +126,7 @@ impl Server {
                 self.handle_loaded(view, batch, reply, slot)
             }
             Event::Stored { view, number, reply } => self.handle_stored(view, number, reply),
+            Event::Stranded { txn, error } => self.fail_writers(txn, &error),
             Event::Salvaged { view, reply, slot } => {
                 if let Some(view) = self.views.get_mut(&view) {
                     view.backing.handle_salvaged(reply, slot);
@@ -168,16 +169,20 @@ impl Server {
         self.views.get_mut(&view).expect("a view's events come before its closing")
     }
 
-    /// Once a store has failed, the node takes none for any view of that transaction.
     fn handle_stored(&mut self, id: ViewId, number: u64, reply: Result<Reply>) {
         let Some(view) = self.views.get_mut(&id) else { return };
         let (txn, failure) = (view.backing.range.txn.handle, reply.as_ref().err().cloned());
         view.backing.handle_stored(number, reply);
         if let Some(error) = failure {
-            let backings = self.views.values_mut().map(|view| &mut view.backing);
-            let writers = backings.filter(|it| it.range.txn.handle == txn && it.stores_sent > 0);
-            writers.for_each(|backing| backing.fail(error.clone()));
+            self.fail_writers(txn, &error);
         }
+    }
+
+    /// Once a store has failed, the node takes none for any view of that transaction.
+    fn fail_writers(&mut self, txn: Handle, error: &Error) {
+        let backings = self.views.values_mut().map(|view| &mut view.backing);
+        let writers = backings.filter(|it| it.range.txn.handle == txn && it.stores_sent > 0);
+        writers.for_each(|backing| backing.fail(error.clone()));
     }
 
     fn handle_close(&mut self, id: ViewId) {

@@ -96,6 +96,18 @@ fn a_writer_whose_node_fails_reaches_its_end_call() {
 }
 
 #[test]
+fn a_failed_end_call_returns_only_once_its_locks_are_free() {
+    check(|| {
+        let (node, pool) = Node::start(8);
+        node.state().full = true;
+        let txn = begin(&pool, Intent::Write, 0..4 * MIB);
+        store(&txn.view(0).unwrap(), 0, 1);
+        assert!(matches!(txn.commit(), Err(Error::NoSpace(_))));
+        assert_eq!(node.state().given_up, 1);
+    });
+}
+
+#[test]
 fn writes_that_could_not_be_kept_are_not_read_back_as_zeros() {
     check_dies(libc::SIGBUS, "of a temporary: no space", || {
         let (node, pool) = Node::start(8);

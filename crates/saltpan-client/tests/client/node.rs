@@ -99,6 +99,8 @@ pub struct State {
     pub pinned_peak: usize,
     pub connections: usize,
     pub transactions: usize,
+    /// How many failed end calls have had their locks freed, which takes a while.
+    pub given_up: usize,
     room: u32,
     array: Bytes,
     sockets: Vec<UnixStream>,
@@ -194,6 +196,9 @@ impl Connection {
         while let Some(message) = receive(&socket) {
             while state.lock().unwrap().frozen {
                 std::thread::sleep(Duration::from_millis(10));
+            }
+            if matches!(message, ToNode::Call { call: Call::GiveUp { .. }, .. }) {
+                std::thread::sleep(Duration::from_millis(200));
             }
             this.handle(message, &socket, &mut state.lock().unwrap());
         }
@@ -317,6 +322,7 @@ impl Connection {
                     appended_at: vec![],
                 }));
             }
+            Call::GiveUp { .. } => state.given_up += 1,
             Call::Account => return Ok(Reply::Account(Counters::new())),
             _ => {}
         }

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -36,7 +37,8 @@ use crate::throughput::Sending;
 const IDLE_AFTER: Duration = Duration::from_millis(100);
 /// So does one that is not full after this many such times, or would not be at its pace.
 const MOST_LOOKS: u64 = 20;
-/// How long a stranded extent may keep its room in the outbox, if there is no other memory for it.
+/// How long a stranded extent may keep writers from its room in the outbox, if there is no other
+/// memory for it.
 const STRANDED_IN_OUTBOX_FOR: Duration = Duration::from_secs(2);
 
 pub(super) struct OpenExtent {
@@ -198,7 +200,8 @@ impl OpenExtent {
     fn strand(self: &Arc<Self>, stored: Stored, room: Reservation, error: Error) {
         let (node, bytes) = (&self.txn.node, stored.bytes.len() as u64);
         *self.stage.lock() = Stage::Stranded { stored, _room: room };
-        node.host.spawn(leave_outbox(node.clone(), Arc::downgrade(self), bytes, error));
+        self.txn.note_stranded(error.clone());
+        node.host.spawn(leave_outbox(self.txn.clone(), Arc::downgrade(self), bytes, error));
     }
 
     async fn place_or_spill(&self, stored: &Stored) -> Result<Placed> {
@@ -347,9 +350,19 @@ impl OpenExtent {
     }
 }
 
-/// Moves a stranded extent to the memory that is set aside for such, or else drops its bytes.
-async fn leave_outbox(node: Arc<Node>, extent: Weak<OpenExtent>, bytes: u64, error: Error) {
-    let room = timeout(STRANDED_IN_OUTBOX_FOR, node.stranded.reserve(bytes)).await;
+/// Moves a stranded extent to the memory that is set aside for such. While that is full, its bytes are
+/// dropped only for another user, or for a writer that would wait for a program that takes none back.
+async fn leave_outbox(txn: Arc<WriteState>, extent: Weak<OpenExtent>, bytes: u64, error: Error) {
+    let (outbox, mut set_aside) = (&txn.node.outbox, pin!(txn.node.stranded.reserve(bytes)));
+    let room = loop {
+        let salvages = txn.salvages.get();
+        let room = timeout(STRANDED_IN_OUTBOX_FOR, &mut set_aside).await;
+        let is_in_the_way = outbox.is_wanted_by_others(txn.payer)
+            || outbox.is_contended() && txn.salvages.get() == salvages;
+        if room.is_ok() || is_in_the_way || extent.strong_count() == 0 {
+            break room;
+        }
+    };
     let Some(extent) = extent.upgrade() else { return };
     match (&mut *extent.stage.lock(), room) {
         (Stage::Stranded { _room, .. }, Ok(room)) => *_room = room,

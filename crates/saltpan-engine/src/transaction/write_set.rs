@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rangemap::RangeMap;
@@ -48,6 +48,8 @@ pub(super) struct WriteSet {
     edges: Option<Box<EdgeCopier>>,
     compaction: Mutex<Compaction>,
     pub islands: Mutex<Islands>,
+    /// Some of its zeros stand for bytes that only its program has.
+    has_forgotten: AtomicBool,
 }
 
 impl WriteSet {
@@ -63,6 +65,7 @@ impl WriteSet {
             edges: EdgeCopier::new(opened),
             compaction: Mutex::default(),
             islands: Mutex::default(),
+            has_forgotten: false.into(),
         }
     }
 
@@ -272,8 +275,13 @@ impl WriteSet {
     /// Forgets the bytes within `packed` that are in stranded extents, which frees those in the end.
     pub fn forget_stranded(&self, packed: Range<u64>) {
         while let Some(run) = self.next_stranded(packed.clone()) {
+            self.has_forgotten.store(true, Ordering::Relaxed);
             self.written.lock().insert(run, Written::Zeros);
         }
+    }
+
+    pub fn has_forgotten(&self) -> bool {
+        self.has_forgotten.load(Ordering::Relaxed)
     }
 
     /// Waits for the writes under way, and sends the last extent off.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Result, TxnId, Version};
+use saltpan_runtime::Counter;
 use tokio::sync::watch;
 
 use crate::node::Node;
@@ -18,6 +19,10 @@ pub(super) struct WriteState {
     state: Mutex<State>,
     in_flight: watch::Sender<usize>,
     is_doomed: watch::Sender<bool>,
+    /// Its failure, once one of its extents is stranded.
+    stranded: watch::Sender<Option<Error>>,
+    /// How often its program has come for stranded bytes.
+    pub salvages: Counter,
 }
 
 #[derive(Default)]
@@ -73,6 +78,8 @@ impl WriteState {
             state: Mutex::default(),
             in_flight: watch::Sender::new(0),
             is_doomed: watch::Sender::new(false),
+            stranded: watch::Sender::new(None),
+            salvages: Counter::default(),
         })
     }
 
@@ -130,8 +137,20 @@ impl WriteState {
         self.is_doomed.send_replace(true);
     }
 
-    pub async fn until_doomed(&self) {
-        let _ = self.is_doomed.subscribe().wait_for(|&is| is).await;
+    /// Also ready once the transaction and its extents are gone.
+    pub fn until_doomed(&self) -> impl Future<Output = ()> + use<> {
+        let mut is_doomed = self.is_doomed.subscribe();
+        async move { drop(is_doomed.wait_for(|&is| is).await) }
+    }
+
+    pub fn note_stranded(&self, error: Error) {
+        self.stranded.send_replace(Some(error));
+    }
+
+    /// `None` once the transaction and its extents are gone.
+    pub fn until_stranded(&self) -> impl Future<Output = Option<Error>> + use<> {
+        let mut stranded = self.stranded.subscribe();
+        async move { stranded.wait_for(Option::is_some).await.ok()?.clone() }
     }
 
     /// Dooms it, and fails its later writes, because some of its bytes are on no flash.

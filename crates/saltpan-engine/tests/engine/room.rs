@@ -379,3 +379,84 @@ fn large_extents_are_repaired_when_only_small_nodes_are_left() {
         assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0, "not repaired");
     });
 }
+
+/// Writes the `nth` extent, on nodes that have no flash for it, and waits until it is stranded.
+async fn strand(engine: &Engine, nth: usize) -> Transaction {
+    let bytes = nth * EXTENT_BYTES..(nth + 1) * EXTENT_BYTES;
+    let txn = begin_as(user(), engine, Intent::Write, bytes).await.unwrap();
+    txn.write(0, &[(0, &contents(EXTENT_BYTES))]).await.unwrap();
+    assert!(matches!(txn.until_stranded().await, Some(Error::NoSpace(_))));
+    txn
+}
+
+#[test]
+fn a_fork_never_shows_zeros_for_bytes_that_its_parent_has_taken_back() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 8, small).await;
+        create(&nodes[0].engine, EXTENT_BYTES).await;
+        pool.disks.iter().for_each(|disk| disk.set_full(true));
+        let txn = strand(&nodes[0].engine, 0).await;
+        let early = txn.fork(0).unwrap();
+        let saved = txn.salvage(0, 0..0).await.unwrap().unwrap();
+        txn.salvage(0, saved).await.unwrap();
+        assert!(read(&early).await.unwrap() == contents(EXTENT_BYTES));
+        if let Ok(late) = txn.fork(0) {
+            assert!(read(&late).await.unwrap() == contents(EXTENT_BYTES));
+        }
+    });
+}
+
+/// The memory that is set aside has room for two.
+#[test]
+fn a_stranded_extent_is_dropped_only_for_a_writer_who_waits() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 8, small).await;
+        let (engine, mut idle) = (&nodes[0].engine, Vec::new());
+        create(engine, 20 * EXTENT_BYTES).await;
+        pool.disks.iter().for_each(|disk| disk.set_full(true));
+        for nth in 0..4 {
+            idle.push(strand(engine, nth).await);
+        }
+        wait_s(60).await;
+        for txn in &idle {
+            assert!(read(txn).await.unwrap() == contents(EXTENT_BYTES));
+        }
+        idle.push(strand(engine, 4).await);
+        pool.disks.iter().for_each(|disk| disk.set_full(false));
+        let rest = 5 * EXTENT_BYTES..20 * EXTENT_BYTES;
+        let other = begin(engine, Intent::Write, rest.clone()).await.unwrap();
+        let written = async { other.write(0, &[(0, &contents(rest.len()))]).await };
+        tokio::time::timeout(WITHIN, written).await.unwrap().unwrap();
+        other.commit(WITHIN).await.unwrap();
+    });
+}
+
+/// One holder is full, so extents are cut anew, and each seed dooms the writer at another step of that.
+#[test]
+fn a_writer_that_is_doomed_while_it_places_keeps_its_bytes_and_leaves_none() {
+    for seed in 0..24 {
+        World::run(seed, async |world| {
+            let (pool, nodes) = Pool::found(world, 8, small).await;
+            let (engine, bytes) = (&nodes[0].engine, 2 * EXTENT_BYTES);
+            fill(engine, bytes).await;
+            let shards = || nodes.iter().map(|node| node.store.keys().len()).sum::<usize>();
+            let committed = shards();
+            pool.disks[7].set_full(true);
+            pool.disks.iter().for_each(|disk| disk.set_latency_ms(1..5));
+            let txn = begin_as(user(), engine, Intent::Update, 0..bytes).await.unwrap();
+            let changed = Vec::from_iter(contents(bytes).into_iter().rev());
+            txn.write(0, &[(0, &changed)]).await.unwrap();
+            sleep(Duration::from_millis(seed)).await;
+            txn.fail(&Error::NoSpace("a store failed".into()));
+            txn.unlock_if_doomed();
+            begin(engine, Intent::Update, 0..bytes).await.unwrap().abort().await;
+            wait_s(20).await;
+            assert!(read(&txn).await.unwrap() == changed);
+            assert!(matches!(txn.commit(WITHIN).await, Err(Error::NoSpace(_))));
+            drop(txn);
+            wait_s(20).await;
+            assert_eq!(shards(), committed);
+            assert_intact(engine, bytes).await;
+        });
+    }
+}

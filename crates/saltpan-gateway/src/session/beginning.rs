@@ -14,6 +14,7 @@ use super::range::{OpenRange, RangeUse};
 use super::state::Session;
 use super::transaction::{FORGOTTEN, PendingTxn};
 use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
+use super::writing;
 
 pub(super) fn begin(
     session: Arc<Session>,
@@ -46,7 +47,11 @@ pub(super) fn begin(
         abandoned.await;
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
         let txn = session.gateway.engine.begin_within(read, lock_wait).await?;
-        open(&session, reservation, txn, &uses)
+        let begun = open(&session, reservation, txn, &uses)?;
+        if uses.iter().any(|it| it.writable) {
+            writing::watch_for_failure(&session, handle);
+        }
+        Ok(begun)
     };
     // The pool's own work is not waiting for locks, so a timeout of 0 takes free ones.
     let in_all_ms = lock_wait_ms.map(|lock_wait_ms| lock_wait_ms.max(MIN_TIMEOUT_MS));

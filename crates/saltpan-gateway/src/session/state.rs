@@ -6,8 +6,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use saltpan_proto::local::ToProgram;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{Error, PAGE_BYTES, Result, User};
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{Instant, sleep};
 
 use super::mapped::MappedSlots;
@@ -44,6 +46,8 @@ pub(super) struct Session {
     pub mapped: MappedSlots,
     pub tickets: Tickets,
     pub transactions: Transactions,
+    /// What the program is told unasked: at most one message for each transaction.
+    pub notices: OnceLock<UnboundedSender<ToProgram>>,
 }
 
 impl Session {
@@ -70,6 +74,7 @@ impl Session {
             attachment: gateway.programs.attach(program.clone()),
             account,
             enrolment: OnceLock::new(),
+            notices: OnceLock::new(),
             mapped: MappedSlots::new(slots.clone()),
             tickets: Tickets::default(),
             transactions: Transactions::new(share.clone()),

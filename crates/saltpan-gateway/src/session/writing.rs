@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{FutureExt, future};
 use saltpan_engine::{Urgency, WrittenBlock};
 use saltpan_memory::Direction;
-use saltpan_proto::local::{Handle, RangeRef, Reply};
+use saltpan_proto::local::{Handle, RangeRef, Reply, ToProgram};
 use saltpan_proto::{BLOCK_BYTES, Error, Result, Revision};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -113,6 +113,22 @@ pub(super) fn scatter(
         Ok(shared.stored())
     };
     Ok(txn.unless_forgotten(work.boxed()))
+}
+
+/// Acts on a writer's failure when it happens. Its program may be computing, or waiting for others.
+pub(super) fn watch_for_failure(session: &Session, handle: Handle) {
+    let (Ok(txn), Some(notices)) = (session.transactions.get(handle), session.notices.get()) else {
+        return;
+    };
+    let (doomed, stranded) = (txn.engine.until_doomed(), txn.engine.until_stranded());
+    let (txn, notices) = (Arc::downgrade(&txn), notices.clone());
+    tokio::spawn(async move {
+        doomed.await;
+        txn.upgrade().inspect(|txn| txn.engine.unlock_if_doomed());
+        if let Some(error) = stranded.await {
+            let _ = notices.send(ToProgram::Stranded { txn: handle, error });
+        }
+    });
 }
 
 pub(super) fn salvage(

@@ -27,6 +27,8 @@ pub struct Program {
     pub cache: File,
     pub workspace: File,
     pub allowance: u32,
+    /// The thread that begins transactions. Otherwise each has a new one.
+    pub thread: Option<u64>,
     early: HashMap<u64, Result<Reply>>,
     next_number: u64,
 }
@@ -68,7 +70,8 @@ impl Program {
         let files: Vec<_> = files.map(File::from).collect();
         let [cache, workspace] = files.try_into().expect("two descriptors");
         socket.read_exact(&mut vec![0; u32::from_le_bytes(len) as usize]).expect("a welcome");
-        Self { socket, cache, workspace, allowance: 0, early: HashMap::new(), next_number: 1 }
+        let (thread, early) = Default::default();
+        Self { socket, cache, workspace, allowance: 0, thread, early, next_number: 1 }
     }
 
     pub fn tell(&mut self, message: &ToNode) {
@@ -98,6 +101,7 @@ impl Program {
                 self.allowance = slots;
                 true
             }
+            ToProgram::Stranded { .. } => false,
         }
     }
 
@@ -153,7 +157,7 @@ impl Program {
             ranges,
             at: None,
             timeout_ms: None,
-            thread: rand::random(),
+            thread: self.thread.unwrap_or_else(rand::random),
             batch: None,
         };
         (begin, RangeRef { txn, range: 0 })

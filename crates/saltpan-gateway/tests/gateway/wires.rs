@@ -13,6 +13,8 @@ use saltpan_runtime::{Handler, Lane, Message, Network, Service, Unreachable};
 pub struct Meddling {
     /// Added to every read of another node's flash.
     pub read_delay: Duration,
+    /// Added to every shard that is sent to another node.
+    pub write_delay: Duration,
     pub remote_caches_are_unreachable: bool,
     pub remote_caches_flip_a_bit: bool,
     /// The node at this address reaches the directory, and nothing else.
@@ -59,6 +61,9 @@ impl Network for Plug {
         let is_cut = meddling.stranded.is_some_and(|node| (node == to) != (node == self.address));
         if is_cut && service != Service::Directory {
             return Err(Unreachable::NotSent);
+        }
+        if lane == Lane::Write && !request.body.is_empty() && !meddling.write_delay.is_zero() {
+            tokio::time::sleep(meddling.write_delay).await;
         }
         let handler = self.handler(to, service).ok_or(Unreachable::NotSent)?;
         let mut reply =
