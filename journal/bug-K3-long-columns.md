@@ -16,5 +16,7 @@
 takes over 130,000 stretches, and on nodes of 4 GiB over 500,000. So a column between the two limits needs more flash than it did. Pages that lie over 256 KiB apart stay separate: if the node or the directory has no memory for so
 many, the end call raises.
 
+**What is left.** In a range that is not contiguous, 50,000 rows are already too many for the directory: that is K18.
+
 **Tests.** `test_setting_a_column_of_300000_rows_ends`, `test_setting_a_long_column_commits`, `test_a_column_of_too_many_long_rows_raises_soon`, `test_a_long_column_leaves_the_bytes_between_as_they_were`,
 `test_a_column_that_fits_in_one_commit_writes_only_its_pages`, `scattered_pages_keep_to_the_limit_and_a_walk_over_all_columns_fills_nothing`.

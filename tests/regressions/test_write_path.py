@@ -74,7 +74,7 @@ def test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken(start_pool, u
     filler = stand_ins.connect().create("filler", (100, 1 << 17), "f8")
     with contextlib.suppress(saltpan.NoSpace):
         for row in range(100):
-            filler[row] = np.random.random(1 << 17)
+            filler[row] = np.random.default_rng(row).random(1 << 17)
     for rank in ranks:
         rank.tell()
         rank.hear()
@@ -138,3 +138,17 @@ def test_a_column_of_too_many_long_rows_raises_soon(start_pool, second_user):
     """
     program = start_pool(3, memory="128MiB").start(0, code, uid=second_user)
     assert ends_within(program, 120) == "free"
+
+
+@pytest.mark.parametrize("column", ["5:-7", "5:6"], ids=["interior", "control"])
+@pytest.mark.open_bug("K18", cases=["interior"])
+def test_a_long_column_of_a_tile_commits(start_pool, second_user, column):
+    """The pages of a range that is not contiguous take more of the directory than a slab's do, so
+    it is full before blocks are written whole."""
+    code = f"""
+        a = pool.create("a", (50_000, 2303), "u4")
+        a[:] = 7
+        with a.update(np.s_[3:-3, {column}]) as y:
+            y[:, 0] = 1
+    """
+    ends_within(start_pool(3).start(0, code, uid=second_user), 200)
