@@ -53,13 +53,16 @@ def test_doomed_writers_read_back_what_they_stored(start_pool, unprivileged, cau
 
 _IDLE_RANK = """
     array = pool.create(sys.argv[1], (10, 1 << 17), "u8")
-    rows = np.random.default_rng(0).integers(1 << 63, size=array.shape, dtype="u8")
+    # Row by row, since a larger temporary could spill, and there is no flash for that.
+    def row(at):
+        return np.random.default_rng(at).integers(1 << 63, size=1 << 17, dtype="u8")
     input("created\\n")
     try:
         with array.write() as y:
-            y[:] = rows
+            for at in range(len(y)):
+                y[at] = row(at)
             input("written\\n")
-            assert (y == rows).all()
+            assert all((y[at] == row(at)).all() for at in range(len(y)))
     except saltpan.NoSpace:
         print("no space")
 """
