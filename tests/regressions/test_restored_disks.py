@@ -200,3 +200,33 @@ def test_a_commit_that_no_fourth_node_has_recorded_is_kept_or_not_acknowledged()
         time.sleep(5)
         with contextlib.suppress(saltpan.Unavailable, saltpan.RangeLost):
             assert (read_once_available(cluster.dir, leader, "a") == 2).all()
+
+
+def test_a_deletion_that_no_fourth_node_has_recorded_frees_no_shard():
+    """It was not confirmed, so two old logs may undo it. The array must then have its bytes."""
+    data = noise(0, 8 * MIB)
+    with machines(6) as cluster:
+        cluster.start(*cluster.nodes)
+        wait_until(cluster.is_protected, "the pool to start")
+        pool = saltpan.connect(cluster.dir, node=0)
+        pool.create("a", len(data), "u1")[:] = data
+        nodes = sorted(cluster.status(0)["nodes"], key=lambda n: (not n["leader"], not n["voter"]))
+        leader, *followers = (node["id"] for node in nodes[:3])
+        pool = saltpan.connect(cluster.dir, node=leader)
+        time.sleep(2)
+        cluster.signal(signal.SIGSTOP, *followers)
+        cluster.kill(*(node["id"] for node in nodes[3:]))
+        for node in followers:
+            shutil.copytree(cluster.flash(node) / "directory", cluster.dir / f"image-{node}")
+        cluster.signal(signal.SIGCONT, *followers)
+        with pytest.raises((saltpan.OutcomeUnknown, saltpan.Unavailable)):
+            pool.delete("a")
+        cluster.stop()
+        for node in followers:
+            shutil.rmtree(cluster.flash(node) / "directory")
+            shutil.copytree(cluster.dir / f"image-{node}", cluster.flash(node) / "directory")
+        cluster.start(*set(cluster.nodes) - {leader})
+        wait_until(lambda: cluster.status(followers[0]), "the old directory to resume")
+        cluster.start(leader)
+        wait_until(cluster.is_protected, "all shards to be found")
+        assert np.array_equal(read_once_available(cluster.dir, leader, "a"), data)

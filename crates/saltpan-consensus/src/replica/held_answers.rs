@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::Error;
-use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::directory::{Answer, Query, SeriesVerdict, Verdict};
 
 use super::state_machine::StateMachine;
 use crate::inbox::Responder;
@@ -67,17 +67,29 @@ impl HeldAnswers {
 }
 
 impl Held {
-    /// Begins on other arrays are answered, although they came in the same question.
+    /// Begins on other arrays are answered, although they came in the same question. So are questions
+    /// about shards, since a node must ask them before it counts, and may be the one that is needed.
     fn give_up(self, recorded: u64) {
         let Self { responder, mut reply, of_begins, .. } = self;
-        if let Reply::Answered(Ok(Answer::Begin(answers))) = &mut reply {
-            let waiting = answers.iter_mut().zip(of_begins).filter(|(_, index)| *index > recorded);
-            waiting.for_each(|(answer, _)| *answer = Err(unrecorded()));
-        } else {
-            reply = Reply::Declined { maybe_logged: true };
+        match &mut reply {
+            Reply::Answered(Ok(Answer::Begin(answers))) => {
+                let waiting = answers.iter_mut().zip(of_begins).filter(|(_, it)| *it > recorded);
+                waiting.for_each(|(answer, _)| *answer = Err(unrecorded()));
+            }
+            Reply::Answered(Ok(Answer::SeriesVerdicts(verdicts))) => {
+                replace(verdicts, SeriesVerdict::Garbage, SeriesVerdict::Undecided);
+            }
+            Reply::Answered(Ok(Answer::Verdicts(verdicts))) => {
+                replace(verdicts, Verdict::Garbage, Verdict::Undecided);
+            }
+            _ => reply = Reply::Declined { maybe_logged: true },
         }
         let _ = responder.send(reply);
     }
+}
+
+fn replace<T: Copy + PartialEq>(items: &mut [T], from: T, to: T) {
+    items.iter_mut().filter(|item| **item == from).for_each(|item| *item = to);
 }
 
 fn unrecorded() -> Error {

@@ -201,7 +201,7 @@ impl Replica {
                 leader.handle_admit(state, &sender, committed, responder);
             }
             (Call::Heartbeat(heartbeat), Some(leader)) => {
-                leader.handle_heartbeat(cx, state, heartbeat, responder);
+                leader.handle_heartbeat(cx, raft, state, heartbeat, responder);
             }
             _ => decline(responder),
         }

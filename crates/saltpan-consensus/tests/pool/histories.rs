@@ -4,7 +4,7 @@ use saltpan_consensus::{Freshness, inspect, rebuild};
 use saltpan_proto::directory::{Applied, Command, Query};
 use saltpan_proto::{Error, Outcome, TxnId};
 use saltpan_runtime::fake::{DiskImage, World};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
 use crate::harness::{Pool, address, for_seeds, seconds};
@@ -447,6 +447,39 @@ fn a_node_of_the_original_that_runs_alone_does_not_join_a_copy() {
         copy.start_all(copy.all_but(&[node])).await;
         sleep(seconds(15)).await;
         assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
+    });
+}
+
+/// The node's lease is still fresh when the copy calls.
+#[test]
+fn a_node_does_not_join_a_copy_that_starts_as_its_own_pool_stops() {
+    for_seeds(0..6, async |world| {
+        let mut pool = Pool::up(world, 7).await;
+        let mut staying = pool.choose(1, pool.all());
+        // It goes on renewing leases for a moment.
+        staying.extend(pool.leader().filter(|_| pool.rng.percent(50)));
+        pool.cut_power(&pool.all_but(&staying));
+        let mut copy = pool.copy();
+        pool.ledger = copy.ledger.clone();
+        copy.start_all(copy.all_but(&staying)).await;
+        sleep(seconds(15)).await;
+        for node in staying {
+            assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
+        }
+    });
+}
+
+#[test]
+fn a_clone_finds_its_original_in_a_pool_that_has_stopped() {
+    for_seeds(0..4, async |world| {
+        let pool = Pool::up(world, 5).await;
+        let original = pool.choose(1, pool.all())[0];
+        pool.cut_power(&pool.all_but(&[original]));
+        sleep(seconds(5)).await;
+        let mut copy = pool.copy();
+        copy.start(original);
+        let stops = async |it: Agent| timeout(seconds(5), it.control.duplicate()).await.is_ok();
+        assert!(copy.on(original, stops).await, "two processes are one node");
     });
 }
 

@@ -3,8 +3,13 @@
 use std::time::Duration;
 
 use saltpan_consensus::Freshness;
-use saltpan_proto::directory::{Answer, BeginQuery, Query};
-use saltpan_proto::{ArrayId, ArrayListing, Declared, Error, Index, Intent, Version};
+use saltpan_proto::directory::{
+    Answer, BeginQuery, Command, LockOwner, LockRequest, Query, SeriesVerdict,
+};
+use saltpan_proto::{
+    ArrayId, ArrayListing, CatalogChange, Declared, Error, Index, Intent, SeriesId, SeriesKey,
+    Version,
+};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -170,5 +175,52 @@ fn only_what_three_nodes_alone_have_recorded_waits_to_be_read_on_any_voter() {
         for (node, freshness) in ways {
             assert_eq!(begin(&pool, node, [&old, &new], freshness).await, [true, true]);
         }
+    });
+}
+
+#[test]
+fn no_shard_is_called_garbage_on_the_word_of_three_nodes() {
+    for_seeds(0..2, async |world| {
+        let (pool, leader, [first, second, ..]) = quiet_pool(world, 6).await;
+        let txn = pool.agent(leader).unwrap().next_txn().unwrap();
+        let frozen = pool.all_but(&[leader, first, second]);
+        frozen.iter().for_each(|&node| pool.nodes[node].host.pause());
+        let close =
+            async move |it: Agent| it.control.submit(Command::Close { txn }, seconds(1)).await;
+        pool.on(leader, close).await.unwrap_err();
+        let ask = async move |it: Agent| {
+            let keys = vec![SeriesKey { series: SeriesId::default(), placed_by: txn }];
+            let query = Query::SeriesVerdicts { node: it.node, keys };
+            it.control.ask(query, Freshness::AtLeast(Version(0)), seconds(3)).await.unwrap()
+        };
+        let verdict = |it| Answer::SeriesVerdicts(vec![it]);
+        assert_eq!(pool.on(first, ask).await, verdict(SeriesVerdict::Undecided));
+        pool.nodes[frozen[0]].host.resume();
+        assert_eq!(pool.on(first, ask).await, verdict(SeriesVerdict::Garbage));
+    });
+}
+
+#[test]
+fn a_writer_is_not_told_of_a_deletion_that_three_nodes_alone_have_recorded() {
+    for_seeds(0..1, async |world| {
+        let (pool, leader, [first, second, ..]) = quiet_pool(world, 6).await;
+        let name = pool.write(leader, seconds(1)).await.unwrap();
+        forget_answers(&pool);
+        let (array, user) = (ArrayId(name[1..].parse().unwrap()), operator());
+        let next_txn = || pool.agent(leader).unwrap().next_txn().unwrap();
+        let submit = async |command| {
+            pool.on(leader, async |it: Agent| it.control.submit(command, seconds(2)).await).await
+        };
+        let frozen = pool.all_but(&[leader, first, second]);
+        frozen.iter().for_each(|&node| pool.nodes[node].host.pause());
+        let (txn, change) = (next_txn(), CatalogChange::Delete { name });
+        let delete = Command::Catalog { txn, user: operator(), change, fresh_id: array };
+        submit(delete).await.unwrap_err();
+        let ranges = vec![Declared { array, intent: Intent::Write(Index::default()) }];
+        let (txn, owner) = (next_txn(), LockOwner { pid: 1, thread: 1 });
+        let lock = LockRequest { txn, user, owner, ranges, batch: None, may_wait: false };
+        submit(Command::Lock(lock.clone())).await.unwrap_err();
+        pool.nodes[frozen[0]].host.resume();
+        assert!(matches!(submit(Command::Lock(lock)).await, Ok(Err(Error::NotFound(_)))));
     });
 }

@@ -1,6 +1,6 @@
 //! The newest change by a user that an answer shows. The answer is as durable as that change.
 
-use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query};
+use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query, SeriesVerdict, Verdict};
 use saltpan_proto::{ArrayId, ArrayInfo, Result, Version};
 
 use crate::Directory;
@@ -25,8 +25,25 @@ impl Directory {
             (Query::Changed { array, .. } | Query::Written { array, .. }, _) => {
                 self.last_change_of(*array)
             }
-            // A map is asked for at a version that a begin has given.
-            _ => Version(0),
+            // Any change may be why a shard is garbage, or why locks were not given.
+            (_, Ok(answer)) if names_garbage(answer) => self.version,
+            (Query::Granted { .. }, Err(_)) => self.version,
+            // These are asked at a version that a begin has given.
+            (Query::Map { .. } | Query::Losses { .. } | Query::Series(_), _) => Version(0),
+            // A begin follows a grant, and `Refuse` gives the word on an outcome.
+            (Query::Granted { .. } | Query::Outcome { .. }, _) => Version(0),
+            (Query::Arrays(_) | Query::Snapshots { .. }, _) => Version(0),
+            // Nothing is deleted on the strength of these.
+            (
+                Query::Holdings { .. }
+                | Query::SeriesVerdicts { .. }
+                | Query::Shards { .. }
+                | Query::Verdicts { .. }
+                | Query::Membership
+                | Query::Status
+                | Query::Locks { .. },
+                _,
+            ) => Version(0),
         }
     }
 
@@ -49,5 +66,13 @@ impl Directory {
         }
         let of_bytes = array.last_write.max(array.last_append).max(array.last_truncation);
         of_bytes.max(array.last_catalog_change)
+    }
+}
+
+fn names_garbage(answer: &Answer) -> bool {
+    match answer {
+        Answer::SeriesVerdicts(verdicts) => verdicts.contains(&SeriesVerdict::Garbage),
+        Answer::Verdicts(verdicts) => verdicts.contains(&Verdict::Garbage),
+        _ => false,
     }
 }

@@ -32,7 +32,8 @@ struct NodeReport {
     heard: Duration,
     probed: Option<Probed>,
     report: Option<Heartbeat>,
-    garbage: VecDeque<Garbage>,
+    /// Each with the version that freed it.
+    garbage: VecDeque<(Version, Garbage)>,
 }
 
 #[derive(Debug, Default)]
@@ -169,11 +170,11 @@ impl Leases {
         Some((horizon, pins.filter(|_| !Bug::EarlyCollection.is_planted()).collect()))
     }
 
-    pub fn queue_garbage(&mut self, node: NodeId, garbage: &Garbage) {
+    pub fn queue_garbage(&mut self, node: NodeId, freed: Version, garbage: &Garbage) {
         if let Some(lease) = self.leases.get_mut(&node)
             && lease.garbage.len() < MAX_QUEUED_GARBAGE
         {
-            lease.garbage.push_back(garbage.clone());
+            lease.garbage.push_back((freed, garbage.clone()));
         }
     }
 
@@ -181,8 +182,9 @@ impl Leases {
         self.leases.get(&node).is_some_and(|lease| !lease.garbage.is_empty())
     }
 
-    pub fn take_garbage(&mut self, node: NodeId) -> Vec<Garbage> {
+    pub fn take_garbage(&mut self, node: NodeId, recorded: Version) -> Vec<Garbage> {
         let Some(lease) = self.leases.get_mut(&node) else { return Vec::new() };
-        lease.garbage.drain(..lease.garbage.len().min(MAX_GARBAGE_IN_REPLY)).collect()
+        let due = lease.garbage.partition_point(|&(freed, _)| freed <= recorded);
+        lease.garbage.drain(..due.min(MAX_GARBAGE_IN_REPLY)).map(|(_, garbage)| garbage).collect()
     }
 }

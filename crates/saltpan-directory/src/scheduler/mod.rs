@@ -96,11 +96,13 @@ impl Scheduler {
         self.clock
     }
 
-    /// Renews a lease, takes in the node's report, and gives it garbage and tasks.
+    /// Renews a lease, takes in the node's report, and gives it garbage and tasks. What came
+    /// after the version `recorded` may yet be undone, so its garbage is kept back.
     pub fn handle_heartbeat(
         &mut self,
         now: Duration,
         directory: &Directory,
+        recorded: Version,
         heartbeat: Heartbeat,
     ) -> HeartbeatReply {
         let clock = self.advance(now, directory);
@@ -128,7 +130,7 @@ impl Scheduler {
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
             if self.leases.renew(clock, heartbeat) {
-                reply.garbage = self.leases.take_garbage(node);
+                reply.garbage = self.leases.take_garbage(node, recorded);
                 reply.tasks =
                     self.dispatcher.hand_out(clock, directory, &self.leases, node, tasks_wanted);
             }
@@ -146,10 +148,9 @@ impl Scheduler {
             self.lapses.note_awaited(clock);
         }
         self.awaits_reports = self.awaits_reports || directory.arrays.awaits_horizon();
-        effects
-            .garbage
-            .iter()
-            .for_each(|(node, garbage)| self.leases.queue_garbage(*node, garbage));
+        effects.garbage.iter().for_each(|(node, garbage)| {
+            self.leases.queue_garbage(*node, directory.version(), garbage)
+        });
     }
 
     /// No voter gets an answer from the node, so its lease need not run its full length.

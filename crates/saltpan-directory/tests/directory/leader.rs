@@ -81,7 +81,12 @@ impl Leader {
     }
 
     pub fn send(&mut self, heartbeat: Heartbeat) -> HeartbeatReply {
-        self.scheduler.handle_heartbeat(self.now, &self.pool.directory, heartbeat)
+        self.scheduler.handle_heartbeat(
+            self.now,
+            &self.pool.directory,
+            self.pool.version(),
+            heartbeat,
+        )
     }
 
     pub fn poll(&mut self) {

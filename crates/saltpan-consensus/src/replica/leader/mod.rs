@@ -13,7 +13,7 @@ use std::time::Duration;
 use raft::ReadState;
 use saltpan_directory::Scheduler;
 use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
-use saltpan_proto::{Error, NodeId};
+use saltpan_proto::{Error, NodeId, Version};
 use saltpan_runtime::Caller;
 
 use self::announcer::Announcer;
@@ -108,12 +108,14 @@ impl Leadership {
     pub fn handle_heartbeat(
         &mut self,
         cx: &Context,
+        raft: &RaftNode,
         state: &StateMachine,
         heartbeat: Heartbeat,
         responder: Responder,
     ) {
         let Some(scheduler) = &mut self.scheduler else { return decline(responder) };
-        let reply = scheduler.handle_heartbeat(cx.now(), &state.directory, heartbeat);
+        let recorded = Version(raft.recorded);
+        let reply = scheduler.handle_heartbeat(cx.now(), &state.directory, recorded, heartbeat);
         let _ = responder.send(Reply::Heartbeat(reply));
         if let Some(collect) = scheduler.poll_collection(cx.now(), &state.directory) {
             self.pipeline.stage(collect);
