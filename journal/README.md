@@ -161,6 +161,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL19](bug-CL19-older-fork-handlers.md) | A fork hung if an older fork handler waited for a thread that allocated |
 | [CL21](bug-CL21-code-that-stays.md) | Where MPI's code could not be changed, an early address moved the wrong bytes |
 | [CL22](bug-CL22-undefined-pointers.md) | `saltpan_view` refused a Fortran pointer that was private to an OpenMP thread |
+| [CL23](bug-CL23-jumps-out-of-faults.md) | A handler that jumped out of a fault had its thread's stack overwritten |
+| [CL29](bug-CL29-fork-of-salvaged-bytes.md) | The forked child of a doomed writer could read zeros |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -174,6 +176,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CON12](bug-CON12-read-before-the-fourth-record.md) | A commit was read before its fourth record, and then undone |
 | [CON13](bug-CON13-flash-that-fails.md) | A voter whose flash failed passed for one with an empty disk |
 | [CON14](bug-CON14-polls-in-turn.md) | Voters that lagged could hold recovery polls in turn for ever |
+| [CON16](bug-CON16-garbage-before-the-fourth-record.md) | Shards were deleted for a change that was then undone |
 | [DIR1](bug-DIR1-snapshot-goes-under-a-view.md) | Deleting, purging or closing a snapshot killed a reader that had just begun on it |
 | [DIR4](bug-DIR4-overlay-that-cannot-be-merged.md) | An overlay that could not be merged made its array unwritable |
 | [DIR6](bug-DIR6-part-starved-by-overlays.md) | A part was refused while others committed tiles to the same array |
@@ -184,6 +187,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR11](bug-DIR11-among-lost-tiles.md) | Bytes among very many lost tiles could not be read |
 | [DIR12](bug-DIR12-steps-over-lost-tiles.md) | A range that stepped over very many lost tiles could not be read |
 | [DIR13](bug-DIR13-update-beside-an-append.md) | An update in place and an append had no serial order |
+| [DIR15](bug-DIR15-compaction-of-staged-bytes.md) | Staged bytes were rewritten for nothing |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -226,6 +230,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS42](bug-DS42-long-runs-of-zeros.md) | A region relabelled a long run of zeros |
 | [DS43](bug-DS43-batch-reads-a-hidden-version.md) | A batch read an array as it was while it was still being filled |
 | [DS44](bug-DS44-named-version-of-a-hidden-array.md) | A read at a named version saw an unfilled array |
+| [DS45](bug-DS45-colleagues-plain-array.md) | An array that a colleague created was left out of a shared dataset |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -244,6 +249,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC5](bug-REC5-descriptors-on-old-kernels.md) | Before Linux 5.9, a view read zeros once the program had closed its descriptors |
 | [REC7](bug-REC7-pools-of-format-3.md) | A pool of format 3 was refused |
 | [REC8](bug-REC8-a-node-joins-a-copy.md) | A node that a copy lacked joined the copy |
+| [REC11](bug-REC11-a-clone-misses-its-original.md) | A clone did not find its original in a stopped pool |
+| [REC12](bug-REC12-a-copy-that-starts-at-once.md) | A node joined a copy that started as its own pool stopped |
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
 | [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
 | [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |
@@ -272,6 +279,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC26](bug-SEC26-set-user-id-programs.md) | A set-user-ID program ran its caller's library |
 | [SEC27](bug-SEC27-a-dtype-that-lies.md) | A dtype that lied made C and Fortran overrun a view |
 | [SEC28](bug-SEC28-discarded-bytes.md) | `MSG_TRUNC` put old bytes into a view |
+| [SEC35](bug-SEC35-the-port-of-the-metrics.md) | A user who took the port of the metrics kept a node from starting |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
@@ -289,6 +297,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST15](bug-ST15-open-transaction-and-new-domains.md) | A transaction that was open while the domains changed was acknowledged unspread |
 | [ST16](bug-ST16-refused-as-the-pool-grows.md) | A write was refused just after the pool had grown |
 | [ST17](bug-ST17-small-pools-fill-unevenly.md) | A pool a little larger than a stripe refused writes at under 80% full |
+| [ST20](bug-ST20-repair-narrows-for-passing-fullness.md) | A drain that fitted could fill the pool for good |
 
 The designs and checks that several of them share:
 
