@@ -18,8 +18,12 @@ a refused one could come back, and voters whose Raft snapshots are of different 
 that changed the rules. The new code reached the same state, byte for byte, in over a million such steps. It differed only in the test that plants a bug in the old code.
 Of the 19 places that ask for the old rule, 11 decided some step; the other 8 rest on reading. Eleven such steps are kept as a test.
 
-**Cost.** Format 5. The first start decodes and encodes the directory twice more, and the upgrade goes through every map a few times. All nodes must be stopped and started together, and there is no way back but a backup.
-An old series is charged to whoever owns its array at the upgrade. The 19 old rules stay in the code.
+**A gap, found later.** Format 4 counts a long tile as less of a fragment, and an update waits for its locks if its array is fragmented and the directory is nearly full.
+So an update that format 3 had turned away got its locks on replay, and the confirmed commit of whoever had them then was refused. It is now judged by the old count.
 
-**Tests.** `format_3.rs` in the directory's tests; in `test_old_formats.py`, pools of formats 3 and 4 that were killed at work, and nodes that die twelve times while they convert.
+**Cost.** Format 5. The first start decodes and encodes the directory twice more, and the upgrade goes through every map a few times. All nodes must be stopped and started together, and there is no way back but a backup.
+An old series is charged to whoever owns its array at the upgrade. The 20 old rules stay in the code.
+
+**Tests.** `format_3.rs` in the directory's tests; in `test_old_formats.py`, pools of formats 3 and 4 that were killed at work, and nodes that die twelve times while they start.
+Only some of those kills fall within a conversion; `forgery_tests.rs` cuts the power all through the store's part of it.
 The test that such a pool is refused is gone.

@@ -3,6 +3,7 @@
 `formats/` has a stopped pool from each format, made by the release that it is named for.
 """
 
+import fcntl
 import subprocess
 import time
 from pathlib import Path
@@ -16,6 +17,14 @@ from standins import COMMAND
 
 NODES = 5
 FORMATS = Path(__file__).with_name("formats")
+
+
+@pytest.fixture(autouse=True)
+def _one_at_a_time():
+    """Pools from one archive have one id, so they would share their cgroups, and remove them."""
+    with open(__file__) as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 def flash_of(pool_dir: Path) -> dict[Path, bytes]:

@@ -342,6 +342,16 @@ impl LiveMap {
         self.fragmented.range(first..).copied()
     }
 
+    /// How many windows format 3 held to be fragmented. It counted a long tile like any other fragment.
+    pub fn count_fragmented_in_format_3(&self) -> usize {
+        let mut windows = self.windows.clone();
+        for it in self.tiles.all.iter().filter(|it| it.weight() > 0) {
+            let window = windows.entry(it.tile.span.start / WINDOW_BYTES).or_default();
+            window.weight += FRAGMENT_WEIGHT - it.weight();
+        }
+        windows.values().filter(|window| window.weight >= FRAGMENTED).count()
+    }
+
     pub fn fragmented_window(&self, number: u64) -> Option<Fragmentation> {
         self.windows.get(&number).copied().filter(|window| window.weight >= FRAGMENTED)
     }

@@ -4,7 +4,7 @@ use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest,
 use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, check_ranges, format_3};
 
 use crate::Directory;
-use crate::arrays::Array;
+use crate::arrays::{Array, LiveMap};
 use crate::budget::{RANGE_STEPS, StepBudget};
 use crate::locks::{Claim, Request, Ticket, first_overlap};
 use crate::outcomes::TxnState;
@@ -76,9 +76,13 @@ impl Directory {
             .iter()
             .take(MAX_BEGUN_RANGES)
             .filter(|it| it.intent.reads() && it.intent.writes());
+        let has_backlog = |live: &LiveMap| match format_3::applies() {
+            true => live.count_fragmented_in_format_3() > COMPACTION_BACKLOG_WINDOWS,
+            false => live.fragmented_from(0).nth(COMPACTION_BACKLOG_WINDOWS).is_some(),
+        };
         updates.filter_map(|range| self.arrays.get(range.array)).any(|array| {
-            array.map.live.fragmented_from(0).nth(COMPACTION_BACKLOG_WINDOWS).is_some()
-                && !self.shares().could_double(array.access.owner, asked.user.operator)
+            !self.shares().could_double(array.access.owner, asked.user.operator)
+                && has_backlog(&array.map.live)
         })
     }
 
