@@ -271,7 +271,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC18](bug-SEC18-no-timer-no-work.md) | With no timer, an ended connection's input stayed |
 | [SEC19](bug-SEC19-compaction-kept-waiting.md) | A user who kept compaction waiting filled the pool |
 | [SEC20](bug-SEC20-a-restore-trusted-its-manifest.md) | An operator's restore trusted a user's manifest |
-| [SEC21](bug-SEC21-seniority.md) | A stranger's array locked other readers out of a dataset |
 | [SEC22](bug-SEC22-room-for-a-backup.md) | One user's attributes left no room for a backup's snapshot |
 | [SEC23](bug-SEC23-attribute-edit-fills-memory.md) | One edit to attributes got the directory's node killed |
 | [SEC24](bug-SEC24-millions-of-pins.md) | Millions of pins unseated the leader |

@@ -22,4 +22,4 @@ colleagues. And `truncate` left strangers' arrays longer without a warning.
 
 **Cost.** Two keys in a variable's layout, and a few more listings for each write. A stranger can still make *third* users pass `owners=`, until an operator moves the array. Users who cannot
 write each other's arrays no longer open them as one dataset without `owners=`. `mode="a"` refuses to add to a group that the caller may not write.
-[SEC21](bug-SEC21-seniority.md) has removed the first of these costs for plain arrays, and [DS39](bug-DS39-colleague-of-a-closed-dataset.md) keeps a colleague's variable in a dataset that is made read-only.
+The first of these costs is the open bug SEC21, whose fix was [tried and undone](who-came-first.md). [DS39](bug-DS39-colleague-of-a-closed-dataset.md) keeps a colleague's variable in a dataset that is made read-only.

@@ -6,8 +6,7 @@ whose dataset they have added to, or who have added to theirs. Their own arrays 
 Only what is trusted already is asked, so nothing that a stranger says or sets can let them in.
 
 A user with arrays under the name takes those that they trust; the others are *strangers*. Any other
-reader takes those of the owner who came first, as the directory has it, and of their colleagues,
-if those were written as a dataset and the others were not.
+user cannot tell which is the stranger, and so needs all the owners to trust each other.
 """
 
 from __future__ import annotations
@@ -17,7 +16,6 @@ import json
 import os
 import warnings
 from collections.abc import Container, Sequence
-from functools import partial
 from itertools import accumulate
 from typing import Any
 
@@ -27,6 +25,11 @@ from saltpan.array import LAYOUT_KEY, Array
 from saltpan.errors import Error, NotFound, PermissionDenied
 
 READ, WRITE = 0o4, 0o2
+_NOTE_ATTEMPTS = 8
+_MOST_PREFIXES = 4096
+
+_last_made: dict[str, str] = {}
+"""For each prefix, the array that this process last set out to make there."""
 
 Infos = Sequence[_native.ArrayInfo]
 
@@ -116,53 +119,6 @@ def of_dataset(arrays: Sequence[Array], whole: Infos = ()) -> set[int]:
     return owners
 
 
-def of_senior(
-    pool: Client, name: str, group: str, infos: Infos, version: int | None = None
-) -> set[int] | None:
-    """For a reader who has no array there, the owners of the dataset that came first under a name.
-
-    `None` if that is not known, or if all the owners are trusted. `version` is that of `infos`.
-    The reader asks for the full name `group`, which may be another user's altogether.
-    """
-    owners = {it.owner for it in infos}
-    if len(owners) < 2 or os.geteuid() in owners or not name:
-        return None
-    if not (arrivals := {uid: at for at, uid in pool._connection().arrivals(name)}):
-        return None
-    since = {uid: arrivals.get(uid, max(arrivals.values())) for uid in owners}
-    first = min(since.values())
-    seniors = {uid for uid in owners if since[uid] == first}
-    if not seniors <= arrivals.keys() or (version is not None and version < first):
-        return None
-    trusted = owners & _trusted_by(pool, min(seniors), infos)
-    kept = only(trusted, infos)
-    has_group = any(f"{it.name}/".startswith(f"{group}/") for it in kept)
-    is_dataset = has_group and any(_is_root(pool, name, it) for it in kept)
-    if trusted == owners or not (seniors <= trusted and is_dataset) or _doubt(pool, kept, trusted):
-        return None
-    left_out = [it for it in infos if it.owner not in trusted]
-    # A stranger can come first too: while a dataset is staged, or before it is restored or moved.
-    was_dataset = partial(_was_written_as_dataset, pool)
-    if not any(map(was_dataset, kept)) or any(map(was_dataset, left_out)):
-        return None
-    warnings.warn(
-        f"this name mixes the arrays of several users; {left_out[0].name!r} of uid "
-        f"{left_out[0].owner}, who came later, is left out ({len(left_out)} in all)",
-        stacklevel=4,
-    )
-    return trusted
-
-
-def _was_written_as_dataset(pool: Client, array: _native.ArrayInfo) -> bool:
-    return "storage" in _layout(pool, array)
-
-
-def _is_root(pool: Client, name: str, array: _native.ArrayInfo) -> bool:
-    """Whether `name` is an array's dataset or group, and not a folder of several datasets."""
-    group = array.name.removeprefix(name).rpartition("/")[0].lstrip("/")
-    return not group or _layout(pool, array).get("group") == group
-
-
 def to_restore(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
     """An ordinary user owns the copies that they restore, and would then trust strangers' too."""
     if is_operator(pool):
@@ -199,18 +155,18 @@ def join(pool: Client, dataset: Infos, owners: Container[int]) -> None:
 
     Only a user who may write an array can do that, and the note outlasts that right.
     """
-
-    def note(attrs: dict[str, Any]) -> None:
-        layout = attrs.setdefault(LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
-        layout["joins"] = sorted({*layout.get("joins", ()), os.geteuid()})
-
     for each in () if is_operator(pool) else dataset:
         if each.owner in owners and is_shared(each) and os.geteuid() not in _joined(pool, each):
             with contextlib.suppress(NotFound):
-                Array(pool, each)._edit_attrs(note)
+                Array(pool, each)._edit_attrs(_note_caller)
 
 
-def join_beside(pool: Any, name: str) -> None:
+def _note_caller(attrs: dict[str, Any]) -> None:
+    layout = attrs.setdefault(LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
+    layout["joins"] = sorted({*layout.get("joins", ()), os.geteuid()})
+
+
+def join_beside(pool: Client, name: str) -> None:
     """The same before the caller makes an array, if it is their first beside those of colleagues.
 
     It will have the caller's own group, which would not show that they are in the shared one.
@@ -218,12 +174,19 @@ def join_beside(pool: Any, name: str) -> None:
     prefix = name.rpartition("/")[0]
     if not prefix or set(os.getgroups()) <= {os.getegid()} or is_operator(pool):
         return
-    earlier = {uid for _, uid in pool._connection().arrivals(prefix)}
-    if earlier and os.geteuid() not in earlier:
-        listed = pool._arrays(prefix, with_attrs=False)
-        beside = [it for it in listed if it.name.rpartition("/")[0] == prefix and is_shared(it)]
-        with contextlib.suppress(Error, ValueError):  # No other user's array may stop this one.
-            join(pool, [*{it.owner: it for it in beside}.values()], earlier)
+    if len(_last_made) > _MOST_PREFIXES:
+        _last_made.clear()
+    last, _last_made[prefix] = _last_made.get(prefix), name
+    with contextlib.suppress(Error):
+        if last and pool._connection().open(last).owner == os.geteuid():
+            return
+    listed = pool._connection().list_first(prefix, os.geteuid())
+    beside = [it for it in listed if it.name.rpartition("/")[0] == prefix]
+    if all(it.owner != os.geteuid() for it in listed):
+        for each in {it.owner: it for it in beside if is_shared(it)}.values():
+            with contextlib.suppress(Exception):  # No other user's array may stop this one.
+                if os.geteuid() not in _joined(pool, each):
+                    Array(pool, each)._edit_attrs(_note_caller, _NOTE_ATTEMPTS)
 
 
 def replaceable(pool: Any, name: str, root: str) -> list[_native.ArrayInfo]:
@@ -305,17 +268,10 @@ def _trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:
 
 
 def _joined(pool: Client, array: _native.ArrayInfo) -> set[int]:
-    joins = _layout(pool, array).get("joins", ())
-    with contextlib.suppress(Exception):  # Any program can write these attributes.
-        return set(map(int, joins))
-    return set()
-
-
-def _layout(pool: Client, array: _native.ArrayInfo) -> dict[str, Any]:
     if not array.attrs:  # It was listed without them.
         with contextlib.suppress(NotFound):
             now = pool._connection().open(array.name)
             array = now if now.owner == array.owner else array
-    with contextlib.suppress(Exception):
-        return dict(json.loads(array.attrs)[LAYOUT_KEY])
-    return {}
+    with contextlib.suppress(Exception):  # Any program can write these attributes.
+        return set(map(int, json.loads(array.attrs)[LAYOUT_KEY]["joins"]))
+    return set()

@@ -241,23 +241,6 @@ class Pool(Client):
             raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
         return fixed
 
-    def _snapshot_to_read(
-        self, name: str, group: str, given: Snapshot | str | None, owners: Collection[int] | None
-    ) -> tuple[Snapshot, Collection[int] | None]:
-        """A dataset at one version, and its owners if those who came later are to be left out."""
-        fixed = self.open_snapshot(given) if isinstance(given, str) else given
-        try:
-            fixed = self._snapshot(name, owners) if fixed is None else fixed
-        except PermissionDenied:  # The closed array may be a stranger's.
-            listed = self._arrays(name, with_attrs=False) if owners is None else []
-            if not (owners := _owners.of_senior(self, name, group, listed)):
-                raise
-            return self._snapshot(name, owners), owners
-        if owners is None:
-            infos = [each._describe() for each in fixed.under(name)]
-            owners = _owners.of_senior(self, name, group, infos, fixed.version)
-        return fixed, owners
-
     def _arrays_unless_torn(self, prefix: str) -> Sequence[_native.ArrayInfo] | None:
         try:
             return self._arrays(prefix)

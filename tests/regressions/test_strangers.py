@@ -68,15 +68,12 @@ def test_colleagues_share_a_dataset_and_a_stranger_changes_nothing_in_it(be, mod
     with be(STRANGER) as pool:
         claim = {saltpan.array.LAYOUT_KEY: {"joins": [OWNER, COLLEAGUE]}}
         pool.create("d/z", 0, attrs=DATES | claim, mode=mode)
-    for uid, owners in (
-        (OWNER, None),
-        (COLLEAGUE, None),
-        (READER, [OWNER, COLLEAGUE]),
-        (READER, None),
-    ):
+    for uid, owners in ((OWNER, None), (COLLEAGUE, None), (READER, [OWNER, COLLEAGUE])):
         with be(uid) as pool:
             found = opened(pool, **({"owners": owners} if owners else {}))
             assert (sorted(found), found.temp.values.tolist()) == (["salt", "temp"], [20, 15])
+    with be(READER) as pool, pytest.raises(saltpan.PermissionDenied):
+        opened(pool)
 
 
 @pytest.mark.parametrize("mode", [0o600, 0o666])
@@ -332,6 +329,7 @@ def test_a_colleagues_variables_stay_when_the_dataset_is_closed_moved_and_restor
         assert sorted(opened(pool, "e")) == ["forecast/temp", "temp"]
 
 
+@pytest.mark.open_bug("SEC21", strict=True)
 def test_a_stranger_locks_no_reader_out(be):
     with be(OWNER) as pool:
         write_dataset(OCEAN, "d", pool=pool)
@@ -343,7 +341,7 @@ def test_a_stranger_locks_no_reader_out(be):
 
 @pytest.mark.parametrize("since", ["replaced", "restored", "given away"])
 @pytest.mark.parametrize("mode", [0o600, 0o666])
-def test_a_dataset_stays_senior_to_an_older_array_that_is_moved_in(be, public_dir, since, mode):
+def test_a_reader_gets_no_older_array_that_a_stranger_moves_in(be, public_dir, since, mode):
     with be(STRANGER) as pool:
         pool.create("old", 0, attrs=DATES, mode=mode)
     with be(OWNER) as pool:
@@ -359,16 +357,19 @@ def test_a_dataset_stays_senior_to_an_older_array_that_is_moved_in(be, public_di
             housekeeping.restore_snapshot(pool, "s")
         else:
             pool.chown("d/temp", COLLEAGUE)
-    with be(READER) as pool, pytest.warns(match="d/z"):
-        assert opened(pool).to_dict()["data_vars"]["temp"]["data"] == [20, 15]
+    with be(READER) as pool:
+        with pytest.raises(saltpan.PermissionDenied):
+            opened(pool)
+        found = opened(pool, owners=[COLLEAGUE if since == "given away" else OWNER])
+        assert found.to_dict()["data_vars"]["temp"]["data"] == [20, 15]
     with be(0) as pool:
         pool.create_snapshot("mixed", "d")
-        assert export_dataset(pool, "d", public_dir / "d.nc", snapshot="mixed") == ["d/temp"]
+        with pytest.raises(saltpan.PermissionDenied, match="d/z"):
+            export_dataset(pool, "d", public_dir / "d.nc", snapshot="mixed")
 
 
 @pytest.mark.parametrize("how", ["deleted", "moved", "left"])
-@pytest.mark.open_bug("SEC37", cases=["left"], strict=True)
-def test_a_stranger_who_has_gone_does_not_return_as_the_senior(be, how):
+def test_a_stranger_who_leaves_and_returns_does_not_get_the_readers(be, how):
     with be(STRANGER) as pool:
         pool.create("d/z", 0)
     with be(OWNER) as pool:
@@ -382,7 +383,7 @@ def test_a_stranger_who_has_gone_does_not_return_as_the_senior(be, how):
         opened(pool)
 
 
-def test_an_owner_stays_senior_if_an_operator_deletes_only_some_of_their_arrays(be):
+def test_a_reader_gets_no_strangers_array_if_an_operator_deletes_one_of_the_owners(be):
     with be(OWNER) as pool:
         write_dataset(OCEAN.assign(salt=OCEAN.temp), "d", pool=pool)
     with be(STRANGER) as pool:
@@ -390,10 +391,12 @@ def test_an_owner_stays_senior_if_an_operator_deletes_only_some_of_their_arrays(
     with be(0) as pool:
         pool.delete("d/salt")
     with be(READER) as pool:
-        assert list(opened(pool)) == ["temp"]
+        with pytest.raises(saltpan.PermissionDenied, match="owners="):
+            opened(pool)
+        assert list(opened(pool, owners=[OWNER])) == ["temp"]
 
 
-def test_seniority_picks_nobody_in_a_folder_of_datasets_or_in_an_older_snapshot(be):
+def test_a_reader_gets_nobodys_arrays_in_a_folder_of_datasets_or_in_an_older_snapshot(be):
     for uid, name in ((OWNER, "all/d"), (STRANGER, "all/e")):
         with be(uid) as pool:
             write_dataset(OCEAN, name, pool=pool)
@@ -545,15 +548,16 @@ def test_a_reader_does_not_get_one_users_part_of_a_folder_of_arrays(be):
         opened(pool, "results")
 
 
-@pytest.mark.open_bug("SEC34", strict=True)
-def test_a_strangers_variable_of_another_dataset_locks_no_reader_out(be):
+def test_a_reader_gets_no_strangers_variable_of_another_dataset(be):
     with be(OWNER) as pool:
         write_dataset(OCEAN, "d", pool=pool)
     with be(STRANGER) as pool:
         write_dataset(OCEAN, "theirs", pool=pool)
         pool.move("theirs/temp", "d/x")
     with be(READER) as pool:
-        assert sorted(opened(pool)) == ["temp"]
+        with pytest.raises(saltpan.PermissionDenied, match="owners="):
+            opened(pool)
+        assert sorted(opened(pool, owners=[OWNER])) == ["temp"]
 
 
 def test_a_colleagues_array_lets_no_stranger_in_and_stays_in_a_closed_dataset(be):
@@ -566,6 +570,27 @@ def test_a_colleagues_array_lets_no_stranger_in_and_stays_in_a_closed_dataset(be
         assert sorted(opened(pool)) == ["salt", "temp"]
     with be(COLLEAGUE) as pool:  # Making an array there is no consent to trust its owner.
         assert sorted(opened(pool)) == ["salt"]
+
+
+@pytest.mark.parametrize("layout", [5, {"joins": 5}, {"joins": ["a", 1]}])
+def test_no_note_in_anothers_shared_array_stops_a_colleagues_create(be, layout):
+    share(be)
+    with be(STRANGER, also_in=[PROJECT]) as pool:
+        pool.create("d/a", 0, attrs={saltpan.array.LAYOUT_KEY: layout}, mode=0o664)
+        pool.chown("d/a", group=PROJECT)
+    with be(COLLEAGUE) as pool:
+        pool.create("d/salt", 2, dims=["depth"])
+        assert COLLEAGUE in saltpan._owners._joined(pool, pool.open("d/temp")._describe())
+
+
+def test_a_page_of_a_strangers_arrays_does_not_hide_a_shared_dataset(be):
+    share(be)
+    with be(STRANGER) as pool, ThreadPoolExecutor(16) as threads:
+        list(threads.map(lambda n: pool.create(f"d/{n}", 0), range(1100)))
+    with be(COLLEAGUE) as pool:
+        pool.create("d/salt", 2, dims=["depth"])
+    with be(OWNER) as pool:
+        assert sorted(opened(pool)) == ["salt", "temp"]
 
 
 @pytest.mark.open_bug("DS46", strict=True)

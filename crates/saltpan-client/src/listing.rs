@@ -12,6 +12,8 @@ use crate::{ArrayId, ArrayInfo, Error, Pool, Result, Version};
 /// A listing that is still torn after this long, and after as many passes, is given up.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_PASSES: usize = 4;
+/// A page has about 900 arrays with short names.
+const FIRST_PAGES: usize = 32;
 
 /// One walk through the pages of a listing.
 #[derive(Default)]
@@ -35,6 +37,24 @@ impl Pool {
         let listing =
             ArrayListing { prefix: prefix.into(), with_attrs: true, ..ArrayListing::default() };
         Ok(self.arrays(listing)?.1)
+    }
+
+    /// The start of [`Self::list`], up to the first page that has an array of `owner`. It is not of one
+    /// version and has a bounded length, so nobody can hold this up.
+    #[doc(hidden)]
+    pub fn list_first(&self, prefix: &str, owner: u32) -> Result<Vec<ArrayInfo>> {
+        let mut listing = ArrayListing { prefix: prefix.into(), ..ArrayListing::default() };
+        let mut arrays = Vec::<ArrayInfo>::new();
+        for _ in 0..FIRST_PAGES {
+            let page = self.page(&listing)?;
+            let is_last = page.is_last || page.items.iter().any(|it| it.access.owner == owner);
+            arrays.extend(page.items);
+            if is_last {
+                break;
+            }
+            listing.after = arrays.last().map(|last| last.spec.name.clone());
+        }
+        Ok(arrays)
     }
 
     /// The staged arrays whose names are longer than `start`, and begin with it. They are not of one

@@ -244,12 +244,6 @@ impl Pool {
         unpack!(self.call(Call::Written { array, index })?, Reply::Written(answer) => answer)
     }
 
-    /// The first few users who have had arrays under a prefix, each with when they came, in order.
-    #[doc(hidden)]
-    pub fn arrivals(&self, prefix: &str) -> Result<Vec<(Version, u32)>> {
-        unpack!(self.call(Call::Arrivals { prefix: prefix.into() })?, Reply::Arrivals(all) => all)
-    }
-
     /// Begins a transaction: takes all of its locks at once, and pins one version for all ranges.
     pub fn begin(
         &self,

@@ -18,7 +18,6 @@ use crate::rules::names::Names;
 use crate::rules::protection::Protection;
 use crate::rules::shares::Shares;
 use crate::rules::verdicts::Verdicts;
-use crate::seniority::Seniority;
 use crate::series::SeriesTable;
 use crate::usage::Cost;
 
@@ -34,11 +33,8 @@ pub struct Directory {
     pub(crate) locks: Locks,
     pub(crate) batches: Batches,
     pub(crate) outcomes: Outcomes,
-    /// A snapshot of format 4 lacks this.
-    #[serde(deserialize_with = "empty_if_absent")]
-    pub(crate) seniority: Seniority,
     /// For each array, the last transaction that could not stage a record because of its overlay.
-    /// A snapshot of format 4 lacks this too.
+    /// A snapshot of format 4 lacks this.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) merge_waiters: BTreeMap<ArrayId, TxnId>,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
@@ -61,7 +57,6 @@ impl<'de> Deserialize<'de> for Directory {
         // A snapshot has the failure domains only in the membership.
         directory.series.set_liveness(directory.nodes.liveness());
         directory.arrays.count_copies();
-        directory.note_old_arrivals();
         Ok(directory)
     }
 }
@@ -157,7 +152,6 @@ impl Directory {
             locks: self.locks.frozen(),
             batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
-            seniority: self.seniority.clone(),
             merge_waiters: self.merge_waiters.clone(),
             replays_format_4: false,
             lacks_kept_room: false,

@@ -4,7 +4,7 @@
 //! state on every voter. [`Scheduler`] is what the leader knows besides, from its clock and the
 //! heartbeats. It changes nothing itself: it proposes commands, and hands out tasks.
 //!
-//! The state is in `nodes`, `catalog`, `seniority`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
+//! The state is in `nodes`, `catalog`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
 //! it, `queries` read it, and `rules` has what both need to know. `directory` says which command is where.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -23,7 +23,6 @@ mod outcomes;
 mod queries;
 mod rules;
 mod scheduler;
-mod seniority;
 mod series;
 mod usage;
 

@@ -317,12 +317,6 @@ impl Engine {
         }
     }
 
-    /// Who came first under a prefix, and when.
-    pub async fn arrivals(&self, prefix: String) -> Result<Vec<(Version, u32)>> {
-        saltpan_proto::check_name_length(&prefix)?;
-        unpack!(self.0.ask(Query::Arrivals { prefix }).await?, Answer::Arrivals(all) => all)
-    }
-
     /// The pool's health, with a fresh report from every node that answers.
     pub async fn status(&self) -> PoolStatus {
         status::gather(&self.0).await

@@ -225,8 +225,6 @@ pub enum Call {
     CommitRevised { txn: Handle, within_ms: u64, revision: Box<Revision> },
     /// Whether any byte of a range has been written, if only with a zero. Answers `Written`.
     Written { array: ArrayId, index: Index },
-    /// Who came first under a prefix, and when. Answers `Arrivals`.
-    Arrivals { prefix: String },
     /// Like `Abort`, but stores that are under way fail instead of being waited for.
     GiveUp { txn: Handle },
     /// After a store has failed: takes back bytes that were stored, and for which no flash had room.
@@ -306,7 +304,6 @@ pub enum Reply {
     },
     Locks(LockPage),
     Written(bool),
-    Arrivals(Vec<(Version, u32)>),
     /// The bytes are stored and can be read, but the transaction can no longer commit.
     Doomed(Error),
     /// These bytes of one block are at the start of the slot.

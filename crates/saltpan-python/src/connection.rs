@@ -76,6 +76,11 @@ impl Connection {
         Ok(waiting(py, || list(&self.pool, prefix))?.into_iter().map(Into::into).collect())
     }
 
+    fn list_first(&self, py: Python<'_>, prefix: &str, owner: u32) -> PyResult<Vec<ArrayInfo>> {
+        let arrays = waiting(py, || self.pool.list_first(prefix, owner))?;
+        Ok(arrays.into_iter().map(Into::into).collect())
+    }
+
     fn list_staged(&self, py: Python<'_>, start: &str) -> PyResult<Vec<ArrayInfo>> {
         Ok(waiting(py, || self.pool.list_staged(start))?.into_iter().map(Into::into).collect())
     }
@@ -120,11 +125,6 @@ impl Connection {
 
     fn is_written(&self, py: Python<'_>, array: u64, axes: Vec<AxisArg>) -> PyResult<bool> {
         waiting(py, || self.pool.is_written(ArrayId(array), index(axes)))
-    }
-
-    fn arrivals(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<(u64, u32)>> {
-        let all = waiting(py, || self.pool.arrivals(prefix))?;
-        Ok(all.into_iter().map(|(since, uid)| (since.0, uid)).collect())
     }
 
     /// Opens a batch, which ends as a transaction does.

@@ -128,10 +128,9 @@ def export_dataset(
         raise FileNotFoundError(f"there is no directory {str(path.parent)!r}; make it first")
     if not os.access(path.parent, os.W_OK):
         raise PermissionError(f"you cannot write in {str(path.parent)!r}; pick another directory")
-    fixed, seniors = pool._snapshot_to_read(name, name, snapshot, None)
-    with fixed:
+    with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
         arrays = fixed.under(name)
-        whole = _dataset.from_arrays(name, arrays, owners := seniors or _owners.of_dataset(arrays))
+        whole = _dataset.from_arrays(name, arrays, owners := _owners.of_dataset(arrays))
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
         find_old = partial(_find_old, path, files, is_split=bool(split), overwrite=overwrite)
         with _replacing.replacing(path, find_old) as folder:

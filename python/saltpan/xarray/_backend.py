@@ -172,8 +172,11 @@ def _open(
     owners: Collection[int] | None,
 ) -> tuple[_dataset.Dataset, Snapshot]:
     name = group_name(name, None)
-    pool = snapshot.pool if isinstance(snapshot, Snapshot) else to_pool(pool)
-    snapshot, owners = pool._snapshot_to_read(name, group_name(name, group), snapshot, owners)
+    if not isinstance(snapshot, Snapshot):
+        pool = to_pool(pool)
+        snapshot = (
+            pool._snapshot(name, owners) if snapshot is None else pool.open_snapshot(snapshot)
+        )
     arrays, start = snapshot.under(name), f"{group_name(name, group)}/"
     if owners is None and (inside := [each for each in arrays if each.name.startswith(start)]):
         owners = _owners.of_dataset(inside if group else arrays)

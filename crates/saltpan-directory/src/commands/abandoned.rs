@@ -47,7 +47,7 @@ impl Directory {
             self.names().under_after(lockfile, lockfile).chain(self.names().named(lockfile));
         let idle = arrays.take_while(|array| !array.is_being_published()).take(MAX_DELETED);
         let names: Vec<_> = idle.map(|array| array.spec.name.clone()).collect();
-        names.iter().for_each(|name| self.remove(name, false));
+        names.iter().for_each(|name| self.remove(name));
     }
 
     /// The names under a lockfile are its owner's, or a stranger could take one that a builder needs.

@@ -13,7 +13,6 @@ use crate::budget::StepBudget;
 use crate::footprint::{
     weight_of_array, weight_of_snapshot, weight_of_snapshot_of, weight_of_text,
 };
-use crate::rules::names::Names;
 use crate::usage::{Account, Cost};
 
 impl Directory {
@@ -82,33 +81,7 @@ impl Directory {
 
     pub(crate) fn set_access(&mut self, id: ArrayId, access: Access) {
         self.catalog.touch(&self.arrays.name(id), self.version);
-        if let Some(array) = self.arrays.get(id) {
-            self.seniority.hand_over(&array.spec.name, array.access.owner, access.owner);
-        }
         self.edit_entry(id, |array| array.access = access);
-    }
-
-    /// Format 4 kept no record, so all its owners count as having come at once.
-    fn note_arrival(&mut self, name: &str, owner: u32) {
-        let now = if self.replays_format_4 { Version(0) } else { self.version };
-        let names = Names { catalog: &self.catalog, arrays: &self.arrays };
-        let owner_of = |name: &str| Some(names.named(name).ok()?.access.owner);
-        self.seniority.add(name, owner, now, owner_of);
-    }
-
-    /// Likewise for the arrays of one of its Raft snapshots.
-    pub(crate) fn note_old_arrivals(&mut self) {
-        if self.seniority.is_empty() {
-            for array in (Names { catalog: &self.catalog, arrays: &self.arrays }).under("") {
-                self.seniority.add(&array.spec.name, array.access.owner, Version(0), |_| None);
-            }
-        }
-    }
-
-    fn note_departure(&mut self, name: &str, id: ArrayId, is_by_operator: bool) {
-        if let Some(array) = self.arrays.get(id) {
-            self.seniority.remove(name, array.access.owner, is_by_operator);
-        }
     }
 
     pub(crate) fn check_create(
@@ -135,7 +108,6 @@ impl Directory {
             self.catalog.operators.insert(user.uid);
         }
         let group = user.gids.first().copied().unwrap_or(user.uid);
-        self.note_arrival(&spec.name, user.uid);
         self.catalog.names.insert(spec.name.clone(), id);
         self.catalog.touch(&spec.name, self.version);
         self.arrays.insert(Array::new(
@@ -148,15 +120,14 @@ impl Directory {
 
     fn delete(&mut self, user: &User, name: &str) -> Result<()> {
         self.names().owned(user, name)?;
-        self.remove(name, user.operator);
+        self.remove(name);
         Ok(())
     }
 
-    pub(crate) fn remove(&mut self, name: &str, is_by_operator: bool) {
+    pub(crate) fn remove(&mut self, name: &str) {
         let Some(id) = self.catalog.names.remove(name) else { return };
         let version = self.version;
         self.catalog.touch(name, version);
-        self.note_departure(name, id, is_by_operator);
         self.arrays.update(id, |array| {
             array.map.clear(version);
             array.overlay.clear(version);
@@ -187,7 +158,7 @@ impl Directory {
             }
         }
         let targets = self.check_rename(user, &names, replacing)?;
-        self.apply_rename(user, &names, replacing, targets);
+        self.apply_rename(&names, replacing, targets);
         Ok(())
     }
 
@@ -226,22 +197,13 @@ impl Directory {
 
     pub(crate) fn apply_rename(
         &mut self,
-        user: &User,
         names: &[(String, String)],
         replacing: &[String],
         targets: BTreeMap<&String, ArrayId>,
     ) {
-        // The new names come first, so that a dataset that is replaced is never empty.
-        for (to, &id) in &targets {
-            if let Some(owner) = self.arrays.get(id).map(|array| array.access.owner) {
-                self.note_arrival(to, owner);
-            }
-        }
-        replacing.iter().for_each(|name| self.remove(name, user.operator));
+        replacing.iter().for_each(|name| self.remove(name));
         for (from, _) in names {
-            if let Some(id) = self.catalog.names.remove(from) {
-                self.note_departure(from, id, user.operator);
-            }
+            self.catalog.names.remove(from);
             self.catalog.touch(from, self.version);
         }
         for (to, id) in targets {

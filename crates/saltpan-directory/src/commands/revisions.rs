@@ -122,7 +122,7 @@ impl Directory {
         for (id, access) in access {
             self.set_access(id, access);
         }
-        self.apply_rename(user, &revision.names, &revision.deleted, targets);
+        self.apply_rename(&revision.names, &revision.deleted, targets);
         if let Some(receipt) = &revision.receipt {
             self.apply_create(user, receipt.clone(), RECEIPT_MODE, fresh_id);
         }

@@ -39,7 +39,6 @@ impl Directory {
                 self.changed(user, *array, index, *since)?
             }
             Query::Written { user, array, index } => self.written(user, *array, index)?,
-            Query::Arrivals { prefix } => Answer::Arrivals(self.seniority.arrivals(prefix)),
             Query::Holdings { node, after } => {
                 Answer::Holdings(self.verdicts().holdings(*node, *after))
             }

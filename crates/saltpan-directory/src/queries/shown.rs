@@ -12,9 +12,7 @@ impl Directory {
         let of_array = |array: &ArrayInfo| self.last_change_of(array.id);
         match (query, answer) {
             (Query::Array { .. }, Ok(Answer::Array(array))) => of_array(array),
-            (Query::Array { name } | Query::Arrivals { prefix: name }, _) => {
-                self.catalog.stamp(name)
-            }
+            (Query::Array { name }, _) => self.catalog.stamp(name),
             (Query::Arrays(listing), Ok(Answer::Arrays(page))) if listing.snapshot.is_none() => {
                 page.items.iter().map(of_array).fold(page.stamp, Version::max)
             }

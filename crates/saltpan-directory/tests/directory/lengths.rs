@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
-use crate::pool::{Pool, spec, update, user};
+use crate::pool::{Pool, spec, update};
 
 fn axis() -> impl Strategy<Value = Axis> {
     let bound = || proptest::option::of(-12..12i64);
@@ -47,26 +47,4 @@ fn an_update_beside_an_append_is_refused_unless_format_4_logged_it() {
     let then = old.replay_format_4(version, command.clone(), u64::MAX).0;
     assert!(matches!(then, Ok(Applied::Committed(_))), "{then:?}");
     assert!(matches!(pool.log(command), Err(Error::Refused(_))));
-}
-
-#[test]
-fn owners_whose_arrays_format_4_logged_came_at_once() {
-    for is_old in [true, false] {
-        let mut pool = Pool::new(3);
-        for uid in [1, 2] {
-            let create = CatalogChange::Create { spec: spec(&format!("d/{uid}"), &[1]), mode: 0 };
-            let (txn, fresh_id) = (pool.txn(0), ArrayId(uid.into()));
-            let command = Command::Catalog { txn, user: user(uid), change: create, fresh_id };
-            let version = Version(pool.version().0 + 1);
-            let (applied, _) = if is_old {
-                pool.directory.replay_format_4(version, command, u64::MAX)
-            } else {
-                pool.directory.apply(version, command)
-            };
-            assert_eq!(applied, Ok(Applied::Done));
-        }
-        let answer = pool.directory.query(&Query::Arrivals { prefix: "d".into() });
-        let Ok(Answer::Arrivals(arrivals)) = answer else { panic!("{answer:?}") };
-        assert_eq!(arrivals[0].0 == arrivals[1].0, is_old);
-    }
 }

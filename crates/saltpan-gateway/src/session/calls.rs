@@ -150,7 +150,6 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Written { array, index } => {
             engine.is_written(user, array, index).await.map(Reply::Written)
         }
-        Call::Arrivals { prefix } => engine.arrivals(prefix).await.map(Reply::Arrivals),
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
             Ok(Reply::Jobs(engine.jobs(user, name).await))

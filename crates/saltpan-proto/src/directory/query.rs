@@ -54,9 +54,6 @@ pub enum Query {
     Locks { from: LockCursor },
     /// Whether any byte of a range has been written, if only with a zero. It may say yes wrongly.
     Written { user: User, array: ArrayId, index: Index },
-    /// The first few users who have had arrays under a prefix since it last had none, each with
-    /// when they came, in order.
-    Arrivals { prefix: String },
     /// Goes on looking for lost bytes in a range that a begin left [unchecked](Begun::unchecked), and fails
     /// as that would have. `array` is as for `Map`.
     Losses { array: ArrayId, version: Version, index: Index, cursor: LossCursor },
@@ -88,7 +85,6 @@ pub enum Answer {
     Publishing,
     Locks(LockPage),
     Written(bool),
-    Arrivals(Vec<(Version, u32)>),
     /// From where to go on, unless all of the range has been checked.
     Losses(Option<LossCursor>),
 }
