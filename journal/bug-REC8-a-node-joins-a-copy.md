@@ -10,12 +10,9 @@ from the polls, and then asked there for a leader.
 - Its lease has been renewed [since the calls began](bug-REC12-a-copy-that-starts-at-once.md), so its own pool runs.
 - Since then, and in the last 3 s, it has heard, at addresses that it knows, enough voters to meet every quorum. Those elsewhere are then too few to be a pool.
 - Its `seeds` name that address, or a seed has answered from an address that is not on record.
-- It is its own only seed, and the caller's `seeds` name it. A pool with one seed [must be able to move round it](bug-CON9-new-addresses.md).
 
 It takes no address, commit or promise from a call that it refuses, and says why. Only [its own clone](bug-REC11-a-clone-misses-its-original.md) is answered. Voters do the same. Answers to its own calls count as before, since it calls only where it was
-told to. A node that has moved itself hears everyone. Otherwise the caller's `seeds` count for nothing: a copy may well keep the original's.
-
-The last case leaves known issue REC10: a copy that still names the original's only seed gets that node. All the disks, configurations and messages are then those of a pool that has moved, which must restart.
+told to. A node that has moved itself hears everyone. The caller's `seeds` count for nothing: a copy [may well keep the original's](bug-REC10-a-copy-takes-the-only-seed.md).
 
 **Cost.** If most voters move at once, or two move and a third is dead, a node that stays waits until its `seeds` name a node that has moved. So does one whose directory was rebuilt on a survivor with a new address.
 A new node that asks a pool which has lost most voters is not told why it is stopped.

@@ -75,7 +75,7 @@ impl Shared {
     }
 
     /// Whether a call must be refused, since it may come from a copy that has yet to log its branch.
-    pub fn refuses_caller(&self, other: &Standing, its_seeds: &[String], call: &Call) -> bool {
+    pub fn refuses_caller(&self, other: &Standing, call: &Call) -> bool {
         let (view, own) = (self.view.lock(), &self.config);
         let is_on_record = |node, address: &String| {
             view.membership.members.get(&node).is_some_and(|it| it.address == *address)
@@ -83,10 +83,7 @@ impl Shared {
         let is_known = is_on_record(other.node, &other.address)
             || view.addresses.get(&other.node) == Some(&other.address)
             || own.seeds.contains(&other.address);
-        // A pool with one seed has no other way to find itself.
-        let is_meeting_point =
-            own.seeds.iter().all(|seed| *seed == own.address) && its_seeds.contains(&own.address);
-        if is_known || is_meeting_point || !is_on_record(own.node, &own.address) {
+        if is_known || !is_on_record(own.node, &own.address) {
             return false;
         }
         let mut histories = self.histories.lock();

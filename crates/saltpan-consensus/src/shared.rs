@@ -178,12 +178,8 @@ impl Shared {
     }
 
     pub fn request(&self, call: Call) -> Message {
-        let (voter_set_since, has_moved) = {
-            let view = self.view.lock();
-            (view.voter_set.since, view.has_moved(self.config.node, &self.config.address))
-        };
-        let seeds = if has_moved { self.config.seeds.clone() } else { Vec::new() };
-        Message::new(&Request { standing: self.standing(), voter_set_since, seeds, call })
+        let voter_set_since = self.view.lock().voter_set.since;
+        Message::new(&Request { standing: self.standing(), voter_set_since, call })
     }
 
     pub fn poll_request(&self, membership: Option<Version>) -> Message {

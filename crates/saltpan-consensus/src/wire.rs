@@ -34,8 +34,6 @@ pub(crate) struct Request {
     pub standing: Standing,
     /// The [`VoterSet::since`] that it knows.
     pub voter_set_since: u64,
-    /// The sender's seeds, if it has moved.
-    pub seeds: Vec<String>,
     pub call: Call,
 }
 

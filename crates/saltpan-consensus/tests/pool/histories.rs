@@ -505,7 +505,6 @@ fn a_node_that_is_its_own_only_seed_does_not_join_a_copy_that_has_other_seeds() 
 
 /// Every disk and every configuration is that of a pool that has moved, but for its seed.
 #[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC10.
 fn a_node_that_is_its_own_only_seed_does_not_join_a_copy_that_names_it() {
     for_seeds(0..1, async |world| assert!(!lone_seed_joins_a_copy(world, true).await));
 }

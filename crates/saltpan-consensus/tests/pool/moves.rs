@@ -19,6 +19,14 @@ fn a_pool_finds_itself_at_new_addresses_through_one_seed() {
             let moving = pool.all_but(staying);
             move_all(&mut pool, &moving);
             pool.start_all(pool.all()).await;
+            if !staying.is_empty() {
+                // The others could be a copy, so the seed waits to be told.
+                sleep(seconds(10)).await;
+                assert!(pool.write(0, seconds(2)).await.is_err());
+                pool.cut_power(&[0]);
+                pool.seeds = 2;
+                pool.start(0);
+            }
             pool.await_health(seconds(20)).await;
         }
     });
