@@ -24,7 +24,7 @@ Waiting, for room that the transaction itself may hold, is a hang with locks hel
 of memory. The local protocol is now 4.
 
 **What is left.** If that memory is full, a stranded extent stays in the outbox. It is dropped if after 2 s another user waits for the outbox, or anyone does and its program has taken
-nothing back meanwhile, as when it is stopped. Keeping it would stop the node's other writers for as long as that program liked. A forked child does not inherit a view that has a file ([CL29](bug-CL29-fork-of-salvaged-bytes.md)).
+nothing back meanwhile, as when it is stopped. Keeping it would stop the node's other writers for as long as that program liked. That is known issue CL32. A forked child does not inherit a view that has a file ([CL29](bug-CL29-fork-of-salvaged-bytes.md)).
 
 **Tests.** `test_a_writer_that_runs_out_of_room_gets_no_space`, `test_doomed_writers_read_back_what_they_stored`, `client::writes_that_the_node_would_not_take_can_be_read_back`,
 `test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken`, `engine::a_stranded_extent_is_dropped_only_for_a_writer_who_waits`,

@@ -16,6 +16,6 @@ A commit is still refused until a wrapper has seen each request complete that re
 
 **Tests.** `test_a_commit_is_refused_while_a_receive_is_under_way`, and those of `tests/regressions/test_mpi_lookups.py` that end in `where_code_is_fixed`.
 
-**Cost.** None where the jumps can be written. Elsewhere, AArch64 included, such a call brings all that its buffer spans into memory, also the gaps of a column.
+**Cost.** None where the jumps can be written. Elsewhere, AArch64 included, such a call brings all that its buffer spans into memory, also the gaps of a column. A view's commit is refused there if its receive was completed through an early address, which is known issue CL31.
 If that is over half of the node, it is stopped on a machine with RDMA, and a single copy of it fails, although a mirror would have served a program with no early address. That is CL27.
 A commit is not refused there if the program has left out the call that completes an `MPI_Get`. Pins whose end no wrapper sees may last as long as the program.

@@ -8,4 +8,4 @@
 
 **Test.** `engine::repair_cuts_nothing_narrower_for_a_holder_that_is_full_only_for_a_moment`.
 
-**Cost.** Where a holder stays full and no other can take its place, repair starts some seconds later. Each node keeps its own note of the holder, so with very few extents to repair that can be up to a minute.
+**Cost.** Where a holder stays full and no other can take its place, repair starts some seconds later. Each node keeps its own note of the holder, so with very few extents to repair that can be a minute, or more if the task goes to another node each time.

@@ -139,6 +139,14 @@ def test_an_early_wait_spoils_no_commit_where_code_is_fixed(stand_ins, public_di
     assert reports(run_with_fixed_code(stand_ins, public_dir, kept, "view")) == [outcome] * 3
 
 
+@pytest.mark.open_bug("CL31", strict=True)
+def test_a_program_that_waits_through_an_early_address_commits_where_code_is_fixed(
+    stand_ins, public_dir
+):
+    """Nothing tells its wait from one that was forgotten."""
+    assert reports(run_with_fixed_code(stand_ins, public_dir, "address", "view")) == ["right"] * 3
+
+
 _NO_WAIT = """
 from mpi4py import MPI
 world, array = MPI.COMM_WORLD, connect()

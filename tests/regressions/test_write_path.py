@@ -1,6 +1,7 @@
 """Transactions that cannot commit, or that only just can."""
 
 import contextlib
+import signal
 import time
 
 import numpy as np
@@ -68,7 +69,10 @@ _IDLE_RANK = """
 """
 
 
-def test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken(start_pool, unprivileged):
+@pytest.mark.parametrize(
+    "how", ["waiting", pytest.param("stopped", marks=pytest.mark.open_bug("CL32"))]
+)
+def test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken(start_pool, unprivileged, how):
     """Their stores were all answered, so no failed store tells them to take their bytes back."""
     stand_ins = start_pool(1, "--flash", "64MiB", memory="256MiB")
     ranks = [stand_ins.start(0, _IDLE_RANK, rank, uid=unprivileged) for rank in range(6)]
@@ -81,8 +85,11 @@ def test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken(start_pool, u
     for rank in ranks:
         rank.tell()
         rank.hear()
+        if how == "stopped":
+            rank.send_signal(signal.SIGSTOP)
     time.sleep(10)  # An extent waits 6 s for flash, and then 2 s for memory.
     for rank in ranks:
+        rank.send_signal(signal.SIGCONT)
         rank.tell()
     assert [ends_within(rank, 120) for rank in ranks] == ["no space"] * len(ranks)
 
