@@ -9,7 +9,7 @@ Trust goes one way only. Anyone can put a shared array where a user is about to 
 
 **Tests.** In `tests/regressions/test_strangers.py`, `an_array_that_a_colleague_creates_*` and `a_colleagues_array_lets_no_stranger_in_*`.
 
-**Cost.** For a user with more than one group, `create` asks the directory one more question: whether the last array that the process made there is still its own. If not, it lists the prefix
+**Cost.** For a user with more than one group, `create` asks the directory one more question: whether the last array that the connection made there is still its own. If not, it lists the prefix
 up to the user's first array, and at most 32 pages, or about 30,000 arrays. No change can tear that listing, and a note that fails eight times is left out.
 
-An array from C, Fortran or Rust has no note, nor has one that was made before the dataset was shared. That is DS46, which is open. `chown` to the shared group mends it.
+[DS46](bug-DS46-colleagues-c-array.md) does the same for C, Fortran and Rust.

@@ -22,14 +22,9 @@ from typing import Any
 from saltpan import _native
 from saltpan._client import Client
 from saltpan.array import LAYOUT_KEY, Array
-from saltpan.errors import Error, NotFound, PermissionDenied
+from saltpan.errors import NotFound, PermissionDenied
 
 READ, WRITE = 0o4, 0o2
-_NOTE_ATTEMPTS = 8
-_MOST_PREFIXES = 4096
-
-_last_made: dict[str, str] = {}
-"""For each prefix, the array that this process last set out to make there."""
 
 Infos = Sequence[_native.ArrayInfo]
 
@@ -153,40 +148,18 @@ def colleagues(pool: Client, dataset: Infos, *, is_replaced: bool) -> list[int]:
 def join(pool: Client, dataset: Infos, owners: Container[int]) -> None:
     """Note in these colleagues' shared arrays that the caller adds to their dataset.
 
-    Only a user who may write an array can do that, and the note outlasts that right.
+    Only a user who may write an array can do that, and the note outlasts that right. Making an
+    array leaves it too, in crates/saltpan-client/src/colleagues.rs.
     """
+
+    def note(attrs: dict[str, Any]) -> None:
+        layout = attrs.setdefault(LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
+        layout["joins"] = sorted({*layout.get("joins", ()), os.geteuid()})
+
     for each in () if is_operator(pool) else dataset:
         if each.owner in owners and is_shared(each) and os.geteuid() not in _joined(pool, each):
             with contextlib.suppress(NotFound):
-                Array(pool, each)._edit_attrs(_note_caller)
-
-
-def _note_caller(attrs: dict[str, Any]) -> None:
-    layout = attrs.setdefault(LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
-    layout["joins"] = sorted({*layout.get("joins", ()), os.geteuid()})
-
-
-def join_beside(pool: Client, name: str) -> None:
-    """The same before the caller makes an array, if it is their first beside those of colleagues.
-
-    It will have the caller's own group, which would not show that they are in the shared one.
-    """
-    prefix = name.rpartition("/")[0]
-    if not prefix or set(os.getgroups()) <= {os.getegid()} or is_operator(pool):
-        return
-    if len(_last_made) > _MOST_PREFIXES:
-        _last_made.clear()
-    last, _last_made[prefix] = _last_made.get(prefix), name
-    with contextlib.suppress(Error):
-        if last and pool._connection().open(last).owner == os.geteuid():
-            return
-    listed = pool._connection().list_first(prefix, os.geteuid())
-    beside = [it for it in listed if it.name.rpartition("/")[0] == prefix]
-    if all(it.owner != os.geteuid() for it in listed):
-        for each in {it.owner: it for it in beside if is_shared(it)}.values():
-            with contextlib.suppress(Exception):  # No other user's array may stop this one.
-                if os.geteuid() not in _joined(pool, each):
-                    Array(pool, each)._edit_attrs(_note_caller, _NOTE_ATTEMPTS)
+                Array(pool, each)._edit_attrs(note)
 
 
 def replaceable(pool: Any, name: str, root: str) -> list[_native.ArrayInfo]:

@@ -394,10 +394,10 @@ class Array:
             raise NotFound(f"array {self.name!r} was replaced by another; open it again")
         return info
 
-    def _edit_attrs(self, edit: Edit, attempts: float = math.inf) -> dict[str, Any]:
+    def _edit_attrs(self, edit: Edit) -> dict[str, Any]:
         """Tries again if someone else changed them in between, so that neither change is lost."""
         self._check_live()
-        while (attempts := attempts - 1) >= 0:
+        while True:
             old, revision = self._describe(), Revision(self._client)
             if not old.attrs:  # An edit names the text that it replaces, and any starts with this.
                 self._fill_empty_attrs()
@@ -412,7 +412,6 @@ class Array:
                     raise
             else:
                 return _encoding.decode_attrs(new)
-        raise Unavailable(f"the attributes of {self.name!r} keep changing; try again")
 
     def _fill_empty_attrs(self) -> None:
         """It means the same, so it does no harm to another array that has taken the name."""

@@ -118,7 +118,6 @@ class Pool(Client):
             "fill": [*_encoding.encode_fill(fill_value, attrs or {}, sample.dtype)],
         }
         mode = None if mode is None else checked_mode(mode)
-        _owners.join_beside(self, name)
         return Array(self, self._connection().create(json.dumps(spec), mode))
 
     def open(self, name: str) -> Array:

@@ -1,11 +1,13 @@
 """Anyone can make a name under any prefix. That gives no say in a dataset, a lock or a backup."""
 
 import contextlib
+import ctypes
 import hashlib
 import json
 import os
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -593,12 +595,32 @@ def test_a_page_of_a_strangers_arrays_does_not_hide_a_shared_dataset(be):
         assert sorted(opened(pool)) == ["salt", "temp"]
 
 
-@pytest.mark.open_bug("DS46", strict=True)
-def test_an_array_that_a_colleagues_c_program_creates_is_a_variable(be, monkeypatch):
-    """C, Fortran and Rust make the same call as Python, without its note."""
+@pytest.mark.parametrize("attrs", ["", '{"big": 123456789012345678901234567890}', None])
+def test_an_array_that_a_colleagues_c_program_creates_is_a_variable(be, stand_ins, attrs):
+    library = ctypes.CDLL(str(Path(saltpan.__file__).parent / "lib/libsaltpan.so"))
     share(be)
-    monkeypatch.setattr(saltpan._owners, "join_beside", lambda *_: None, raising=False)
+    with be(OWNER) as pool:
+        if attrs is not None:
+            pool._change("SetAttrs", name="d/temp", attrs=attrs, replacing=None)
+        before = dict(pool.open("d/temp").attrs)
+    for uid, name in ((STRANGER, b"d/z"), (COLLEAGUE, b"d/salt")):
+        with be(uid, also_in=[PROJECT + 1]):
+            handle, array, shape = ctypes.c_void_p(), ctypes.c_void_p(), (ctypes.c_int64 * 1)(2)
+            assert not library.saltpan_connect_to(bytes(stand_ins.dir), 1, ctypes.byref(handle))
+            assert not library.saltpan_create(handle, name, b"f8", 1, shape, 0, ctypes.byref(array))
+            library.saltpan_close(array), library.saltpan_disconnect(handle)
+    with be(OWNER) as pool:
+        assert sorted(opened(pool)) == ["salt", "temp"]
+        ignored = {saltpan.array.LAYOUT_KEY: None}
+        assert repr(dict(pool.open("d/temp").attrs) | ignored) == repr(before | ignored)
+
+
+@pytest.mark.open_bug("DS47", strict=True)
+def test_an_array_that_a_colleague_made_before_the_dataset_was_shared_is_a_variable(be):
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", pool=pool)
     with be(COLLEAGUE) as pool:
         pool.create("d/salt", 2, dims=["depth"])
     with be(OWNER) as pool:
+        pool.chown("d/temp", group=PROJECT), pool.chmod("d/temp", 0o664)
         assert sorted(opened(pool)) == ["salt", "temp"]

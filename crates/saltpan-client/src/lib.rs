@@ -20,6 +20,7 @@
 mod background;
 mod batch;
 mod changes;
+mod colleagues;
 mod copy;
 mod deferral;
 mod descriptor;

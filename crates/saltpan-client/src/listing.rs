@@ -41,8 +41,7 @@ impl Pool {
 
     /// The start of [`Self::list`], up to the first page that has an array of `owner`. It is not of one
     /// version and has a bounded length, so nobody can hold this up.
-    #[doc(hidden)]
-    pub fn list_first(&self, prefix: &str, owner: u32) -> Result<Vec<ArrayInfo>> {
+    pub(crate) fn list_first(&self, prefix: &str, owner: u32) -> Result<Vec<ArrayInfo>> {
         let mut listing = ArrayListing { prefix: prefix.into(), ..ArrayListing::default() };
         let mut arrays = Vec::<ArrayInfo>::new();
         for _ in 0..FIRST_PAGES {

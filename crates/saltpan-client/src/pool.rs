@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::status::{LockCursor, LockStatus};
 
+use crate::colleagues::LastMade;
 use crate::fork::ProcessOwned;
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
@@ -50,6 +51,7 @@ pub struct Pool {
     memory_bytes: u64,
     socket: Arc<Path>,
     session: Arc<ProcessOwned<Mutex<Arc<Session>>>>,
+    last_made: Arc<LastMade>,
 }
 
 impl Pool {
@@ -75,6 +77,7 @@ impl Pool {
             memory_bytes: session.memory_bytes,
             socket: socket.into(),
             session: Arc::new(ProcessOwned::new(Mutex::new(session))),
+            last_made: Arc::default(),
         })
     }
 
@@ -113,7 +116,9 @@ impl Pool {
     pub fn create(&self, spec: ArraySpec, mode: u16) -> Result<ArrayInfo> {
         spec.check()?;
         let name = spec.name.clone();
+        self.join_beside(&name, &self.last_made)?;
         let id = self.change_with_id(CatalogChange::Create { spec, mode })?;
+        self.last_made.record(&name);
         self.open(&name).map_err(|error| match error {
             Error::Unavailable(_) => Error::OutcomeUnknown(id),
             error => error,

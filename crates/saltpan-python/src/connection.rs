@@ -76,11 +76,6 @@ impl Connection {
         Ok(waiting(py, || list(&self.pool, prefix))?.into_iter().map(Into::into).collect())
     }
 
-    fn list_first(&self, py: Python<'_>, prefix: &str, owner: u32) -> PyResult<Vec<ArrayInfo>> {
-        let arrays = waiting(py, || self.pool.list_first(prefix, owner))?;
-        Ok(arrays.into_iter().map(Into::into).collect())
-    }
-
     fn list_staged(&self, py: Python<'_>, start: &str) -> PyResult<Vec<ArrayInfo>> {
         Ok(waiting(py, || self.pool.list_staged(start))?.into_iter().map(Into::into).collect())
     }

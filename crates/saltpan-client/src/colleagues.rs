@@ -1,0 +1,156 @@
+//! The note by which an owner knows a colleague. python/saltpan/_owners.py says who is trusted.
+//!
+//! A new array has its maker's own group, which does not show that they are in the one that shares
+//! a dataset. So they first note their uid in a shared array, as only a user who may write it can.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+
+use rustix::process::{getegid, geteuid, getgroups};
+use saltpan_proto::AttrsEdit;
+use serde_json::value::RawValue;
+
+use crate::{ArrayInfo, CatalogChange, Error, Expected, Pool, Result, Revision};
+
+const LAYOUT_KEY: &str = "_SALTPAN";
+const PLAIN_LAYOUT: &str = r#"{"format": 1, "group": "", "groups": {}}"#;
+const ATTEMPTS: usize = 8;
+const MOST_PREFIXES: usize = 4096;
+
+/// The array last made under each prefix. It only saves a listing, so nobody waits for its lock.
+#[derive(Default)]
+pub(crate) struct LastMade(Mutex<BTreeMap<String, String>>);
+
+impl LastMade {
+    pub fn record(&self, name: &str) {
+        if let (Some(prefix), Ok(mut names)) = (prefix_of(name), self.0.try_lock()) {
+            if names.len() >= MOST_PREFIXES {
+                names.clear();
+            }
+            names.insert(prefix.into(), name.into());
+        }
+    }
+
+    fn under(&self, prefix: &str) -> Option<String> {
+        self.0.try_lock().ok()?.get(prefix).cloned()
+    }
+}
+
+impl Pool {
+    /// Before the caller's first array under a prefix, leaves the note for each owner who shares one there.
+    pub(crate) fn join_beside(&self, name: &str, last_made: &LastMade) -> Result<()> {
+        let (uid, own_group) = (geteuid().as_raw(), getegid().as_raw());
+        let groups = getgroups().unwrap_or_default().into_iter().map(|gid| gid.as_raw());
+        let groups: BTreeSet<_> = groups.chain([own_group]).collect();
+        let Some(prefix) = prefix_of(name).filter(|_| groups.len() > 1 && !self.is_operator(uid))
+        else {
+            return Ok(());
+        };
+        match last_made.under(prefix).map(|last| self.open(&last)) {
+            Some(Ok(last)) if last.access.owner == uid => return Ok(()),
+            Some(Ok(_) | Err(Error::NotFound(_))) | None => {}
+            Some(Err(error)) => return Err(error),
+        }
+        let listed = self.list_first(prefix, uid)?;
+        if listed.iter().any(|it| it.access.owner == uid || it.spec.name == name) {
+            return Ok(());
+        }
+        let is_shared = |it: &&ArrayInfo| {
+            let is_beside = prefix_of(&it.spec.name) == Some(prefix);
+            is_beside && it.access.mode & 0o020 != 0 && groups.contains(&it.access.group)
+        };
+        let of_owners: BTreeMap<_, _> =
+            listed.iter().filter(is_shared).map(|it| (it.access.owner, it)).collect();
+        of_owners.values().for_each(|array| self.join(array, uid));
+        Ok(())
+    }
+
+    fn is_operator(&self, uid: u32) -> bool {
+        uid == 0 || rustix::fs::stat(self.socket()).is_ok_and(|socket| socket.st_uid == uid)
+    }
+
+    /// No other user's array may stop the caller's, so a note that cannot be left is no error.
+    fn join(&self, array: &ArrayInfo, uid: u32) {
+        for _ in 0..ATTEMPTS {
+            if !matches!(self.try_to_join(array, uid), Err(Error::Refused(_))) {
+                break;
+            }
+        }
+    }
+
+    fn try_to_join(&self, listed: &ArrayInfo, uid: u32) -> Result<()> {
+        let name = listed.spec.name.clone();
+        let mut old = self.open(&name)?.spec.attrs;
+        if old.is_empty() {
+            // An edit names the text that it replaces, and any starts with this. "{}" means the same.
+            let replacing = Some(std::mem::replace(&mut old, "{}".into()));
+            self.change(CatalogChange::SetAttrs {
+                name: name.clone(),
+                attrs: old.clone(),
+                replacing,
+            })?;
+        }
+        let Some(new) = with_note(&old, uid) else { return Ok(()) };
+        let attrs = vec![AttrsEdit { places: vec![(name, 0)], old, new }];
+        let expected = vec![Expected::named(listed)];
+        self.change(Revision { expected, attrs, ..Revision::default() }.into())
+    }
+}
+
+fn prefix_of(name: &str) -> Option<&str> {
+    name.rsplit_once('/').map(|(prefix, _)| prefix)
+}
+
+/// `None` if the attributes have the note already, or are not in a form that could take it.
+fn with_note(attrs: &str, uid: u32) -> Option<String> {
+    with_member(attrs, LAYOUT_KEY, PLAIN_LAYOUT, |layout| {
+        with_member(layout, "joins", "[]", |joins| {
+            let mut uids: BTreeSet<u32> = serde_json::from_str(joins).ok()?;
+            uids.insert(uid).then(|| format!("{:?}", Vec::from_iter(uids)))
+        })
+    })
+}
+
+/// A JSON object with one member edited, or added as an edit of `default`. All other text stays as it is.
+fn with_member(
+    object: &str,
+    key: &str,
+    default: &str,
+    edit: impl Fn(&str) -> Option<String>,
+) -> Option<String> {
+    let members: BTreeMap<String, &RawValue> = serde_json::from_str(object).ok()?;
+    let (place, text) = if let Some(old) = members.get(key).map(|it| it.get()) {
+        let start = old.as_ptr().addr() - object.as_ptr().addr();
+        (start..start + old.len(), edit(old)?)
+    } else {
+        let (end, comma) = (object.rfind('}')?, if members.is_empty() { "" } else { ", " });
+        (end..end, format!("{comma}\"{key}\": {}", edit(default)?))
+    };
+    Some([&object[..place.start], &text, &object[place.end..]].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::with_note;
+
+    #[test]
+    fn a_note_leaves_all_other_text_as_it_is() {
+        let rest = r#"{"z": 1.10, "é": 123456789012345678901234567890, "a": "\"joins\": [1]}""#;
+        for (old, new) in [
+            ("}", r#", "_SALTPAN": {"format": 1, "group": "", "groups": {}, "joins": [7]}}"#),
+            (r#", "_SALTPAN": {}, "b": 2} "#, r#", "_SALTPAN": {"joins": [7]}, "b": 2} "#),
+            (r#", "_SALTPAN": {"joins": [9, 3]}}"#, r#", "_SALTPAN": {"joins": [3, 7, 9]}}"#),
+        ] {
+            let noted = with_note(&format!("{rest}{old}"), 7).unwrap();
+            assert_eq!(noted, format!("{rest}{new}"));
+            assert_eq!(with_note(&noted, 7), None);
+        }
+    }
+
+    #[test]
+    fn attributes_of_another_form_take_no_note() {
+        for attrs in ["[]", "{", r#"{"_SALTPAN": 5}"#, r#"{"_SALTPAN": {"joins": ["a"]}}"#] {
+            assert_eq!(with_note(attrs, 7), None);
+        }
+    }
+}
