@@ -231,6 +231,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS43](bug-DS43-batch-reads-a-hidden-version.md) | A batch read an array as it was while it was still being filled |
 | [DS44](bug-DS44-named-version-of-a-hidden-array.md) | A read at a named version saw an unfilled array |
 | [DS45](bug-DS45-colleagues-plain-array.md) | An array that a colleague created was left out of a shared dataset |
+| [DS46](bug-DS46-colleagues-c-array.md) | An array from a colleague's C, Fortran or Rust program was left out of a shared dataset |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -249,6 +250,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC5](bug-REC5-descriptors-on-old-kernels.md) | Before Linux 5.9, a view read zeros once the program had closed its descriptors |
 | [REC7](bug-REC7-pools-of-format-3.md) | A pool of format 3 was refused |
 | [REC8](bug-REC8-a-node-joins-a-copy.md) | A node that a copy lacked joined the copy |
+| [REC10](bug-REC10-a-copy-takes-the-only-seed.md) | A copy that named the original's only seed took that node |
 | [REC11](bug-REC11-a-clone-misses-its-original.md) | A clone did not find its original in a stopped pool |
 | [REC12](bug-REC12-a-copy-that-starts-at-once.md) | A node joined a copy that started as its own pool stopped |
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
@@ -307,3 +309,4 @@ The designs and checks that several of them share:
 - [One change to a dataset is one commit](one-commit.md)
 - [A second reading of the change that followed `817c83f`](reading-the-speed-work.md)
 - [Loose ends of security: suspicions, the libraries, and two promises](security-loose-ends.md)
+- [Who came first under a name does not say whose the dataset is](who-came-first.md)
