@@ -158,7 +158,8 @@ class Client:
                         box = whole(h.family, rows)
                     elif rows < extent(box)[0]:  # The array has been shortened.
                         if intent == "update":
-                            note(is_past_end=True)
+                            past_end = [h.key, h.array.name, box[0], rows]
+                            note(past_ends=[*op.get("past_ends", ()), past_end])
                         box = [[box[0][0], box[0][0] + rows * box[0][2], box[0][2]], *box[1:]]
                     if intent in ("read", "update") and (rows or is_all):
                         values = views[number] if view else np.empty(shape, "u8")

@@ -7,6 +7,7 @@ import json
 import numpy as np
 
 from .judge.calls import Judge
+from .judge.races import OUTGROWN
 from .judge.timeline import NEVER
 from .stamps import FILL, GARBAGE, ZERO, pack, unpack
 
@@ -72,6 +73,21 @@ def mutate(original):
         )
         op["te"] -= 11
 
+    def misname(record):
+        op = pick(record.ops.values(), lambda op: "past_ends" in op and is_outgrown(op))
+        op["error"] = op["error"].replace('array "', 'array "other/')
+
+    def refuse_all(record):
+        for op in record.ops.values():
+            if op.get("use") == "update" and op.get("result") == "ok":
+                lengths = f'array "{op["name"]}" has gone from {op["rows"]} to {op["rows"]} rows'
+                op.update(result="Refused", error=f"{lengths}, {OUTGROWN}", made_at=None)
+
+    def refuse_in_peace(record):
+        op = pick(record.ops.values(), lambda op: "past_ends" in op and is_outgrown(op))
+        op.update(t0=0, t1=0)
+
+    is_outgrown = lambda op: OUTGROWN in op.get("error", "")
     ok_chmod = lambda op: op["kind"] == "chmod" and op["mode"] != 0o600
     spoilers = {
         "one element of the fill value": lambda r: rewrite(
@@ -101,6 +117,9 @@ def mutate(original):
             op.update(mode=0o600) for op in r.ops.values() if ok_chmod(op)
         ],
         "an end call of 11 s": slow,
+        "a refusal names another array": misname,
+        "a refusal when no length changed": refuse_in_peace,
+        "every open-ended update is refused": refuse_all,
         "outcome changes its mind": lambda r: r.events["asked"].append(
             {"asked": seen_writer(r, "field")["op"], "answer": "refused", "t": 0}
         ),

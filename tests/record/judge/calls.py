@@ -6,7 +6,7 @@ import re
 import signal
 
 from ..stamps import TILED
-from .races import Races
+from .races import OUTGROWN, Races, outgrowth
 from .timeline import NOTHING_HAPPENED
 
 BOUND_S = 10.5
@@ -19,7 +19,7 @@ class Judge(Races):
             step()
         for step in (self.appends, self.permissions, self.calls, self.deaths, self.waits):
             step()
-        self.races(), self.room()
+        self.races(), self.ledger_refusals(), self.room()
 
     def permissions(self):
         chmods = collections.defaultdict(list)
@@ -79,11 +79,9 @@ class Judge(Races):
                     "a snapshot's version is gone",
                     op,
                 )
-            is_outgrown = "now means other rows" in op.get("error", "")
-            if is_outgrown and op["kind"] == "txn":
-                self.expect(
-                    "is_past_end" in op, [16], "an append refused an update of old rows", op
-                )
+            is_outgrown = OUTGROWN in op.get("error", "")
+            if is_outgrown and op["kind"] in ("txn", "batch"):
+                self.outgrown(op)
             during = [e["episode"] for e in self.episodes if e["t0"] <= t1 and t0 <= e["t1"] + 2]
             if (
                 during == ["one-restart"]
@@ -94,7 +92,7 @@ class Judge(Races):
                 is_usual = re.search(
                     "batch|locks|deleted|no version|their share", op.get("error", "")
                 )
-                is_usual = is_usual or (is_outgrown and "is_past_end" in op)
+                is_usual = is_usual or (is_outgrown and "past_ends" in op)
                 is_fine = result not in ("Refused", "Unavailable", "OutcomeUnknown") or is_usual
                 self.expect(is_fine, [65], "another node's restart was noticed", op)
             if during == ["slow-leader"] and "probe" in op and not is_excused:
@@ -171,6 +169,42 @@ class Judge(Races):
                 tries[-1],
                 name,
             )
+
+    def outgrown(self, op):
+        """Such a refusal names an array that an update ran past, and whose length has changed."""
+        name, old, new = outgrowth(op)
+        t0, t1 = self.unit(op)["t0"], op["t1"]
+        parts = [each for each in self.ops.values() if op is each or op is self.unit(each)]
+        keys = {
+            key
+            for part in parts
+            for key, opened_as, rows, taken in part.get("past_ends", ())
+            if taken == len(range(rows[0], min(rows[1], old), rows[2]))
+            and self.may_be_named(key, opened_as, name, t0, t1)
+        }
+        self.expect(keys, [16], "an append refused an update of old rows", op)
+        way = "append" if new > old else "cut"
+        meanwhile = (
+            each
+            for each in self.ops.values()
+            if each["fate"] != "no" and each["t0"] <= t1 and t0 <= self.unit(each)["settled"]
+        )
+        has_changed = new != old and any(
+            key in keys and how == way
+            for each in meanwhile
+            for key, how, _ in each.get("effects", ())
+        )
+        self.expect(has_changed or not keys, [16], "refused for a length that had not changed", op)
+
+    def may_be_named(self, key, opened_as, name, t0, t1):
+        """By what the housekeeper saw around then. An array that it removed has no sure name."""
+        steps = sorted((op for op in self.ops.values() if "before" in op), key=lambda op: op["t0"])
+        if not steps or not key.startswith("shelf#"):
+            return name == opened_as
+        earlier = [op["after"] for op in steps if op.get("looked", math.inf) < t0]
+        during = [op for op in steps if op["t0"] <= t1 and t0 <= op.get("looked", math.inf)]
+        looks = (earlier[-1:] or [steps[0]["before"]]) + [op.get("after", {}) for op in during]
+        return any(each.get(name) == key or key not in each.values() for each in looks)
 
     def has_ended(self, node, t0, t1):
         ends = (each for each in self.events["ended"] if each["ended"] == node)

@@ -1,8 +1,17 @@
 """Checks the roles that have arrays of their own: see roles/races.py and roles/neighbours.py."""
 
 import collections
+import re
 
 from .contents import Contents
+
+OUTGROWN = "now means other rows"
+
+
+def outgrowth(op):
+    """The array that a refusal names, and the lengths that it gives."""
+    found = re.search(r'array "(.*)" has gone from (\d+) to (\d+) rows', op["error"])
+    return (found[1], int(found[2]), int(found[3])) if found else (None, 0, 0)
 
 
 class Races(Contents):
@@ -31,6 +40,20 @@ class Races(Contents):
                     "an update left out rows that were read before it",
                     op,
                 )
+
+    def ledger_refusals(self):
+        """Only an append refuses an update of the ledger, which starts with one row."""
+        ops = [op for op in self.ops.values() if op["kind"] == "ledger"]
+        appends = [op for op in ops if op["use"] == "append" and op["fate"] != "no"]
+        for op in (op for op in ops if op.get("result") == "Refused"):
+            if OUTGROWN not in op["error"]:
+                self.expect(not self.is_calm(op), [16], "a ledger call was refused for nothing", op)
+                continue
+            name, old, new = outgrowth(op)
+            most = 1 + sum(each["name"] == name and each["t0"] <= op["t1"] for each in appends)
+            is_own = (op["use"], op["name"], op.get("rows")) == ("update", name, old)
+            is_due = is_own and old < new <= most
+            self.expect(is_due, [16], "refused for a length that had not changed", op)
 
     def room(self):
         for op in (op for op in self.ops.values() if "result" in op):
