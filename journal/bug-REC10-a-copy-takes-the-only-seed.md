@@ -6,7 +6,7 @@
 
 **Fix.** The exception is gone. A stopped pool is better than a wrong answer, and only the operator knows which case it is.
 
-**Cost.** A pool that moves round its only seed waits until that node's `seeds` name one of the new addresses. The node says so.
+**Cost.** A pool that moves round its only seed waits, all of it, until that node's `seeds` name one of the new addresses. The node says so.
 
 **Tests.** `a_node_that_is_its_own_only_seed_does_not_join_a_copy_that_names_it`. `a_pool_finds_itself_at_new_addresses_through_one_seed` demanded the opposite of the same run. In that
 case it now demands that the seed takes no write, and that the pool is healthy in the same 20 s once the seed has been told.

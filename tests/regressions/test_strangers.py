@@ -562,6 +562,29 @@ def test_a_reader_gets_no_strangers_variable_of_another_dataset(be):
         assert sorted(opened(pool, owners=[OWNER])) == ["temp"]
 
 
+def test_a_colleagues_array_that_others_may_write_lets_none_of_them_in(be):
+    share(be)
+    with be(STRANGER) as pool:
+        pool.create("d/z", 2, dims=["depth"])
+    with be(COLLEAGUE) as pool:
+        pool.create("d/salt", 2, dims=["depth"], mode=0o666)
+    with be(OWNER) as pool:
+        assert "z" not in opened(pool)
+
+
+@pytest.mark.open_bug("DS47", strict=True)
+def test_a_colleagues_array_stays_when_the_variable_with_its_note_goes(be):
+    share(be)
+    with be(OWNER) as pool:
+        pool.create("d/a", 2, dims=["depth"], mode=0o664)
+        pool.chown("d/a", group=PROJECT)
+    with be(COLLEAGUE) as pool:
+        pool.create("d/salt", 2, dims=["depth"])
+    with be(OWNER) as pool:
+        pool.delete("d/temp")
+        assert sorted(opened(pool)) == ["a", "salt"]
+
+
 def test_a_colleagues_array_lets_no_stranger_in_and_stays_in_a_closed_dataset(be):
     share(be)
     for uid, name in ((STRANGER, "d/z"), (COLLEAGUE, "d/salt")):

@@ -116,7 +116,10 @@ impl Pool {
     pub fn create(&self, spec: ArraySpec, mode: u16) -> Result<ArrayInfo> {
         spec.check()?;
         let name = spec.name.clone();
-        self.join_beside(&name, &self.last_made)?;
+        // Trust passes on to whoever may write the new array, and the owner has not chosen those.
+        if mode & 0o022 == 0 {
+            self.join_beside(&name, &self.last_made)?;
+        }
         let id = self.change_with_id(CatalogChange::Create { spec, mode })?;
         self.last_made.record(&name);
         self.open(&name).map_err(|error| match error {
