@@ -85,7 +85,7 @@ install: $(VENV)/locked
 docs: $(VENV)/site/locked
 	PATH="$(abspath $(VENV))/site/bin:$$PATH" NO_MKDOCS_2_WARNING=1 mkdocs build
 
-$(VENV)/site/locked: docs/site/requirements.txt
+$(VENV)/site/locked: docs/site/requirements.txt | $(VENV)
 	$(PYTHON) -m venv $(VENV)/site
 	$(VENV)/site/bin/pip install --quiet --requirement $<
 	touch $@
@@ -97,7 +97,11 @@ wheel:
 packages:
 	.ci/install-packages $(DEBIAN_PACKAGES)
 
-$(VENV)/locked: requirements-dev.lock
+# Made first, since `venv` fails if another makes the folder at the same moment.
+$(VENV):
+	mkdir -p $@
+
+$(VENV)/locked: requirements-dev.lock | $(VENV)
 	$(PYTHON) -m venv $(VENV)
 	$(BIN)/pip install --quiet --requirement $<
 	touch $@
