@@ -1036,6 +1036,23 @@ def test_a_call_that_fails_at_exit_returns_its_status(run_c, failed_before):
     assert run_c(source, failed_before) == "1"
 
 
+def test_an_append_that_names_some_columns_is_turned_down(run_c, pool):
+    """Its view would have them all, so the program's packed values would land in other places."""
+    pool.create("a", (0, 4), "f8", mode=0o666)
+    source = r"""
+        int main(void) {
+            connect_without_privilege();
+            saltpan_array *array;
+            saltpan_txn *txn;
+            CHECK(saltpan_open(pool, "a", &array));
+            saltpan_range range = saltpan_append(array, 3);
+            range.index[1] = (saltpan_slice){2, 4, 1};
+            printf("%d\n", saltpan_begin(pool, &range, 1, NULL, &txn) == SALTPAN_BAD_INDEX);
+        }
+    """
+    assert run_c(source) == "1"
+
+
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("kind", [np.int32, int], ids=["int32", "control"])
 def test_a_copy_call_writes_at_the_element_that_it_names(pool, kind):

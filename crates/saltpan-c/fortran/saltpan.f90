@@ -209,7 +209,7 @@ contains
     logical, intent(in), optional :: random
     range%c%array = array%handle
     range%c%intent = purpose
-    range%c%index(1) = slice_of(first, last)
+    if (present(first) .or. present(last)) range%c%index(1) = slice_of(first, last)
     range%c%random = merge(1, 0, is_set(random))
     if (present(sweeps)) range%c%sweeps = sweeps
   end function

@@ -59,11 +59,19 @@ impl<'a> Range<'a> {
         axes.collect::<Result<_>>().map(Index)
     }
 
+    fn is_narrowed(&self) -> bool {
+        let whole = [Slice::default(), Slice { start: 0, stop: i64::MAX, step: 1 }];
+        !self.index.iter().all(|slice| whole.contains(slice))
+    }
+
     pub fn declare(&self) -> Result<(Declared, Hints)> {
         let intent = match self.intent {
             READ => Intent::Read(self.index()?),
             WRITE => Intent::Write(self.index()?),
             UPDATE => Intent::Update(self.index()?),
+            APPEND if self.is_narrowed() => {
+                return Err(Error::BadIndex("an append has whole rows, and takes no index".into()));
+            }
             APPEND => Intent::Append(unsigned(self.rows, "the number of rows to append")?),
             other => return Err(Error::BadValue(format!("{other} is not a saltpan_intent"))),
         };

@@ -3,15 +3,18 @@
 //! The copies are the program's own loads and stores, so they fault like any others, and a transfer
 //! may be far larger than memory. All of this may run in a signal handler.
 
-use std::ffi::c_void;
+use std::ffi::{c_int, c_void};
 
 use libc::iovec;
 
-use crate::spans;
 use crate::staging::Staging;
+use crate::support::socket_option;
+use crate::{client, spans};
 
-/// More than any datagram, and a multiple of what direct I/O needs.
+/// A multiple of what direct I/O needs.
 pub const PIECE_BYTES: usize = 1 << 20;
+/// More than the kernel can allocate for one.
+const MAX_DATAGRAM_BYTES: usize = 8 << 20;
 /// The most that the kernel moves in one call.
 pub const MAX_TRANSFER_BYTES: usize = 0x7FFF_F000;
 
@@ -30,7 +33,35 @@ pub unsafe fn write(
     write: impl FnMut(*mut c_void, usize, usize) -> isize,
 ) -> isize {
     // SAFETY: the caller's promise.
-    unsafe { write_through(Staging::new(PIECE_BYTES, PIECE_BYTES), parts, write) }
+    unsafe { write_through(Staging::new(PIECE_BYTES, PIECE_BYTES), parts, true, write) }
+}
+
+/// Like [`write`], for what may be a socket, with the flags of `send(2)`.
+///
+/// # Safety
+/// The parts must be readable.
+pub unsafe fn send(
+    file: c_int,
+    flags: c_int,
+    parts: &[iovec],
+    write: impl FnMut(*mut c_void, usize, usize) -> isize,
+) -> isize {
+    // The kernel then reads the bytes after the call, and counts the calls.
+    let is_read_late = flags & libc::MSG_ZEROCOPY != 0;
+    let buffer = match is_read_late {
+        true => Staging::for_one_use(total_bytes(parts).min(client::staging_bytes())),
+        false => piece_for(file, parts),
+    };
+    // SAFETY: the caller's promise.
+    unsafe { write_through(buffer, parts, !is_read_late, write) }
+}
+
+/// Room for one piece. A datagram must pass in one.
+fn piece_for(file: c_int, parts: &[iovec]) -> Option<Staging> {
+    let is_large_datagram = total_bytes(parts) > PIECE_BYTES
+        && socket_option(file, libc::SO_TYPE).is_some_and(|it| it != libc::SOCK_STREAM);
+    let len = if is_large_datagram { MAX_DATAGRAM_BYTES } else { PIECE_BYTES };
+    Staging::new(len, len)
 }
 
 /// Like [`write`], but in one piece if the kernel takes that much and there is room for a copy.
@@ -41,19 +72,19 @@ pub unsafe fn write_whole(
     parts: &[iovec],
     write: impl FnMut(*mut c_void, usize, usize) -> isize,
 ) -> isize {
+    let buffer = Staging::at_most(total_bytes(parts).min(MAX_TRANSFER_BYTES));
     // SAFETY: the caller's promise.
-    unsafe {
-        write_through(Staging::at_most(total_bytes(parts).min(MAX_TRANSFER_BYTES)), parts, write)
-    }
+    unsafe { write_through(buffer, parts, true, write) }
 }
 
 unsafe fn write_through(
     buffer: Option<Staging>,
     parts: &[iovec],
+    may_repeat: bool,
     mut write: impl FnMut(*mut c_void, usize, usize) -> isize,
 ) -> isize {
     let mut rest = Cursor { parts, offset: 0 };
-    in_pieces(buffer, parts, true, |piece, len, done| {
+    in_pieces(buffer, parts, may_repeat, |piece, len, done| {
         // SAFETY: the caller's promise, and `piece` has room for `len`.
         rest.advance(len, |part, at, len| unsafe { piece.add(at).copy_from(part, len) });
         write(piece.cast(), len, done)
@@ -72,10 +103,34 @@ pub fn total_bytes(parts: &[iovec]) -> usize {
 pub unsafe fn read(
     parts: &[iovec],
     may_repeat: bool,
+    read: impl FnMut(*mut c_void, usize, usize) -> isize,
+) -> isize {
+    // SAFETY: the caller's promise.
+    unsafe { read_through(Staging::new(PIECE_BYTES, PIECE_BYTES), parts, may_repeat, read) }
+}
+
+/// Like [`read`], for what may be a socket.
+///
+/// # Safety
+/// The parts must be writable.
+pub unsafe fn receive(
+    file: c_int,
+    parts: &[iovec],
+    may_repeat: bool,
+    read: impl FnMut(*mut c_void, usize, usize) -> isize,
+) -> isize {
+    // SAFETY: the caller's promise.
+    unsafe { read_through(piece_for(file, parts), parts, may_repeat, read) }
+}
+
+unsafe fn read_through(
+    buffer: Option<Staging>,
+    parts: &[iovec],
+    may_repeat: bool,
     mut read: impl FnMut(*mut c_void, usize, usize) -> isize,
 ) -> isize {
     let mut rest = Cursor { parts, offset: 0 };
-    in_pieces(Staging::new(PIECE_BYTES, PIECE_BYTES), parts, may_repeat, |piece, len, done| {
+    in_pieces(buffer, parts, may_repeat, |piece, len, done| {
         let result = read(piece.cast(), len, done);
         // A datagram's whole length may be reported, though it was cut short.
         let filled = usize::try_from(result).map_or(0, |filled| filled.min(len));

@@ -4,9 +4,9 @@ use std::ffi::c_int;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::client;
+use crate::{client, heap};
 
-/// Smaller ones come from `malloc`, which reuses its pages and never spills so little.
+/// Smaller ones come from `malloc`, which reuses its pages.
 const MIN_MAPPED_BYTES: usize = 512 << 10;
 /// Making a file for less would cost more than it saves.
 const MIN_FILE_BYTES: usize = 2 << 20;
@@ -37,8 +37,10 @@ impl Staging {
     /// these, they are nameless files, whose pages the kernel can write out if memory is short.
     pub fn new(len: usize, touched_bytes: usize) -> Option<Self> {
         if len < MIN_MAPPED_BYTES {
+            let before = heap::keep_on_heap(true);
             // SAFETY: any size may be asked for.
             let start = unsafe { libc::malloc(len.max(1)) }.cast::<u8>();
+            heap::keep_on_heap(before);
             return (!start.is_null()).then_some(Self { start, len, mapping: None });
         }
         let mapping = Mapping::spare(len).or_else(|| Mapping::new(len, touched_bytes.min(len)))?;
@@ -54,6 +56,13 @@ impl Staging {
             // A round size, as direct I/O needs.
             return Self::at_most(client::staging_bytes() / MIN_FILE_BYTES * MIN_FILE_BYTES);
         };
+        let mapping = Mapping { address: start.expose_provenance(), len, anonymous_bytes: 0 };
+        Some(Self { start, len, mapping: Some(mapping) })
+    }
+
+    /// `len` bytes that nothing will use again, so the kernel may go on reading their pages.
+    pub fn for_one_use(len: usize) -> Option<Self> {
+        let start = map(len, -1)?;
         let mapping = Mapping { address: start.expose_provenance(), len, anonymous_bytes: 0 };
         Some(Self { start, len, mapping: Some(mapping) })
     }

@@ -1,5 +1,6 @@
-//! Locking, `errno`, and stopping the program.
+//! Locking, `errno`, sockets' options, and stopping the program.
 
+use std::ffi::c_int;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -13,6 +14,15 @@ pub fn keeping_errno<T>(work: impl FnOnce() -> T) -> T {
         *libc::__errno_location() = errno;
         result
     }
+}
+
+/// An option that is one `int`. `None` if it is no socket.
+pub fn socket_option(file: c_int, name: c_int) -> Option<c_int> {
+    let (mut value, mut len): (c_int, _) = (0, size_of::<c_int>() as libc::socklen_t);
+    let out = (&raw mut value).cast();
+    // SAFETY: there is room for that much.
+    let ask = || unsafe { libc::getsockopt(file, libc::SOL_SOCKET, name, out, &mut len) };
+    (keeping_errno(ask) == 0).then_some(value)
 }
 
 /// Ends the program, when going on would give it wrong bytes.

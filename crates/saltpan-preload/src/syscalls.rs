@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_void};
 use libc::{iovec, msghdr, off_t, sockaddr, socklen_t};
 
 use crate::next::interpose;
-use crate::support::keeping_errno;
+use crate::support::socket_option;
 use crate::{bounce, client};
 
 type Buffer = *mut c_void;
@@ -56,7 +56,7 @@ unsafe fn write_at_once(
             || libc::fstat(file, &mut status) != 0
             || status.st_mode & libc::S_IFMT != libc::S_IFREG
         {
-            return bounce::write(parts, write);
+            return bounce::send(file, 0, parts, write);
         }
         if appends(file) || total <= client::staging_bytes() {
             return bounce::write_whole(parts, write);
@@ -109,15 +109,9 @@ fn waits_for_all(flags: c_int) -> bool {
 /// TCP drops the bytes of a call with `MSG_TRUNC`, and leaves the buffer alone. A copy back would put
 /// whatever the staging buffer last held into the view.
 fn discards(socket: c_int, flags: c_int) -> bool {
-    let (mut protocol, mut len): (c_int, _) = (0, size_of::<c_int>() as socklen_t);
-    // SAFETY: the option is one int.
-    let ask = || unsafe {
-        let out = (&raw mut protocol).cast();
-        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PROTOCOL, out, &mut len)
-    };
     flags & (libc::MSG_TRUNC | libc::MSG_ERRQUEUE) == libc::MSG_TRUNC
-        && keeping_errno(ask) == 0
-        && matches!(protocol, libc::IPPROTO_TCP | libc::IPPROTO_MPTCP)
+        && socket_option(socket, libc::SO_PROTOCOL)
+            .is_some_and(|it| matches!(it, libc::IPPROTO_TCP | libc::IPPROTO_MPTCP))
 }
 
 /// A place in a file, `done` bytes on. For `preadv2`, -1 is the file's own position.
@@ -132,7 +126,7 @@ fn one(iov_base: Buffer, iov_len: usize) -> iovec {
 interpose! {
     ["read"] next(file: c_int, to: Buffer, len: usize) -> isize {
         let Some(parts) = in_view(to, len) else { return next(file, to, len) };
-        bounce::read(&parts, is_seekable(file), |to, len, _| next(file, to, len))
+        bounce::receive(file, &parts, is_seekable(file), |to, len, _| next(file, to, len))
     }
     ["write"] next(file: c_int, from: Buffer, len: usize) -> isize {
         let Some(parts) = in_view(from, len) else { return next(file, from, len) };
@@ -148,7 +142,7 @@ interpose! {
     }
     ["readv"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
-        bounce::read(parts, is_seekable(file), |to, len, _| next(file, &one(to, len), 1))
+        bounce::receive(file, parts, is_seekable(file), |to, len, _| next(file, &one(to, len), 1))
     }
     ["writev"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
@@ -167,7 +161,7 @@ interpose! {
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at, flags) };
         let read = |to, len, done| next(file, &one(to, len), 1, after(at, done), flags);
-        bounce::read(parts, is_seekable(file), read)
+        bounce::receive(file, parts, is_seekable(file), read)
     }
     ["pwritev2", "pwritev64v2"]
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
@@ -190,11 +184,11 @@ interpose! {
     ["recv"] next(socket: c_int, to: Buffer, len: usize, flags: c_int) -> isize {
         let parts = in_view(to, len).filter(|_| !discards(socket, flags));
         let Some(parts) = parts else { return next(socket, to, len, flags) };
-        bounce::read(&parts, waits_for_all(flags), |to, len, _| next(socket, to, len, flags))
+        bounce::receive(socket, &parts, waits_for_all(flags), |to, len, _| next(socket, to, len, flags))
     }
     ["send"] next(socket: c_int, from: Buffer, len: usize, flags: c_int) -> isize {
         let Some(parts) = in_view(from, len) else { return next(socket, from, len, flags) };
-        bounce::write(&parts, |from, len, _| next(socket, from, len, flags))
+        bounce::send(socket, flags, &parts, |from, len, _| next(socket, from, len, flags))
     }
     ["recvfrom"] next(
         socket: c_int, to: Buffer, len: usize, flags: c_int, peer: *mut sockaddr, size: *mut socklen_t
@@ -202,20 +196,20 @@ interpose! {
         let receive = |to, len, _| next(socket, to, len, flags, peer, size);
         let parts = in_view(to, len).filter(|_| !discards(socket, flags));
         let Some(parts) = parts else { return receive(to, len, 0) };
-        bounce::read(&parts, waits_for_all(flags), receive)
+        bounce::receive(socket, &parts, waits_for_all(flags), receive)
     }
     ["sendto"] next(
         socket: c_int, from: Buffer, len: usize, flags: c_int, peer: *const sockaddr, size: socklen_t
     ) -> isize {
         let send = |from, len, _| next(socket, from, len, flags, peer, size);
         let Some(parts) = in_view(from, len) else { return send(from, len, 0) };
-        bounce::write(&parts, send)
+        bounce::send(socket, flags, &parts, send)
     }
     ["recvmsg"] next(socket: c_int, message: *mut msghdr, flags: c_int) -> isize {
         let parts = message.as_ref().and_then(|it| any_in_view(it.msg_iov, it.msg_iovlen));
         let parts = parts.filter(|_| !discards(socket, flags));
         let Some(parts) = parts else { return next(socket, message, flags) };
-        bounce::read(parts, waits_for_all(flags), |to, len, done| {
+        bounce::receive(socket, parts, waits_for_all(flags), |to, len, done| {
             let mut part = one(to, len);
             let mut piece = piece_of(*message, &mut part, done);
             let result = next(socket, &mut piece, flags);
@@ -229,7 +223,7 @@ interpose! {
     ["sendmsg"] next(socket: c_int, message: *const msghdr, flags: c_int) -> isize {
         let parts = message.as_ref().and_then(|it| any_in_view(it.msg_iov, it.msg_iovlen));
         let Some(parts) = parts else { return next(socket, message, flags) };
-        bounce::write(parts, |from, len, done| {
+        bounce::send(socket, flags, parts, |from, len, done| {
             next(socket, &piece_of(*message, &mut one(from, len), done), flags)
         })
     }
@@ -255,5 +249,14 @@ interpose! {
     }
     ["__recv_chk"] next(socket: c_int, to: Buffer, len: usize, room: usize, flags: c_int) -> isize {
         if len > room { next(socket, to, len, room, flags) } else { libc::recv(socket, to, len, flags) }
+    }
+    ["__recvfrom_chk"] next(
+        socket: c_int, to: Buffer, len: usize, room: usize, flags: c_int, peer: *mut sockaddr,
+        size: *mut socklen_t
+    ) -> isize {
+        match len > room {
+            true => next(socket, to, len, room, flags, peer, size),
+            false => libc::recvfrom(socket, to, len, flags, peer, size),
+        }
     }
 }

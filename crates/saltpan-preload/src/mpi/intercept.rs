@@ -2,6 +2,7 @@
 
 use std::ffi::c_int;
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
 
 use saltpan_proto::preload::MPI_SETTINGS;
 
@@ -135,11 +136,15 @@ impl Call {
             Action::CreateWindow => self.expose(&arguments, 0, || arguments.listed_handle(5, 0)),
             Action::AttachToWindow => self.expose(&arguments, 1, || arguments.handle(0)),
             Action::DetachFromWindow => self.then(&arguments, || {
-                windows::release(arguments.handle(0), Some(arguments.0[1]));
+                windows::take(arguments.handle(0), Some(arguments.0[1]));
             }),
             Action::FreeWindow => {
                 let window = arguments.listed_handle(0, 0);
-                self.then(&arguments, || windows::release(window, None))
+                // MPI may give the handle to another thread as soon as it has freed it.
+                let exposed = windows::take(window, None);
+                let result = self.flush(&arguments, whole(window));
+                exposed.into_iter().filter(|_| result != 0).for_each(|it| it.keep_with(window));
+                result
             }
             Action::AttachBuffer { at } => {
                 let len = arguments.number(at + 1, self.next.name().ends_with("_c")).max(0);
@@ -197,17 +202,21 @@ impl Call {
         self.then(arguments, || _ = exposed.map(|exposed| exposed.keep_with(window())))
     }
 
-    /// For a call that completes all operations with these keys.
+    /// For a call that completes all operations with these keys. They stay listed until they are
+    /// stored, since another thread's call may complete them too.
     fn flush(&self, arguments: &Arguments, keys: std::ops::RangeInclusive<Key>) -> c_int {
-        let operations = pending::take(keys);
+        let due = pending::within(keys);
         let result = self.forward(arguments);
-        operations.iter().for_each(|operation| operation.finish());
+        for (key, operations) in due {
+            operations.iter().for_each(|operation| operation.finish());
+            pending::remove_finished(key);
+        }
         result
     }
 
     fn start(&self, arguments: &Arguments, given: Requests) -> c_int {
         let before = arguments.requests(given);
-        for operation in before.iter().flat_map(|&request| pending::get(Key::Request(request))) {
+        for operation in before.iter().copied().flat_map(pending::persistent) {
             operation.set_under_way(true);
             // The partitions of a send are loaded as each is declared ready.
             operation.each(|mirror| {
@@ -240,6 +249,7 @@ impl Call {
     fn complete(&self, arguments: &Arguments, given: Requests, report: Report) -> c_int {
         let with_operations = |request| (request, pending::get(Key::Request(request)));
         let before: Vec<_> = arguments.requests(given).into_iter().map(with_operations).collect();
+        before.iter().flat_map(|it| &it.1).for_each(|it| _ = it.waiters.fetch_add(1, SeqCst));
         let result = self.forward(arguments);
         let after = arguments.requests(given);
         for (nth, (request, operations)) in before.into_iter().enumerate() {
@@ -252,6 +262,7 @@ impl Call {
                 {
                     operation.finish();
                 }
+                operation.waiters.fetch_sub(1, SeqCst);
             }
         }
         result
@@ -259,7 +270,7 @@ impl Call {
 
     fn free_request(&self, arguments: &Arguments) -> c_int {
         let request = arguments.listed_handle(0, 0);
-        let operations = pending::take(Key::Request(request)..=Key::Request(request));
+        let operations = pending::take_unawaited(request);
         let may_be_active = |it: &Operation| it.any(Mirror::is_active) || it.has_loans();
         if !operations.iter().any(|it| may_be_active(it)) || is_complete(request) {
             operations.iter().for_each(|operation| operation.finish());
@@ -276,5 +287,5 @@ impl Call {
 }
 
 fn each_mirror(request: usize, mut work: impl FnMut(&mut Mirror)) {
-    pending::get(Key::Request(request)).iter().for_each(|operation| operation.each(&mut work));
+    pending::persistent(request).for_each(|operation| operation.each(&mut work));
 }

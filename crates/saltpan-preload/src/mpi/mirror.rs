@@ -14,12 +14,14 @@ use crate::spans;
 use crate::staging::Staging;
 use crate::support::die;
 
+const PAGE: usize = PAGE_BYTES as usize;
+
 pub struct Mirror {
     entries: Vec<Entry>,
     layout: Layout,
     /// Each part's bytes, with no gaps.
     image: Staging,
-    /// The image as it was loaded, if the program runs while MPI receives into it. Only bytes that
+    /// The image as it was loaded, if the program may store there while MPI receives. Only bytes that
     /// differ from this are stored, so a short or absent message undoes none of the program's stores.
     twin: Option<Staging>,
     pub is_received: bool,
@@ -62,7 +64,7 @@ impl Mirror {
         } else if signature.may_pack && !parts.iter().any(|it| it.datatype.is_huge()) {
             Layout::Packed
         } else {
-            let shadow = stage(bounds.len(), bytes.saturating_mul(PAGE_BYTES as usize / 4));
+            let shadow = stage(bounds.len(), bytes.saturating_mul(PAGE / 4));
             Layout::Shadowed { shadow, start: bounds.start }
         };
         let first_item = parts.iter().map(|part| part.first_item).min().unwrap_or(0);
@@ -77,11 +79,12 @@ impl Mirror {
             Entry { part, in_image: start..start + part.bytes(), is_loaded: false }
         };
         let entries = parts.into_iter().map(place).collect();
+        let has_twin = buffer.is_received && (outlives_call || signature.may_fall_short);
         let mut mirror = Self {
             entries,
             layout,
             image: stage(end, bytes),
-            twin: (buffer.is_received && outlives_call).then(|| stage(end, bytes)),
+            twin: has_twin.then(|| stage(end, bytes)),
             is_received: buffer.is_received,
             types: Vec::new(),
             lists: Vec::new(),
@@ -184,12 +187,8 @@ impl Mirror {
             }
             if let Layout::Dense = self.layout {
                 merge(dense_bytes(part), image, twin);
-            } else if twin.is_none_or(|twin| twin != image) {
-                let mut current = stage(image.len(), image.len());
-                part.datatype.pack(part.address, current.bytes());
-                if merge(current.bytes(), image, twin) {
-                    part.datatype.unpack(current.bytes(), part.address);
-                }
+            } else {
+                merge_items(part, image, twin);
             }
         }
     }
@@ -234,17 +233,36 @@ fn dense_bytes<'a>(part: &Part) -> &'a mut [u8] {
     unsafe { std::slice::from_raw_parts_mut(bounds.start as *mut u8, end - bounds.start) }
 }
 
+/// From the first byte that differs to the last.
+fn changed(new: &[u8], old: &[u8]) -> Option<Range<usize>> {
+    let pages = || new.chunks(PAGE).zip(old.chunks(PAGE)).enumerate().filter(|(_, (a, b))| a != b);
+    let (nth, (a, b)) = pages().next()?;
+    let start = nth * PAGE + a.iter().zip(b).position(|(a, b)| a != b)?;
+    let (nth, (a, b)) = pages().next_back()?;
+    Some(start..nth * PAGE + a.iter().zip(b).rposition(|(a, b)| a != b)? + 1)
+}
+
+/// Like [`merge`], for items with gaps. Those after the last that has changed are not touched.
+fn merge_items(part: &Part, new: &[u8], twin: Option<&[u8]>) {
+    let Some(run) = twin.map_or(Some(0..new.len()), |twin| changed(new, twin)) else { return };
+    let len = run.end.next_multiple_of(part.datatype.size);
+    let mut current = stage(len, len);
+    part.datatype.pack(part.address, current.bytes());
+    if merge(current.bytes(), new, twin) {
+        part.datatype.unpack(current.bytes(), part.address);
+    }
+}
+
 /// Stores the bytes of `new` that differ from the twin, or if there is none, from `current`. Pages
 /// with no such byte are left alone: the root of a broadcast may have a view that is read-only.
 /// Returns whether there were any.
 fn merge(current: &mut [u8], new: &[u8], twin: Option<&[u8]>) -> bool {
-    const PAGE: usize = PAGE_BYTES as usize;
     let mut has_changed = false;
     for (at, page) in (0..).step_by(PAGE).zip(current.chunks_mut(PAGE)) {
         let (new, old) = (&new[at..at + page.len()], twin.map(|twin| &twin[at..at + page.len()]));
-        if new == old.unwrap_or(page) {
-            continue;
-        }
+        // Another thread may be storing just beyond the end of the message.
+        let Some(run) = changed(new, old.unwrap_or(page)) else { continue };
+        let (new, old, page) = (&new[run.clone()], old.map(|it| &it[run.clone()]), &mut page[run]);
         has_changed = true;
         match old {
             Some(old) if old != page => {

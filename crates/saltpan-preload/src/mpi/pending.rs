@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use super::lending::Loan;
@@ -26,6 +27,9 @@ pub struct Operation {
     mirrors: Mutex<Vec<Mirror>>,
     /// Likewise, for the buffers that have no mirror.
     loans: Mutex<Vec<Loan>>,
+    is_over: AtomicBool,
+    /// How many calls that may complete it are under way.
+    pub waiters: AtomicUsize,
     pub is_persistent: bool,
     pub is_partitioned: bool,
 }
@@ -44,6 +48,8 @@ impl Operation {
         Arc::new(Self {
             mirrors: Mutex::new(mirrors),
             loans: Mutex::new(loans),
+            is_over: AtomicBool::new(false),
+            waiters: AtomicUsize::new(0),
             is_persistent,
             is_partitioned,
         })
@@ -72,6 +78,7 @@ impl Operation {
         if !self.is_persistent {
             lock(&self.mirrors).clear();
             lock(&self.loans).clear();
+            self.is_over.store(true, SeqCst);
         }
     }
 }
@@ -96,7 +103,10 @@ pub fn insert(key: Key, operation: Arc<Operation>) {
     let operations = pending.entry(key).or_default();
     if let Key::Request(_) = key {
         // MPI has used the request again, so these are over, even if no wrapper saw that.
-        operations.iter().for_each(|operation| lock(&operation.loans).clear());
+        for operation in operations.iter() {
+            lock(&operation.loans).clear();
+            lock(&operation.mirrors).retain(|it| it.is_received || operation.is_persistent);
+        }
     }
     // A one-sided call with a request has two keys, and the program may never use the second.
     if operations.len().is_power_of_two() {
@@ -107,6 +117,35 @@ pub fn insert(key: Key, operation: Arc<Operation>) {
 
 pub fn get(key: Key) -> Vec<Arc<Operation>> {
     lock(&PENDING).get(&key).cloned().unwrap_or_default()
+}
+
+// MPI may give a request's handle out again before the thread that completed it has stored what it
+// received. These two leave that operation out.
+
+pub fn persistent(request: usize) -> impl Iterator<Item = Arc<Operation>> {
+    get(Key::Request(request)).into_iter().filter(|it| it.is_persistent)
+}
+
+pub fn take_unawaited(request: usize) -> Vec<Arc<Operation>> {
+    let mut operations = get(Key::Request(request));
+    operations.retain(|it| it.waiters.load(SeqCst) == 0);
+    operations.iter().for_each(|it| remove(Key::Request(request), it));
+    operations
+}
+
+pub fn within(keys: RangeInclusive<Key>) -> Vec<(Key, Vec<Arc<Operation>>)> {
+    lock(&PENDING).range(keys).map(|(key, operations)| (*key, operations.clone())).collect()
+}
+
+/// Forgets those of this key that are over for good.
+pub fn remove_finished(key: Key) {
+    let is_under_way = |it: &Arc<Operation>| !it.is_over.load(SeqCst);
+    let _gone = lock(&PENDING)
+        .extract_if(key..=key, |_, operations| {
+            operations.retain(is_under_way);
+            operations.is_empty()
+        })
+        .count();
 }
 
 pub fn take(keys: RangeInclusive<Key>) -> Vec<Arc<Operation>> {

@@ -62,6 +62,9 @@ pub struct Signature {
     /// reduction, or for a file, whose view names a type.
     pub may_pack: bool,
     pub is_persistent: bool,
+    /// It may leave part of a buffer that receives as it is: a message or a file may be short, and a
+    /// neighbour may be absent.
+    pub may_fall_short: bool,
     pub comm: Option<usize>,
     pub root: Option<usize>,
     pub request: Option<usize>,
@@ -153,6 +156,7 @@ impl Signature {
             has_long_counts: name.ends_with("_c") || call.find(&["partitions"]).is_some(),
             may_pack: call.find(&["op", "fh", "*compare_addr"]).is_none(),
             is_persistent: call.is("_init"),
+            may_fall_short: ["recv", "read", "neighbor", "exscan"].iter().any(|it| call.is(it)),
             comm: call.find(&["comm"]),
             root: call.find(&["root"]),
             request: call.find(&["request"]),

@@ -55,13 +55,12 @@ pub fn has_remote_access() -> bool {
     DEVICES.iter().any(|device| Path::new(device).exists())
 }
 
-/// Lets go of the memory of a window that starts at `address`, or of all its memory.
-pub fn release(window: usize, address: Option<usize>) {
+/// The memory of a window that starts at `address`, or all its memory. It is let go when dropped.
+pub fn take(window: usize, address: Option<usize>) -> Vec<Exposed> {
     let is_meant = |(of, exposed): &mut (usize, Exposed)| {
         *of == window && address.is_none_or(|address| address == exposed.addresses.start)
     };
-    let released: Vec<_> = lock(&EXPOSED).extract_if(.., is_meant).collect();
-    drop(released);
+    lock(&EXPOSED).extract_if(.., is_meant).map(|(_, exposed)| exposed).collect()
 }
 
 pub fn contain(bytes: &Range<usize>) -> bool {

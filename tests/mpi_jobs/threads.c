@@ -1,0 +1,146 @@
+/* One rank whose threads use MPI at once on an array that has spilled. Prints the wrong values. */
+#include <mpi.h>
+#include <pthread.h>
+#include <saltpan.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+enum { LONG = 1 << 20, SHORT = 1000, ROUNDS = 30 };
+#define SELF MPI_COMM_WORLD
+
+static long *x, *source;
+static atomic_long wrong;
+static atomic_int is_over;
+static pthread_barrier_t together;
+static MPI_Win window;
+
+static void fill(long *to, long count, long value) {
+    for (long at = 0; at < count; at++) to[at] = value;
+}
+
+static void expect(const long *from, long count, long value) {
+    for (long at = 0; at < count; at++) wrong += from[at] != value;
+}
+
+static void *set_wall(void *unused) {
+    long message[] = {7, 7};
+    MPI_Recv(NULL, 0, MPI_LONG, 0, 0, SELF, MPI_STATUS_IGNORE);
+    fill(x + 4, LONG - 4, 5);
+    MPI_Send(message, 2, MPI_LONG, 0, 1, SELF);
+    return NULL;
+}
+
+/* The other thread stores beyond the end of a short message, while the receive waits for that. */
+static void receive_short(int count, MPI_Datatype type) {
+    pthread_t other;
+    fill(x, LONG, 1);
+    pthread_create(&other, NULL, set_wall, NULL);
+    MPI_Sendrecv(NULL, 0, MPI_LONG, 0, 0, x, count, type, 0, 1, SELF, MPI_STATUS_IGNORE);
+    pthread_join(other, NULL);
+    expect(x, 1, 7);
+    expect(x + 4, LONG - 4, 5);
+}
+
+static void *count_up(void *unused) {
+    volatile long *counter = x + 8;
+    long steps = *counter = 0;
+    for (; !is_over; steps++) ++*counter;
+    wrong += *counter != steps;
+    return NULL;
+}
+
+/* The other thread stores just beyond the end of each message, all the time. */
+static void receive_many_short(int count, MPI_Datatype type) {
+    pthread_t other;
+    is_over = 0;
+    pthread_create(&other, NULL, count_up, NULL);
+    for (long round = 0; round < 5000; round++) {
+        MPI_Request request;
+        MPI_Irecv(x, count, type, 0, 0, SELF, &request);
+        MPI_Send(&round, 1, MPI_LONG, 0, 0, SELF);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+        expect(x, 1, round);
+    }
+    is_over = 1;
+    pthread_join(other, NULL);
+}
+
+static void *get_and_flush(void *nth) {
+    long *own = x + (long)nth * LONG;
+    for (long round = 1; round <= ROUNDS; round++) {
+        own[LONG - 1] = 0;
+        MPI_Get(own, LONG, MPI_LONG, 0, 0, LONG, MPI_LONG, window);
+        pthread_barrier_wait(&together);
+        MPI_Win_flush(0, window);
+        expect(own + LONG - 1, 1, 3);
+    }
+    return NULL;
+}
+
+static void flush_together(void) {
+    pthread_t other;
+    MPI_Win_allocate(LONG * sizeof(long), 1, MPI_INFO_NULL, SELF, &source, &window);
+    fill(source, LONG, 3);
+    MPI_Win_lock_all(0, window);
+    pthread_barrier_init(&together, NULL, 2);
+    pthread_create(&other, NULL, get_and_flush, (void *)1);
+    get_and_flush(0);
+    pthread_join(other, NULL);
+    MPI_Win_unlock_all(window);
+    MPI_Win_free(&window);
+}
+
+static void *start_requests(void *unused) {
+    MPI_Request requests[8];
+    long own[8];
+    while (!is_over) {
+        for (int at = 0; at < 8; at++) MPI_Recv_init(own + at, 1, MPI_LONG, 0, 9, SELF, requests + at);
+        MPI_Startall(8, requests);
+        for (int at = 0; at < 8; at++) MPI_Send(&(long){0}, 1, MPI_LONG, 0, 9, SELF);
+        MPI_Waitall(8, requests, MPI_STATUSES_IGNORE);
+        for (int at = 0; at < 8; at++) MPI_Request_free(requests + at);
+        for (int at = 0; at < 8; at++) MPI_Irecv(own + at, 1, MPI_LONG, 0, 9, SELF, requests + at);
+        for (int at = 0; at < 8; at++) MPI_Request_free(requests + at);
+        for (int at = 0; at < 8; at++) MPI_Ssend(&(long){0}, 1, MPI_LONG, 0, 9, SELF);
+    }
+    return NULL;
+}
+
+/* MPI gives the other thread a request's handle again, while the long message is being stored. */
+static void reuse_requests(void) {
+    pthread_t other;
+    MPI_Alloc_mem(LONG * sizeof(long), MPI_INFO_NULL, &source);
+    pthread_create(&other, NULL, start_requests, NULL);
+    for (long round = 1; round <= ROUNDS; round++) {
+        MPI_Request requests[2];
+        fill(source, LONG, round);
+        MPI_Irecv(x, LONG, MPI_LONG, 0, 0, SELF, requests);
+        MPI_Irecv(x + LONG, SHORT, MPI_LONG, 0, 1, SELF, requests + 1);
+        MPI_Send(source, LONG, MPI_LONG, 0, 0, SELF);
+        MPI_Send(source, SHORT, MPI_LONG, 0, 1, SELF);
+        MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+        expect(x, LONG + SHORT, round);
+    }
+    is_over = 1;
+    pthread_join(other, NULL);
+}
+
+int main(int count, char **arguments) {
+    int level;
+    saltpan_pool *pool;
+    MPI_Datatype spaced;
+    MPI_Init_thread(NULL, NULL, MPI_THREAD_MULTIPLE, &level);
+    if (level != MPI_THREAD_MULTIPLE || saltpan_connect_to(getenv("SALTPAN_POOL"), 0, &pool)) return 1;
+    MPI_Type_create_resized(MPI_LONG, 0, 2 * sizeof(long), &spaced);
+    MPI_Type_commit(&spaced);
+    x = malloc(2 * LONG * sizeof(long));
+    if (!strcmp(arguments[1], "short")) receive_short(LONG, MPI_LONG), receive_short(SHORT, spaced);
+    if (!strcmp(arguments[1], "many")) receive_many_short(SHORT, MPI_LONG), receive_many_short(SHORT, spaced);
+    if (!strcmp(arguments[1], "flush")) flush_together();
+    if (!strcmp(arguments[1], "reuse")) reuse_requests();
+    printf("%ld wrong\n", (long)wrong);
+    MPI_Type_free(&spaced);
+    return MPI_Finalize();
+}

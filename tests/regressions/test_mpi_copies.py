@@ -1,0 +1,61 @@
+"""The copies that MPI is given lose no message, and undo no store."""
+
+import subprocess
+import sys
+
+import pytest
+
+from mpi_jobs import HERE, MPICH, OPEN_MPI, spy
+from standins import COMMAND
+
+
+@pytest.fixture(params=[MPICH, OPEN_MPI], ids=str)
+def run_threads(request, stand_ins, public_dir):
+    library, program = request.param, public_dir / "threads"
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    command = [library.cc, "-O1", "-w", HERE / "threads.c", *flags, "-pthread", "-o", program]
+    subprocess.run(command, check=True)
+
+    def run(case):
+        settings = {"SALTPAN_HEAP": "0", "OMPI_MCA_osc": "sm"}
+        job = library.run(stand_ins, public_dir, program, case, ranks=1, settings=settings)
+        return job.returncode, job.stdout
+
+    return run
+
+
+@pytest.mark.parametrize("case", ["short", "many"])
+def test_a_short_message_undoes_no_store_of_another_thread(run_threads, case):
+    assert run_threads(case) == (0, "0 wrong\n")
+
+
+def test_each_thread_has_what_it_got_when_its_flush_returns(run_threads):
+    assert run_threads("flush") == (0, "0 wrong\n")
+
+
+def test_a_request_that_another_thread_starts_loses_no_message(run_threads):
+    assert run_threads("reuse") == (0, "0 wrong\n")
+
+
+# A copy that spilled would take the place of the array that has just been freed.
+_SMALL_HALO = """
+import ctypes, os
+import numpy as np
+import saltpan
+from mpi4py import MPI
+pool = saltpan.connect(os.environ["SALTPAN_POOL"], node=0)
+maps = [np.ones(256 << 10, "u1") for _ in range(48)]  # After 8 MiB, small arrays spill too.
+start = maps.pop().ctypes.data
+for name, address in ("spy_start", start), ("spy_end", start + (256 << 10)):
+    ctypes.c_void_p.in_dll(ctypes.CDLL(None), name).value = address
+MPI.COMM_WORLD.Sendrecv_replace(maps[-1], 0)
+"""
+
+
+def test_the_copy_of_a_small_halo_does_not_spill(stand_ins, public_dir):
+    spied = f'LD_PRELOAD=$LD_PRELOAD:{spy.build(MPICH, public_dir / "spy.so")} exec "$@"'
+    program = ["sh", "-c", spied, "-", sys.executable, "-c", _SMALL_HALO]
+    job = MPICH.run(stand_ins, public_dir, *program, ranks=1, settings={"SALTPAN_HEAP": "0"})
+    assert (job.returncode, job.stdout) == (0, "")
