@@ -393,7 +393,6 @@ def test_a_cache_that_is_spliced_and_kept_does_not_stop_others(start_pool, as_us
     assert stand_ins.counters("oom_kills") == [0] and is_running(stand_ins)
 
 
-@pytest.mark.open_bug("SEC36")
 def test_a_user_is_not_refused_for_pages_that_another_keeps(start_pool, as_user):
     """A busy user is blamed alike for what another keeps, and alone for any later rise while the
     other is idle, as for answers that the other leaves unread."""

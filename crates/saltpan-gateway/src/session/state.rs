@@ -26,6 +26,10 @@ use crate::slots::{Exposure, SlotReservation, UserMappings};
 
 /// How long a call waits for its user's programs to give slots back.
 const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
+/// More than the kernel charges the node for a connection and its files.
+const CONNECTION_BYTES: u64 = 64 << 10;
+/// More than a socket holds of answers that are not read.
+const MOST_UNREAD_BYTES: u64 = 1 << 20;
 
 pub(super) struct Session {
     pub gateway: Arc<Gateway>,
@@ -53,6 +57,7 @@ pub(super) struct Session {
 impl Session {
     pub fn new(gateway: Arc<Gateway>, user: User, pid: u32) -> Result<Self> {
         let (share, slots) = (gateway.admission.share_of(&user), gateway.programs.slots.of(&user));
+        drop(slots.expose(CONNECTION_BYTES));
         let unavailable =
             |error| Error::Unavailable(format!("the node cannot make shared memory: {error}"));
         let arena = gateway.blocks.arena(Some(&slots)).map_err(unavailable)?;
@@ -89,6 +94,12 @@ impl Session {
             workspace,
             program,
         })
+    }
+
+    /// Keep the result while they are written. The node is charged for those that stay unread, with
+    /// their headers, and a user who was not blamed for that could shift the blame to a busy one.
+    pub fn expose_answers(&self, bytes: usize) -> Exposure<'_> {
+        self.slots.expose((2 * bytes as u64 + PAGE_BYTES).min(MOST_UNREAD_BYTES))
     }
 
     /// Takes the program's word for how much of its allowance it holds in its own memory.
