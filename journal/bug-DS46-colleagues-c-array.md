@@ -12,5 +12,15 @@ since they would be trusted too (`a_colleagues_array_that_others_may_write_*`).
 
 **Cost.** That of DS45, now in every language. The client depends on `serde_json`. A note changes attributes, so a dataset write that is under way and depends on them raises `Unavailable`, and must be run again.
 
-An array that was made before the dataset was shared has no note, since its maker could not leave one. Nor has one whose note failed, or whose dataset lay beyond the listing, or that its group may write. The note is in one array of each owner, and goes with that array.
-It is left out with a warning. That is DS47, which is open. `chown` to the shared group mends it.
+## An array with no note
+
+One that was made before the dataset was shared has none, since its maker could not leave one. Nor has one whose note failed, or whose dataset lay beyond the listing, or that others may write.
+And a note goes with the array that holds it. Such an array was left out with a warning (DS47). Two changes narrowed that.
+
+- The note goes into up to 64 shared arrays of each owner, and not into one (`a_colleagues_array_stays_when_*`). That costs two calls for each, once.
+- The system's user database is asked who is in the group (`the_systems_database_tells_*`, `a_move_does_not_leave_*`). That needs no note. Such a user brings nobody else in, since they never said
+  that they add to the dataset. It costs one lookup for each owner who would be a stranger, and the client depends on `nix`.
+
+**What is left of DS47** is a colleague who has no note, and whom the reader's machine does not list in the group. The pool cannot mend that. It could record each maker's groups, but take a user who made
+an array while in the group, and made no call since. The pool sees the same calls whether or not they had left the group before the dataset was shared. In one case they are a colleague, and in the other a stranger
+who could never write it, and who [must have no say](bug-SEC6-strangers-arrays.md). `chown` to the shared group tells the two apart.

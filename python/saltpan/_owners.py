@@ -2,7 +2,7 @@
 
 An owner *trusts* the operators, whoever may write one of their arrays there, and the colleagues
 whose dataset they have added to, or who have added to theirs. Their own arrays record those under
-"joins". Trust passes on.
+"joins". Trust passes on, but not from a user whom only the system's database shows in a group.
 Only what is trusted already is asked, so nothing that a stranger says or sets can let them in.
 
 A user with arrays under the name takes those that they trust; the others are *strangers*. Any other
@@ -14,6 +14,7 @@ from __future__ import annotations
 import contextlib
 import json
 import os
+import pwd
 import warnings
 from collections.abc import Container, Sequence
 from itertools import accumulate
@@ -237,7 +238,17 @@ def _trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:
             unasked |= in_group[each.group] if each.mode >> 3 & WRITE else set()
             unasked |= by_owner.keys() if each.mode & WRITE else set()
         unasked -= trusted
-    return trusted
+    # These have not said that they add to the dataset, so an open array of theirs lets nobody in.
+    shared = {it.group for it in infos if it.owner in trusted and it.mode >> 3 & WRITE}
+    others = by_owner.keys() - trusted if shared else ()
+    return trusted | {uid for uid in others if shared & _listed_groups(uid)}
+
+
+def _listed_groups(uid: int) -> set[int]:
+    with contextlib.suppress(KeyError):
+        user = pwd.getpwuid(uid)
+        return set(os.getgrouplist(user.pw_name, user.pw_gid))
+    return set()
 
 
 def _joined(pool: Client, array: _native.ArrayInfo) -> set[int]:

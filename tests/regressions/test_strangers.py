@@ -5,6 +5,7 @@ import ctypes
 import hashlib
 import json
 import os
+import pwd
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -572,7 +573,6 @@ def test_a_colleagues_array_that_others_may_write_lets_none_of_them_in(be):
         assert "z" not in opened(pool)
 
 
-@pytest.mark.open_bug("DS47", strict=True)
 def test_a_colleagues_array_stays_when_the_variable_with_its_note_goes(be):
     share(be)
     with be(OWNER) as pool:
@@ -636,6 +636,47 @@ def test_an_array_that_a_colleagues_c_program_creates_is_a_variable(be, stand_in
         assert sorted(opened(pool)) == ["salt", "temp"]
         ignored = {saltpan.array.LAYOUT_KEY: None}
         assert repr(dict(pool.open("d/temp").attrs) | ignored) == repr(before | ignored)
+
+
+@pytest.fixture
+def listed():
+    """Two users whom the system's database knows, and a group that it gives only the first.
+
+    Their arrays do not show it, since `be` gives each user the group of their own number.
+    """
+    users = [it for it in pwd.getpwall() if it.pw_uid]
+    member = next(it for it in users if it.pw_gid not in (0, it.pw_uid))
+    groups = {it.pw_uid: [it.pw_uid, *os.getgrouplist(it.pw_name, it.pw_gid)] for it in users}
+    other = next(uid for uid in groups if member.pw_gid not in groups[uid])
+    return member.pw_uid, other, member.pw_gid
+
+
+@pytest.mark.parametrize("mode", [0o644, 0o664, 0o666])
+def test_the_systems_database_tells_a_colleague_from_a_stranger(be, listed, mode):
+    colleague, stranger, project = listed
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", pool=pool)
+    with be(colleague, also_in=[project]) as pool:
+        pool.create("d/salt", 2, dims=["depth"], mode=mode)
+    with be(stranger) as pool:
+        pool.create("d/z", 2, dims=["depth"], mode=mode)
+    with be(OWNER, also_in=[project]) as pool:
+        pool.chown("d/temp", group=project)
+        assert sorted(opened(pool)) == ["temp"]
+        pool.chmod("d/temp", 0o664)
+        assert sorted(opened(pool)) == ["salt", "temp"]
+
+
+def test_a_move_does_not_leave_a_listed_colleagues_array_behind(be, listed):
+    colleague, _, project = listed
+    with be(colleague, also_in=[project]) as pool:
+        pool.create("d/salt", 2, dims=["depth"])
+    with be(OWNER, also_in=[project]) as pool:
+        pool.create("d/temp", 2, dims=["depth"], mode=0o664)
+        pool.chown("d/temp", group=project)
+        with pytest.raises(saltpan.PermissionDenied):
+            pool.move("d", "e")
+        assert sorted(opened(pool)) == ["salt", "temp"]
 
 
 @pytest.mark.open_bug("DS47", strict=True)

@@ -4,8 +4,10 @@
 //! a dataset. So they first note their uid in a shared array, as only a user who may write it can.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::CString;
 use std::sync::Mutex;
 
+use nix::unistd;
 use rustix::process::{getegid, geteuid, getgroups};
 use saltpan_proto::AttrsEdit;
 use serde_json::value::RawValue;
@@ -15,6 +17,8 @@ use crate::{ArrayInfo, CatalogChange, Error, Expected, Pool, Result, Revision};
 const LAYOUT_KEY: &str = "_SALTPAN";
 const PLAIN_LAYOUT: &str = r#"{"format": 1, "group": "", "groups": {}}"#;
 const ATTEMPTS: usize = 8;
+/// For each owner, whose arrays could otherwise hold the caller up for minutes.
+const MOST_NOTES: usize = 64;
 const MOST_PREFIXES: usize = 4096;
 
 /// The array last made under each prefix. It only saves a listing, so nobody waits for its lock.
@@ -59,9 +63,12 @@ impl Pool {
             let is_beside = prefix_of(&it.spec.name) == Some(prefix);
             is_beside && it.access.mode & 0o020 != 0 && groups.contains(&it.access.group)
         };
-        let of_owners: BTreeMap<_, _> =
-            listed.iter().filter(is_shared).map(|it| (it.access.owner, it)).collect();
-        of_owners.values().for_each(|array| self.join(array, uid));
+        let mut of_owners: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for array in listed.iter().filter(is_shared) {
+            of_owners.entry(array.access.owner).or_default().push(array);
+        }
+        let noted = of_owners.values().flat_map(|arrays| arrays.iter().take(MOST_NOTES));
+        noted.for_each(|array| self.join(array, uid));
         Ok(())
     }
 
@@ -95,6 +102,13 @@ impl Pool {
         let expected = vec![Expected::named(listed)];
         self.change(Revision { expected, attrs, ..Revision::default() }.into())
     }
+}
+
+/// The groups that the system's database gives a user. None, if it does not know them.
+pub(crate) fn listed_groups(uid: u32) -> Vec<u32> {
+    let Ok(Some(user)) = unistd::User::from_uid(uid.into()) else { return Vec::new() };
+    let name = CString::new(user.name).unwrap_or_default();
+    unistd::getgrouplist(&name, user.gid).into_iter().flatten().map(u32::from).collect()
 }
 
 fn prefix_of(name: &str) -> Option<&str> {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::status::{LockCursor, LockStatus};
 
-use crate::colleagues::LastMade;
+use crate::colleagues::{LastMade, listed_groups};
 use crate::fork::ProcessOwned;
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
@@ -364,9 +364,11 @@ pub fn default_mode() -> u16 {
 
 /// Whether `other` is surely no part of the dataset that `own` are in: see python/saltpan/_owners.py.
 fn is_stranger(other: &ArrayInfo, own: &[ArrayInfo]) -> bool {
+    let listed = listed_groups(other.access.owner);
     let is_shared = |it: &ArrayInfo| {
         let write_bit = if it.access.group == other.access.group { 0o020 } else { 0o002 };
-        it.access.mode & write_bit != 0 || joins(it, other.access.owner)
+        let is_listed = it.access.mode & 0o020 != 0 && listed.contains(&it.access.group);
+        it.access.mode & write_bit != 0 || is_listed || joins(it, other.access.owner)
     };
     other.access.owner != 0 && !own.iter().any(is_shared)
 }
