@@ -118,13 +118,13 @@ def test_a_wait_by_an_address_from_before_connecting_loses_no_message(stand_ins,
     assert "wrong" not in job.stdout
 
 
-def run_with_fixed_code(stand_ins, dir, *args, code=_EARLY_WAIT, **options):
+def run_with_fixed_code(stand_ins, dir, *args, code=_EARLY_WAIT, library=MPICH, **options):
     """The process may make no memory executable, so MPI's functions stay as they are."""
     forbid = """
 if ctypes.CDLL(None).prctl(65, *map(ctypes.c_long, (1, 0, 0, 0))):  # PR_SET_MDWE
     sys.exit("old kernel")
 """
-    job = run(MPICH, stand_ins, dir, forbid + code, *args, **options)
+    job = run(library, stand_ins, dir, forbid + code, *args, **options)
     if "old kernel" in job.stdout:
         pytest.skip("this needs Linux 6.3")
     return job
@@ -207,7 +207,6 @@ def test_a_column_beyond_memory_is_received_where_code_is_fixed(stand_ins, publi
 
 
 @pytest.mark.usefixtures("all_spilled")
-@pytest.mark.open_bug("CL27")
 def test_a_column_beyond_memory_is_received_by_single_copy_where_code_is_fixed(
     stand_ins, public_dir
 ):
@@ -216,6 +215,60 @@ def test_a_column_beyond_memory_is_received_by_single_copy_where_code_is_fixed(
         "call(wait, MPI._addressof(request), MPI._addressof(status))", "request.Wait()"
     )
     assert reports(run_with_fixed_code(stand_ins, public_dir, code=code)) == ["right"] * 3
+
+
+_UNPINNED = """
+from mpi4py import MPI
+mpi, world, Request = ctypes.CDLL(os.environ["MPI4PY_LIBMPI"]), MPI.COMM_WORLD, MPI.Request
+early = {name: by_address(mpi["MPI_" + name]) for name in ("Test", "Request_free")}
+pool = saltpan.connect(os.environ["SALTPAN_POOL"], node=rank)
+x, small = np.zeros((100, COUNT), "i8"), np.zeros(1, "i8")
+column = [x, 1, MPI.LONG.Create_vector(2, 10000, 99 * COUNT).Commit()]
+left, right = (rank - 1) % 3, (rank + 1) % 3
+def wait_for_any(requests):
+    while Request.Waitany(requests) != MPI.UNDEFINED:
+        pass
+def look(requests):
+    while not requests[1].Get_status():
+        pass
+def exchange(request, complete):
+    x[::99, :10000] = 0
+    requests = [world.Irecv(small, left, 1), request()]
+    world.Send(np.ones(1, "i8"), right, 1)
+    world.Send(np.full(20000, rank + 1), right)
+    complete(requests)
+    report(np.broadcast_to(x[::99, :10000], (11, 2, 10000)))
+    Request.Waitall(requests)
+    assert not requests[0] and bool(requests[1]) == (requests[1] is kept)
+kept = world.Recv_init(column, left, 0)
+if name := sys.argv[1]:
+    flag, status, request = ctypes.c_int(), MPI.Status(), world.Irecv(column, left)
+    call(early[name], MPI._addressof(request), ctypes.addressof(flag), MPI._addressof(status))
+    sys.exit("wrong")
+for complete in Request.Waitall, wait_for_any, look:
+    exchange(lambda: world.Irecv(column, left, 0), complete)
+exchange(lambda: kept.Start() or kept, Request.Waitall)
+kept.Free()
+(unmet := world.Irecv(column, left, 2)).Cancel()
+unmet.Wait(status := MPI.Status())
+assert status.Is_cancelled() and not (unmet or kept)
+"""
+
+
+@pytest.mark.usefixtures("all_spilled")
+@pytest.mark.parametrize("early", ["", "Test", "Request_free"])
+@pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)
+def test_a_request_beyond_memory_is_right_or_stops_where_code_is_fixed(
+    library, stand_ins, public_dir, early
+):
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    job = run_with_fixed_code(stand_ins, public_dir, early, code=_UNPINNED, library=library)
+    if early:
+        assert "connect first" in job.stdout
+        assert "wrong" not in job.stdout
+    else:
+        assert (job.returncode, reports(job)) == (0, ["right"] * 12)
 
 
 # Only the calls that are given a buffer are looked up after the program has connected.

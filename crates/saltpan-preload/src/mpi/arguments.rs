@@ -64,11 +64,15 @@ impl Arguments {
 
     /// Stores a handle, or a pointer, where an argument points.
     pub fn store(&self, at: usize, value: usize, is_long: bool) {
+        self.store_entry(at, 0, value, is_long);
+    }
+
+    pub fn store_entry(&self, at: usize, nth: usize, value: usize, is_long: bool) {
         // SAFETY: see the type.
         unsafe {
             match is_long {
-                true => (self.0[at] as *mut usize).write(value),
-                false => (self.0[at] as *mut u32).write(value as u32),
+                true => (self.0[at] as *mut usize).add(nth).write(value),
+                false => (self.0[at] as *mut u32).add(nth).write(value as u32),
             }
         }
     }

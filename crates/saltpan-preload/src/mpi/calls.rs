@@ -176,6 +176,7 @@ calls! {
     Waitany Testany Request_get_status_any => Complete(Requests::List, Report::Index);
     Waitsome Testsome Request_get_status_some => Complete(Requests::List, Report::Indices);
     Request_free => FreeRequest;
+    Cancel => Cancel;
     Pready => Ready;
     Pready_range => ReadyRange;
     Pready_list => ReadyList;

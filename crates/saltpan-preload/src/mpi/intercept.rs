@@ -13,7 +13,8 @@ use super::lending::lend;
 use super::library::{self, Words, is_complete};
 use super::mirror::{Mirror, hull};
 use super::pending::{self, Key, Operation};
-use super::signature::{Action, Report, Requests, Shape, Signature};
+use super::proxies;
+use super::signature::{Action, Buffer, Report, Requests, Shape, Signature};
 use super::windows::{self, Exposed};
 use crate::next::Next;
 use crate::spans;
@@ -46,7 +47,10 @@ impl Call {
                 let derive = || Signature::derive(self.next.name(), parameters);
                 self.transfer(arguments, self.signature.get_or_init(derive))
             }
-            _ => self.manage(arguments),
+            action => match action.requests().filter(|_| proxies::were_ever_made()) {
+                Some(place) => proxies::replacing(arguments, place, |it| self.manage(it)),
+                None => self.manage(arguments),
+            },
         }
     }
 
@@ -93,11 +97,15 @@ impl Call {
         let outlives_call =
             signature.request.or(signature.split_file).is_some() || signature.window.is_some();
         let may_be_bypassed = outlives_call && !super::entries::divert();
-        let (lent, in_views): (Vec<_>, Vec<_>) = in_views.into_iter().partition(|(buffer, _)| {
-            may_be_bypassed && (buffer.is_received || signature.is_persistent)
+        let may_have_proxy = signature.request.is_some() && signature.window.is_none();
+        let is_due_later =
+            |buffer: &Buffer| may_be_bypassed && (buffer.is_received || signature.is_persistent);
+        let mut loans = Vec::new();
+        in_views.retain(|(buffer, parts)| {
+            let lend = || lend(self.next.name(), parts, buffer.is_received, may_have_proxy);
+            is_due_later(buffer).then(lend).flatten().map(|loan| loans.push(loan)).is_none()
         });
-        let loans =
-            lent.iter().map(|(it, parts)| lend(self.next.name(), parts, it.is_received)).collect();
+        let needs_proxy = in_views.iter().any(|(buffer, _)| is_due_later(buffer));
         let replace = |(buffer, parts)| {
             Mirror::replace(&mut arguments, signature, buffer, parts, outlives_call)
         };
@@ -122,6 +130,10 @@ impl Call {
             }),
         ];
         keys.into_iter().flatten().for_each(|key| pending::insert(key, operation.clone()));
+        if let Some(at) = signature.request.filter(|_| needs_proxy) {
+            let proxy = proxies::make(arguments.listed_handle(at, 0));
+            arguments.store(at, proxy, !abi().has_int_handles);
+        }
         result
     }
 
@@ -183,7 +195,7 @@ impl Call {
                     });
                 }
             }),
-            Action::Transfer(_) | Action::Initialize => self.forward(&arguments),
+            Action::Transfer(_) | Action::Initialize | Action::Cancel => self.forward(&arguments),
         }
     }
 

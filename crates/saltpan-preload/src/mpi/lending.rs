@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::arguments::Part;
 use super::mirror::hull;
-use super::windows::has_remote_access;
+use super::windows::{has_remote_access, only_this_process_touches_buffers};
 use crate::client::{self, Pin};
 use crate::spans;
 use crate::support::die;
@@ -26,13 +26,17 @@ impl Loan {
     }
 }
 
-/// Keeps a buffer in memory for the call of this name. If there is no room, it is left to page faults,
-/// provided that whatever cannot wait for those fails loudly.
-pub fn lend(name: &str, parts: &[Part], is_received: bool) -> Loan {
+/// Keeps a buffer in memory for the call of this name. If there is no room, it is left to page faults
+/// where MPI is sure to wait for those. Elsewhere it is not lent if the call `may_have_proxy`, and
+/// otherwise only if whatever cannot wait fails loudly.
+pub fn lend(name: &str, parts: &[Part], is_received: bool, may_have_proxy: bool) -> Option<Loan> {
     let bounds = hull(parts.iter().map(Part::bounds));
     // Programs often give a receive a count that runs past the end of an array.
     let end = spans::end_of(bounds.start).map_or(bounds.end, |end| end.min(bounds.end));
     let pin = client::pin(bounds.start..end);
+    if pin.is_none() && may_have_proxy && !only_this_process_touches_buffers() {
+        return None;
+    }
     // A read that meets a missing page looks like the end of the file.
     let may_fall_short = name.contains("_File_") && !client::is_preloaded();
     if pin.is_none() && (has_remote_access() || may_fall_short) {
@@ -43,5 +47,5 @@ pub fn lend(name: &str, parts: &[Part], is_received: bool) -> Loan {
             end - bounds.start
         ));
     }
-    Loan { addresses: bounds.start..end, is_received, is_under_way: true, _pin: pin }
+    Some(Loan { addresses: bounds.start..end, is_received, is_under_way: true, _pin: pin })
 }

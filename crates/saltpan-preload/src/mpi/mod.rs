@@ -17,6 +17,7 @@ mod library;
 mod mirror;
 mod pending;
 mod prologue;
+mod proxies;
 mod signature;
 mod windows;
 

@@ -12,6 +12,7 @@ pub enum Action {
     Start(Requests),
     Complete(Requests, Report),
     FreeRequest,
+    Cancel,
     Ready,
     ReadyRange,
     ReadyList,
@@ -31,6 +32,22 @@ pub enum Action {
         at: usize,
     },
     FlushTarget,
+}
+
+impl Action {
+    /// How it is given requests, and where.
+    pub fn requests(self) -> Option<(Requests, usize)> {
+        match self {
+            Self::Start(given) | Self::Complete(given, _) => {
+                Some((given, usize::from(given == Requests::List)))
+            }
+            Self::FreeRequest | Self::Cancel => Some((Requests::One, 0)),
+            Self::Arrived => Some((Requests::ByValue, 0)),
+            Self::Ready => Some((Requests::ByValue, 1)),
+            Self::ReadyRange | Self::ReadyList => Some((Requests::ByValue, 2)),
+            _ => None,
+        }
+    }
 }
 
 /// How a call's first arguments give its requests.

@@ -46,7 +46,7 @@ impl Exposed {
 }
 
 /// Whether MPI uses only loads, stores and system calls that this library sees.
-fn only_this_process_touches_buffers() -> bool {
+pub fn only_this_process_touches_buffers() -> bool {
     let is_in_force = |(name, value)| std::env::var_os(name).is_some_and(|it| it == value);
     client::is_preloaded() && MPI_SETTINGS.into_iter().all(is_in_force) && !has_remote_access()
 }
