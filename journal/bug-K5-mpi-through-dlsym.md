@@ -19,6 +19,9 @@ The first form of this fix brought two bugs of its own:
   With a bare address and a spilled array, or before the commit, the old bytes could still be read. That was [CL18](bug-CL18-early-addresses.md).
 - A program at a fixed address that takes the address of `dlsym` has a stub for it, which led our own back to itself. Its references are left alone.
 
+A later gap: a library that was opened with `RTLD_DEEPBIND`, and brought MPI along, was bound to MPI itself, and lost its halos in silence, even under `saltpan exec`.
+The stub now also notices a lookup in a library that needs MPI, and references that are bound to MPI itself are always repointed. Until MPI is loaded, each `dlsym` on a handle costs a second one.
+
 **Tests.** `test_mpi_called_through_ctypes_is_right_or_stops`, `tests/regressions/test_mpi_lookups.py`, the `ctypes` cases of `test_exchanges`,
 and `test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym`.
 

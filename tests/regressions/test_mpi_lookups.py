@@ -340,3 +340,31 @@ report(array)
 """
     job = run(library, stand_ins, public_dir, code)
     assert (job.returncode, job.stdout) == (0, "right\n" * 3)
+
+
+_PLUGIN = """
+#include <mpi.h>
+int exchange(long *from, long *to, int count) {
+    MPI_Comm ring;
+    MPI_Init(0, 0);
+    MPI_Cart_create(MPI_COMM_WORLD, 1, (int[]){3}, (int[]){1}, 0, &ring);
+    MPI_Neighbor_alltoall(from, count, MPI_LONG, to, count, MPI_LONG, ring);
+    return MPI_Finalize();
+}
+"""
+
+
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
+def test_a_library_that_binds_deeply_may_bring_mpi_along(stand_ins, public_dir, preload):
+    """The loader prefers its own MPI to the wrappers."""
+    command = [MPICH.cc, "-shared", "-fPIC", "-xc", "/dev/stdin", "-o", public_dir / "plugin.so"]
+    subprocess.run(command, input=_PLUGIN, text=True, check=True)
+    code = """
+array = connect()
+with array.update() as x:
+    plugin = ctypes.CDLL("./plugin.so", os.RTLD_DEEPBIND)
+    call(plugin.exchange, x[2].ctypes.data, x[10].ctypes.data, COUNT)
+report(array)
+"""
+    job = run(MPICH, stand_ins, public_dir, code, preload=preload)
+    assert (job.returncode, job.stdout) == (0, "right\n" * 3)

@@ -1036,6 +1036,41 @@ def test_a_call_that_fails_at_exit_returns_its_status(run_c, failed_before):
     assert run_c(source, failed_before) == "1"
 
 
+@pytest.mark.parametrize("call", ["read", "fread", "aio_read"])
+def test_the_last_read_of_a_file_may_ask_for_more_than_the_view_has_room_for(
+    run_c, pool, public_dir, call
+):
+    """The file has no more. The read went straight to the kernel, and failed at a missing page."""
+    array = pool.create("a", 40 * MIB, "u1", mode=0o666)
+    (public_dir / "input").write_bytes(noise(1, 40 * MIB))
+    (public_dir / "input").chmod(0o644)
+    source = r"""
+        static long take(const char *call, FILE *file, char *to, long at, long len) {
+            if (!strcmp(call, "read")) return read(fileno(file), to + at, len);
+            if (!strcmp(call, "fread")) return fread(to + at, 1, len, file);
+            struct aiocb request = {fileno(file), 0, 0, to + at, len, .aio_offset = at};
+            aio_read(&request);
+            while (aio_error(&request) == EINPROGRESS) usleep(1000);
+            return aio_return(&request);
+        }
+        int main(int count, char **arguments) {
+            connect_without_privilege();
+            saltpan_array *array;
+            saltpan_txn *txn;
+            void *data;
+            CHECK(saltpan_open(pool, "a", &array));
+            saltpan_range range = saltpan_write(array, 0, SALTPAN_END);
+            CHECK(saltpan_begin(pool, &range, 1, NULL, &txn));
+            CHECK(saltpan_view(txn, 0, &data, NULL));
+            FILE *file = fopen(arguments[1], "r");
+            for (long at = 0, got; (got = take(arguments[2], file, data, at, 24 << 20)) > 0;) at += got;
+            CHECK(saltpan_end(txn));
+        }
+    """
+    run_c(source, public_dir / "input", call)
+    assert np.array_equal(array[:], noise(1, 40 * MIB))
+
+
 def test_an_append_that_names_some_columns_is_turned_down(run_c, pool):
     """Its view would have them all, so the program's packed values would land in other places."""
     pool.create("a", (0, 4), "f8", mode=0o666)

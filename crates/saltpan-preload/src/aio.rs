@@ -141,7 +141,7 @@ unsafe fn error_of<'a>(request: *mut Request) -> &'a AtomicI32 {
 
 unsafe fn is_in_view(request: *mut Request) -> bool {
     // SAFETY: the request is valid, or null.
-    !request.is_null() && unsafe { spans::contain((*request).buffer.cast(), (*request).len) }
+    !request.is_null() && unsafe { spans::hold_buffer((*request).buffer.cast(), (*request).len) }
 }
 
 unsafe fn is_substituted(request: *mut Request) -> bool {

@@ -20,7 +20,7 @@ pub const MAX_TRANSFER_BYTES: usize = 0x7FFF_F000;
 
 /// Whether the kernel would be unable to reach some of these parts.
 pub fn is_needed(parts: &[iovec]) -> bool {
-    parts.iter().any(|part| spans::contain(part.iov_base, part.iov_len))
+    parts.iter().any(|part| spans::hold_buffer(part.iov_base, part.iov_len))
 }
 
 /// Gives the bytes of `parts` to `write` in pieces, each with how many came before it, until one is

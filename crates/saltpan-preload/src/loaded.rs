@@ -36,6 +36,12 @@ struct Relocation {
     addend: isize,
 }
 
+/// An object's reference to a symbol.
+pub struct Reference {
+    pub is_weak: bool,
+    pub bound_to: usize,
+}
+
 /// A library or the program. It stays loaded for as long as this lives.
 pub struct Object {
     handle: *mut c_void,
@@ -186,7 +192,7 @@ impl Object {
         }))
     }
 
-    fn rebind(&self, target: &impl Fn(&CStr, bool) -> Option<usize>) -> Option<()> {
+    fn rebind(&self, target: &impl Fn(&CStr, Reference) -> Option<usize>) -> Option<()> {
         let address = |tag| self.table(tag);
         let (symbols, names) = (address(DT_SYMTAB)?, address(DT_STRTAB)?);
         for (table, bytes) in [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)] {
@@ -200,8 +206,11 @@ impl Object {
                 {
                     let symbol = &*(symbols as *const Elf64_Sym).add(relocation.symbol as usize);
                     let name = CStr::from_ptr((names + symbol.st_name as usize) as *const _);
-                    if let Some(value) = target(name, symbol.st_info >> 4 == STB_WEAK) {
-                        self.patch(self.base + relocation.offset, value);
+                    let slot = self.base + relocation.offset;
+                    let is_weak = symbol.st_info >> 4 == STB_WEAK;
+                    let bound_to = (slot as *const usize).read_unaligned();
+                    if let Some(value) = target(name, Reference { is_weak, bound_to }) {
+                        self.patch(slot, value);
                     }
                 }
             }
@@ -262,8 +271,11 @@ pub fn own(name: &CStr) -> Option<usize> {
     Some(address as usize).filter(|&it| it != 0)
 }
 
-/// Points each reference that a `chosen` object makes at `target(name, is_weak)`, if that is something.
-pub fn rebind(chosen: impl Fn(&Object) -> bool, target: impl Fn(&CStr, bool) -> Option<usize>) {
+/// Points each reference that a `chosen` object makes at `target(name, reference)`, if that is something.
+pub fn rebind(
+    chosen: impl Fn(&Object) -> bool,
+    target: impl Fn(&CStr, Reference) -> Option<usize>,
+) {
     objects().iter().filter(|it| !it.is_own() && chosen(it)).for_each(|it| _ = it.rebind(&target));
 }
 

@@ -72,6 +72,13 @@ pub fn contain(bytes: *const c_void, len: usize) -> bool {
         && used().iter().any(holds)
 }
 
+/// Whether a buffer, which has some bytes, starts in a span. The last read of a file is often given a
+/// count that runs past the end of its array.
+#[inline]
+pub fn hold_buffer(start: *const c_void, len: usize) -> bool {
+    contain(start, len.min(1))
+}
+
 /// Whether some of these addresses lie in a span.
 pub fn overlap(addresses: &std::ops::Range<usize>) -> bool {
     let overlaps = |span: &Span| {

@@ -2,7 +2,8 @@
 //!
 //! References that are bound already are pointed at the wrappers. So are the entries in MPI's own
 //! table of symbols, by which later libraries are bound and `dlsym` answers. If MPI itself is loaded
-//! later, that is noticed when `dlsym` is first asked for one of its calls.
+//! later, that is noticed when `dlsym` is first asked for one of its calls, or looks in a library
+//! that needs it.
 
 use std::ffi::{CStr, c_char, c_ulong, c_void};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -47,20 +48,26 @@ fn wrapper_of(name: &CStr) -> Option<usize> {
 }
 
 /// `None` leaves a reference as it is.
-fn binding_of(name: &CStr, is_weak: bool) -> Option<usize> {
+fn binding_of(name: &CStr, reference: loaded::Reference) -> Option<usize> {
     let wrapper = wrapper_of(name)?;
-    if is_weak && loaded::find(name).is_none() {
+    if reference.is_weak && loaded::find(name).is_none() {
         // This is how mpi4py asks whether the library has a call.
         return Some(0);
     }
-    // With no `LD_PRELOAD`, a library may have been bound to MPI itself.
-    (!client::is_preloaded()).then_some(wrapper)
+    // With no `LD_PRELOAD`, or with `RTLD_DEEPBIND`, a library may have been bound to MPI itself.
+    let function = next::behind_wrapper(wrapper as *mut c_void) as usize;
+    (!client::is_preloaded() || reference.bound_to == function).then_some(wrapper)
 }
 
-unsafe extern "C" fn before_dlsym(_: *mut c_void, name: *const c_char) {
+unsafe extern "C" fn before_dlsym(library: *mut c_void, name: *const c_char) {
     // SAFETY: the program has given `dlsym` this name.
     let name = if name.is_null() { c"" } else { unsafe { CStr::from_ptr(name) } };
-    if is_mpi(name) || CALLERS_BY_NAME.contains(&name) {
+    // SAFETY: it has given this handle too. Its own call clears the error of one that finds nothing.
+    let needs_mpi = || unsafe {
+        ![libc::RTLD_DEFAULT, libc::RTLD_NEXT].contains(&library)
+            && !libc::dlsym(library, c"PMPI_Comm_rank".as_ptr()).is_null()
+    };
+    if is_mpi(name) || CALLERS_BY_NAME.contains(&name) || needs_mpi() {
         rebind();
     }
 }
