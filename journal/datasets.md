@@ -39,3 +39,21 @@ nine times. The test is `test_a_dataset_larger_than_memory_goes_in_and_out_withi
 
 Also found by the tests: `timeout=0` never got even a free lock, because it timed the round trip to the directory. The timeout
 now limits the wait in the queue, and any begin gets 2 s to reach the directory.
+
+## Doubts that were settled
+
+| Doubt | Verdict |
+|---|---|
+| `open_groups` takes two groups' variables for one | Real: [DS29](bug-DS29-groups-taken-for-one.md) |
+| `restore /d --to e` garbles names | Real: [DS30](bug-DS30-restore-garbles-names.md) |
+| A variable that is moved in brings its global attributes | Real: [DS37](bug-DS37-a-moved-variable-brought-its-attributes.md) |
+| A template of an imported variable reads as values | Real: [DS25](bug-DS25-template-reads-as-zero.md) |
+| A Zarr export onto a full disk leaves its folder | Real: [DS26](bug-DS26-zarr-export-on-a-full-disk.md) |
+| A delayed region that is computed again reverts commits | Real: [DS33](bug-DS33-delayed-write-computed-again.md) |
+| A kill between an export's renames hides the old store | Real: [DS27](bug-DS27-export-killed-between-renames.md) |
+| Restores, `truncate`, `chmod` and `chown` check, and then act by name | Real: [DS34](bug-DS34-checked-and-then-by-name.md) |
+| A vast unwritten array stops `backup /` | Real: [SEC12](bug-SEC12-backup-of-all.md) |
+| `up` deletes things beside a file called `founding` | Real: [DS28](bug-DS28-a-file-called-founding.md) |
+| Datasets beyond memory | Sound in one run: 640 MiB on a node of 256 MiB was written, appended to along either axis, overwritten by region, backed up, restored, split and imported again, with every value right. |
+| A failed call leaves half an export or a backup | Sound in one run: with each call to the pool failed in turn, the folder was as before. |
+| `demo` | Sound: `test_campaign.py::test_the_demo` runs it. |

@@ -1,7 +1,6 @@
 """Opening an array to others shows them its present bytes, and none that were private."""
 
 import contextlib
-import gc
 import os
 
 import pytest
@@ -140,11 +139,16 @@ def test_an_owner_purges_an_array_from_the_snapshots_of_others(stand_ins, pool, 
     assert owner("pool.open_snapshot('mine')['d/a'][0]") == "7"
 
 
-def test_the_command_purges_and_the_flash_is_freed(stand_ins, pool, as_user):
-    gc.collect()  # Datasets that earlier tests have dropped keep extents of the same pool.
+def test_the_command_purges_and_the_flash_is_freed(start_pool, second_user):
+    """In a shared pool, what earlier tests still pin would keep extents, or another deleted "a"."""
+    stand_ins = start_pool(3)
+    pool = stand_ins.connect()
     array = pool.create("a", 4 * MIB, "u1", mode=0o644)
     array[:] = noise(1, 4 * MIB)
-    as_user()("pool.create_snapshot('theirs', 'a')")
+    other = stand_ins.start(
+        1, "pool.create_snapshot('theirs', 'a'); print(); input()", uid=second_user
+    )
+    other.hear()
     pool.delete("a")
     assert stand_ins.status()["extents"] > 0
     stand_ins.command("purge", "a")

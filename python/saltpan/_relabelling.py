@@ -10,14 +10,12 @@ import numpy as np
 from saltpan import _memory, _owners
 from saltpan._dataset import resolve
 from saltpan._indexing import slabs
-from saltpan.array import Array
+from saltpan.array import DIMENSIONS_KEY, Array
 from saltpan.errors import NotFound, PermissionDenied, RangeLost
 from saltpan.pool import Pool
 
 _MEANING = ("units", "calendar", "scale_factor", "add_offset")
 _COORDINATES = re.compile(r'"coordinates": ("(?:[^"\\]|\\.)*")')
-_MOST_LABEL_BYTES = 32 << 40
-"""A view of so many still fits in a program's addresses, and its zeros take no time."""
 
 
 def write_zeros(infos: Sequence[Any], copies: Sequence[Array]) -> None:
@@ -25,10 +23,11 @@ def write_zeros(infos: Sequence[Any], copies: Sequence[Array]) -> None:
     texts = {text for info in infos for text in _COORDINATES.findall(info.attrs)}
     listed = {name.rpartition("/")[2] for text in texts for name in _words(text)}
     for info, copy in zip(infos, copies, strict=True):
-        is_label = info.name.rpartition("/")[2] in listed and copy.dtype.kind in "iuf"
-        if is_label and not any(info.fill) and 0 < copy.nbytes <= _MOST_LABEL_BYTES:
-            with copy.write():
-                pass
+        name = info.name.rpartition("/")[2]
+        is_label = name in listed or json.dumps({DIMENSIONS_KEY: [name]})[1:-1] in info.attrs
+        if is_label and copy.dtype.kind in "iuf" and not any(info.fill) and copy.size:
+            with copy.write().copying() as writer:
+                writer._opened().native.clear(0)
 
 
 def _words(text: str) -> list[str]:

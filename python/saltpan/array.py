@@ -9,7 +9,7 @@ import operator
 import os
 import pwd
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, datetime
 from numbers import Number
 from types import SimpleNamespace
@@ -372,9 +372,12 @@ class Array:
         declared = Range(self, intent, parsed, sweeps=sweeps, random=pattern == "random")
         return Transaction(self._client, [declared], timeout, single=True)
 
-    def _assign(self, write: Transaction[Any], values: Any) -> None:
+    def _assign(
+        self, write: Transaction[Any], values: Any, once_locked: Callable[[], object] = lambda: None
+    ) -> None:
         source = values if isinstance(values, np.ndarray) else np.asarray(values, self.dtype)
         with moving_off_a_dead_node(self._client), write.copying() as transaction:
+            once_locked()
             source = _broadcast(source, transaction.shapes[0])
             if source.dtype == self.dtype and source.flags.c_contiguous:
                 transaction.write_from(source)

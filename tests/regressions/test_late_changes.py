@@ -38,14 +38,16 @@ def before_the_next_change(pool, monkeypatch, action):
 
 
 @pytest.mark.parametrize("kind", ["region", "new variable"])
-def test_a_delayed_write_does_not_land_on_other_times(pool, kind):
+@pytest.mark.parametrize(("time", "why"), [(9, "other labels"), (2, "shortened")])
+def test_a_delayed_write_does_not_land_on_other_times(pool, kind, time, why):
+    """If the new row has the old time, only the truncation tells."""
     if kind == "region":
         write_dataset(days([1, 2], 0), "d", pool=pool)
     given, how = (days([2], 5), {"region": "auto"}) if kind == "region" else (days([1, 2], 5), {})
     later = write_dataset(given.chunk(), "d", compute=False, pool=pool, **how)
     housekeeping.truncate(pool, "d", 1, along="time")
-    write_dataset(days([9], 9), "d", append_dim="time", pool=pool)
-    with pytest.raises(saltpan.Error, match="shortened meanwhile"):
+    write_dataset(days([time], 9), "d", append_dim="time", pool=pool)
+    with pytest.raises(saltpan.Error, match=f"{why} meanwhile"):
         later.compute()
     assert values(pool)[1] == 9
 

@@ -24,13 +24,13 @@ import saltpan
 from saltpan import _staging, housekeeping
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer import import_dataset, import_files
-from saltpan.xarray import write_dataset
+from saltpan.xarray import write_dataset, write_datatree
 
 pytestmark = pytest.mark.timeout(600)
 
 CHANGES = ("create", "change", "move_arrays", "commit")
 CALLS = (*CHANGES, "open", "list", "stamp", "open_snapshot", "batch", "begin", "read_into")
-CALLS += ("write_from", "list_staged")
+CALLS += ("write_from", "list_staged", "wait_for_change", "is_written")
 
 
 def steps(start, stop, dims=("time", "x"), **attrs):
@@ -43,6 +43,8 @@ def steps(start, stop, dims=("time", "x"), **attrs):
 OLD, ACROSS = steps(0, 3, history="old"), steps(0, 3, ("x", "time"), history="old")
 MORE = steps(3, 5, history="new").assign(mask=("x", [1, 0]))
 REGION = {"time": slice(1, 3)}
+LABELLED = OLD.assign_coords(x=[10, 20], lead=("time", [1, 2, 3]))
+TREE = xr.DataTree.from_dict({"/": MORE, "/g": xr.Dataset({"w": ("y", [1])}, attrs={"a": 1})})
 
 
 def writing(dataset, **how):
@@ -57,6 +59,15 @@ def restoring_snapshot(pool, name, _):
     housekeeping.restore_snapshot(pool, "more", "more", to=f"{name}/copy")
 
 
+def restoring_in_place(pool, name, _):
+    housekeeping.restore_snapshot(pool, f"{name}-earlier")
+
+
+def snapshot_and_truncate(pool, name):
+    pool.create_snapshot(f"{name}-earlier", name)
+    housekeeping.truncate(pool, name, 2, along="time")
+
+
 def restoring_backup(pool, name, files):
     housekeeping.restore_backup(pool, files.backup, "more", to=name, overwrite=True)
 
@@ -69,6 +80,7 @@ class Operation:
     is_delayed: bool = False
     resumes: bool = False
     """Whether it is simply run again after any error."""
+    prepare: Callable[..., object] = lambda *_: None
 
 
 APPEND = {"append_dim": "time"}
@@ -87,6 +99,20 @@ OPERATIONS = {
     "delayed append": Operation(
         writing(steps(3, 5).chunk(), compute=False, **APPEND), OLD, is_delayed=True
     ),
+    "region chunks": Operation(writing(steps(7, 9).chunk(), region=REGION), OLD),
+    "region labels": Operation(
+        writing(-LABELLED.isel(REGION).drop_vars("x"), region=REGION), LABELLED
+    ),
+    "relabel": Operation(
+        writing(-LABELLED.assign_coords(x=[1, 2]), mode="r+"), LABELLED, keeps_writes=False
+    ),
+    "append template": Operation(writing(MORE.chunk(), template=True, **APPEND), OLD),
+    "group": Operation(writing(MORE, group="g"), OLD),
+    "tree": Operation(
+        lambda pool, name, _: write_datatree(TREE, name, mode="w", pool=pool),
+        OLD,
+        keeps_writes=False,
+    ),
     "import": Operation(lambda pool, name, files: import_dataset(pool, files.more, name)),
     "join": Operation(importing()),
     "import append": Operation(importing(append=True), OLD, resumes=True),
@@ -94,6 +120,9 @@ OPERATIONS = {
         importing(append=True, recode=["v"]), OLD.astype("f4"), resumes=True
     ),
     "restore snapshot": Operation(restoring_snapshot, OLD),
+    "restore in place": Operation(
+        restoring_in_place, LABELLED, keeps_writes=False, prepare=snapshot_and_truncate
+    ),
     "restore backup": Operation(restoring_backup, OLD, keeps_writes=False),
     "truncate": Operation(
         lambda pool, name, _: housekeeping.truncate(pool, name, 1, along="time"), OLD
@@ -183,7 +212,7 @@ def state_of(pool, name):
         state[path.removeprefix(name)] = (
             values.tolist(),
             str(array.dtype),
-            array._describe().attrs.replace(f'"home": "{name}"', "its own home"),
+            array._describe().attrs.replace(f'"home": "{name}', "its own home"),
         )
     return json.dumps(state)
 
@@ -198,6 +227,7 @@ class Trial:
         self.name, self._confirmed, self._seen = f"d{next(self._numbers)}", 0, set()
         if operation.old is not None:
             write_dataset(operation.old, self.name, pool=other)
+        operation.prepare(other, self.name)
         self.old = state_of(other, self.name)
         self._run = partial(operation.run, pool, self.name, files)
         if operation.is_delayed:

@@ -173,6 +173,13 @@ def test_a_programs_own_append_does_not_vouch_for_a_later_one(stand_ins, pool, t
         append_file(pool, path)
 
 
+def test_a_record_does_not_say_that_other_values_are_the_files(pool, tmp_path, monkeypatch):
+    append_and_die(pool, path := tmp_path / "more.nc", monkeypatch, has_receipt=False)
+    write_dataset(rows(1, 3), "d", mode="w", pool=pool)
+    with pytest.raises(ValueError, match=r"other values.*`--start 2`"):
+        append_file(pool, path)
+
+
 def test_files_that_were_cut_off_are_appended_again(pool, tmp_path, monkeypatch):
     append_and_die(pool, path := tmp_path / "more.nc", monkeypatch, has_receipt=False)
     housekeeping.truncate(pool, "d", 1, along="time")

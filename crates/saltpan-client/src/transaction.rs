@@ -239,6 +239,17 @@ impl Transaction {
         Ok(place.insert(view).clone())
     }
 
+    /// Writes zeros over a write-only range as its view would, but takes no addresses.
+    #[doc(hidden)]
+    pub fn clear(&self, range: usize) -> Result<()> {
+        let open = self.open()?;
+        let range = open.range(range, 0, 0)?;
+        if range.has_hidden_bytes {
+            open.remote.write_behind(Call::Clear { range: range.remote.name() }, ());
+        }
+        Ok(())
+    }
+
     /// The bytes of a small read range, if they are best read together with the next ranges'. If that
     /// fails, it is read alone, and so fails only for its own bytes.
     fn read_with_others(&self, open: &Open, position: usize) -> Option<Vec<u8>> {

@@ -99,6 +99,10 @@ impl Transaction {
         waiting(py, || self.inner.view(range)).map(View::new)
     }
 
+    fn clear(&self, py: Python<'_>, range: usize) -> PyResult<()> {
+        waiting(py, || self.inner.clear(range))
+    }
+
     fn locate(&self, py: Python<'_>, range: usize) -> PyResult<Vec<(u32, u64)>> {
         let held = waiting(py, || self.inner.locate(range))?;
         Ok(held.into_iter().map(|(node, bytes)| (node.0, bytes)).collect())

@@ -103,6 +103,8 @@ class Join:
                 receipts.append(stem + secrets.token_hex(8))  # Others can guess the key.
                 stage.revision.leave_receipt(receipts[-1], start=old.length)
                 layout, start = self._plan_append(stored, old, files)
+                for each in (v.data for v in stored.variables if v.path in files[0].checksums):
+                    stage.revision.expect(each._id, each.name, bytes=each.version)
                 arrays = self._create(stage, layout, files, start or 0)
             else:
                 _planning.check(files, self.dim, append=False, allow_repeats=self.allow_repeats)
@@ -252,9 +254,11 @@ class Join:
         starts = self._held_starts(records, old, files)
         known = self._held_starts(_RETURNED.intersection(records), old, files)
         if starts and max(starts) not in known:
+            later = old.length - max(starts) - sum(each.length for each in files)
+            note = "" if self._are_stored(stored, later) else ", but that has other values now"
             raise ValueError(
-                f"these files were appended to {self.name!r} already, at step "
-                f"{max(starts)}; to append them once more, pass `--start {old.length}`"
+                f"these files were appended to {self.name!r} already, at step {max(starts)}"
+                f"{note}; to append them once more, pass `--start {old.length}`"
             )
         return old.length
 

@@ -24,10 +24,13 @@ from saltpan.pool import Pool
 from saltpan.xarray import _coding
 from saltpan.xarray._backend import flat_variables
 from saltpan.xarray._coding import Codec, is_time
+from saltpan.xarray._labels import Given, Labels, Place
 from saltpan.xarray._writer import Source, Writer
 
 Mode = Literal["w", "w-", "a", "a-", "r+"]
 Region = Mapping[Hashable, slice | Literal["auto"]] | Literal["auto"]
+_Use = Literal["keep", "fill", "replace"]
+"""What a write does with a stored coordinate. See `Labels`."""
 
 _FILE_ENCODING = {
     *("chunks", "chunksizes", "shards", "contiguous", "preferred_chunks", "original_shape"),
@@ -62,6 +65,7 @@ class SaltpanStore(WritableCFDataStore):
         self._append_dim, self._asked_region = append_dim, region
         self._region: dict[Hashable, slice] = {}
         self._stored: dict[Any, xr.Variable] = {}
+        self._uses: dict[Hashable, _Use | None] = {}
         self._is_outdated = False
         self._layout = _dataset.Dataset([], {"": _dataset.Group()})
         if mode == "r+" or append_dim is not None:
@@ -90,7 +94,7 @@ class SaltpanStore(WritableCFDataStore):
             raise ValueError(f"variable {clash[0]!r} already exists, but encoding was provided")
         self._region = self._find_region(dataset)
         dataset = dataset.assign(self._decoded_bounds(dataset))
-        dataset = dataset.drop_vars(self._check_context(dataset))
+        dataset = dataset.drop_vars(self._check_context(dataset, writer.labels))
         unlimited = _unlimited(dataset, unlimited_dims)
         dataset.dump_to_store(self, writer=writer, encoding=encoding, unlimited_dims=unlimited)
 
@@ -187,52 +191,80 @@ class SaltpanStore(WritableCFDataStore):
             raise ValueError(f"the values of coordinate {dim!r} are not a run of the stored ones")
         return slice(int(found[0]), int(found[-1]) + 1) if found.size else slice(0)
 
-    def _check_context(self, dataset: xr.Dataset) -> list[Hashable]:
+    def _check_context(self, dataset: xr.Dataset, labels: Labels) -> list[Hashable]:
         """Names the variables that only say where the others belong. They must be as stored."""
         context = []
         attrs = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
         listed = " ".join(str(each.get("coordinates", "")) for each in attrs)
         coords = {*dataset.coords, *listed.split()}
+        labels.coordinates |= {f"{self.name}/{name}" for name in coords}
+        self._uses = {
+            name: self._use_of(dataset, name)
+            for name, variable in dataset.variables.items()
+            if name in self._stored and name in coords and not self._is_outside(variable)
+        }
         for name, variable in dataset.variables.items():
-            is_outside = bool(self._region) and self._region.keys().isdisjoint(variable.dims)
+            sizes = {dim: n for dim, n in variable.sizes.items() if dim not in self._region}
+            labels.known[f"{self.name}/{name}"] = sizes
             if name not in self._stored:
-                context += [name] * (is_outside and name in dataset.coords)
-            elif is_outside or (name in coords and self._must_keep(dataset, name)):
+                context += [name] * (self._is_outside(variable) and name in dataset.coords)
+            elif self._is_outside(variable) or self._uses.get(name) == "keep":
                 context.append(name)
-                if not self._holds(name, variable):
+                given = self._given(name, variable)
+                raw = self._stored[name][given.place.index].values
+                if not given.codec.matches(given.variable.values, raw):
                     kind = "coordinate" if name in coords else "variable"
                     raise ValueError(
                         f"{kind} {name!r} differs from the stored one, in its values or its shape, "
                         "and this write would not change it; reindex the dataset, or drop it"
                     )
+                if name in coords:
+                    labels.keep(given.place, [np.asarray(raw, self._array(name).dtype)])
         return context
 
-    def _must_keep(self, dataset: xr.Dataset, name: Hashable) -> bool:
-        """Whether changing a coordinate would put old or new values in the wrong places."""
+    def _is_outside(self, variable: xr.Variable) -> bool:
+        return bool(self._region) and self._region.keys().isdisjoint(variable.dims)
+
+    def _use_of(self, dataset: xr.Dataset, name: Hashable) -> _Use | None:
+        """A coordinate is kept if changing it would put old or new values in the wrong places."""
         is_index, dims = name in dataset.indexes, set(dataset[name].dims)
-        if self._region and is_index:
-            return not self._is_unwritten(name, dataset[name].variable)
         if self._append_dim is not None:
-            return self._append_dim not in dims and (is_index or self.mode != "a-")
+            is_kept = self._append_dim not in dims and (is_index or self.mode != "a-")
+            return "keep" if is_kept else None
         given = {key for key, each in dataset.variables.items() if dims <= set(each.dims)}
         stored = {key for key, each in self._stored.items() if dims <= set(each.dims)}
-        is_alone = given == {name} if is_index else dataset.data_vars.keys() <= {name}
-        if is_alone or stored <= given:
-            return False
-        return not self._region or self._relabels(name, dataset[name].variable)
+        if self._region and is_index:
+            is_blank = self._is_unwritten(name, dataset[name].variable)
+            return "fill" if is_blank and not self._labels_any(name, stored - given) else "keep"
+        if given == {name} if is_index else dataset.data_vars.keys() <= {name}:
+            return None
+        if stored <= given:
+            return "replace"
+        if not self._region:
+            return "keep"
+        return "keep" if self._given(name, dataset[name].variable).relabels() else "fill"
 
-    def _relabels(self, name: Any, given: xr.Variable) -> bool:
-        """Whether a region would change labels that are written. It may fill in the others."""
-        source, index = self._fit(name, given)
-        labels, array = self._stored[name][index].values, self.pool.open(f"{self.name}/{name}")
-        is_written = (labels != array.fill_value) & (labels == labels)
-        if labels.dtype.kind in "iuf" and array.fill_value == 0:
-            is_other = source.codec.encode(source.variable.values) != labels
-            if _is_any_written(array, index, is_other & ~is_written):
-                return True
-        if source.codec.characters is not None:
-            is_written = is_written.any(-1)
-        return not source.codec.matches(source.variable.values[is_written], labels[is_written])
+    def _labels_any(self, dim: Hashable, names: Iterable[Hashable]) -> bool:
+        """Whether the region of an index has been written, and so has one of these variables.
+
+        Its zeros are then no placeholders, although they repeat.
+        """
+
+        def is_written(name: Hashable) -> bool:
+            dims, whole = self._stored[name].dims, slice(None)
+            index = tuple(self._region[dim] if each == dim else whole for each in dims)
+            return self._array(name)._is_written(index)
+
+        return is_written(dim) and any(map(is_written, names))
+
+    def _array(self, name: Hashable) -> Array:
+        array: Array = next(each.data for each in self._layout.variables if each.path == name)
+        return array
+
+    def _given(self, name: Any, variable: xr.Variable) -> Given:
+        (source, index), array = self._fit(name, variable), self._array(name)
+        place = Place(Array(self.pool, array._describe()), index, array.version or 0)
+        return Given(place, source.variable, source.codec)
 
     def _is_unwritten(self, dim: Hashable, given: xr.Variable) -> bool:
         """Whether the region's writers are to fill in this coordinate too."""
@@ -264,10 +296,6 @@ class SaltpanStore(WritableCFDataStore):
                     f"{stored.path!r} holds times, in {attrs.get('units')!r}; "
                     "give times, or numbers that have those `units`"
                 )
-
-    def _holds(self, name: Any, variable: xr.Variable) -> bool:
-        source, index = self._fit(name, variable)
-        return source.codec.matches(source.variable.values, self._stored[name][index].values)
 
     def _fit(self, name: str, variable: xr.Variable) -> tuple[Source, tuple[slice, ...]]:
         """A variable in the order of the stored one's axes, and its place there."""
@@ -367,21 +395,9 @@ class SaltpanStore(WritableCFDataStore):
             if self.mode != "r+" and self._append_dim is None and not self._region:
                 _owners.check_recipient(self.pool, stored.data._describe())
             plan.overwrite(stored, source, index)
-
-
-def _is_any_written(array: Array, index: tuple[slice, ...], chosen: Any) -> bool:
-    """Whether any of the chosen elements of a range has been written, if only with a zero."""
-    if not (chosen.any() and array._is_written(index)):
-        return False
-    if chosen.all():
-        return True
-    axis = int(np.argmax(chosen.shape))
-    half, span = chosen.shape[axis] // 2, index[axis]
-    spans = slice(span.start, span.start + half), slice(span.start + half, span.stop)
-    return any(
-        _is_any_written(array, (*index[:axis], each, *index[axis + 1 :]), part)
-        for each, part in zip(spans, np.split(chosen, [half], axis), strict=True)
-    )
+            if use := self._uses.get(name):
+                labels = plan.labels.filled if use == "fill" else plan.labels.replaced
+                labels.append(self._given(name, variable))
 
 
 def _is_monotonic(labels: Any) -> bool:

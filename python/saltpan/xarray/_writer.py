@@ -21,12 +21,12 @@ from saltpan.errors import AlreadyExists, Error, NotFound, OutcomeUnknown, Refus
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 from saltpan.xarray._coding import Codec
+from saltpan.xarray._labels import Labels, Place, Slices
 from saltpan.xarray._receipt import Receipt
 
 _SLAB_BYTES = 2 << 20
 """Encoding a slab and checking it takes several copies."""
 
-Slices = tuple[slice, ...]
 Merge = Callable[[_dataset.Group], _dataset.Group]
 """What a write makes of a stored group."""
 
@@ -85,6 +85,7 @@ class _Target:
     batch: str | None
     receipt: Receipt | None
     seen_at: int
+    check_labels: Callable[[Revision], None] | None
 
     def __setitem__(self, index: Any, values: Any) -> None:
         pool, raw = self.array.pool, self.codec.encode(np.asarray(values))
@@ -96,8 +97,14 @@ class _Target:
             return
         with _written_in_part(pool):
             self.receipt.once(
-                partial(self.array._assign, write, raw), partial(self._reverts_nothing, index, raw)
+                partial(self.array._assign, write, raw, partial(self._check_labels, index)),
+                partial(self._reverts_nothing, index, raw),
             )
+
+    def _check_labels(self, index: Any) -> None:
+        """A write that has relabelled a new variable has written it too."""
+        if self.check_labels and self.array._is_written(index):
+            self.check_labels(Revision(self.array.pool))
 
     def _reverts_nothing(self, index: Any, raw: NDArray[Any]) -> bool:
         if not self.array._has_changed(index, self.seen_at):
@@ -110,6 +117,7 @@ class Writer:
 
     def __init__(self, pool: Pool, name: str, mode: str, root: str | None = None) -> None:
         self.pool, self._name, self._mode, self._root = pool, name, mode, root or name
+        self.labels = Labels()
         self._new = _dataset.Dataset([], {})
         self._first_position = 0
         self._merges: dict[str, Merge] = {}
@@ -170,7 +178,7 @@ class Writer:
             if stage and is_rewrite:
                 pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
                 replaced = stack.enter_context(stage.copying_in(pairs))
-            rest = None if compute else _delay(self.pool, self._writes)
+            rest = None if compute else _delay(self.pool, self._writes, self._later_check(new))
             appends = [] if is_rewrite else self._appends
             stack.enter_context(self._writing(revision, appends, extended, compute=compute))
             if stage and self._mode == "w-":
@@ -183,11 +191,20 @@ class Writer:
                     replaced = _owners.replaceable(self.pool, self._name, self._root)
                 else:
                     self._fit_to_dataset(revision, new, longer)
+            self.labels.check(revision, self.pool, self._name)
             if stage and (new or longer):
                 stage.publish([*new, *longer.values()], replaced)
             else:
                 revision.commit()
         return rest
+
+    def _later_check(self, new: Sequence[Array]) -> Callable[[Revision], None]:
+        """What the delayed chunks need of the labels, including those of new coordinates."""
+        labels = self.labels.for_delayed_chunks()
+        for array, each in zip(new, self._new.variables, strict=True):
+            if f"{self._name}/{each.path}" in self.labels.coordinates and not each.data.is_chunked:
+                labels.keep(Place(array, tuple(map(slice, each.shape)), 0), each.data.slabs())
+        return partial(labels.check, pool=self.pool, name=self._name)
 
     def _fit_to_dataset(
         self, revision: Revision, new: Sequence[Array], longer: Mapping[int, Array]
@@ -200,6 +217,11 @@ class Writer:
         now = _staging.expect_lengths(
             revision, self.pool, self._name, self._root, self._compared, sizes
         )
+        for name in (f"{self._name}/{each.path}" for each in self._new.variables):
+            if now is not None and name in now:
+                raise Refused(f"{name!r} was made meanwhile, so nothing was changed; write again")
+        if now is not None and (new or self._appends):
+            self.labels.expect_kept(revision, now.version)
         if now is not None and (new or self._changes_groups):
             for name in self._merges:
                 self._merge_group(revision, now, name, new, longer)
@@ -329,7 +351,10 @@ def _open_batch(pool: Pool, revision: Revision, writes: Sequence[_Write]) -> Ite
 
 
 def _store(
-    chunked: Sequence[_Write], batch: str | None = None, receipt: Receipt | None = None
+    chunked: Sequence[_Write],
+    batch: str | None = None,
+    receipt: Receipt | None = None,
+    check_labels: Callable[[Revision], None] | None = None,
 ) -> Any:
     """With a `receipt`, it only returns the tasks."""
     if not chunked:
@@ -343,14 +368,16 @@ def _store(
             fence.expect_absent(receipt.name)
         own_batch = None if each.is_staged else batch
         targets.append(
-            _Target(each.array, each.source.codec, fence, own_batch, receipt, each.seen_at)
+            _Target(
+                each.array, each.source.codec, fence, own_batch, receipt, each.seen_at, check_labels
+            )
         )
     sources: Any = [each.source.variable.data for each in chunked]
     regions: Any = [each.index or None for each in chunked]
     return dask.array.store(sources, targets, lock=False, regions=regions, compute=not receipt)
 
 
-def _delay(pool: Pool, writes: Sequence[_Write]) -> Any:
+def _delay(pool: Pool, writes: Sequence[_Write], check_labels: Callable[[Revision], None]) -> Any:
     """A `dask.delayed` that writes the Dask arrays once, after the new arrays have their names."""
     from dask.delayed import delayed
 
@@ -362,6 +389,7 @@ def _delay(pool: Pool, writes: Sequence[_Write]) -> Any:
             _store(published, batch=batch)
             for each in published:
                 each.expect(revision)
+            check_labels(revision)
             revision.leave_receipt(receipt.name)
             revision.commit()
 
@@ -376,7 +404,9 @@ def _delay(pool: Pool, writes: Sequence[_Write]) -> Any:
     # A batch ends in the process that opened it, so a delayed one is a single task.
     if not all(each.is_staged for each in chunked):
         return delayed(partial(receipt.once, store_in_batch, is_unmade), pure=False)()
-    return delayed(finish, pure=False)(_store(published, receipt=receipt))
+    return delayed(finish, pure=False)(
+        _store(published, receipt=receipt, check_labels=check_labels)
+    )
 
 
 @contextlib.contextmanager

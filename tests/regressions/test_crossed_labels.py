@@ -1,0 +1,219 @@
+"""A write's coordinates must be the stored ones when it commits, and not only when it is planned."""
+
+import contextlib
+from functools import partial
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from saltpan import housekeeping
+from saltpan.transfer import _joining, import_files
+from saltpan.xarray import _labels, _writer, write_dataset
+
+OLD, NEW = [1, 2], [3, 4]
+
+
+def profiles(name, labels, value=1.0, coordinate="z"):
+    return xr.Dataset({name: (("time", "z"), [[value] * 2])}, {coordinate: ("z", labels)})
+
+
+def opened(pool):
+    return xr.load_dataset("d", engine="saltpan", pool=pool)
+
+
+def cross(monkeypatch, action, owner=_writer.Writer, method="commit", *, is_after=False):
+    """Do something once, just before or after a step of a write."""
+    step = getattr(owner, method)
+
+    def crossed(*args, **options):
+        monkeypatch.undo()
+        if not is_after:
+            action()
+        result = step(*args, **options)
+        if is_after:
+            action()
+        return result
+
+    monkeypatch.setattr(owner, method, crossed)
+
+
+def changes(pool, coordinate="z", labels=NEW):
+    def writing(name, labels, value, **how):
+        dataset = profiles(name, labels, value, coordinate)
+        return lambda: write_dataset(dataset, "d", pool=pool, **how)
+
+    write_dataset(profiles("v", OLD, 1.0, coordinate), "d", pool=pool)
+    return {
+        "add": writing("w", OLD, 2.0, mode="a"),
+        "append": writing("v", OLD, 2.0, append_dim="time"),
+        "region": writing("v", OLD, 2.0, region={"time": slice(1)}),
+        "relabel": writing("v", labels, 3.0, mode="r+"),
+    }
+
+
+CROSSINGS = [("relabel", "add"), ("relabel", "append"), ("relabel", "region")]
+CROSSINGS += [("add", "relabel"), ("append", "relabel")]
+
+
+@pytest.mark.parametrize("coordinate", ["z", "depth"])
+@pytest.mark.parametrize(("first", "second"), CROSSINGS)
+@pytest.mark.parametrize("labels", [NEW, OLD], ids=["other labels", "the same"])
+def test_writes_that_cross_put_no_values_at_other_labels(
+    pool, monkeypatch, coordinate, first, second, labels
+):
+    write, between = changes(pool, coordinate, labels), []
+    cross(monkeypatch, lambda: between.extend([write[first](), opened(pool)]))
+    if labels == OLD:
+        write[second]()
+        return
+    with pytest.raises(saltpan.Refused):
+        write[second]()
+    xr.testing.assert_identical(opened(pool), between[1])
+
+
+@pytest.mark.parametrize(("first", "second"), [each for each in CROSSINGS if "region" not in each])
+def test_labels_are_a_condition_of_the_commit(pool, monkeypatch, first, second):
+    write = changes(pool)
+    cross(monkeypatch, write[first], _labels.Labels, "check", is_after=True)
+    with pytest.raises((saltpan.Refused, saltpan.Unavailable), match="meanwhile"):
+        write[second]()
+
+
+def test_two_variables_cannot_give_a_bare_coordinate_different_labels(pool, monkeypatch):
+    write_dataset(xr.Dataset(coords={"z": OLD}), "d", pool=pool)
+    cross(monkeypatch, lambda: write_dataset(profiles("w", OLD), "d", mode="a", pool=pool))
+    with pytest.raises(saltpan.Refused):
+        write_dataset(profiles("v", NEW), "d", mode="a", pool=pool)
+    assert opened(pool).identical(profiles("w", OLD))
+
+
+@pytest.mark.parametrize("labels", [OLD, NEW], ids=["the same", "other labels"])
+def test_two_regions_cannot_fill_in_different_labels(pool, monkeypatch, labels):
+    def fill(name, labels):
+        part = profiles(name, labels, coordinate="depth")
+        write_dataset(part, "d", region={"z": slice(2)}, pool=pool)
+
+    whole = profiles("u", OLD, coordinate="depth").assign(v=lambda it: it.u)
+    write_dataset(whole.chunk(), "d", template=True, pool=pool)
+    cross(monkeypatch, lambda: fill("u", labels))
+    if labels == OLD:
+        fill("v", OLD)
+    else:
+        with pytest.raises(saltpan.Refused):
+            fill("v", OLD)
+    assert opened(pool).depth.values.tolist() == labels
+
+
+def test_a_delayed_region_does_not_land_on_other_labels(pool):
+    write, part = changes(pool), profiles("v", OLD, 2.0).chunk()
+    later = write_dataset(part, "d", region="auto", compute=False, pool=pool)
+    write["relabel"]()
+    with pytest.raises(saltpan.Refused):
+        later.compute()
+    assert opened(pool).identical(profiles("v", NEW, 3.0))
+
+
+@pytest.mark.parametrize("is_crossed", [False, True])
+def test_a_delayed_write_needs_the_labels_that_its_call_has_stored(pool, is_crossed):
+    write, whole = changes(pool), profiles("v", [5, 6], 2.0)
+    later = write_dataset(whole.chunk(), "d", mode="r+", compute=False, pool=pool)
+    if is_crossed:
+        write["relabel"]()
+    with pytest.raises(saltpan.Refused) if is_crossed else contextlib.nullcontext():
+        later.compute()
+    assert opened(pool).identical(profiles("v", NEW, 3.0) if is_crossed else whole)
+
+
+def test_a_write_that_changes_no_label_commits_beside_a_new_variable(pool, monkeypatch):
+    write = changes(pool, "depth", OLD)
+    add = partial(write_dataset, xr.Dataset({"w": ("z", [1, 2])}), "d", mode="a", pool=pool)
+    cross(monkeypatch, add, _labels.Labels, "check", is_after=True)
+    write["relabel"]()
+    assert sorted(opened(pool)) == ["v", "w"]
+
+
+@pytest.mark.parametrize("labels", [OLD, NEW], ids=["the same", "other labels"])
+def test_the_delayed_chunks_of_a_new_variable_do_not_land_on_other_labels(pool, labels):
+    first = profiles("v", OLD).assign_coords(
+        time=np.array(["2020-01-01"], "M8[ns]"), height=2.0, site=("z", ["a", "bc"])
+    )
+    later = write_dataset(first.assign(v=first.v.variable.chunk()), "d", compute=False, pool=pool)
+    write_dataset(second := (first + 1).assign_coords(z=labels), "d", mode="r+", pool=pool)
+    refused = pytest.raises(saltpan.Error, match="other labels")
+    with contextlib.nullcontext() if labels == OLD else refused:
+        later.compute()
+    assert opened(pool).identical(first if labels == OLD else second)
+
+
+def test_a_delayed_region_outlasts_appends_and_a_move(pool):
+    def step(time, value):
+        return profiles("v", OLD, value).assign_coords(time=[time])
+
+    write_dataset(step(1, 1.0), "e", pool=pool)
+    later = write_dataset(step(1, 2.0).chunk(), "e", region="auto", compute=False, pool=pool)
+    write_dataset(step(2, 3.0), "e", append_dim="time", pool=pool)
+    pool.move("e", "d")
+    later.compute()
+    assert opened(pool).v.values.tolist() == [[2, 2], [3, 3]]
+
+
+def test_an_import_appends_nothing_at_other_labels(pool, tmp_path, monkeypatch):
+    profiles("v", OLD).to_netcdf(tmp_path / "more.nc")
+    cross(monkeypatch, changes(pool)["relabel"], _joining.Join, "_create")
+    with pytest.raises(saltpan.Refused):
+        import_files(pool, [tmp_path / "more.nc"], "d", along="time", append=True)
+    assert opened(pool).identical(profiles("v", NEW, 3.0))
+
+
+def test_the_second_of_two_first_writers_is_told_to_write_again(pool, monkeypatch):
+    def add(name):
+        write_dataset(profiles(name, OLD), "d", mode="a", pool=pool)
+
+    cross(monkeypatch, lambda: add("u"))
+    with pytest.raises(saltpan.Refused):
+        add("v")
+    add("v")
+    assert sorted(opened(pool)) == ["u", "v"]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_region_does_not_relabel_the_repeated_zeros_of_an_index(pool, is_restored):
+    ones = ("x", np.ones(1 << 16))
+    stored = xr.Dataset({"u": ones, "v": ones}, {"x": np.repeat([0, 1], 1 << 15)})
+    write_dataset(stored, "d", pool=pool)
+    if is_restored:
+        pool.create_snapshot("s")
+        housekeeping.restore_snapshot(pool, "s")
+    with pytest.raises(ValueError, match="'x'"):
+        write_dataset(stored[["u"]].isel(x=[-1]), "d", region={"x": slice(1)}, pool=pool)
+
+
+def test_regions_of_single_variables_fill_in_an_index_of_zeros(pool):
+    whole = xr.Dataset({"u": ("x", np.ones(3)), "v": ("x", np.ones(3))}, {"x": [10, 20, 30]})
+    write_dataset(whole.assign_coords(x=[0, 0, 0]).chunk(), "d", template=True, pool=pool)
+    for name, *span in [("u", 0, 1), ("v", 1, 3), ("u", 1, 3), ("v", 0, 1)]:
+        region = {"x": slice(*span)}
+        write_dataset(whole[[name]].isel(region), "d", region=region, pool=pool)
+    assert opened(pool).identical(whole)
+
+
+@pytest.mark.parametrize("length", [1 << 36, 1 << 58])
+def test_a_restore_keeps_zeros_as_labels_without_a_view_of_them(stand_ins, pool, length):
+    """A scheduler may limit a job's addresses, and no view is as long as the longest array."""
+    for name in ("u", "v"):
+        pool.create(f"d/{name}", length, "i4", dims=["x"], attrs={"coordinates": "zone"})
+    with pool.create("d/zone", length, "i4", dims=["x"]).write(np.s_[: 1 << 20]):
+        pass
+    pool.create_snapshot("s")
+    restore = """
+        import resource
+        from saltpan import housekeeping
+        resource.setrlimit(resource.RLIMIT_AS, (64 << 30, 64 << 30))
+        housekeeping.restore_snapshot(pool, "s")
+    """
+    stand_ins.run(0, restore)
+    part = xr.Dataset({"u": ("x", [1])}, {"zone": ("x", [1])})
+    with pytest.raises(ValueError, match="'zone'"):
+        write_dataset(part, "d", region={"x": slice(1)}, pool=pool)
