@@ -78,7 +78,9 @@ def test_a_staged_part_is_invisible_and_locked_until_the_batch_ends(stand_ins, p
     array[7] = 1
 
 
-def test_an_exception_aborts_every_part_and_frees_the_flash(stand_ins, pool):
+def test_an_exception_aborts_every_part_and_frees_the_flash(start_pool):
+    stand_ins = start_pool(3)  # In a shared pool, other tests may still pin extents.
+    pool = stand_ins.connect()
     array = pool.create("a", 8 * MIB, "u1")
     with pytest.raises(KeyError), pool.batch() as batch:  # noqa: PT012
         with pool.transaction(array.write(), batch=batch) as (kept,):
