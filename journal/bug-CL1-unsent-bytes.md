@@ -10,7 +10,7 @@ at most half as much again. The rest is stored as the program goes, which slows 
 
 **Cost.** A writable view that is larger than its share is sent, and fetched again, in every pass, even the pages that are only read. The local protocol has a new message and a new field.
 
-**What is left.** Any program may keep 9 MiB, any view 2 MiB, and a walk down columns one page of each row. Views of up to 256 KiB are not counted. So hundreds of small views, or of programs, can still be too much: that is CL28. A network that becomes
+**What is left.** Any program may keep 9 MiB, and a walk down columns one page of each row. [CL28](bug-CL28-many-small-views.md) deals with many small views. A network that becomes
 much slower just before the end call can still make it fail; the next attempt has the new measurement.
 
 **Tests.** `test_a_transaction_that_goes_over_its_views_again_commits_on_a_healthy_pool`, `the_limit_follows_the_rate_and_idle_time_does_not_count`.

@@ -20,14 +20,13 @@ A doomed transaction's locks are freed at once (`gateway/session/writing.rs`). I
 they have, and memory, flash and the local disk are all that the program can reach. Other bytes would be a wrong answer, which the program may print or send before its end call.
 Waiting, for room that the transaction itself may hold, is a hang with locks held; the node has already waited 6 s. That leaves SIGBUS, with the reason printed.
 
-**Cost.** A doomed program runs on to its end call, without its locks, at the speed of that disk. Its data lies there unencrypted, readable by its user only. A node may hold half an outbox more
-of memory. The local protocol is now 4.
+**Cost.** A doomed program runs on to its end call, without its locks, at the speed of that disk. Its data lies there unencrypted, readable by its user only. Stranded extents take
+memory of the node. The local protocol is now 4.
 
-**What is left.** If that memory is full, a stranded extent stays in the outbox. It is dropped if after 2 s another user waits for the outbox, or anyone does and its program has taken
-nothing back meanwhile, as when it is stopped. Keeping it would stop the node's other writers for as long as that program liked. That is known issue CL32. A forked child does not inherit a view that has a file ([CL29](bug-CL29-fork-of-salvaged-bytes.md)).
+**What is left.** [CL32](bug-CL32-stopped-doomed-writers.md) has the bound on stranded extents. A forked child does not inherit a view that has a file ([CL29](bug-CL29-fork-of-salvaged-bytes.md)).
 
 **Tests.** `test_a_writer_that_runs_out_of_room_gets_no_space`, `test_doomed_writers_read_back_what_they_stored`, `client::writes_that_the_node_would_not_take_can_be_read_back`,
-`test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken`, `engine::a_stranded_extent_is_dropped_only_for_a_writer_who_waits`,
+`test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken`,
 `engine::a_writer_that_is_doomed_while_it_places_keeps_its_bytes_and_leaves_none`, `gateway::a_doomed_writer_frees_its_locks_before_its_end_call`.
 `client::scattered_writes_that_could_not_be_kept_are_not_read_back_as_old_bytes` now denies its program the file.
 

@@ -7,8 +7,8 @@
 **Fix.**
 
 - Beyond 87,000 separate stretches in a transaction on nodes of 256 MiB (up to 262,000 on large ones), a block that has at least four, and more than its share, is written whole (`engine/transaction/islands.rs`).
-  The bytes between are those that the transaction sees under its lock. A write-only range that has no view is left alone, and so are the pieces that an end call sends.
-  Any range may have 26,000. With that as the only limit, a column of 100,000 rows, which the directory has room for, took three times the flash and raised `NoSpace`.
+  The bytes between are those that the transaction sees under its lock. A write-only range that has no view is left alone.
+  With a limit of 26,000, a column of 100,000 rows, which the directory has room for, took three times the flash and raised `NoSpace`.
 - A range of many runs leaves 1 MiB of its user's share free, so calls do not wait for it.
 - The pager sends no store after one has failed; [CL2](bug-CL2-doomed-writers.md) says where the bytes go.
 
@@ -16,7 +16,7 @@
 takes over 130,000 stretches, and on nodes of 4 GiB over 500,000. So a column between the two limits needs more flash than it did. Pages that lie over 256 KiB apart stay separate: if the node or the directory has no memory for so
 many, the end call raises.
 
-**What is left.** In a range that is not contiguous, 50,000 rows are already too many for the directory: that is K18.
+**Later.** [K18](bug-K18-long-columns-of-tiles.md) extends this to tiles, and [K19](bug-K19-several-long-columns.md) to several ranges.
 
 **Tests.** `test_setting_a_column_of_300000_rows_ends`, `test_setting_a_long_column_commits`, `test_a_column_of_too_many_long_rows_raises_soon`, `test_a_long_column_leaves_the_bytes_between_as_they_were`,
 `test_a_column_that_fits_in_one_commit_writes_only_its_pages`, `scattered_pages_keep_to_the_limit_and_a_walk_over_all_columns_fills_nothing`.

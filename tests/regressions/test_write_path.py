@@ -69,9 +69,7 @@ _IDLE_RANK = """
 """
 
 
-@pytest.mark.parametrize(
-    "how", ["waiting", pytest.param("stopped", marks=pytest.mark.open_bug("CL32"))]
-)
+@pytest.mark.parametrize("how", ["waiting", "stopped"])
 def test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken(start_pool, unprivileged, how):
     """Their stores were all answered, so no failed store tells them to take their bytes back."""
     stand_ins = start_pool(1, "--flash", "64MiB", memory="256MiB")
@@ -94,7 +92,6 @@ def test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken(start_pool, u
     assert [ends_within(rank, 120) for rank in ranks] == ["no space"] * len(ranks)
 
 
-@pytest.mark.open_bug("CL28")
 def test_a_transaction_of_hundreds_of_small_views_commits(at_one_gigabit, second_user):  # noqa: F811
     """Each view keeps all of its 2 MiB for the end call, which cannot send 800 MiB in time."""
     code = """
@@ -104,6 +101,18 @@ def test_a_transaction_of_hundreds_of_small_views_commits(at_one_gigabit, second
                 view[:] = np.random.random(len(view))
     """
     ends_within(at_one_gigabit.start(0, code, uid=second_user), 120)
+
+
+def test_a_transaction_of_thousands_of_tiny_views_commits(at_one_gigabit, second_user):  # noqa: F811
+    """A private copy takes no faults, so all of it is left to the end call."""
+    code = """
+        a, row = pool.create("a", (2600, 1 << 15), "f8"), np.random.random(1 << 15)
+        with pool.transaction(*[a.write(at) for at in range(2600)]) as views:
+            for at, view in enumerate(views):
+                view[:] = np.random.random(len(view)) if at % 50 else row + at
+        assert all((a[at] == row + at).all() for at in range(0, 2600, 50))
+    """
+    ends_within(at_one_gigabit.start(0, code, uid=second_user), 200)
 
 
 def test_a_column_that_fits_in_one_commit_writes_only_its_pages(start_pool, second_user):
@@ -151,7 +160,6 @@ def test_a_column_of_too_many_long_rows_raises_soon(start_pool, second_user):
 
 
 @pytest.mark.parametrize("column", ["5:-7", "5:6"], ids=["interior", "control"])
-@pytest.mark.open_bug("K18", cases=["interior"])
 def test_a_long_column_of_a_tile_commits(start_pool, second_user, column):
     """The pages of a range that is not contiguous take more of the directory than a slab's do, so
     it is full before blocks are written whole."""
@@ -162,3 +170,31 @@ def test_a_long_column_of_a_tile_commits(start_pool, second_user, column):
             y[:, 0] = 1
     """
     ends_within(start_pool(3).start(0, code, uid=second_user), 200)
+
+
+@pytest.mark.parametrize(
+    ("count", "shape", "first", "declared", "column"),
+    [
+        (3, (25_000, 2304), ":", ":", ":, 0"),
+        (1, (35_000, 2303), "3:-3, 5:-7", ":", ":, 1100"),
+        (1, (12_000, 40, 64), ":, 2:-2, 2:-2", ":, 2:-2, 2:-2", ":, 0, 0"),
+    ],
+    ids=["several", "over_a_tile", "three_axes"],
+)
+def test_long_columns_commit(start_pool, second_user, count, shape, first, declared, column):
+    """Page by page, each of these would take more than the directory has."""
+    code = f"""
+        arrays = [pool.create(f"a{{nth}}", {shape}, "u4") for nth in range({count})]
+        for a in arrays:
+            a[{first}] = 7
+        with pool.transaction(*[a.update(np.s_[{declared}]) for a in arrays]) as views:
+            for y in views:
+                y[{column}] = 1
+        expected = np.zeros((1, *a.shape[1:]), "u4")
+        expected[(0, *np.index_exp[{first}][1:])] = 7
+        expected[{declared}][{column}] = 1
+        for a in arrays:
+            for start in range(3, a.shape[0] - 3, 500):
+                assert (a[start : min(start + 500, a.shape[0] - 3)] == expected).all(), start
+    """
+    ends_within(start_pool(3, memory="128MiB").start(0, code, uid=second_user), 200)

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,8 @@ const COMMIT_RESERVE: Duration = Duration::from_millis(1_500);
 const ANSWER_MARGIN: Duration = Duration::from_millis(300);
 /// How long an abort holds on to its locks to save what surviving views hold.
 const ABORT_FLUSH_LIMIT: Duration = Duration::from_secs(2);
+/// So much of a transaction's small writable views is in memory from the start, however slow the node.
+const LEAST_RESIDENT_BYTES: u64 = 96 << 20;
 
 /// Some ranges, seen at one version and changed together or not at all.
 ///
@@ -48,6 +51,8 @@ struct Open {
     is_batch: bool,
     /// Up to which range reading together has been considered, and the bytes that nobody has taken yet.
     read_early: Mutex<(usize, BTreeMap<usize, Vec<u8>>)>,
+    /// The size of its writable views that were in memory from the start.
+    resident_bytes: AtomicU64,
     remote: Arc<Remote>,
     session: Arc<Session>,
 }
@@ -109,6 +114,7 @@ impl Transaction {
             ranges,
             is_batch: false,
             read_early: Mutex::default(),
+            resident_bytes: AtomicU64::new(0),
             remote,
             session,
         });
@@ -124,6 +130,7 @@ impl Transaction {
             ranges: Vec::new(),
             is_batch: true,
             read_early: Mutex::default(),
+            resident_bytes: AtomicU64::new(0),
             remote,
             session,
         });
@@ -232,7 +239,7 @@ impl Transaction {
             hints: range.hints,
             bytes,
         };
-        let view = View::open(&open.session, spec)?;
+        let view = View::open(&open.session, spec, !open.may_be_resident(range))?;
         if range.has_hidden_bytes {
             open.remote.write_behind(Call::Clear { range: range.remote.name() }, ());
         }
@@ -342,6 +349,21 @@ impl Open {
                 "{bytes} bytes at offset {packed_offset} do not fit in a range of {len} bytes"
             ))),
         }
+    }
+
+    /// Counts a small view that is about to be opened, unless such have half of what an end call can
+    /// send. Stores to a private copy cannot be sent any sooner.
+    fn may_be_resident(&self, range: &OpenRange) -> bool {
+        let grid = range.remote.grid;
+        if !range.intent.writes() || !View::is_small(grid) {
+            return true;
+        }
+        let most_bytes = match self.session.link.memory.most_unsent_bytes.load(Ordering::Relaxed) {
+            u64::MAX => LEAST_RESIDENT_BYTES,
+            known_bytes => LEAST_RESIDENT_BYTES.max(known_bytes / 2),
+        };
+        let add = |bytes| Some(bytes + grid.len).filter(|&sum| sum <= most_bytes);
+        self.resident_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok()
     }
 
     /// MPI receives into a copy, which reaches a view only when a wrapper sees the request complete.

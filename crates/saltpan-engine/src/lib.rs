@@ -19,6 +19,7 @@ mod programs;
 mod refusals;
 mod shards;
 mod status;
+mod stranded;
 mod throughput;
 mod transaction;
 mod waiting;

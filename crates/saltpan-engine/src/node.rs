@@ -36,6 +36,7 @@ use crate::shards::inbox::Inbox;
 use crate::shards::index_cache::IndexCache;
 use crate::shards::referrals::Referrals;
 use crate::shards::series_cache::SeriesCache;
+use crate::stranded::Stranded;
 use crate::throughput::Throughput;
 use crate::transaction::begin_queue::BeginQueue;
 use crate::transaction::map::MapCache;
@@ -84,7 +85,7 @@ pub(crate) struct Node {
     pub outbox: Outbox,
     pub throughput: Throughput,
     /// Extents that no flash has taken, until their programs take the bytes back.
-    pub stranded: ByteSemaphore,
+    pub stranded: Stranded,
     /// Bytes on their way here.
     pub fetching: ByteSemaphore,
     /// What is fetched for plans that are put together from many parts.
@@ -134,7 +135,7 @@ impl Node {
             damage_found: Notify::new(),
             outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards)),
             throughput: Throughput::new(),
-            stranded: ByteSemaphore::new(config.outbox_bytes() / 2),
+            stranded: Stranded::new(config.outbox_bytes()),
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),
             fetching: ByteSemaphore::new(3 * config.transfer_bytes()),
             assembling: Shares::new(2 * config.transfer_bytes()),

@@ -4,6 +4,8 @@
 //! and on a miss through the further `tiers` to the engine. The `governor` measures the node and its
 //! programs, and sizes the cache and the programs' allowances to fit the one budget. What to keep
 //! is decided in `saltpan-memory`. What one user may hold is bounded by `admission` and `slots`.
+// Proving that the future of a store is `Send` goes about as deep as the default allows.
+#![recursion_limit = "256"]
 
 mod account;
 mod admission;

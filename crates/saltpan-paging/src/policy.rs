@@ -317,6 +317,9 @@ impl Policy {
         if is_full {
             self.full_at = Some(self.now);
             victim = victim.or_else(|| self.views.victim(may_go));
+        } else if victim.is_none() && self.views.keep_too_much(self.room.unsent_bytes) {
+            self.full_at = Some(self.now);
+            victim = self.views.oldest(|view| view.awaits_commit(), may_go).map(|(_, it)| it);
         }
         victim.inspect(|&(id, batch)| self.views.get(id).held.evict(batch))
     }

@@ -11,6 +11,9 @@ use crate::credit::Credit;
 use crate::residency::{Batch, BatchId, Runs, State};
 use crate::view::{View, ViewId, ViewKind};
 
+/// Views keep at least this much between them, so that a loop over a dozen goes by whole blocks.
+const LEAST_KEPT_UNSENT_BYTES: u64 = 32 * BLOCK_BYTES;
+
 /// What the pager is to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -143,6 +146,16 @@ impl Views {
         }
     }
 
+    /// Whether so many views keep the least that any does, that their end calls could not send it all.
+    pub fn keep_too_much(&self, unsent_bytes: u64) -> bool {
+        let kept_bytes = |view: &View| {
+            let Range { start, end } = view.info.offsets;
+            let bytes = view.held.passed_bytes.min(view.unsent_share_bytes).min(end - start);
+            if view.awaits_commit() { bytes } else { 0 }
+        };
+        self.sum(kept_bytes) > unsent_bytes.max(LEAST_KEPT_UNSENT_BYTES)
+    }
+
     /// Marks the views that keep all that they come back to, and returns the memory that it would take
     /// for all that should.
     pub fn share(
@@ -190,16 +203,25 @@ impl Views {
         })
     }
 
+    /// The batch of some views that the program passed first, with its place in the queues.
+    pub fn oldest(
+        &self,
+        is_chosen: impl Fn(&View) -> bool,
+        may_go: impl Fn(ViewId, BatchId) -> bool,
+    ) -> Option<(u64, (ViewId, BatchId))> {
+        let oldest = |(&id, view): (&ViewId, &View)| {
+            let found = view.held.queue.iter().find(|&(_, &batch)| may_go(id, batch));
+            found.map(|(&place, &batch)| (place, (id, batch)))
+        };
+        self.all.iter().filter(|(_, view)| is_chosen(view)).filter_map(oldest).min()
+    }
+
     /// The batch that has to make room: the one that the program passed first, or else the last guess.
     pub fn victim(
         &mut self,
         may_go: impl Fn(ViewId, BatchId) -> bool,
     ) -> Option<(ViewId, BatchId)> {
-        let oldest = |(&id, view): (&ViewId, &View)| {
-            let found = view.held.queue.iter().find(|&(_, &batch)| may_go(id, batch));
-            found.map(|(&place, &batch)| (place, (id, batch)))
-        };
-        while let Some((place, (id, batch))) = self.all.iter().filter_map(oldest).min() {
+        while let Some((place, (id, batch))) = self.oldest(|_| true, &may_go) {
             // Refaults earn credit only in a loop that does not fit. Then what was fetched twice gets
             // another round, three times in four, so that the loop keeps some of itself. Otherwise
             // the order is strict, which gets rid of every page that was fetched in vain.

@@ -482,7 +482,7 @@ impl Server {
         let urgent: Vec<_> = self.waiters.iter().flat_map(needs).collect();
         let mut free_bytes =
             self.allowance.free_bytes(&self.views).saturating_sub(self.loads.values().sum());
-        let mut deferred = Vec::new();
+        let (mut deferred, is_backed_up) = (Vec::new(), self.allowance.is_backed_up(&self.views));
         for nth in 0.. {
             let is_urgent = nth < urgent.len();
             let Some((id, batch)) = urgent.get(nth).copied().or_else(|| self.queue.pop_front())
@@ -502,7 +502,9 @@ impl Server {
             let has_room = it.bytes() + if is_urgent { 0 } else { slot_bytes } <= free_bytes
                 && (is_urgent || !is_busy);
             // A writer waits for its stores. And the node would answer with old bytes if one of these failed.
-            let must_wait = self.backed_up.contains(&id) || view.backing.is_storing(&it.runs);
+            let must_wait = self.backed_up.contains(&id)
+                || (is_backed_up && view.bytes_to_commit() > 0)
+                || view.backing.is_storing(&it.runs);
             if !has_room || must_wait {
                 deferred.extend((!is_urgent).then_some((id, batch)));
                 if has_room || is_urgent { continue } else { break }

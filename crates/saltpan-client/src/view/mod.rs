@@ -26,6 +26,8 @@ use crate::{Error, Hints, Opened, Result, copy, mapping};
 
 /// Views up to this size are private copies.
 const TINY_BYTES: u64 = 256 << 10;
+/// An end call can send as many of these as a transaction can have.
+const ALWAYS_TINY_BYTES: u64 = 16 << 10;
 
 /// The bytes of a range, packed end to end behind one pointer. Clones share them.
 ///
@@ -73,10 +75,17 @@ impl Drop for Shared {
 }
 
 impl View {
-    pub(crate) fn open(session: &Arc<Session>, spec: ViewSpec) -> Result<Self> {
+    /// Whether the view of a range is in memory from the start, unless it is opened on demand.
+    pub(crate) fn is_small(grid: BlockGrid) -> bool {
+        grid.blocks() <= RESIDENT_BLOCKS
+    }
+
+    /// One that is `on_demand` is served by faults like a large one, unless it is very short.
+    pub(crate) fn open(session: &Arc<Session>, spec: ViewSpec, on_demand: bool) -> Result<Self> {
         let (grid, writable) = (spec.range.grid, AtomicBool::new(spec.writable));
         let (opened, opened_in) = (spec.opened.clone(), fork::generation());
-        let (address, backing) = if grid.len <= TINY_BYTES {
+        let tiny_bytes = if on_demand { ALWAYS_TINY_BYTES } else { TINY_BYTES };
+        let (address, backing) = if grid.len <= tiny_bytes {
             Tiny::load(spec).map(|tiny| (tiny.address(), Backing::Tiny(tiny)))?
         } else {
             session.page(spec, None).map(|paged| (paged.address, Backing::Paged(paged)))?
@@ -86,7 +95,7 @@ impl View {
         if let Backing::Paged(_) = view.backing()? {
             inherit::add(&view.0);
         }
-        if grid.blocks() <= RESIDENT_BLOCKS {
+        if Self::is_small(grid) && !on_demand {
             match view.pin_for(PinUser::Thread, 0..grid.len) {
                 // With no room to pin it, it is served by faults like a large one.
                 Ok(_) | Err(Error::BadValue(_)) => {}
@@ -101,6 +110,7 @@ impl View {
         Self::open(
             session,
             ViewSpec { range, opened: None, writable: true, initial, hints, bytes: None },
+            false,
         )
     }
 

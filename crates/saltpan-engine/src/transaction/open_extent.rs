@@ -4,11 +4,11 @@
 //! replaced, and no holder ever has part of a shard.
 //!
 //! One that cannot be placed dooms its transaction, but a view may still load its bytes. It goes to
-//! this node's flash as a temporary, or else stays in memory for the program to take back.
+//! this node's flash as a temporary, or else stays in memory until there is room for that, or the
+//! program takes it back.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::{
     Error, ExtentId, Holder, Incarnation, NodeId, Result, Series, ShardKey, TxnId,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::begin::read_only_id;
 use super::write_state::WriteState;
@@ -31,15 +31,17 @@ use crate::shards::{
     Protector, Route, ShardUse, Stored, admit, fetch, fetch_whole, finish, peer,
     planned_extent_bytes,
 };
+use crate::stranded::StrandedCharge;
 use crate::throughput::Sending;
 
 /// An extent that has not grown for this long gives its room up to writers who wait.
 const IDLE_AFTER: Duration = Duration::from_millis(100);
 /// So does one that is not full after this many such times, or would not be at its pace.
 const MOST_LOOKS: u64 = 20;
-/// How long a stranded extent may keep writers from its room in the outbox, if there is no other
-/// memory for it.
-const STRANDED_IN_OUTBOX_FOR: Duration = Duration::from_secs(2);
+/// How often a stranded extent is offered to this node's flash again.
+const SPILL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// How long a writer waits for stranded extents that do not get fewer.
+const WAIT_FOR_STRANDED: Duration = Duration::from_secs(3);
 
 pub(super) struct OpenExtent {
     id: ExtentId,
@@ -58,7 +60,7 @@ enum Stage {
     /// No flash has taken it.
     Stranded {
         stored: Stored,
-        _room: Reservation,
+        _charge: StrandedCharge,
     },
     Failed(Error),
 }
@@ -91,7 +93,7 @@ impl OpenExtent {
         let planned = planned_extent_bytes(node, protection);
         let capacity = planned.min(most_bytes).min(most_stored_bytes);
         let bytes = protection.bytes_in_flight(capacity);
-        let room = node.timed("outbox_wait_us", node.outbox.reserve(txn.payer, bytes)).await;
+        let room = node.timed("outbox_wait_us", reserve(txn, bytes)).await;
         let compress_from_bytes = node.config.compress_from_bytes();
         let limits =
             Limits { stored_bytes: capacity, plain_bytes: most_bytes, compress_from_bytes };
@@ -190,18 +192,19 @@ impl OpenExtent {
             let stage = match placed {
                 Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
                 Err(error) if this.is_spilled() => Stage::Failed(error),
-                Err(error) => return this.strand(stored, room, error),
+                Err(error) => return this.strand(stored, error),
             };
             *this.stage.lock() = stage;
             drop((room, in_flight));
         });
     }
 
-    fn strand(self: &Arc<Self>, stored: Stored, room: Reservation, error: Error) {
-        let (node, bytes) = (&self.txn.node, stored.bytes.len() as u64);
-        *self.stage.lock() = Stage::Stranded { stored, _room: room };
-        self.txn.note_stranded(error.clone());
-        node.host.spawn(leave_outbox(self.txn.clone(), Arc::downgrade(self), bytes, error));
+    fn strand(self: &Arc<Self>, stored: Stored, error: Error) {
+        let node = &self.txn.node;
+        let _charge = node.stranded.charge(self.txn.payer, stored.bytes.len() as u64);
+        *self.stage.lock() = Stage::Stranded { stored, _charge };
+        self.txn.note_stranded(error);
+        node.host.spawn(spill_when_there_is_room(Arc::downgrade(self)));
     }
 
     async fn place_or_spill(&self, stored: &Stored) -> Result<Placed> {
@@ -350,23 +353,48 @@ impl OpenExtent {
     }
 }
 
-/// Moves a stranded extent to the memory that is set aside for such. While that is full, its bytes are
-/// dropped only for another user, or for a writer that would wait for a program that takes none back.
-async fn leave_outbox(txn: Arc<WriteState>, extent: Weak<OpenExtent>, bytes: u64, error: Error) {
-    let (outbox, mut set_aside) = (&txn.node.outbox, pin!(txn.node.stranded.reserve(bytes)));
-    let room = loop {
-        let salvages = txn.salvages.get();
-        let room = timeout(STRANDED_IN_OUTBOX_FOR, &mut set_aside).await;
-        let is_in_the_way = outbox.is_wanted_by_others(txn.payer)
-            || outbox.is_contended() && txn.salvages.get() == salvages;
-        if room.is_ok() || is_in_the_way || extent.strong_count() == 0 {
-            break room;
-        }
+/// Room in the outbox, once the node could keep the bytes should they be stranded. If that does not
+/// come, the transaction's writes fail.
+async fn reserve(txn: &WriteState, bytes: u64) -> Reservation {
+    let Node { outbox, stranded, .. } = &*txn.node;
+    // A temporary is never stranded. A writer that has failed must get on to take its bytes back.
+    let excess_bytes = || {
+        let may_strand = || !txn.id.is_read_only() && txn.check_writable().is_ok();
+        Some(stranded.excess_bytes(txn.payer)).filter(|&bytes| bytes > 0 && may_strand())
     };
-    let Some(extent) = extent.upgrade() else { return };
-    match (&mut *extent.stage.lock(), room) {
-        (Stage::Stranded { _room, .. }, Ok(room)) => *_room = room,
-        (stage, _) => *stage = Stage::Failed(error),
+    loop {
+        // Asked only with the room in hand, or any number could be queued behind the bound.
+        let room = outbox.reserve(txn.payer, bytes).await;
+        let Some(mut least_bytes) = excess_bytes() else { return room };
+        drop(room);
+        let mut fell_at = Instant::now();
+        while let Some(bytes) = excess_bytes() {
+            if bytes < least_bytes {
+                (least_bytes, fell_at) = (bytes, Instant::now());
+            } else if fell_at.elapsed() > WAIT_FOR_STRANDED {
+                let problem = "this node's flash is full, and so is its memory for writers that \
+                    cannot commit; free some flash, or resume or end such programs";
+                txn.fail(Error::NoSpace(problem.into()));
+            }
+            sleep(IDLE_AFTER).await;
+        }
+    }
+}
+
+/// Its program may be stopped, and so take nothing back.
+async fn spill_when_there_is_room(extent: Weak<OpenExtent>) {
+    loop {
+        sleep(SPILL_AGAIN_AFTER).await;
+        let Some(extent) = extent.upgrade() else { return };
+        let stored = match &*extent.stage.lock() {
+            Stage::Stranded { stored, .. } => stored.clone(),
+            _ => return,
+        };
+        let (nowhere, id) = (Placed::nowhere(extent.id, &stored), read_only_id(&extent.txn.node));
+        if let Ok(placed) = extent.spill(nowhere, stored.bytes, id).await {
+            *extent.stage.lock() = Stage::Placed(placed.clone(), Location::new(placed.extent));
+            return;
+        }
     }
 }
 

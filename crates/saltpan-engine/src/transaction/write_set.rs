@@ -64,7 +64,7 @@ impl WriteSet {
             streams: tokio::sync::Mutex::default(),
             edges: EdgeCopier::new(opened),
             compaction: Mutex::default(),
-            islands: Mutex::default(),
+            islands: Islands::new(opened).into(),
             has_forgotten: false.into(),
         }
     }

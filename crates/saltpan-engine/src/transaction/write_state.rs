@@ -5,7 +5,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Result, TxnId, Version};
-use saltpan_runtime::Counter;
 use tokio::sync::watch;
 
 use crate::node::Node;
@@ -21,8 +20,6 @@ pub(super) struct WriteState {
     is_doomed: watch::Sender<bool>,
     /// Its failure, once one of its extents is stranded.
     stranded: watch::Sender<Option<Error>>,
-    /// How often its program has come for stranded bytes.
-    pub salvages: Counter,
 }
 
 #[derive(Default)]
@@ -79,7 +76,6 @@ impl WriteState {
             in_flight: watch::Sender::new(0),
             is_doomed: watch::Sender::new(false),
             stranded: watch::Sender::new(None),
-            salvages: Counter::default(),
         })
     }
 

@@ -2,14 +2,16 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use saltpan_engine::{Config, Engine, LayoutPolicy, Transaction};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{Error, Intent, NodeId};
+use saltpan_proto::{Error, Intent, NodeId, User};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -406,28 +408,56 @@ fn a_fork_never_shows_zeros_for_bytes_that_its_parent_has_taken_back() {
     });
 }
 
-/// The memory that is set aside has room for two.
-#[test]
-fn a_stranded_extent_is_dropped_only_for_a_writer_who_waits() {
-    World::run(0, async |world| {
-        let (pool, nodes) = Pool::found(world, 8, small).await;
-        let (engine, mut idle) = (&nodes[0].engine, Vec::new());
-        create(engine, 20 * EXTENT_BYTES).await;
-        pool.disks.iter().for_each(|disk| disk.set_full(true));
-        for nth in 0..4 {
-            idle.push(strand(engine, nth).await);
+/// Writes extents as `uid`, whose program then takes nothing back, until the node turns one down.
+async fn strand_all(engine: &Engine, uid: u32, first: usize) -> Vec<Transaction> {
+    let mut idle = Vec::new();
+    loop {
+        let write = async |nth: usize| {
+            let bytes = (first + nth) * EXTENT_BYTES..(first + nth + 1) * EXTENT_BYTES;
+            let txn = begin_as(User { uid, ..user() }, engine, Intent::Write, bytes).await.unwrap();
+            txn.write(0, &[(0, &contents(EXTENT_BYTES))]).await.map(|_| txn)
+        };
+        let written = join_all((idle.len()..idle.len() + 8).map(write));
+        let written = tokio::time::timeout(3 * WITHIN, written).await.unwrap();
+        let refusal = written.iter().find_map(|it| it.as_ref().err().cloned());
+        idle.extend(written.into_iter().flatten());
+        if let Some(error) = refusal {
+            assert!(matches!(error, Error::NoSpace(_)), "{error}");
+            return idle;
         }
+    }
+}
+
+#[test]
+fn stranded_extents_are_bounded_and_never_dropped_and_stop_no_other_user() {
+    World::run(0, async |world| {
+        let configure = |config| Config { compress: false, ..small(config) };
+        let (pool, nodes) = Pool::found(world, 8, configure).await;
+        let engine = &nodes[0].engine;
+        create(engine, 105 * EXTENT_BYTES).await;
+        let commit = async |user, bytes: Range<usize>| {
+            let txn = begin_as(user, engine, Intent::Write, bytes.clone()).await.unwrap();
+            let written = async { txn.write(0, &[(0, &contents(bytes.len()))]).await };
+            tokio::time::timeout(WITHIN, written).await.unwrap().unwrap();
+            txn.commit(WITHIN).await.unwrap();
+        };
+        pool.disks.iter().for_each(|disk| disk.set_full(true));
+        let mut idle = strand_all(engine, user().uid, 0).await;
         wait_s(60).await;
+        // This node's flash stays full, so they stay in memory.
+        pool.disks[1..].iter().for_each(|disk| disk.set_full(false));
+        commit(User { uid: 77, ..user() }, 90 * EXTENT_BYTES..105 * EXTENT_BYTES).await;
+        pool.disks.iter().for_each(|disk| disk.set_full(true));
+        idle.extend(strand_all(engine, 77, 30).await);
+        idle.extend(strand_all(engine, 78, 60).await);
+        let outbox_bytes = (32 << 20) / 10;
+        let stranded = idle.iter().filter_map(|txn| txn.until_stranded().now_or_never()).count();
+        assert!((outbox_bytes..outbox_bytes * 7 / 3).contains(&(stranded * EXTENT_BYTES)));
+        pool.disks.iter().for_each(|disk| disk.set_full(false));
+        commit(user(), 90 * EXTENT_BYTES..105 * EXTENT_BYTES).await;
         for txn in &idle {
             assert!(read(txn).await.unwrap() == contents(EXTENT_BYTES));
         }
-        idle.push(strand(engine, 4).await);
-        pool.disks.iter().for_each(|disk| disk.set_full(false));
-        let rest = 5 * EXTENT_BYTES..20 * EXTENT_BYTES;
-        let other = begin(engine, Intent::Write, rest.clone()).await.unwrap();
-        let written = async { other.write(0, &[(0, &contents(rest.len()))]).await };
-        tokio::time::timeout(WITHIN, written).await.unwrap().unwrap();
-        other.commit(WITHIN).await.unwrap();
     });
 }
 

@@ -63,9 +63,9 @@ impl OpenTxn {
     }
 
     /// Writes those of some blocks whole that are in too many pieces. The caller holds the range's turn.
-    pub async fn fill_scattered(&self, range: usize, blocks: &[u64]) -> Result<()> {
+    pub async fn fill_scattered(&self, range: usize, blocks: &[u64], leisure: bool) -> Result<()> {
         for block in blocks.chunk_by(|a, b| a == b) {
-            self.engine.fill_if_scattered(range, block[0]).await?;
+            self.engine.fill_if_scattered(range, block[0], leisure).await?;
         }
         self.recharge(range, 0, None)
     }

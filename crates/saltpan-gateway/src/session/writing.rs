@@ -60,8 +60,10 @@ pub(super) fn store(
         turn.come().await;
         let written = written.inspect_err(|error| shared.poison(error))?;
         if runs.len() > 1 {
-            let _ =
-                shared.fill_scattered(range, &[block]).await.inspect_err(|it| shared.poison(it));
+            let _ = shared
+                .fill_scattered(range, &[block], true)
+                .await
+                .inspect_err(|it| shared.poison(it));
         }
         turn.fulfil();
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
@@ -97,11 +99,14 @@ pub(super) fn scatter(
                 .await?;
             drop(room);
             let tidied = async {
-                shared.fill_scattered(range, &blocks).await?;
-                merging::merge(&session, (&shared, range), blocks, &mut slot).await
+                shared.fill_scattered(range, &blocks, leisure).await?;
+                if leisure {
+                    merging::merge(&session, (&shared, range), blocks, &mut slot).await?;
+                }
+                Ok(())
             };
             // An error would tell the program that its bytes are still in the slot, and only there.
-            if leisure && let Err(error) = tidied.await {
+            if let Err(error) = tidied.await {
                 shared.poison(&error);
             }
             Ok(())
