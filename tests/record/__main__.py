@@ -31,8 +31,8 @@ from ..history.network import isolating_command
 from . import roles
 from .judge.report import report
 from .log import Record
+from .mishaps import Mishaps
 from .mutations import mutate
-from .operations import Operator
 from .run import record
 
 
@@ -56,8 +56,7 @@ def main():
     )
     option(
         "--faults",
-        help="none, or only these: "
-        + ", ".join(dict.fromkeys(Operator.EPISODES + Operator.SINGLE)),
+        help="none, or only these: " + ", ".join(dict.fromkeys(Mishaps.EPISODES + Mishaps.SINGLE)),
     )
     option("--first", metavar="FAULT", help="one more fault, before the others and their time")
     option(

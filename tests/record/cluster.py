@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import re
+import shutil
 import signal
 import struct
 import subprocess
@@ -25,14 +26,15 @@ class Cluster:
         self.dir, self.nodes, self.has_net = dir, list(range(args.nodes)), args.isolated
         self.processes, self.spaces, self.tables = {}, [], itertools.count()
         self.command, room = args.command or COMMAND, range(args.nodes + 2)
-        self.spares = list(room[args.nodes :])
+        self.spares, self.outside = list(room[args.nodes :]), len(room)
         if self.has_net:
             assert len(Path("/proc/net/route").read_text().splitlines()) <= 1, "not our own network"
             Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-            self.spaces = [self.add_space(node) for node in room]
+            self.spaces = [self.add_space(node) for node in (*room, self.outside)]
         own = "127.{}.{}.{}".format(*(os.getpid() | 1 << 23).to_bytes(3))  # No other test's.
-        addresses = [f"10.0.{n}.2:7461" if self.has_net else f"{own}:{7461 + n}" for n in room]
-        memory = args.memory.split(",")
+        address = lambda n: f"10.0.{n}.2:7461" if self.has_net else f"{own}:{7461 + n}"
+        addresses, self.outside_address = [*map(address, room)], address(self.outside)
+        self.memory = memory = args.memory.split(",")
         for n in room:
             settings = {
                 "id": n,
@@ -52,6 +54,7 @@ class Cluster:
                 "layout": args.layout,
             }
             settings |= {"flash_cache": args.flash_cache if n % 2 else "0B"}
+            settings |= {"metrics": "0.0.0.0:9461"} if self.has_net else {}
             text = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
             Path(dir, "conf", f"node-{n}.toml").write_text(text)
             self.delay_disk(n, 0)
@@ -83,11 +86,39 @@ class Cluster:
         subprocess.run(["nft", f"table {table} {{ {chain}; }}"], check=True)
         return lambda: subprocess.run(["nft", f"delete table {table}"], check=True)
 
+    def enter(self, n):
+        return ["nsenter", "--net", f"--target={self.spaces[n].pid}"] if self.has_net else []
+
+    @contextlib.contextmanager
+    def double(self, n, is_alone=False):
+        """A second process with a node's settings, but its own address, directory and socket."""
+        shutil.copy(self.dir / f"conf/node-{n}.toml", config := self.dir / "clone.toml")
+        changes = {"address": self.outside_address, "dir": f"{self.dir}/node-clone"}
+        changes |= {"socket": f"{self.dir}/run/node-clone.sock"}
+        changes |= {"seeds": [self.outside_address]} if is_alone else {}
+        for key, value in changes.items():
+            self.configure(n, key, value, config)
+        command = ["setpriv", "--pdeathsig=KILL", *self.enter(self.outside), self.command, "node"]
+        with open(self.dir / "log" / "node-clone.log", "a") as log:
+            process = subprocess.Popen([*command, "--config", config], stdout=log, stderr=log)
+        try:
+            yield process
+        finally:
+            process.kill(), process.wait()
+
+    def note_memory(self, n):
+        """A node's peak resident set, less its code, beside its budget."""
+        lines = Path(f"/proc/{self.processes[n].pid}/status").read_text().splitlines()
+        kib = {each.split(":")[0]: int(each.split()[1]) for each in lines if each.endswith("kB")}
+        size, unit = re.fullmatch(r"(\d+)([MG])iB", self.memory[n % len(self.memory)]).groups()
+        if "VmHWM" in kib:
+            peak_mib, budget_mib = (kib["VmHWM"] - kib["RssFile"]) >> 10, int(size)
+            self.log(peak_mib=peak_mib, budget_mib=budget_mib << 10 * (unit == "G"), node=n)
+
     def start(self, *nodes):
         for n in nodes:
-            enter = ["nsenter", "--net", f"--target={self.spaces[n].pid}"] if self.has_net else []
             spoil = [f"LD_PRELOAD={self.dir}/spoiler.so", f"SPOILER={self.dir}/run/node-{n}.knobs"]
-            command = ["setpriv", "--pdeathsig=KILL", *enter, "env", *spoil]
+            command = ["setpriv", "--pdeathsig=KILL", *self.enter(n), "env", *spoil]
             command += [self.command, "node", "--config"]
             with open(self.dir / "log" / f"node-{n}.log", "a") as log:
                 print(f"==== started at {now():.3f}", file=log, flush=True)
@@ -105,8 +136,12 @@ class Cluster:
         os.write(knobs, struct.pack("6q", 0, 0, 0, read_errno, garbles_reads, delay_ms))
         os.close(knobs)
 
-    def configure(self, n, key, value):
-        path = self.dir / f"conf/node-{n}.toml"
+    def key(self, step):
+        """As on a real machine. As a pool of stand-ins it would wait for the spares too."""
+        return self.run(0, "key", step, "--config", self.dir / "conf/node-0.toml")
+
+    def configure(self, n, key, value, path=None):
+        path = path or self.dir / f"conf/node-{n}.toml"
         path.write_text(
             re.sub(f"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", path.read_text())
         )

@@ -120,6 +120,19 @@ def mutate(original):
         "a refusal names another array": misname,
         "a refusal when no length changed": refuse_in_peace,
         "every open-ended update is refused": refuse_all,
+        "a total is refused for nothing": lambda r: pick(
+            r.ops.values(), lambda op: op["kind"] == "total" and is_outgrown(op)
+        ).update(updates=False),
+        "a total is lost": lambda r: [
+            op["totals"].remove(op["totals"][1]) for op in r.ops.values() if "totals" in op
+        ],
+        "a reader is denied": lambda r: pick(
+            r.ops.values(), lambda op: op["role"] == "weigher" and "t1" in op
+        ).update(result="PermissionDenied", error=""),
+        "a known answer is wrong": lambda r: pick(
+            r.events["claim"], lambda claim: not claim["needs"]
+        ).update(got="another"),
+        "a node outgrows its memory": lambda r: r.events["peak_mib"][0].update(peak_mib=1 << 20),
         "outcome changes its mind": lambda r: r.events["asked"].append(
             {"asked": seen_writer(r, "field")["op"], "answer": "refused", "t": 0}
         ),

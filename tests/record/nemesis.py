@@ -66,7 +66,11 @@ class Nemesis:
                 raise Trouble(61, f"no full protection {seconds} s after {self.harms}: {problems}")
             time.sleep(0.4)
         self.known = status
-        self.log(status={k: status[k] for k in ("version", "map_entries", "stored_bytes")}, t=now())
+        for n in cluster.processes:
+            cluster.note_memory(n)
+        figures = {k: status[k] for k in ("version", "map_entries", "stored_bytes")}
+        figures["directory_bytes"] = max(n.get("directory_bytes") or 0 for n in status["nodes"])
+        self.log(status=figures, t=now())
 
     def check_alive(self):
         for n, process in list(self.cluster.processes.items()):
@@ -163,7 +167,7 @@ class Nemesis:
 
     def play(self, name=None):
         name, start, self.harms = name or next(self.deck), now(), []
-        is_beyond = name in self.BEYOND
+        is_beyond, mended = name in self.BEYOND, start
         try:
             getattr(self, name.replace("-", "_"))()
             self.mend()
@@ -171,7 +175,8 @@ class Nemesis:
             if name != "destroy":
                 self.await_protection()
         finally:
-            self.log(episode=name, harms=self.harms, beyond=is_beyond, t0=start, t1=now())
+            times = {"t0": start, "mended": mended, "t1": now()}
+            self.log(episode=name, harms=self.harms, beyond=is_beyond, **times)
         hit = " ".join(f"{each['kind']}:{each['node']}" for each in self.harms[:6])
         print(f"{start:.0f} {name} {hit}; whole again after {now() - mended:.0f} s", flush=True)
 
@@ -248,7 +253,7 @@ class Nemesis:
             cluster.nodes.append(cluster.spares.pop(0))
             cluster.start(cluster.nodes[-1])
         for step in ("rotate", "retire"):
-            done = cluster.run(0, "--pool", cluster.dir, "key", step)
+            done = cluster.key(step)
             self.log(
                 key=step,
                 t=now(),

@@ -153,14 +153,18 @@ class Operator(Nemesis):
 
     def view_pause(self):
         """A node loses its lease under a view whose version has been replaced, and comes back."""
-        sleeper, sign = self.crew.one("sleeper"), self.cluster.dir / "asleep"
+        self.pause_under("sleeper", 7)
+
+    def pause_under(self, role, seconds):
+        """Pauses the node that a new client names."""
+        sleeper, sign = self.crew.one(role), self.cluster.dir / "asleep"
         deadline = now() + RECOVERY_S
         while not sign.is_symlink():
             if now() > deadline or sleeper.poll() is not None:
-                raise Trouble(60, "a whole pool gave the sleeper no view")
+                raise Trouble(60, f"a whole pool did not let the {role} begin")
             time.sleep(0.05)
         self.strike("pause", int(os.readlink(sign)))
-        time.sleep(7)
+        time.sleep(seconds)
         self.mend()
         self.await_protection()
         sign.unlink()

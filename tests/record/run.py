@@ -15,7 +15,7 @@ from pathlib import Path
 from .client import COMMAND
 from .cluster import Cluster, Trouble
 from .log import Log, now
-from .operations import Operator
+from .mishaps import Mishaps
 from .roles import OTHER_USERS, ROLES
 
 HANG_S = 150
@@ -56,6 +56,9 @@ class Crew:
             env |= {"SALTPAN_HEAP": "0", "SALTPAN_SOCKET": f"{self.dir}/run/node-{home}.sock"}
             prefix = [COMMAND, "exec", "--"]
             self.log(spills=life, node=home, t=now())
+        if role == "piper":
+            env |= {"SALTPAN_SOCKET": f"{self.dir}/run/node-0.sock"}
+            prefix = [COMMAND, "exec", "--"]
         with open(self.dir / "log" / f"client-{life}.log", "w") as log:
             command = [
                 *prefix,
@@ -100,7 +103,7 @@ class Crew:
                         text = Path(self.dir, "log", f"client-{life}.log").read_text()[-700:]
                         self.log(died=life, role=role, code=process.returncode, t=now(), text=text)
                         if (
-                            role not in ("founder", "auditor", "sleeper")
+                            role not in ("founder", "auditor", "sleeper", "successor")
                             and not Path(self.dir, "stop").exists()
                         ):
                             self.spawn(role, number)
@@ -137,7 +140,7 @@ def record(args, dir):
         (dir / part).mkdir()
     log = Log(dir, "faults")
     cluster, crew = Cluster(args, dir, log), Crew(args, dir, log)
-    nemesis = Operator(cluster, crew, log, args)
+    nemesis = Mishaps(cluster, crew, log, args)
     threading.Thread(target=watch_machine, args=(dir, log), daemon=True).start()
     try:
         shutil.copytree(dir / "node-0", dir / "node-0.first")
@@ -148,7 +151,7 @@ def record(args, dir):
         if args.first:
             nemesis.play(args.first)
         deadline = now() + args.seconds
-        time.sleep(args.seconds if args.faults == "none" else 5)
+        nemesis.lull(args.seconds) if args.faults == "none" else time.sleep(5)
         while now() < deadline:
             nemesis.play()
             time.sleep(nemesis.draw.choice([0, 1, 3]))

@@ -6,13 +6,14 @@ import re
 import signal
 
 from ..stamps import TILED
-from .races import OUTGROWN, Races, outgrowth
+from .errors import BROKEN, Errors
+from .races import OUTGROWN, outgrowth
 from .timeline import NOTHING_HAPPENED
 
 BOUND_S = 10.5
 
 
-class Judge(Races):
+class Judge(Errors):
     def __init__(self, record):
         super().__init__(record)
         for step in (self.fates, self.versions, self.catalog, self.sightings, self.contents):
@@ -20,6 +21,7 @@ class Judge(Races):
         for step in (self.appends, self.permissions, self.calls, self.deaths, self.waits):
             step()
         self.races(), self.ledger_refusals(), self.room()
+        self.claims(), self.errors(), self.totals(), self.memory()
 
     def permissions(self):
         chmods = collections.defaultdict(list)
@@ -92,6 +94,7 @@ class Judge(Races):
                 is_usual = re.search(
                     "batch|locks|deleted|no version|their share", op.get("error", "")
                 )
+                is_usual = self.has_cause(op) if BROKEN in op.get("error", "") else is_usual
                 is_usual = is_usual or (is_outgrown and "past_ends" in op)
                 is_fine = result not in ("Refused", "Unavailable", "OutcomeUnknown") or is_usual
                 self.expect(is_fine, [65], "another node's restart was noticed", op)
@@ -210,8 +213,16 @@ class Judge(Races):
         ends = (each for each in self.events["ended"] if each["ended"] == node)
         return any(each["t0"] <= t1 and t0 <= each["t1"] for each in ends)
 
+    def has_lost_three(self, death):
+        """Whether over two nodes were out at that moment. These episodes mend them all at once."""
+        return any(
+            each["episode"] in ("three", "no-quorum")
+            and each["harms"][2]["t"] < death["t"] < each["mended"] + 2
+            for each in self.episodes
+        )
+
     def may_die(self, death, views):
-        """Only the end of its own node, lost scratch bytes or the destruction excuse a SIGBUS."""
+        """Only the end of its own node, or bytes that are rightly lost, excuse a SIGBUS."""
         words = "cannot reach" + "|a forked child will die" * (death["role"] == "forked child")
         if death["code"] != -signal.SIGBUS or not re.search(words, death["text"]):
             return False
@@ -221,13 +232,32 @@ class Judge(Races):
         ]
         if death["role"] == "scratcher" and re.search("cannot reach .*scratch", death["text"]):
             return any(each["t0"] < death["t"] for each in self.episodes)
+        if spans and "are lost" in death["text"].splitlines()[-1] and self.has_lost_three(death):
+            return True
         if spans and death["t"] > self.destroyed:
             return True
         return any(self.has_ended(node, t0, death["t"]) for node, t0 in spans)
 
+    def time_death(self, death):
+        """From the touch of a view, as far as that was noted."""
+        touches = (each for each in self.events["touch"] if each["touch"] == death["died"])
+        if t0 := max((each["t"] for each in touches if each["t"] < death["t"]), default=0):
+            took = death["t"] - t0 - self.starved(t0, death["t"])
+            self.figures["slowest death, s"] = max(self.figures["slowest death, s"], round(took))
+            self.expect(took < 75, [37], "a program took over a minute to die", None, str(death))
+
+    def memory(self):
+        for each in self.events["peak_mib"]:
+            share, name = each["peak_mib"] / each["budget_mib"], "most of a node's memory, %"
+            self.figures[name] = max(self.figures[name], round(100 * share))
+            self.expect(share <= 1, [12], "a node took more than its memory", None, str(each))
+
     def deaths(self):
         killed = {each["harmed"] for each in self.events["harmed"] if each["killed"]}
-        for death in (each for each in self.events["died"] if each["died"] not in killed):
+        for death in self.events["died"]:
+            if death["died"] in killed and death["code"] in (-signal.SIGKILL, -signal.SIGUSR1):
+                continue
+            self.time_death(death)
             views = [
                 op for op in self.ops.values()
                 if op["life"] == death["died"] and op.get("view") and op["t0"] < death["t"]
@@ -245,8 +275,9 @@ class Judge(Races):
             self.expect(False, [each["trouble"]], "trouble", None, each["text"])
         for each in self.episodes:
             self.checked.update([66] + [61] * (each["episode"] != "destroy"))
-            promises = {"wipe": 59, "old-disk": 59, "bad-bits": 59, "read-errors": 68}
+            promises = {"wipe": 59, "old-disk": 59, "bad-bits": 59, "rot": 59, "read-errors": 68}
             self.checked.update(promises[h["kind"]] for h in each["harms"] if h["kind"] in promises)
+        self.checked.update(each["held"] for each in self.events["held"])
         self.checked[64] += len(self.events["drained"])
         self.checked[72] += sum(
             each["key"] == "retire" and each["code"] == 0 for each in self.events["key"]

@@ -131,6 +131,7 @@ class Contents(Timeline):
         promises += (
             [5, 2, 3, 14]
             + [16, 20] * (family in TILED)
+            + [43] * (op["role"] == "linguist")
             + [40] * (op["life"] in self.spilling)
             + [10] * self.excused(op["node"], op["t0"], read["t"], self.ANY)
         )

@@ -3,9 +3,13 @@
 from .catalog import Catalog
 from .copies import Copies
 from .datasets import Datasets
+from .files import Files
+from .intruders import Intruders
 from .lasting import Lasting
+from .locks import Locks
 from .neighbours import Neighbours
 from .observers import Observers
+from .programs import Programs
 from .races import Races
 from .tiles import Tiles
 
@@ -32,13 +36,17 @@ ROLES |= {
 ROLES |= {"scratcher": 1, "sluggard": 2, "meddler": 1, "weigher": 1, "nibbler": 1, "raker": 1}
 ROLES |= {"exporter": 1, "totaller": 2, "squatter": 1}
 ROLES |= {"historian": 1, "accountant": 1, "looker": 1, "glutton": 1}
+ROLES |= {"locker": 1, "linguist": 1, "piper": 1, "latecomer": 1, "messenger": 1}
+ROLES |= {"importer": 1, "curator": 1, "warden": 1, "intruder": 1}
 # These take so much of a pool, or need so much of it left, that they run only if asked for.
 ROLES |= {"hog": 0, "bystander": 0, "columnist": 0, "renamer": 0}
-OTHER_USERS = ["spy", "squatter", "glutton", "hog", "bystander"]
+ROLES |= {"crowd": 0, "giant": 0, "stationer": 0, "hoarder": 0}
+OTHER_USERS = ["spy", "squatter", "glutton", "hog", "bystander", "hoarder", "warden", "intruder"]
 KILLABLE = ["tiler", "cutter", "sweeper", "appender", "forecaster", "lodger"]
 
 
 def play(dir, role, *numbers):
     kinds = Catalog, Copies, Datasets, Lasting, Neighbours, Observers, Races, Tiles
+    kinds += Files, Intruders, Locks, Programs
     kind = next(each for each in kinds if hasattr(each, role))
     getattr(kind(dir, role, *numbers), role)()

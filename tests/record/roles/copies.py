@@ -40,7 +40,7 @@ class Copies(Client):
         """Appends a row that names the last one, which it updates. Others append meanwhile."""
         while self.running(0.05):
             node = self.any_node()
-            with self.call("total", node) as (op, note):
+            with self.call("total", node, updates=self.number == 0) as (op, note):
                 pool = self.pool(node)
                 totals = pool.open("totals")
                 ranges = [totals.append(1), *[totals.update(np.s_[-1:])] * (self.number == 0)]

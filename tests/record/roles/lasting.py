@@ -103,6 +103,7 @@ class Lasting(Client):
         def look(op, h, intent, box, view, how):
             part = random_box(draw, view.shape, steps=False)
             inside = [[a + c, a + d, 1] for (a, _, _), (c, d, _) in zip(box, part)]
+            self.log(touch=self.life, t=now())
             self.saw(op, h, inside, view[index(part)], how, own=intent != "read")
 
         def linger(kept, seconds):

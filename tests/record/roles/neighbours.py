@@ -11,6 +11,7 @@ from ..client import Client
 from ..log import now
 
 GLUTTON, HOG, BYSTANDER = 60003, 60004, 60005
+HOARDERS = 60008, 60009
 QUOTA_MIB = 16
 MIB = 1 << 20
 
@@ -87,6 +88,15 @@ class Neighbours(Client):
                         take(node, held)
                 time.sleep(5)
             self.clear("hog")
+
+    def hoarder(self):
+        """Keeps as much of the directory as it may. Two of them fill over half of it."""
+        self.become(HOARDERS[self.number])
+        while self.running():
+            with self.call("hog", node := self.any_node(), way="hoard") as (op, _):
+                self.take_directory(node, None)
+            if op["result"] == "NoSpace":
+                return
 
     def take_flash(self, node, _held):
         self.pool(node).create(f"hog/{next(self.calls)}", (8, MIB), "u1")[:] = noise(8)

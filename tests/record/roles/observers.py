@@ -8,7 +8,7 @@ import numpy as np
 
 from ..client import USERS, Client, Handle
 from ..log import Record, now
-from ..stamps import FAMILIES, TILED, index, random_box, span, whole
+from ..stamps import FAMILIES, TILED, ballast_row, index, random_box, span, whole
 
 
 class Observers(Client):
@@ -62,6 +62,9 @@ class Observers(Client):
                     break
                 if op["result"] == "ok":
                     break
+        self.audit("totals", lambda array: {"totals": array[:, 0].tolist()})
+        is_intact = lambda a: all((a[n] == ballast_row(n)).all() for n in range(len(a)))
+        self.audit("ballast", lambda array: {"intact": is_intact(array)})
         for label in self.pool(0).list_snapshots():
             for name in (*TILED, "shelf/a") if label.startswith("house-") else ():
                 plan = lambda: [
@@ -72,6 +75,11 @@ class Observers(Client):
                     )
                 ]
                 self.transact(1, plan, snapshot=label, audit=f"{name} in {label}")
+
+    def audit(self, name, read):
+        for _ in range(3):
+            with self.call("audit", node := self.any_node(), audit=name) as (_, note):
+                return note(**read(self.pool(node).open(name)))
 
     def scavenger(self):
         """After too many losses: small reads, of which some meet lost bytes and some do not."""

@@ -1,0 +1,132 @@
+"""Episodes that test what a pool must turn away or notice, and a lull in which nothing fails."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import time
+
+from .log import now
+from .operations import Operator
+
+DUPLICATE_NODE = 17
+
+
+class Mishaps(Operator):
+    EPISODES = (
+        *Operator.EPISODES,
+        *("lull", "lock-pause", "no-quorum", "clone", "lost-files", "rot", "old-key"),
+    )
+    BEYOND = (*Operator.BEYOND, "no-quorum")
+
+    def play(self, name=None):
+        name = name or next(self.deck)
+        return self.lull(20) if name == "lull" else super().play(name)
+
+    def lull(self, seconds):
+        """No episode, since it is to excuse nothing."""
+        start = now()
+        time.sleep(seconds)
+        self.log(lull=start, t=now())
+
+    def expect(self, holds, promise, text):
+        self.log(**{"held": promise} if holds else {"trouble": promise, "text": text}, t=now())
+
+    def within(self, seconds, holds):
+        deadline = now() + seconds
+        while not holds():
+            if now() > deadline:
+                return False
+            time.sleep(0.2)
+        return True
+
+    def commits(self, via):
+        done = self.cluster.run(via, "chmod", "666", "totals")
+        return bool(done) and done.returncode == 0
+
+    def lock_pause(self):
+        """A node is paused while it holds a lock that a program on another node wants."""
+        self.pause_under("successor", 13)
+
+    def no_quorum(self):
+        """Three voters die. Nothing commits until one of them is back."""
+        gone = self.draw.sample(self.voters(), 3)
+        via = self.draw.choice([n for n in self.cluster.nodes if n not in gone])
+        self.harm("kill", *gone)
+        self.cluster.kill(*gone)
+        self.menders.append(lambda: self.cluster.start(*gone[1:]))
+        self.expect(not self.commits(via), 63, f"a commit was made without voters {gone}")
+        self.cluster.start(gone[0])
+        has_resumed = self.within(60, lambda: self.commits(via))
+        self.expect(has_resumed, 63, f"no commit for a minute after the first of {gone} was back")
+
+    def clone(self):
+        """A running node's copy starts elsewhere, and then an empty node that knows of no pool."""
+        cluster, n = self.cluster, self.aim()
+        flash = cluster.dir / "node-clone"
+        subprocess.run(["cp", "-a", cluster.dir / f"node-{n}", flash], capture_output=True)
+        with cluster.double(n) as process:
+            self.within(60, lambda: process.poll() is not None)
+            self.expect(process.poll() == DUPLICATE_NODE, 67, f"{n}'s clone: {process.poll()}")
+        shutil.rmtree(flash)
+        with cluster.double(0, is_alone=True):
+            time.sleep(5)
+            done = cluster.run("clone", "ls")
+            self.expect(not done or done.returncode, 67, "a node founded a pool without `init`")
+        shutil.rmtree(flash, ignore_errors=True)
+
+    def lost_files(self):
+        """Two running nodes have their files of shards deleted."""
+        for _ in range(2):
+            self.harm("lost-files", n := self.aim())
+            before = self.files_lost(n)
+            files = list((self.cluster.dir / f"node-{n}" / "shards").iterdir())
+            for each in files:
+                each.unlink(missing_ok=True)
+            is_found = self.within(10, lambda: self.files_lost(n) > before or not files)
+            self.expect(is_found, 68, f"node {n} did not miss its files for 10 s")
+        self.hold()
+
+    def rot(self):
+        """Bytes change in two nodes' files of shards. Their disks are later replaced."""
+        rotten = []
+        for _ in range(2):
+            self.harm("rot", n := self.aim())
+            rotten.append(n)
+            for path in (self.cluster.dir / f"node-{n}" / "shards").iterdir():
+                with contextlib.suppress(FileNotFoundError), open(path, "r+b", 0) as file:
+                    for start in range(0, min(path.stat().st_size, 256 << 20) - 65536, 65536):
+                        os.pwrite(file.fileno(), b"rot", start + self.draw.randrange(65533))
+        time.sleep(10)
+        for n in rotten:
+            self.strike("wipe", n)
+
+    def files_lost(self, n):
+        nodes = (self.cluster.status(n) or self.known)["nodes"]
+        return next(each.get("flash_files_lost") or 0 for each in nodes if each["id"] == n)
+
+    def retire_key(self):
+        def is_retired():
+            done = self.cluster.key("retire")
+            return done and (not done.returncode or "has no old secret" in done.stderr)
+
+        return self.within(60, is_retired)
+
+    def old_key(self):
+        """The key is rotated and retired, and then a node starts with the old one."""
+        cluster, n = self.cluster, self.aim()
+        self.retire_key()  # In case that `grow` could not.
+        shutil.copy(cluster.dir / "key", cluster.dir / "key.old")
+        done = cluster.key("rotate")
+        if not done or done.returncode or not self.retire_key():
+            return self.expect(False, 72, "a whole pool could not change its key in a minute")
+        time.sleep(3)
+        self.harm("kill", n)
+        cluster.kill(n)
+        cluster.configure(n, "key", f"{cluster.dir}/key.old")
+        cluster.start(n)
+        time.sleep(5)
+        self.expect(not self.commits(n), 72, f"node {n} made a commit with a retired key")
+        cluster.kill(n)
+        cluster.configure(n, "key", f"{cluster.dir}/key")
+        cluster.start(n)
