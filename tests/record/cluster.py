@@ -115,6 +115,15 @@ class Cluster:
             peak_mib, budget_mib = (kib["VmHWM"] - kib["RssFile"]) >> 10, int(size)
             self.log(peak_mib=peak_mib, budget_mib=budget_mib << 10 * (unit == "G"), node=n)
 
+    def processor_ns(self):
+        """How long the nodes' threads have run, and how long they have waited for a core."""
+        rows = [(0, 0)]
+        for process in self.processes.values():
+            for path in Path(f"/proc/{process.pid}/task").glob("*/schedstat"):
+                with contextlib.suppress(OSError):
+                    rows.append([*map(int, path.read_text().split()[:2])])
+        return [sum(each) for each in zip(*rows)]
+
     def start(self, *nodes):
         for n in nodes:
             spoil = [f"LD_PRELOAD={self.dir}/spoiler.so", f"SPOILER={self.dir}/run/node-{n}.knobs"]

@@ -25,9 +25,10 @@ class Mishaps(Operator):
 
     def lull(self, seconds):
         """No episode, since it is to excuse nothing."""
-        start = now()
+        start, before = now(), self.cluster.processor_ns()
         time.sleep(seconds)
-        self.log(lull=start, t=now())
+        ran, waited = (new - old for old, new in zip(before, self.cluster.processor_ns()))
+        self.log(lull=start, t=now(), slowed=round(1 + waited / max(ran, 1), 1))
 
     def expect(self, holds, promise, text):
         self.log(**{"held": promise} if holds else {"trouble": promise, "text": text}, t=now())

@@ -1,5 +1,6 @@
 """Checks that each error has a cause in the record."""
 
+import math
 import re
 
 from ..nemesis import Nemesis
@@ -20,6 +21,8 @@ BROKEN = "broke its locks"
 
 class Errors(Claims):
     def errors(self):
+        slowed = (each["slowed"] for each in self.events["lull"])
+        self.figures["nodes slowed by waiting for cores, times"] = max(slowed, default=0)
         for op in (op for op in self.ops.values() if op.get("result", "ok") != "ok"):
             result = op["result"]
             if result in ENTITLED and op["t1"] < self.destroyed:
@@ -38,12 +41,18 @@ class Errors(Claims):
         return self.excused(None, *span) or self.excused(op["node"], *span, silent)
 
     def is_in_lull(self, op):
-        lulls = self.events["lull"]
+        """An end call may run out of time if the nodes get under a third of the cores they want."""
+        is_late = op["t1"] - op.get("te", math.inf) > 8 and "ranges" in op
+        lulls = [each for each in self.events["lull"] if not is_late or each["slowed"] < 3]
         return any(e["lull"] < op["t0"] and op["t1"] < e["t"] for e in lulls) and self.is_calm(op)
 
     def was_meddled_with(self, op):
         ids = {op.get("id"), self.unit(op).get("id")} - {None}
         return any(each.get("target") in ids for each in self.ops.values())
+
+    def has_batch_ended(self, part):
+        batch = self.unit(part)
+        return batch.get("te", math.inf) < part["t1"] or batch.get("result") != "ok"
 
     def has_cause(self, op):
         """Whether what other clients did explains an error, without any fault."""
@@ -53,11 +62,11 @@ class Errors(Claims):
             BROKEN: self.was_meddled_with(op) or self.unit(op).get("result") == "Abort",
             "nothing changed in": op["kind"] == "wait",
             "has been deleted": role in USERS_OF_DELETED_ARRAYS,
-            "its batch": "part_of" in op,
+            "its batch|no open batch": "part_of" in op and self.has_batch_ended(op),
             "is being written there": op["kind"] == "truncate",
             "has no version": role == "spy",
             "reached their": role in ("glutton", "hog", "hoarder"),
-            "timed out .* for its locks": op["t1"] - op.get("tq", op["t0"]) >= 20,
+            "timed out .*for (its )?locks": op["t1"] - op.get("tq", op["t0"]) >= 20,
         }
         return any(holds and re.search(words, text) for words, holds in causes.items())
 

@@ -13,13 +13,16 @@ from pathlib import Path
 
 import numpy as np
 
-from ..client import COMMAND, Abort
+from ..client import COMMAND, USERS, Abort
 from ..log import now
 from ..stamps import FAMILIES, TILED, ballast_row, extent, random_box, stamp
 from .trials import Trials
 
 C_ERRORS = ["RangeLost", "Unavailable", "Refused", "NoSpace", "OutcomeUnknown", "NotFound"]
 C_ERRORS += ["AlreadyExists", "PermissionDenied", "Deadlock"]
+# It may still read the interpreter, wherever that is.
+UNPRIVILEGED = ["setpriv", f"--reuid={USERS[0]}", f"--regid={USERS[0]}", "--clear-groups"]
+UNPRIVILEGED += ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
 INTENTS = ["read", "write", "update"]
 
 
@@ -157,12 +160,12 @@ class Programs(Trials):
 
     def exchange(self, op, node, name):
         nodes = [node, self.any_node(), self.any_node()]
-        array = self.pool(node).create(name, (3, 6, 1 << 18), "i8")
+        array = self.pool(node).create(name, (3, 6, 1 << 18), "i8", mode=0o666)
         for rank in range(3):
             array[rank, :2] = rank + 1
         env = os.environ | {"MPI4PY_LIBMPI": f"{sys.prefix}/lib/libmpi.so.12"}
         env |= {"SALTPAN_SOCKET": f"{self.dir}/run/node-{node}.sock"}
-        command = [f"{sys.prefix}/bin/mpiexec", "-n", "3"]
+        command = [*UNPRIVILEGED * (os.geteuid() == 0), f"{sys.prefix}/bin/mpiexec", "-n", "3"]
         command += [COMMAND, "exec", "--"] * self.draw.randrange(2)
         command += [sys.executable, "-m", "mpi4py", Path(__file__).parents[1] / "ranks.py"]
         command += [self.dir, name, self.draw.choice(["ctypes", "mpi4py"]), *map(str, nodes)]
