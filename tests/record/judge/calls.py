@@ -109,6 +109,7 @@ class Judge(Errors):
                 )
                 self.expect(is_fine, [23, 70], "outcome contradicts the end call", target, str(op))
             self.checked[6] += result == "RangeLost"
+            self.checked[57] += result == "RangeLost" and op["kind"] == "open_dataset"
             if t1 > self.destroyed and result == "RangeLost":
                 self.figures["RangeLost after the destruction"] += 1
             if not is_excused:
@@ -274,7 +275,7 @@ class Judge(Errors):
         for each in self.events["trouble"]:
             self.expect(False, [each["trouble"]], "trouble", None, each["text"])
         for each in self.episodes:
-            self.checked.update([66] + [61] * (each["episode"] != "destroy"))
+            self.checked.update([66] + [61, 71] * (each["episode"] != "destroy"))
             promises = {"wipe": 59, "old-disk": 59, "bad-bits": 59, "rot": 59, "read-errors": 68}
             self.checked.update(promises[h["kind"]] for h in each["harms"] if h["kind"] in promises)
         self.checked.update(each["held"] for each in self.events["held"])

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -171,7 +172,8 @@ class Programs(Trials):
         command += [self.dir, name, self.draw.choice(["ctypes", "mpi4py"]), *map(str, nodes)]
         done = subprocess.run(["timeout", "100", *command], env=env, capture_output=True, text=True)
         failure = done.returncode and f"{done.returncode}: {done.stderr[-500:]}"
-        self.claim(op, [42], "an MPI job stopped", failure, 0, needs=nodes)
+        is_told = re.search("errors.(Unavailable|Refused|OutcomeUnknown): ", done.stderr)
+        self.claim(op, [42], "an MPI job stopped", failure, 0, needs="calm" if is_told else nodes)
         for rank in range(3):
             halos = [np.unique(each).tolist() for each in array[rank, 4:]]
             right = [[(rank - 1) % 3 + 1], [(rank + 1) % 3 + 1]]
