@@ -5,6 +5,7 @@ A case whose id is `control` differs from its neighbours only in the cause, and 
 
 import ctypes
 import os
+import resource
 import signal
 import subprocess
 import textwrap
@@ -695,6 +696,80 @@ def test_a_programs_own_system_call_instruction_leaves_no_old_bytes(run_c, fault
         }
     """
     assert run_c(source, SALTPAN_HEAP="0", SALTPAN_FAULTS=faults) in ("right", "stopped")
+
+
+# Drops a page of a spill by the program's own instruction, once a part is written and forked.
+OWN_DROP = r"""
+    #include <sys/resource.h>
+    #include <sys/syscall.h>
+    static int drop(long mib, long written_mib, long at) {
+        connect_without_privilege();
+        volatile char *buffer = aligned_alloc(4096, mib << 20);
+        for (long page = 0; page < written_mib << 20; page += 4096) {
+            if (buffer[page]++) return 1;
+        }
+        if (fork() == 0) _exit(0);
+        wait(NULL);
+        for (long page = 0; page < written_mib << 20; page += 4096) {
+            if (buffer[page] != 1) return 1;
+        }
+        printf("dropping ");
+        long result = SYS_madvise;
+        if (at >= 0)
+            asm volatile("syscall" : "+a"(result) : "D"(buffer + at), "S"(4096L), "d"(MADV_DONTNEED)
+                         : "rcx", "r11", "memory");
+        printf(at < 0 ? "nothing " : result ? "refused " : "done ");
+        return at >= 0 && buffer[at] != (result && at < written_mib << 20);
+    }
+    int main(int count, char **words) {
+        int status;
+        if (fork() == 0) _exit(drop(atol(words[1]), atol(words[2]), atol(words[3])));
+        wait(&status);
+        puts(status == 0 ? "right" : WTERMSIG(status) == SIGBUS ? "stopped" : "wrong");
+    }
+"""
+only_on_x86_64 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="it has x86-64 code")
+
+
+@only_on_x86_64
+@pytest.mark.parametrize("mib", [4, 400], ids=["mapped", "evicted"])
+def test_a_drop_is_noticed_where_the_kernel_cannot_write_protect_shared_memory(run_c, mib):
+    """As before Linux 5.19. Until the drop, the program must run as on any other kernel."""
+    source = r"""
+        #include <linux/userfaultfd.h>
+        #include <asm/ioctl.h>
+        int ioctl(int file, unsigned long request, struct uffdio_register *it) {
+            if (request == UFFDIO_REGISTER && it->mode == UFFDIO_REGISTER_MODE_WP)
+                return errno = EINVAL, -1;
+            return syscall(SYS_ioctl, file, request, it);
+        }
+    """
+    env = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "user"}
+    printed = run_c(OWN_DROP + source, mib, mib, 0, seconds=90, **env)
+    assert printed in ("dropping stopped", "dropping done stopped", "dropping done right")
+
+
+@only_on_x86_64
+@pytest.mark.parametrize(
+    ("mib", "written_mib", "at", "outcome"),
+    [(4, 2, 0, "refused"), (4, 0, 3 * MIB, "refused"), (64, 64, -1, "nothing")],
+    ids=["mapped", "unmapped", "locking fails"],
+)
+def test_a_drop_is_refused_where_any_amount_of_memory_may_be_locked(
+    run_c, mib, written_mib, at, outcome
+):
+    """The library is told that there is no limit. The kernel keeps to the real one."""
+    if 0 <= resource.getrlimit(resource.RLIMIT_MEMLOCK)[0] < 8 * MIB:
+        pytest.skip("less than 8 MiB may be locked")
+    source = r"""
+        int getrlimit(__rlimit_resource_t kind, struct rlimit *limit) {
+            int result = prlimit(0, kind, NULL, limit);
+            if (kind == RLIMIT_MEMLOCK) limit->rlim_cur = RLIM_INFINITY;
+            return result;
+        }
+    """
+    env = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "signal"}
+    assert run_c(OWN_DROP + source, mib, written_mib, at, **env) == f"dropping {outcome} right"
 
 
 def test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym(run_c):

@@ -15,7 +15,7 @@ use std::sync::{Mutex, MutexGuard, Once, OnceLock, TryLockError};
 
 use crate::fd_table::{Entry, FdTable};
 use crate::fork_gate::{self, Gate, Passage};
-use crate::mapping::{self, Rights};
+use crate::mapping::{self, Locking, Rights};
 use crate::{Error, Result, background, deferral, interposer, lock};
 
 /// What a child must not have.
@@ -197,7 +197,7 @@ extern "C" fn in_child() {
         let _ = unsafe {
             match in_child {
                 InChild::Forbidden => mapping::poison(start..end, Rights::ReadWrite)
-                    .or_else(|_| mapping::forbid(start..end)),
+                    .or_else(|_| mapping::forbid(start..end, Locking::Off)),
                 InChild::ReadOnly => mapping::protect(start..end, Rights::Read),
             }
         };

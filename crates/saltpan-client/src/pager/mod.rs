@@ -66,11 +66,11 @@ impl Pager {
         let rights = if spec.writable { Rights::ReadWrite } else { Rights::Read };
         let lead = (spec.range.grid.lead - pages.start) as usize;
         let fenced = inherited.map(|address| address - lead);
-        let trap = if spec.opened.is_none() { self.trap.for_temporaries() } else { self.trap };
+        let (is_temporary, bytes) = (spec.opened.is_none(), (pages.end - pages.start) as usize);
         let reserve = || {
             let faults = self.events.clone();
             let route = move |fault| drop(faults.send(Event::Fault { view, fault }));
-            Span::reserve(trap, (pages.end - pages.start) as usize, fenced, rights, route)
+            Span::reserve(self.trap, is_temporary, bytes, fenced, rights, route)
         };
         // A vast view that was dropped a moment ago may not have given up its addresses yet.
         let span = reserve().or_else(|error| {

@@ -8,6 +8,9 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::Shown;
 use super::userfault::Userfault;
 use crate::mapping::Mapping;
 use crate::{background, lock};
@@ -23,10 +26,23 @@ impl Drops {
         Self { watcher, expected: Mutex::default() }
     }
 
-    /// Whether the kernel can watch shared memory.
+    /// Whether the kernel can watch shared memory whatever pages it has.
     pub(super) fn sees_blocks(&self) -> bool {
         let page = Mapping::shared_with_children(saltpan_proto::PAGE_BYTES as usize);
         page.is_ok_and(|page| self.watcher.watch(page.addresses()).is_ok())
+    }
+
+    /// Has drops reported in `all` the addresses of some blocks that were just mapped.
+    pub(super) fn watch_blocks(&self, all: Range<usize>, blocks: &[Shown<'_>]) {
+        if self.watcher.watch(all).is_ok() {
+            return;
+        }
+        for (part, source) in blocks {
+            let Some((file, at)) = source else { continue };
+            let fill = |file| fallocate(file, FallocateFlags::KEEP_SIZE, *at, part.len() as u64);
+            let _ =
+                file.get().and_then(fill).and_then(|()| self.watcher.watch_filled(part.clone()));
+        }
     }
 
     pub(super) fn expect(&self, addresses: Range<usize>) {

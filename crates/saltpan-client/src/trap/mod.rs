@@ -89,7 +89,7 @@ impl Trap {
         CURRENT.get(is_usable, Self::start).clone()
     }
 
-    pub(crate) fn for_temporaries(&'static self) -> &'static Self {
+    fn for_temporaries(&'static self) -> &'static Self {
         self.of_temporaries.unwrap_or(self)
     }
 

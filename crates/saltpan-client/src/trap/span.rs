@@ -7,7 +7,7 @@ use rustix::io::Result as SystemResult;
 use super::{Fault, Mechanism, Trap};
 use crate::descriptor::PrivateFd;
 use crate::fork::{self, InChild};
-use crate::mapping::{self, Mapping, Rights};
+use crate::mapping::{self, Locking, Mapping, Rights};
 use crate::{Error, Result, interposer, lock, system_error};
 
 /// Some addresses, and the file and offset that they show, unless that is zeros.
@@ -18,6 +18,7 @@ pub(crate) struct Span {
     trap: &'static Trap,
     mapping: Mapping,
     rights: Rights,
+    locking: Locking,
 }
 
 impl Span {
@@ -25,11 +26,13 @@ impl Span {
     /// they may be the `fenced` addresses of a view of its parent's.
     pub(crate) fn reserve(
         trap: &'static Trap,
+        is_temporary: bool,
         bytes: usize,
         fenced: Option<usize>,
         rights: Rights,
         route: impl Fn(Fault) + Send + 'static,
     ) -> Result<Self> {
+        let trap = if is_temporary { trap.for_temporaries() } else { trap };
         if !trap.is_open() {
             let problem = "the program has closed the library's descriptors; begin again";
             return Err(Error::Unavailable(problem.into()));
@@ -37,12 +40,18 @@ impl Span {
         if let Mechanism::Signal(signals) = &trap.mechanism {
             signals.come_first().map_err(|error| system_error("catch page faults", error))?;
         }
+        let locking = match trap.mechanism {
+            // Nothing reports a drop of its pages, so the kernel is made to refuse one.
+            Mechanism::Signal(_) if is_temporary => Locking::if_unlimited(),
+            _ => Locking::Off,
+        };
         let mapping = match fenced {
             // SAFETY: their old owner is the parent's, and is never dropped here.
             Some(start) => unsafe {
-                mapping::forbid(start..start + bytes).map(|()| Mapping::adopt(start..start + bytes))
+                mapping::forbid(start..start + bytes, locking)
+                    .map(|()| Mapping::adopt(start..start + bytes))
             },
-            None => Mapping::anonymous(bytes, Rights::None),
+            None => Mapping::anonymous_with(bytes, Rights::None, locking),
         };
         let mapping = mapping.and_then(|mapping| trap.arm(mapping, rights)).map_err(|error| {
             Error::Unavailable(format!(
@@ -53,7 +62,7 @@ impl Span {
         fork::register_span(mapping.addresses(), InChild::Forbidden);
         interposer::add_span(mapping.addresses());
         trap.add_route(mapping.addresses(), Box::new(route));
-        Ok(Self { trap, mapping, rights })
+        Ok(Self { trap, mapping, rights, locking })
     }
 
     pub(crate) fn addresses(&self) -> Range<usize> {
@@ -78,13 +87,14 @@ impl Span {
                 let source =
                     source.map(|(file, at)| file.get().map(|file| (file, at))).transpose()?;
                 // SAFETY: the part is this span's.
-                unsafe { mapping::place(self.own(part.clone()), source, self.rights) }?;
+                unsafe {
+                    mapping::place(self.own(part.clone()), source, self.rights, self.locking)
+                }?;
             }
             let all = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
             mapping::hide_from_children(all.clone())?;
             mapping::ignore_recency(all.clone());
-            // An older kernel refuses, and drops then go unnoticed.
-            let _ = self.trap.drops.as_ref().map(|drops| drops.watcher.watch(all));
+            self.trap.drops.iter().for_each(|drops| drops.watch_blocks(all.clone(), adjacent));
         }
         Ok(())
     }
@@ -103,7 +113,7 @@ impl Span {
             }
             Mechanism::Signal(_) => {
                 // SAFETY: the part is this span's.
-                unsafe { mapping::forbid(part.clone()) }?;
+                unsafe { mapping::forbid(part.clone(), self.locking) }?;
                 mapping::hide_from_children(part.clone())?;
             }
         }
@@ -140,7 +150,7 @@ impl Span {
                 .try_for_each(|at| userfault.copy(at, &ZEROS[..ZEROS.len().min(part.end - at)])),
             (Mechanism::Signal(_), None) => self.show(vec![(part, None)]),
             (Mechanism::Signal(_), Some(bytes)) => {
-                let copy = Mapping::anonymous(part.len(), Rights::ReadWrite)?;
+                let copy = Mapping::anonymous_with(part.len(), Rights::ReadWrite, self.locking)?;
                 mapping::hide_from_children(copy.addresses())?;
                 // SAFETY: the copy is as long as the bytes and is nobody else's; the part is this span's.
                 unsafe {

@@ -59,6 +59,12 @@ impl Userfault {
         self.control(IOCTL_REGISTER, &mut [start, bytes, MODE_WRITE_PROTECT, 0])
     }
 
+    /// Likewise on any kernel, but an access to a page that the file lacks is an event too.
+    pub(super) fn watch_filled(&self, addresses: Range<usize>) -> Result<()> {
+        let (start, bytes) = (addresses.start as u64, addresses.len() as u64);
+        self.control(IOCTL_REGISTER, &mut [start, bytes, MODE_MISSING, 0])
+    }
+
     /// Leaves the event unread, and so its thread waiting. Returns whether there is one.
     pub(super) fn await_event(&self) -> bool {
         let mut entry =
