@@ -65,6 +65,13 @@ with a quarter kept back too. Now each live allocation keeps back one more MiB, 
 use 208 MiB of 256; one of very many, 128. Between its limit and the cap a program that would have fitted spills a part. A program that fills
 the heap and then imports a large library can be killed, where the old shares would have saved it. So would it be without saltpan.
 That is K12. A larger reserve is no cure: with the process held to 140 MiB of 256 the import succeeds, but four of the five programs that fit then spill.
+In its test the process holds 176 MiB when it starts to import, the node about 40, and the imports need 99 more: 51 in Python's arenas, and 48 in small `malloc`s.
+
+| Tried for K12 | Outcome |
+|---|---|
+| Have the node give memory back | Its cache and the windows are under 10 MiB by then. Even with no node at all, 275 MiB would not fit in 256. |
+| Spill Python's arenas, through `PyObject_SetArenaAllocator` | The program is no longer killed at once. But the small `malloc`s leave its objects a window of 1 MiB, and in three runs of three it had not imported SciPy after 60 s. The kill is the better end. |
+| Spill arrays that are on the heap already | Not built, for the reason above: nothing tells whether a device, direct I/O or another thread's system call has their pages. |
 
 ## What else it took
 
