@@ -8,11 +8,16 @@
 | A column through each of two connections gave "cannot map a view". | Each pager took two thirds of `vm.max_map_count`. | The pagers that have views share that equally (`pager/map_share.rs`). |
 
 Without `saltpan exec`, the program's calls are led to the wrappers at its first view, as [MPI's are](bug-K5-mpi-through-dlsym.md). Handlers that it has by then have their masks changed.
-Another thread that blocked the signal
-before that still dies at its first fault, since only a thread can change its own mask. So does, even under `saltpan exec`, the thread of a `SIGEV_THREAD` timer, and one whose mask comes from a raw
-system call, `epoll_pwait2` or `pthread_attr_setsigmask_np`. That is CL24.
+
+The wrappers also cover `epoll_pwait2`, `pthread_attr_setsigmask_np` and `syscall`. The thread of a `SIGEV_THREAD` timer unblocks the signal before it calls the program (`preload/timers.rs`), for up to
+64 different functions. libsaltpan itself defines `pthread_sigmask` and `sigprocmask` (`c/masks.rs`), so a program that is linked to it is covered from its start, without `saltpan exec` too.
+
+**What is left is CL24.** A thread still dies at its first fault if its mask passed no wrapper: by a system call instruction of the program's own, by `setcontext`, or, without `saltpan exec`,
+before the first view. That last is any mask in a program that loads the library at run time, as Python does, and otherwise only timers and the rarer calls.
+Only a thread can change its own mask. The C library's reserved signals would reach it, but any handler cuts its `sleep` or its `write` short, in a thread that
+blocked all signals so that this could not happen. So that was not built.
 
 **Tests.** Those under "Signals" in `tests/regressions/test_programs.py`, those of `test_signals.py` beside it, and `test_a_signal_handler_that_is_installed_under_an_open_view_kills_nothing`.
 
-**Cost.** No program under `saltpan exec` can block SIGSEGV, so one that is sent with `kill` cannot be awaited with `sigwait`. With the default `vm.max_map_count`, two connections
+**Cost.** No program under `saltpan exec`, or linked to libsaltpan, can block SIGSEGV, so one that is sent with `kill` cannot be awaited with `sigwait`. With the default `vm.max_map_count`, two connections
 that have views keep 10 GiB mapped each, not 21. The interface of the preloaded library is now number 5.

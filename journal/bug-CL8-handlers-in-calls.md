@@ -8,7 +8,7 @@
 it reads the socket. They are let in between the sleeps of a wait, where the thread has no such lock. Signals that its own instructions raise are never blocked. Nor are SIGHUP, SIGINT and SIGTERM
 if they have no handler: at first they were, and did not end a call that faulted on a frozen node.
 
-A handler that interrupts the C library's own `malloc` can still hang, if the pager needs that arena. That is CL25.
+A handler that interrupts the C library's own `malloc` was [CL25](bug-CL25-handlers-in-malloc.md).
 
 **Tests.** `test_a_signal_handler_may_read_a_view_while_its_thread_waits_in_a_call` and `test_a_signal_handler_may_read_a_view_at_any_moment_of_a_call`;
 `test_a_handler_may_read_a_view_at_any_moment_of_a_large_free` and `test_sigterm_ends_a_call_that_is_in_a_fault_on_a_frozen_node`.

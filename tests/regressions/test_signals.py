@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from regressions.test_programs import run_c  # noqa: F401 (a fixture)
+from regressions.test_programs import finish, run_c  # noqa: F401 (a fixture)
 from standins import MIB, wait_until
 
 pytestmark = pytest.mark.usefixtures("sparse_array")
@@ -70,6 +70,7 @@ def test_a_handler_that_jumps_out_of_a_fault_spoils_no_stack(run_c, faults):
         "pselect(0, NULL, NULL, NULL, NULL, &others)",
         "ppoll(NULL, 0, NULL, &others)",
         "epoll_pwait(epoll_create(1), &(struct epoll_event){0}, 1, -1, &others)",
+        "epoll_pwait2(epoll_create(1), &(struct epoll_event){0}, 1, NULL, &others)",
     ],
     ids=lambda wait: wait.split("(")[0],
 )
@@ -94,6 +95,7 @@ def test_a_handler_may_use_a_view_during_a_wait_for_its_signal_alone(run_c, wait
 
 def test_a_thread_may_use_a_view_if_the_program_started_with_all_signals_blocked(run_c):
     source = r"""
+        #include <dlfcn.h>
         #include <sys/syscall.h>
         static void *report(void *unused) {
             while (!x) usleep(1000);
@@ -101,7 +103,8 @@ def test_a_thread_may_use_a_view_if_the_program_started_with_all_signals_blocked
         }
         int main(int count, char **words) {
             if (count == 1) {
-                syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(long){-1}, NULL, 8);
+                long (*unwrapped)(long, ...) = dlsym(dlopen("libc.so.6", RTLD_NOW), "syscall");
+                unwrapped(SYS_rt_sigprocmask, SIG_BLOCK, &(long){-1}, NULL, 8);
                 execl(words[0], words[0], "again", NULL);
             }
             pthread_t thread;
@@ -134,7 +137,6 @@ def test_an_early_handler_that_blocks_all_signals_may_use_a_view_without_exec(ru
     assert run_c(WITHOUT_EXEC + OPEN_VIEW + source, SALTPAN_FAULTS="signal") == "0"
 
 
-@pytest.mark.open_bug("CL24")
 def test_an_early_thread_that_blocks_all_signals_may_use_a_view_without_exec(run_c):
     source = r"""
         static void *report(void *unused) {
@@ -154,7 +156,23 @@ def test_an_early_thread_that_blocks_all_signals_may_use_a_view_without_exec(run
     assert run_c(WITHOUT_EXEC + OPEN_VIEW + source, SALTPAN_FAULTS="signal") == "0"
 
 
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "control"])
 @pytest.mark.open_bug("CL24")
+def test_an_early_python_thread_that_blocks_all_signals_may_use_a_view(
+    stand_ins, monkeypatch, preload
+):
+    """Python loads the library at run time, so nothing stands before the C library's function."""
+    monkeypatch.setenv("SALTPAN_FAULTS", "signal")
+    code = """
+        import concurrent.futures, signal
+        thread = concurrent.futures.ThreadPoolExecutor(1)
+        thread.submit(signal.pthread_sigmask, signal.SIG_BLOCK, signal.valid_signals()).result()
+        with pool.open("a").read() as x:
+            print(thread.submit(x.item, 1 << 34).result())
+    """
+    assert finish(stand_ins.start(0, code, preload=preload)) == "0"
+
+
 def test_a_timers_thread_may_use_a_view(run_c):
     """The C library starts it with all signals blocked."""
     source = r"""
@@ -169,6 +187,56 @@ def test_a_timers_thread_may_use_a_view(run_c):
         }
     """
     assert run_c(OPEN_VIEW + source, SALTPAN_FAULTS="signal") == "0"
+
+
+@pytest.mark.parametrize("start", ["", WITHOUT_EXEC], ids=["exec", "without exec"])
+def test_each_timer_calls_its_own_function_with_its_own_value(run_c, start):
+    source = r"""
+        static _Atomic long sum, calls;
+        static void add(union sigval it) { sum += it.sival_int + fault(), calls++; }
+        static void scale(union sigval it) { sum += 1000 * it.sival_int, calls++, pthread_exit(0); }
+        int main(void) {
+            open_view();
+            for (int nth = 0; nth < 200; nth++) {
+                timer_t timer;
+                struct sigevent event = {.sigev_notify = SIGEV_THREAD, .sigev_value = {nth}};
+                event.sigev_notify_function = nth % 2 ? scale : add;
+                timer_create(CLOCK_MONOTONIC, &event, &timer);
+                timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1}, NULL);
+                while (calls <= nth) usleep(99);
+                timer_delete(timer);
+            }
+            printf("%ld\n", sum);
+        }
+    """
+    assert run_c(start + OPEN_VIEW + source, seconds=60, SALTPAN_FAULTS="signal") == "10009900"
+
+
+@pytest.mark.parametrize(
+    "block",
+    [
+        "pthread_attr_setsigmask_np(&attributes, &all)",
+        "syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all, NULL, 8)",
+    ],
+    ids=lambda block: block.split("(")[0],
+)
+def test_a_thread_may_use_a_view_however_it_was_given_its_mask(run_c, block):
+    source = r"""
+        #include <sys/syscall.h>
+        static void *report(void *unused) { printf("%d\n", fault()); }
+        int main(void) {
+            sigset_t all;
+            pthread_t thread;
+            pthread_attr_t attributes;
+            open_view();
+            sigfillset(&all);
+            pthread_attr_init(&attributes);
+            BLOCK_ALL;
+            pthread_create(&thread, &attributes, report, NULL);
+            pthread_join(thread, NULL);
+        }
+    """
+    assert run_c(OPEN_VIEW + source.replace("BLOCK_ALL", block), SALTPAN_FAULTS="signal") == "0"
 
 
 @pytest.mark.skipif(os.uname().machine != "x86_64", reason="it steps through x86-64 code")
@@ -202,9 +270,8 @@ def test_a_handler_may_read_a_view_at_any_moment_of_a_large_free(run_c):
     assert run_c(OPEN_VIEW + source, seconds=60) == "done"
 
 
-@pytest.mark.open_bug("CL25")
 def test_a_handler_may_read_a_view_while_its_thread_is_in_malloc(run_c):
-    """The pager needs the lock of the allocator's arena, which that thread has."""
+    """The pager must not need the lock of the allocator's arena, which that thread has."""
     source = r"""
         static volatile long ticks;
         static void tick(int signal) { ticks += 1 + fault(), ualarm(100, 0); }
@@ -220,6 +287,39 @@ def test_a_handler_may_read_a_view_while_its_thread_is_in_malloc(run_c):
         }
     """
     assert run_c(OPEN_VIEW + source, seconds=5, MALLOC_ARENA_MAX="1") == "done"
+
+
+@pytest.mark.parametrize("faults", ["userfaultfd", "user", "signal"])
+def test_a_handler_may_sweep_a_large_spill_while_malloc_is_locked(run_c, faults):
+    """`malloc_stats` writes with the arena locked. The sweep is large enough to evict."""
+    source = r"""
+        #include <malloc.h>
+        static volatile long *spill, wrong;
+        static void sweep(int signal) {
+            static int sweeps;
+            for (; sweeps < 2; sweeps++)
+                for (long at = 0; at < 40 << 20; at += 512) wrong += spill[at]++ != sweeps;
+            wrong += fault();
+        }
+        static ssize_t interrupt(void *unused, const char *text, size_t bytes) {
+            return raise(SIGUSR1), bytes;
+        }
+        int main(void) {
+            saltpan_range range;
+            saltpan_txn *txn;
+            if (strcmp(getenv("SALTPAN_FAULTS"), "userfaultfd")) connect_without_privilege();
+            else CHECK(saltpan_connect(&pool));
+            x = view_of("a", &range, &txn);
+            spill = calloc(40 << 20, sizeof *spill);
+            signal(SIGUSR1, sweep);
+            stderr = fopencookie(NULL, "w", (cookie_io_functions_t){.write = interrupt});
+            setvbuf(stderr, NULL, _IONBF, 0);
+            malloc_stats();
+            printf("%ld %ld\n", wrong, spill[0]);
+        }
+    """
+    env = {"MALLOC_ARENA_MAX": "1", "SALTPAN_FAULTS": faults}
+    assert run_c(OPEN_VIEW + source, seconds=90, **env) == "0 2"
 
 
 IN_A_CHILD = r"""

@@ -8,10 +8,11 @@
 mod advice;
 mod argument;
 mod array;
+mod masks;
 mod pool;
 mod range;
 mod status;
 mod transaction;
 
 #[global_allocator]
-static ALLOCATOR: saltpan_client::preload::HeapOnly = saltpan_client::preload::HeapOnly;
+static ALLOCATOR: saltpan_client::NeverWaiting = saltpan_client::NeverWaiting;

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::os::fd::RawFd;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
 
 use crate::fork::PerProcess;
 use crate::{Result, system_error};
@@ -28,6 +29,9 @@ pub(crate) fn spawn(
     start_thread(name, move || {
         keep_only(kept);
         PROXY.set(Some(proxy));
+        // A thread's first wait on a channel calls `malloc`, which may be locked by a thread in a fault.
+        let (_sender, nothing) = mpsc::sync_channel::<()>(0);
+        let _ = nothing.recv_timeout(Duration::ZERO);
         let _ = isolated.send(());
         body();
     })?;
@@ -102,7 +106,7 @@ fn keep_one_by_one(kept: &[RawFd]) -> bool {
 }
 
 /// The thread takes none of the program's signals, whose handlers might touch a view.
-fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
+pub(crate) fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
     // SAFETY: a zeroed signal set is valid, and the calls only change this thread's mask.
     let before = unsafe {
         let (mut all, mut before) = (std::mem::zeroed(), std::mem::zeroed());

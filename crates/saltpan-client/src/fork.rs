@@ -177,6 +177,13 @@ fn inherited_state() -> MutexGuard<'static, ForkState> {
         Err(TryLockError::Poisoned(state)) => state.into_inner(),
         Err(_) => background::die(&format!("a forked child cannot go on: {cause}; {remedy}")),
     };
+    // Until now their addresses are free, and any allocation could be put there.
+    for (&start, &(end, in_child)) in &state.spans {
+        if matches!(in_child, InChild::Forbidden) {
+            // SAFETY: these addresses are a view's.
+            let _ = unsafe { mapping::forbid(start..end, Locking::Off) };
+        }
+    }
     if fork_gate::is_overdue() {
         background::warn(&format!("{cause}, which the child cannot touch; {remedy}"));
     }

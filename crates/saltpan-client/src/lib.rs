@@ -17,6 +17,7 @@
 //! # Ok::<(), saltpan_client::Error>(())
 //! ```
 
+mod allocator;
 mod background;
 mod batch;
 mod changes;
@@ -50,6 +51,7 @@ mod wire;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+pub use allocator::NeverWaiting;
 pub use batch::Batch;
 pub use deferral::deferring_signals;
 pub use interrupt::set_interrupt_check;

@@ -18,7 +18,8 @@ pub fn on_heap<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// The system's allocator, kept from spilling. Whatever calls [`crate::spill::start`] must have
-/// this as its `#[global_allocator]`, or the client could wait for itself to page its own buffers.
+/// this or [`crate::NeverWaiting`] as its `#[global_allocator]`, or the client could wait for itself
+/// to page its own buffers.
 pub struct HeapOnly;
 
 impl HeapOnly {

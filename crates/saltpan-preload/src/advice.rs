@@ -6,7 +6,7 @@ use std::sync::Once;
 use saltpan_proto::PAGE_BYTES;
 
 use crate::next::interpose;
-use crate::{client, mpi, next, spans};
+use crate::{client, mpi, next, signals, spans};
 
 const PAGE: usize = PAGE_BYTES as usize;
 // From linux/mman.h.
@@ -58,6 +58,14 @@ interpose! {
     next(number: c_long, a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> c_long {
         match (number == libc::SYS_madvise).then(|| follow(a as *mut c_void, b, c as c_int)) {
             Some(Some(result)) => result.into(),
+            // The mask is not read here, since some callers use this to test an address.
+            _ if number == libc::SYS_rt_sigprocmask && a as c_int != libc::SIG_UNBLOCK && b != 0 => {
+                let result = next(number, a, b, c, d, e, f);
+                if result == 0 {
+                    signals::unblock_faults();
+                }
+                result
+            }
             _ => next(number, a, b, c, d, e, f),
         }
     }

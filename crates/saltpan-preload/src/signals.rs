@@ -14,11 +14,11 @@ use std::sync::atomic::{AtomicI32, AtomicUsize};
 use libc::{SIG_DFL, SIG_IGN, SIGSEGV, nfds_t, sigaction, sighandler_t, siginfo_t, sigset_t};
 
 use crate::client;
-use crate::next::{self, interpose};
+use crate::next::{self, Next, interpose};
 
 type Pointer = *mut c_void;
 
-const WRAPPED: [&CStr; 10] = [
+const WRAPPED: [&CStr; 13] = [
     c"sigaction",
     c"signal",
     c"__sysv_signal",
@@ -29,6 +29,9 @@ const WRAPPED: [&CStr; 10] = [
     c"ppoll",
     c"__ppoll_chk",
     c"epoll_pwait",
+    c"epoll_pwait2",
+    c"pthread_attr_setsigmask_np",
+    c"timer_create",
 ];
 /// How many changes of the action may overlap one reading of it.
 const KEPT_ACTIONS: usize = 64;
@@ -59,7 +62,7 @@ static RUNNING: AtomicUsize = AtomicUsize::new(0);
 #[unsafe(link_section = ".init_array")]
 static UNBLOCK_EARLY: extern "C" fn() = unblock_faults;
 
-extern "C" fn unblock_faults() {
+pub extern "C" fn unblock_faults() {
     // SAFETY: a zeroed set is valid, and the call only changes this thread's mask.
     unsafe {
         let mut faults = std::mem::zeroed();
@@ -186,7 +189,32 @@ extern "C" fn run_programs(signal: c_int, info: *mut siginfo_t, context: *mut c_
     }
 }
 
+/// Programs look for it, and expect `ENOSYS` if it is missing, as it is before glibc 2.35.
+#[unsafe(no_mangle)]
+unsafe extern "C-unwind" fn epoll_pwait2(
+    epoll: c_int,
+    events: Pointer,
+    most: c_int,
+    limit: Pointer,
+    mask: *const sigset_t,
+) -> c_int {
+    type Wait =
+        unsafe extern "C-unwind" fn(c_int, Pointer, c_int, Pointer, *const sigset_t) -> c_int;
+    static NEXT: Next = Next::new("epoll_pwait2\0");
+    // SAFETY: the C library's function has this type, and gets the program's call.
+    unsafe {
+        let Some(next) = std::mem::transmute::<Pointer, Option<Wait>>(NEXT.address()) else {
+            *libc::__errno_location() = libc::ENOSYS;
+            return -1;
+        };
+        allowing_faults(mask, |mask| next(epoll, events, most, limit, mask))
+    }
+}
+
 interpose! {
+    ["pthread_attr_setsigmask_np"] next(attributes: Pointer, mask: *const sigset_t) -> c_int {
+        allowing_faults(mask, |mask| next(attributes, mask))
+    }
     ["sigprocmask", "pthread_sigmask"]
     next(how: c_int, new: *const sigset_t, old: *mut sigset_t) -> c_int {
         match new.as_ref().filter(|_| how != libc::SIG_UNBLOCK) {

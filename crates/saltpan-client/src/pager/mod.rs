@@ -50,7 +50,11 @@ impl Pager {
         let trap = Trap::get()?;
         let descriptors: Vec<_> =
             link.descriptors().into_iter().chain(trap.descriptors()).collect();
-        crate::descriptor::spawn_with("saltpan-pager", &descriptors, move || server.run(&inbox))?;
+        crate::descriptor::spawn_with("saltpan-pager", &descriptors, move || {
+            parallel::prepare();
+            server.run(&inbox);
+        })?;
+        catch_up(&events);
         let wake = events.clone();
         link.memory.watch_room(move || drop(wake.send(Event::RoomChanged)));
         let tell = events.clone();
@@ -77,9 +81,7 @@ impl Pager {
             if fenced.is_some() {
                 return Err(error);
             }
-            let (caught_up, answer) = mpsc::sync_channel(1);
-            let _ = self.events.send(Event::CatchUp(caught_up));
-            let _ = answer.recv();
+            catch_up(&self.events);
             reserve()
         })?;
         let address = span.addresses().start + lead;
@@ -95,6 +97,13 @@ impl Pager {
             pins: AtomicU64::new(0),
         })
     }
+}
+
+/// Waits until a pager has started, and has handled all that was sent to it.
+fn catch_up(events: &Sender<Event>) {
+    let (caught_up, answer) = mpsc::sync_channel(1);
+    let _ = events.send(Event::CatchUp(caught_up));
+    let _ = answer.recv();
 }
 
 impl Drop for Pager {

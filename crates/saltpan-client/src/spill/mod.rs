@@ -21,7 +21,7 @@ use saltpan_proto::preload::Client;
 type Address = *mut c_void;
 
 /// From now on, has the node of `pool` account for this process's large allocations. The caller must
-/// have [`preload::HeapOnly`] as its global allocator.
+/// have [`preload::HeapOnly`] or [`crate::NeverWaiting`] as its global allocator.
 pub fn start(pool: &Pool) -> Result<()> {
     let (node_memory_bytes, is_preloaded) =
         (pool.memory_bytes() as usize, interposer::is_preloaded());

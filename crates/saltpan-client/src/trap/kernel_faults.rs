@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -97,7 +98,8 @@ fn task_file(thread: u32, name: &str) -> String {
 /// This is on the path of many faults, so the files stay open.
 fn sleeps_uninterruptibly(thread: u32) -> bool {
     thread_local! {
-        static STATS: RefCell<HashMap<u32, File>> = RefCell::default();
+        /// It has no destructor, since noting one would call `malloc`.
+        static STATS: RefCell<ManuallyDrop<HashMap<u32, File>>> = RefCell::default();
     }
     let is_in_state_d = |stat: &File| {
         let mut start = [0; 64];
