@@ -18,3 +18,4 @@ Python runs its handlers between instructions, never within `malloc`, so its mod
 
 **Cost.** One more thread for each connection that has paged views, and one more system call for each view in a forked child. In C and Fortran, each of the library's allocations
 takes 16 bytes more, and one of 128 KiB or more gets fresh pages. Leak checkers no longer see them.
+On a busy machine, sweeps of 512 MiB by four threads took 0.8 to 1.3 times as long as before, in four pairs of runs; three were slower.
