@@ -17,6 +17,10 @@ a refused one could come back, and voters whose Raft snapshots are of different 
 **Evidence.** The old release was made to hand over each entry that it applied, with its state before and after, while it ran its directory's tests, its simulation and the tests of the bugs
 that changed the rules. The new code reached the same state, byte for byte, in over a million such steps. It differed only in the test that plants a bug in the old code.
 Of the 19 places that ask for the old rule, 11 decided some step; the other 8 rest on reading. Eleven such steps are kept as a test.
+A single step starts with the new fields empty, so each use of those was read too: none decides an entry of format 3.
+
+Twelve pools of eight nodes were also filled by that release, as two ordinary users of whom one had a quota, and killed at work. One voter's files were damaged at random, and another stayed off through the upgrade. Each came
+through with every array and snapshot, also when that voter returned, and after two more losses. So did a rebuild from logs of formats 3 and 4.
 
 **A gap, found later.** Format 4 counts a long tile as less of a fragment, and an update waits for its locks if its array is fragmented and the directory is nearly full.
 So an update that format 3 had turned away got its locks on replay, and the confirmed commit of whoever had them then was refused. It is now judged by the old count.
@@ -24,6 +28,6 @@ So an update that format 3 had turned away got its locks on replay, and the conf
 **Cost.** Format 5. The first start decodes and encodes the directory twice more, and the upgrade goes through every map a few times. All nodes must be stopped and started together, and there is no way back but a backup.
 An old series is charged to whoever owns its array at the upgrade. The 20 old rules stay in the code.
 
-**Tests.** `format_3.rs` in the directory's tests; in `test_old_formats.py`, pools of formats 3 and 4 that were killed at work, and nodes that die twelve times while they start.
+**Tests.** `format_3.rs` in the directory's tests; in `test_old_formats.py`, pools of formats 3 and 4 that were killed at work, a damaged disk beside one that misses the upgrade, and nodes that die twelve times while they start.
 Only some of those kills fall within a conversion; `forgery_tests.rs` cuts the power all through the store's part of it.
 The test that such a pool is refused is gone.

@@ -11,8 +11,8 @@ from the polls, and then asked there for a leader.
 - Since then, and in the last 3 s, it has heard, at addresses that it knows, enough voters to meet every quorum. Those elsewhere are then too few to be a pool.
 - Its `seeds` name that address, or a seed has answered from an address that is not on record.
 
-It takes no address, commit or promise from a call that it refuses, and says why. Only [its own clone](bug-REC11-a-clone-misses-its-original.md) is answered. Voters do the same. Answers to its own calls count as before, since it calls only where it was
-told to. A node that has moved itself hears everyone. The caller's `seeds` count for nothing: a copy [may well keep the original's](bug-REC10-a-copy-takes-the-only-seed.md).
+While its pool runs it [keeps no such address](bug-REC13-a-copy-leaves-its-addresses.md). It takes no address, commit or promise from a call that it refuses, and says why. Only [its own clone](bug-REC11-a-clone-misses-its-original.md) is answered. Voters do the same. Answers to its own calls count,
+with [one exception](bug-REC14-a-copy-beside-a-stopped-pool.md). A node that has moved itself hears everyone. The caller's `seeds` count for nothing: a copy [may well keep the original's](bug-REC10-a-copy-takes-the-only-seed.md).
 
 **Cost.** If most voters move at once, or two move and a third is dead, a node that stays waits until its `seeds` name a node that has moved. So does one whose directory was rebuilt on a survivor with a new address.
 A new node that asks a pool which has lost most voters is not told why it is stopped.

@@ -41,6 +41,7 @@ A halted node keeps all its files, answers every call with the reason, and stays
 
 A node that stopped before a copy was made belongs to both histories. It refuses calls from another address that bring a new branch, and
 [those that come before the branch](bug-REC8-a-node-joins-a-copy.md) unless its own pool vouches for them.
+Even then it [keeps their addresses](bug-REC13-a-copy-leaves-its-addresses.md) only if it may need them.
 
 ## If it goes wrong all the same
 
@@ -105,6 +106,31 @@ Waiting in both was tried, by taking a voter's word only if the silent voters we
 Runs that can be told from run 1 now wait (`was_cut_off`). A voter that kept running does not vouch for the disks if the directory has it as down and has commits that it lacks, as any image shows that was taken
 some seconds into the cut. Nor does it if it heard no voter for 3 s while another kept running too. If the silent voters are known to have been down already, it still does, or a network outage and one restart would stop a pool with two dead nodes.
 The cost is that such a pool waits for its silent voters, if only with empty disks, after a network fault and three stops together.
+
+Never to take a voter's word would close the gap. But a pool of five with two dead nodes would then stop at the first restart of a third, until the operator came. Nor does it help that the two have long been down:
+they may have returned during the cut.
+
+A larger pool has the same gap with one fault more. Two voters lag, and a commit is on L, X, D and the non-voters' watermarks. After a power cut L and D are silent, X has an old disk, and so has each
+non-voter that answers and had the news. In a pool of six that is one. This is a power cut after which two voters never return, and which the pool must survive.
+
+## Suspicions, and what came of them
+
+| Suspicion | Verdict |
+|---|---|
+| CON1 follows from two disks of a pool of three too | True, and fixed with it: `test_disks_restored_to_before_the_pool_grew_destroy_nothing`. |
+| A rebuild on a node that is only cut off replaces the pool | It did. Now it halts: `a_rebuild_on_a_node_that_was_cut_off_halts_when_it_meets_the_pool`. What it answers until then is REC6. |
+| Two recovery polls give two leaders in one term | True: [CON10](bug-CON10-two-leaders-in-one-term.md). |
+| A rebuild brings back a commit that was refused | True. Prevented if a survivor knows of the later leader; the rest is REC9. |
+| `outcome` says "refused" of a commit that a rebuild gave up | True, and fixed: `a_commit_that_a_rebuild_gave_up_is_not_called_refused`. |
+| A drain fails, and then takes effect | True: [CON19](bug-CON19-drain-that-may-be-logged.md). |
+| Larger pools than five may wait for all their voters | True, and right, when no non-voter can speak for the disks. The [limits](../docs/limits.md) say so. |
+| A clone of a non-voter vouches for old disks | Only while its original is silent, and then it is one more old disk, as above. With the original started up to 2.5 s later, 24 of 24 simulated pools waited. |
+| Under load the lead is handed round until nothing commits | No. With slow flash under whoever leads, bad links and up to two frozen nodes, it moved about every 4 s, and the longest stall in 20 runs was 3.4 s. |
+| A snapshot never gets through a slow link | True below 2 Mbit/s: [CON17](bug-CON17-snapshot-over-a-slow-link.md). On real sockets it took no longer than its bytes at 10 Mbit/s, and got through beside writes at 20. |
+| Heartbeats, which name every pin, swamp the leader | True, for a user who means it: CON18, which is open. Five nodes with 270,000 idle ranges each stalled commits for 0.6 s at 250 Mbit/s, and for 9 s at 80. That is like 60 such nodes at 1 Gbit/s. |
+| Real sockets fail otherwise than simulated ones | The [history checker](history-checker.md) cuts, delays and drops their packets. |
+
+CON18 needs heartbeats that name only the pins that have changed, and a bound on those that the leader keeps. Holding back the horizon instead would let one user keep everyone's old versions without paying.
 
 ## Costs
 

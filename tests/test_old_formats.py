@@ -4,6 +4,7 @@
 """
 
 import fcntl
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -90,6 +91,29 @@ def test_a_pool_that_was_killed_at_work_comes_through_and_works_on(start_pool, f
     stand_ins.kill(2, 3, 4)
     stand_ins.up()
     fill.check(stand_ins.connect(0))
+
+
+@pytest.mark.parametrize("format", [3, 4])
+def test_a_damaged_disk_comes_through_and_so_does_one_that_misses_the_upgrade(start_pool, format):
+    stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
+    for log in stand_ins.dir.glob("node-0/directory/directory-log-*"):
+        with log.open("r+b") as file:
+            file.seek(3 * 4096)
+            file.write(b"damage" * 1000)
+    # A pool of five waits for all five, so an empty disk stands in for the one that is away.
+    late, aside = stand_ins.dir / "node-1", stand_ins.dir.with_name("aside")
+    late.rename(aside)
+    stand_ins.up()
+    stand_ins.wait_for_health()
+    stand_ins.connect().create("later", 3, "i8")[:] = 7
+    stand_ins.kill(*range(NODES))
+    shutil.rmtree(late)
+    aside.rename(late)
+    stand_ins.up()
+    stand_ins.wait_for_health()
+    stand_ins.kill(2, 3)
+    fill.check(stand_ins.connect(1))
+    assert stand_ins.connect(1).open("later")[:].tolist() == [7, 7, 7]
 
 
 def test_nodes_may_die_again_and_again_while_they_convert_format_3(start_pool):

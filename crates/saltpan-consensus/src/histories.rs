@@ -10,7 +10,7 @@ use crate::rivals::{Ruling, Standing, explain, is_up, judge};
 use crate::shared::Shared;
 
 /// How long a renewed lease shows that the directory is live, and a message that a rival is there.
-const RECENT: Duration = Duration::from_secs(3);
+pub(crate) const RECENT: Duration = Duration::from_secs(3);
 const LOG_EVERY: Duration = Duration::from_secs(60);
 
 /// What a node knows of the life of its own history, and of others.
@@ -49,7 +49,7 @@ impl Histories {
         self.halted.clone().or(rival.map(|(_, why)| why.clone()))
     }
 
-    /// See [`Shared::refuses_caller`].
+    /// See [`Shared::trust_in`].
     pub fn note_unknown_caller(&mut self, Standing { node, address, .. }: &Standing) {
         let why = format!(
             "node {node} calls from {address}, which is not on record, and most voters do not \

@@ -9,14 +9,24 @@ use std::time::Duration;
 use saltpan_proto::NodeId;
 use tokio::time::Instant;
 
-use crate::histories::{Histories, is_recent};
+use crate::histories::{Histories, RECENT, is_recent};
 use crate::pool_view::PoolView;
-use crate::rivals::{Standing, is_elsewhere};
+use crate::rivals::{Standing, is_elsewhere, may_be_copy};
 use crate::shared::Shared;
 use crate::wire::Call;
 
 /// A leader that has lost its quorum stops renewing leases within this long.
 const LONE_LEADER_LASTS: Duration = Duration::from_secs(2);
+
+/// What a caller gets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    /// It is refused.
+    None,
+    /// It is answered, but its address is not kept. This node would call there once its pool stops.
+    Guest,
+    Full,
+}
 
 /// Whom a node has heard in its own history.
 #[derive(Default)]
@@ -39,6 +49,10 @@ impl Contacts {
         silences.min().unwrap_or(Duration::MAX)
     }
 
+    fn has_moved_seed(&self, view: &PoolView) -> bool {
+        self.moved_seed.as_ref().is_some_and(|seed| is_elsewhere(view, seed))
+    }
+
     /// Returns since when calls have been coming from this address.
     fn handle_stranger(&mut self, address: &str) -> Instant {
         let now = Instant::now();
@@ -47,6 +61,10 @@ impl Contacts {
         *last = now;
         *first
     }
+}
+
+fn is_on_record(view: &PoolView, node: NodeId, address: &str) -> bool {
+    view.membership.members.get(&node).is_some_and(|member| member.address == address)
 }
 
 /// Whether the node has had a lease renewed, or heard voters that leave too few elsewhere to run a
@@ -63,6 +81,15 @@ fn has_own_pool(
         || view.voter_set.meets_every_quorum(|node| node == own || counts(heard_at(node), since))
 }
 
+/// Whether the node's pool has stopped, and may need `caller` to start again. While it runs, a node
+/// that has moved joins, and the membership then has its address.
+fn may_need(histories: &Histories, view: &PoolView, own: NodeId, caller: NodeId) -> bool {
+    let lease_end = histories.renewed_at.map(|at| at + RECENT);
+    !is_recent(histories.renewed_at)
+        && !is_recent(histories.contacts.heard_at.get(&caller).copied())
+        && has_own_pool(histories, view, own, lease_end)
+}
+
 impl Shared {
     /// Takes in the answer to a call that this node made to the address `to`.
     pub fn note_answer(&self, to: &str, other: &Standing) {
@@ -74,21 +101,29 @@ impl Shared {
         }
     }
 
-    /// Whether a call must be refused, since it may come from a copy that has yet to log its branch.
-    pub fn refuses_caller(&self, other: &Standing, call: &Call) -> bool {
+    /// Whether the answer from `to` must be dropped. A node without a vote learns of a restart only
+    /// at an address on record, or from a seed. A voter is safe: it leads clones to their originals.
+    pub fn doubts_answer(&self, to: &str, other: &Standing) -> bool {
         let (view, own) = (self.view.lock(), &self.config);
-        let is_on_record = |node, address: &String| {
-            view.membership.members.get(&node).is_some_and(|it| it.address == *address)
-        };
-        let is_known = is_on_record(other.node, &other.address)
+        may_be_copy(&view, other)
+            && !view.voter_set.votes(own.node)
+            && is_on_record(&view, own.node, &own.address)
+            && !own.seeds.iter().any(|seed| seed == to)
+            && !self.histories.lock().contacts.has_moved_seed(&view)
+    }
+
+    /// A call may come from a copy that has yet to log its branch.
+    pub fn trust_in(&self, other: &Standing, call: &Call) -> Trust {
+        let (view, own) = (self.view.lock(), &self.config);
+        let is_known = is_on_record(&view, other.node, &other.address)
             || view.addresses.get(&other.node) == Some(&other.address)
             || own.seeds.contains(&other.address);
-        if is_known || !is_on_record(own.node, &own.address) {
-            return false;
+        if is_known || !is_on_record(&view, own.node, &own.address) {
+            return Trust::Full;
         }
         let mut histories = self.histories.lock();
-        if histories.contacts.moved_seed.as_ref().is_some_and(|seed| is_elsewhere(&view, seed)) {
-            return false;
+        if histories.contacts.has_moved_seed(&view) {
+            return Trust::Full;
         }
         // A copy may start the moment that this node's pool stops, so that must show itself afresh.
         // A relay teaches no address, and is how a clone looks for its original.
@@ -97,6 +132,12 @@ impl Shared {
         if !has_own_pool(&histories, &view, own.node, None) {
             histories.note_unknown_caller(other);
         }
-        !has_own_pool(&histories, &view, own.node, since)
+        if !has_own_pool(&histories, &view, own.node, since) {
+            Trust::None
+        } else if may_need(&histories, &view, own.node, other.node) {
+            Trust::Full
+        } else {
+            Trust::Guest
+        }
     }
 }

@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use crate::histories::Histories;
 use crate::identity::{Claim, Sender, Sightings};
 use crate::inbox::Inbox;
+use crate::moves::Trust;
 use crate::pool_view::PoolView;
 use crate::rebuild::Order;
 use crate::store::HUNG_AFTER;
@@ -166,12 +167,12 @@ impl Shared {
     }
 
     /// Notes where a node is, and says whether the sender may speak for it.
-    pub fn hear_from(&self, sender: &Sender) -> bool {
+    pub fn hear_from(&self, sender: &Sender, trust: Trust) -> bool {
         let mut view = self.view.lock();
         self.sightings.lock().add(sender, &view.membership);
         let is_duplicate = sender.node == self.config.node && sender.address != self.config.address;
         let may_speak = !is_duplicate && !sender.is_fenced(&view.membership);
-        if may_speak {
+        if may_speak && trust == Trust::Full {
             view.learn_address(sender.node, &sender.address);
         }
         may_speak
@@ -195,7 +196,7 @@ impl Shared {
         let response = self.network.call(to, lane, Service::Directory, request).await?;
         let response: Response = response.decode().map_err(|_| Unreachable::Lost)?;
         self.relay_route.lock().take_if(|relay_route| relay_route.leader == to);
-        if !self.accept(&response.standing) {
+        if self.doubts_answer(to, &response.standing) || !self.accept(&response.standing) {
             return Err(Unreachable::Lost);
         }
         self.note_answer(to, &response.standing);
@@ -246,7 +247,7 @@ impl Shared {
         }
         self.take_address_hints(to, &mut report);
         // A process that only poses as its node says nothing about that node.
-        self.hear_from(&report.sender).then_some(report).ok_or(Unreachable::Lost)
+        self.hear_from(&report.sender, Trust::Full).then_some(report).ok_or(Unreachable::Lost)
     }
 
     /// A node that has stayed is called by those that have moved, and needs no hints. Nor are its own

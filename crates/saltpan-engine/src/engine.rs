@@ -338,11 +338,23 @@ impl Engine {
         if user.operator {
             drain_room::check(&self.0, node).await?;
         }
-        self.0.submit(Command::Drain { node, user: user.clone() }).await.map(drop)
+        self.change_drain(Command::Drain { node, user: user.clone() }).await
     }
 
     /// Puts a draining or drained node back in service.
     pub async fn undrain(&self, user: &User, node: NodeId) -> Result<()> {
-        self.0.submit(Command::Undrain { node, user: user.clone() }).await.map(drop)
+        self.change_drain(Command::Undrain { node, user: user.clone() }).await
+    }
+
+    /// These commands have no id to ask about, but can be given twice.
+    async fn change_drain(&self, command: Command) -> Result<()> {
+        match self.0.control.submit(command, DIRECTORY_TIMEOUT).await {
+            Ok(applied) => applied.map(drop),
+            Err(silence) if silence.maybe_logged => Err(Error::Unavailable(format!(
+                "the request may take effect all the same, so see `saltpan status` or repeat it; {}",
+                silence.why
+            ))),
+            Err(silence) => Err(Error::Unavailable(silence.why)),
+        }
     }
 }

@@ -12,7 +12,7 @@ use saltpan_proto::{NodeId, codec};
 use saltpan_runtime::Lane;
 use tokio::time::timeout;
 
-use super::context::{Context, DecodedSnapshot, Event};
+use super::context::{Context, DecodedSnapshot, Event, TICK};
 use super::raft_node::RaftNode;
 use super::state_machine::StateMachine;
 use super::transport::{Outgoing, Transport};
@@ -25,9 +25,11 @@ use crate::voter_set::{node_of, raft_id};
 use crate::wire::{Call, Reply};
 
 const CHUNK_BYTES: usize = 1 << 20;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A late chunk starts the transfer afresh, so this allows for a link that is slow, or busy with repair.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+const CHUNK_TIMEOUT_TICKS: u64 = (CHUNK_TIMEOUT.as_millis() / TICK.as_millis()) as u64;
 const DECODE_TIMEOUT: Duration = Duration::from_secs(120);
-/// A snapshot that is being sent or received is dropped after this long without use.
+/// A snapshot that was made to be sent is dropped after this long without use.
 const IDLE_TICKS: u64 = 200;
 /// How much of the applied log stays in memory, for replicas that lag a little.
 const KEPT_LOG_BYTES: usize = 4 << 20;
@@ -92,7 +94,7 @@ impl Snapshots {
         if self.sending == 0 && cx.ticks - self.offer_used_at_tick > IDLE_TICKS {
             raft.raw.mut_store().offer = None;
         }
-        self.incoming.take_if(|incoming| cx.ticks - incoming.used_at_tick > IDLE_TICKS);
+        self.incoming.take_if(|incoming| cx.ticks - incoming.used_at_tick > CHUNK_TIMEOUT_TICKS);
     }
 
     pub fn handle_made(

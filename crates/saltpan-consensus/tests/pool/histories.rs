@@ -469,6 +469,57 @@ fn a_node_does_not_join_a_copy_that_starts_as_its_own_pool_stops() {
     });
 }
 
+/// A firewall stands between the copied machines and their originals. The node's own pool runs all
+/// the while that the copy calls, and stops only afterwards.
+#[test]
+fn a_node_that_a_copy_has_called_does_not_join_it_later() {
+    for_seeds(0..2, async |world| {
+        let mut pool = Pool::up(world, 7).await;
+        let node = pool.all_but(&pool.voters())[0];
+        pool.ledger.lock().is_closed = true;
+        sleep(seconds(4)).await;
+        let (mut copy, copied) = (pool.copy(), pool.all_but(&[node]));
+        pool.ledger = copy.ledger.clone();
+        for &original in &copied {
+            copy.addresses.iter().for_each(|other| pool.network.cut(&address(original), other));
+        }
+        copy.start_all(copied.clone()).await;
+        copy.await_that(seconds(30), "the copy runs", || copy.voters().len() == 5).await;
+        pool.cut_power(&copied);
+        sleep(seconds(10)).await;
+        assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
+    });
+}
+
+/// The same firewall, but the original has stopped: only three voters run, and `node`.
+async fn joins_a_copy_beside_a_stopped_pool(world: World, is_voter: bool) -> bool {
+    let mut pool = Pool::up(world, 7).await;
+    let mut running = pool.choose(3, pool.voters());
+    running.extend((!is_voter).then(|| pool.all_but(&pool.voters())[0]));
+    let node = running[running.len() - 1];
+    pool.cut_power(&pool.all());
+    let (mut copy, copied) = (pool.copy(), pool.all_but(&[node]));
+    pool.ledger = copy.ledger.clone();
+    for &original in &copied {
+        copy.addresses.iter().for_each(|other| pool.network.cut(&address(original), other));
+    }
+    pool.start_all(running).await;
+    sleep(seconds(2)).await;
+    copy.start_all(copied).await;
+    sleep(seconds(15)).await;
+    pool.write(node, seconds(2)).await.is_ok()
+}
+
+#[test]
+fn a_non_voter_of_a_stopped_pool_does_not_join_a_copy_that_reaches_only_it() {
+    for_seeds(0..2, async |world| assert!(!joins_a_copy_beside_a_stopped_pool(world, false).await));
+}
+
+#[test]
+fn a_voter_of_a_stopped_pool_does_not_join_a_copy_that_reaches_only_it() {
+    for_seeds(0..2, async |world| assert!(!joins_a_copy_beside_a_stopped_pool(world, true).await));
+}
+
 #[test]
 fn a_clone_finds_its_original_in_a_pool_that_has_stopped() {
     for_seeds(0..4, async |world| {

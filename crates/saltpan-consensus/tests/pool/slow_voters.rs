@@ -58,3 +58,22 @@ fn a_leader_whose_link_is_slow_by_fits_gives_way() {
         }
     });
 }
+
+/// Each MiB takes 8 s, and the pool needs this voter.
+#[test]
+fn a_voter_gets_a_snapshot_over_a_slow_link() {
+    for_seeds(0..2, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.write_much().await;
+        // Until then the leader keeps the small snapshot with which the pool began.
+        sleep(seconds(15)).await;
+        let [wiped, dead] = pool.choose(2, pool.all_but(&[pool.leader().unwrap()]))[..] else {
+            unreachable!()
+        };
+        pool.cut_power(&[wiped, dead]);
+        pool.nodes[wiped].disk.wipe();
+        pool.network.set_bandwidth_to(&address(wiped), 128 << 10);
+        pool.start(wiped);
+        pool.await_that(seconds(90), "it votes", || pool.voters().contains(&wiped)).await;
+    });
+}

@@ -242,3 +242,23 @@ fn a_commit_whose_node_has_not_heard_of_the_third_node_is_topped_up() {
     });
     assert!(topped_up.sum::<u64>() > 0, "the writer always heard of the third node first");
 }
+
+/// The followers' flash stalls for longer than the operator's call waits.
+#[test]
+fn a_drain_that_may_have_been_logged_is_not_said_to_have_failed() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 6, |config| config).await;
+        let status = nodes[0].engine.status().await;
+        let is_leader = |node: &usize| status.nodes[*node].report.as_ref().unwrap().leader;
+        let (leader, others): (Vec<_>, Vec<_>) = (0..6).partition(is_leader);
+        let voters = others.iter().filter(|&&it| status.nodes[it].report.as_ref().unwrap().voter);
+        let (engine, voters) = (&nodes[leader[0]].engine, Vec::from_iter(voters.copied()));
+        let drained = NodeId(voters[0] as u32);
+        voters.iter().for_each(|&voter| pool.disks[voter].set_hung(true));
+        let error = engine.drain(&operator(), drained).await.unwrap_err().to_string();
+        voters.iter().for_each(|&voter| pool.disks[voter].set_hung(false));
+        wait_s(20).await;
+        assert_eq!(state(&nodes[leader[0]], voters[0]).await, NodeState::Drained);
+        assert!(error.contains("may take effect all the same"), "{error}");
+    });
+}

@@ -55,6 +55,7 @@ struct Wires {
     cuts: BTreeMap<String, BTreeSet<String>>,
     conditions: Conditions,
     conditions_at: BTreeMap<String, Conditions>,
+    bytes_per_s_to: BTreeMap<String, u64>,
 }
 
 /// Where one host listens.
@@ -133,6 +134,17 @@ impl FakeNetwork {
         };
     }
 
+    /// Limits how fast each connection to `address` carries requests and notices.
+    pub fn set_bandwidth_to(&self, address: &str, bytes_per_s: u64) {
+        self.wires.lock().bytes_per_s_to.insert(address.into(), bytes_per_s);
+    }
+
+    fn time_on_wire(&self, to: &str, message: &Message) -> Option<Duration> {
+        let bytes_per_s = *self.wires.lock().bytes_per_s_to.get(to)?;
+        let bytes = message.head.len() + message.body.len();
+        Some(Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64))
+    }
+
     fn is_cut(&self, from: &str, to: &str) -> bool {
         from != to && self.wires.lock().cuts.get(from).is_some_and(|deaf| deaf.contains(to))
     }
@@ -200,6 +212,9 @@ impl Parcel {
         let Some(transit) = transit else { return };
         if sent + transit > Instant::now() {
             sleep_until(sent + transit).await;
+        }
+        if let Some(time) = network.time_on_wire(&self.to.address, &self.message) {
+            sleep(time).await;
         }
         let patience = SILENCE_LIMIT.saturating_sub(sent.elapsed());
         if network.await_way(&self.from, &self.to, patience).await {

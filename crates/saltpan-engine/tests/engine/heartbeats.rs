@@ -1,0 +1,49 @@
+//! What a node's heartbeats cost when its programs hold many views.
+
+use std::time::Duration;
+
+use saltpan_engine::BeginRequest;
+use saltpan_proto::directory::LockOwner;
+use saltpan_proto::{ArraySpec, CatalogChange, Declared, Index, Intent};
+use saltpan_runtime::fake::World;
+use tokio::time::{sleep, timeout};
+
+use crate::pool::{Pool, operator, user};
+
+/// Every heartbeat names every pin, and the leader's link carries those of all nodes. This is one
+/// node's part of that link, and of a user's idle views, each at a twentieth of its real size.
+#[test]
+#[should_panic(expected = "bug CON18")] // Known issue CON18.
+fn idle_views_hold_up_no_call_to_the_directory() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 6, |config| config).await;
+        let status = nodes[0].engine.status().await;
+        let node = status.nodes.iter().position(|it| !it.report.as_ref().unwrap().voter).unwrap();
+        let engine = &nodes[node].engine;
+        let create = async |name: &str| {
+            let spec = ArraySpec::of_bytes(name, &[1]);
+            engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o666 }).await.unwrap();
+            engine.array(name).await.unwrap().id
+        };
+        let (mut ranges, mut views) = (Vec::new(), Vec::new());
+        for number in 0..180 {
+            let array = create(&format!("a{number}")).await;
+            ranges.push(Declared { array, intent: Intent::Read(Index::default()) });
+            let request = BeginRequest {
+                user: user(),
+                owner: LockOwner { pid: 1, thread: 1 },
+                ranges: ranges.clone(),
+                at: None,
+                batch: None,
+                may_defer_lock: false,
+            };
+            views.push(engine.begin(request).await.unwrap());
+        }
+        pool.limit_bandwidth(100_000);
+        for _ in 0..100 {
+            let answer = timeout(Duration::from_secs(2), engine.array("a0")).await;
+            assert!(matches!(answer, Ok(Ok(_))), "bug CON18: the directory does not answer");
+            sleep(Duration::from_millis(300)).await;
+        }
+    });
+}
