@@ -80,3 +80,29 @@ fn a_pool_that_waits_for_two_lost_nodes_names_the_remedy_that_loses_nothing() {
         pool.await_health(seconds(20)).await;
     });
 }
+
+/// No seed tells of the moves, and a node that was away learns of the restart from those that stayed.
+#[test]
+fn two_nodes_may_move_at_each_restart() {
+    for_seeds(0..3, async |world| {
+        let size = [5, 6, 9][world.rng().index(3)];
+        let mut pool = Pool::up(world, size).await;
+        pool.seeds = 1;
+        for _ in 0..3 {
+            let (voters, moving) = (pool.voters(), pool.choose(2, pool.all_but(&[0])));
+            let mut stopping = moving.clone();
+            stopping.extend(pool.choose(pool.rng.index(size), pool.all_but(&moving)));
+            pool.cut_power(&stopping);
+            move_all(&mut pool, &moving);
+            let mut away = pool.choose(usize::from(size == 9), stopping.clone());
+            // If two voters move and a third is away, the rest could be a copy's, and rightly wait.
+            let both_vote = moving.iter().all(|node| voters.contains(node));
+            away.retain(|node| !(both_vote && voters.contains(node) && !moving.contains(node)));
+            stopping.retain(|node| !away.contains(node));
+            pool.start_all(stopping).await;
+            pool.await_health(seconds(20)).await;
+            pool.start_all(away).await;
+            pool.await_health(seconds(20)).await;
+        }
+    });
+}
