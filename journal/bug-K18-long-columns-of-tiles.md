@@ -6,10 +6,10 @@
 K3's first limit of 26,000 was nearer to that than its second of 87,000. Besides, blocks that stayed just under their share could double the count, and an end call added up to 22,000 more.
 
 **Fix.** Stretches are weighed (`engine/transaction/islands.rs`). A sixteenth beyond the limit, any block with four is written whole. So are the blocks that an end call sends, but only if they have 32, and beyond a
-higher limit, at which the commit would only just pass.
+higher limit, at which the commit would only just pass. A tile with over 1,024 stretches is committed without the copies of its edges, which each of them would cut too.
 
-**Cost.** On nodes of 256 MiB such columns are written in whole blocks from 11,000 to 22,000 rows on, and from half as many with three axes. That takes more flash and quota, up to 64 times the pages' bytes.
+**Cost.** On nodes of 256 MiB such columns are written in whole blocks from 11,000 to 22,000 rows on, and from half as many with three axes. That takes more flash and quota, up to 64 times the pages' bytes. Neighbours read the halo of such a tile more slowly.
 
 **What is left.** As in K3, pages that lie far apart stay separate, and the end call raises if the directory has no room for so many.
 
-**Tests.** `test_a_long_column_of_a_tile_commits`, `test_long_columns_commit`.
+**Tests.** `test_a_long_column_of_a_tile_commits`, `test_long_columns_commit`, `test_a_long_column_of_a_tile_that_was_just_written_commits`.

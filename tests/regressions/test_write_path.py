@@ -198,3 +198,18 @@ def test_long_columns_commit(start_pool, second_user, count, shape, first, decla
                 assert (a[start : min(start + 500, a.shape[0] - 3)] == expected).all(), start
     """
     ends_within(start_pool(3, memory="128MiB").start(0, code, uid=second_user), 200)
+
+
+def test_a_long_column_of_a_tile_that_was_just_written_commits(start_pool, second_user):
+    """Its pages cut the copies of the tile's edges too."""
+    code = """
+        a = pool.create("a", (100_000, 1100), "u4")
+        with a.write(np.s_[:, 3:-1]) as y:
+            y[::2, ::600] = 5
+            y[:, 0] = 0
+        expected = np.zeros((500, 1100), "u4")
+        expected[::2, 603] = 5
+        for start in range(0, 100_000, 500):
+            assert (a[start : start + 500] == expected).all(), start
+    """
+    ends_within(start_pool(3).start(0, code, uid=second_user), 200)

@@ -23,6 +23,8 @@ use crate::shards::{Compressor, Encoded, Protection};
 
 /// Zeros over another fill value cost an entry of the map for each 2 GiB, so they have a bound.
 const MAX_MAPPED_ZEROS_BYTES: u64 = 1 << 47;
+/// Each island cuts the copies of a tile's edges too, so with more they are left out of the commit.
+const MOST_ISLANDS_WITH_EDGES: u64 = 1024;
 
 /// Where written bytes are.
 #[derive(Clone, PartialEq, Eq)]
@@ -387,7 +389,8 @@ impl WriteSet {
                 source => push(packed, source)?,
             }
         }
-        if let Some(edges) = &self.edges {
+        let is_scattered = self.islands.lock().len() > MOST_ISLANDS_WITH_EDGES;
+        if let Some(edges) = self.edges.as_ref().filter(|_| !is_scattered) {
             tiles = edges.divide(tiles, |extent| start_of(extent.id()));
             tiles.retain(|tile| grid.as_run(tile).map(|run| pieces.push(run)).is_none());
             pieces.sort_by_key(|piece| piece.bytes.start);
