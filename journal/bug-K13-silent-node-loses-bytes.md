@@ -9,8 +9,7 @@
 | A node that had not heard of its lease's end still began reads, at versions that nothing kept. | A begin names its node's incarnation, and is turned down if that has ended. The node asks again once it has joined. |
 
 **Cost.** A machine whose node has died holds old versions and shards for five minutes, or until it is started again or a commit needs the room. Repair and temporaries do not get that room sooner.
-A write that needs it stalls for a second more. A holder cannot tell whether the room will be enough, so a write that is too large for the pool in any case also ends the keeping. That is K15, which is open:
-the rest of a write may compress to nothing, or never be made, so only the release shows whether it fits.
+A write that needs it stalls for a second more. A holder cannot tell whether the room will be enough, which was [K15](bug-K15-release-for-a-write-that-cannot-fit.md).
 A begin has one more field, and a holder one more answer.
 
 **Tests.** `test_a_write_over_its_quota_costs_a_paused_node_nothing`, `test_a_write_that_needs_the_flash_gets_what_is_kept_for_a_silent_node`,

@@ -8,7 +8,7 @@
 lifts a limit, the command is told to wait, also where it would have been refused at once, and the leader hears of it. After 2 s of that it logs the release. A commit waits for 8 s.
 
 **Cost.** Such a commit stalls for over 2 s. The kept versions are charged together with those that root's readers keep, and with those that a snapshot keeps too, so a release may free less than was reckoned.
-That is K16, which is open.
+That was [K16](bug-K16-release-that-frees-nothing.md).
 Entries that format 4 logged are replayed by the old rule.
 
 **Tests.** In `directory/tests/directory/lapses.rs`: `a_short_pause_keeps_a_readers_version_in_a_directory_that_is_over_half_full`,

@@ -138,9 +138,8 @@ def test_a_write_over_its_quota_costs_a_paused_node_nothing(start_pool, second_u
     assert ends_within(program, 150) == str(noise(0, 300 * MIB).sum(dtype="u8"))
 
 
-@pytest.mark.open_bug("K15")
 def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_pool):
-    """Nobody knows what the rest of a write will take, so 64 MiB are given up for one of 400."""
+    """Nobody knew what the rest of a write would take, so 64 MiB were given up for one of 400."""
     stand_ins = start_pool(5, "--flash", "64MiB", memory="64MiB")
     node = (stand_ins.leader() + 1) % 5
     pool = stand_ins.connect((node + 1) % 5)

@@ -26,6 +26,7 @@ mod copy;
 mod deferral;
 mod descriptor;
 mod fd_table;
+mod forecast;
 mod fork;
 mod fork_gate;
 mod identity;

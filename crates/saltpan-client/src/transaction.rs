@@ -19,7 +19,7 @@ use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
 use crate::{
     Committed, Declared, Error, Hints, Intent, NodeId, Opened, Result, Revision, TxnId, Version,
-    View, copy, lock,
+    View, copy, forecast, lock,
 };
 
 /// An end call is promised to take under 10 s. The rest is for a busy machine to wake the caller.
@@ -192,11 +192,13 @@ impl Transaction {
     /// Copies bytes into a range. The range's other bytes keep their value.
     pub fn write_from(&self, range: usize, packed_offset: u64, bytes: &[u8]) -> Result<()> {
         let open = self.open()?;
-        let range = open.range(range, packed_offset, bytes.len())?;
+        let (position, range) = (range, open.range(range, packed_offset, bytes.len())?);
         if !range.intent.writes() {
             let problem = "this range was declared for reading; declare it with write or update";
             return Err(Error::BadValue(problem.into()));
         }
+        forecast::announce(&open.remote, &self.opened[position], bytes)
+            .inspect_err(|error| open.remote.fail(error))?;
         let view = range.view();
         // Now that the lock is held, an end call that has not started will notice this one.
         self.open()?;

@@ -16,7 +16,7 @@ use crate::outcomes::{Attempt, Outcomes};
 use crate::rules::losses::Losses;
 use crate::rules::names::Names;
 use crate::rules::protection::Protection;
-use crate::rules::shares::Shares;
+use crate::rules::shares::{Shares, Shortage};
 use crate::rules::verdicts::Verdicts;
 use crate::series::SeriesTable;
 use crate::usage::Cost;
@@ -40,9 +40,9 @@ pub struct Directory {
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
-    /// Whether the entry that is being applied has lacked room that is kept for silent nodes.
+    /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
-    pub(crate) lacks_kept_room: bool,
+    pub(crate) shortages: Vec<Shortage>,
 }
 
 impl Serialize for Directory {
@@ -80,8 +80,8 @@ pub struct Effects {
     pub garbage: Vec<(NodeId, Garbage)>,
     /// Where an answer that was *Pending* may now be another.
     pub changed: Vec<Topic>,
-    /// Whether a user's change has to wait for room that is kept for silent nodes.
-    pub awaits_release: bool,
+    /// What a user's change has to wait for, of the room that is kept for silent nodes.
+    pub shortages: Vec<Shortage>,
 }
 
 /// What a question that is *Pending* waits for.
@@ -154,7 +154,7 @@ impl Directory {
             outcomes: self.outcomes.clone(),
             merge_waiters: self.merge_waiters.clone(),
             replays_format_4: false,
-            lacks_kept_room: false,
+            shortages: Vec::new(),
         })
     }
 
@@ -215,14 +215,13 @@ impl Directory {
         let budget = StepBudget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
         let is_users = publishes && !matches!(command, Command::Remap(_));
         let applied = self.dispatch(command, &budget);
-        let awaits_release = std::mem::take(&mut self.lacks_kept_room)
-            && is_users
-            && matches!(applied, Ok(Applied::Crowded | Applied::Busy));
+        let mut shortages = std::mem::take(&mut self.shortages);
+        shortages.retain(|_| is_users && matches!(applied, Ok(Applied::Crowded | Applied::Busy)));
         self.review_newly_due(&StepBudget::new(budget.left(), LOCKING));
         let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
         let changed = locks.chain(self.arrays.take_changed().into_iter().map(Topic::Array));
         let (garbage, changed) = (self.series.take_freed(), changed.collect());
-        (applied, Effects { garbage, changed, awaits_release })
+        (applied, Effects { garbage, changed, shortages })
     }
 
     fn dispatch(&mut self, command: Command, budget: &StepBudget) -> Result<Applied> {
@@ -296,6 +295,7 @@ impl Directory {
             Maintenance::Release { node, lapsed_at, keeps_shards } => {
                 self.release(node, lapsed_at, keeps_shards)
             }
+            Maintenance::ReleaseShards { node, lapsed_at } => self.release_shards(node, lapsed_at),
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 self.arrays.collect(horizon, &pins.into_iter().collect(), &mut self.series);

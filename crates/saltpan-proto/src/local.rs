@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// The version of this protocol.
-pub const PROTOCOL: u32 = 4;
+pub const PROTOCOL: u32 = 5;
 
 /// Where a real machine's node listens, unless it is told otherwise.
 pub const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
@@ -231,6 +231,9 @@ pub enum Call {
     /// Answers `Salvaged`, or `Done` if there are no more. `saved` is the last answer's run: the
     /// program has those bytes now, and the node forgets them.
     Salvage { range: RangeRef, saved: Range<u64>, slot: u32 },
+    /// The stores that follow will take at least this much once compressed. Answers `Done`, or `Declined`
+    /// if no node is down: it only decides whether what is kept for one is worth giving up.
+    Foresee { txn: Handle, stored_bytes: u64 },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.

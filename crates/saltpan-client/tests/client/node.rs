@@ -322,6 +322,7 @@ impl Connection {
                     appended_at: vec![],
                 }));
             }
+            Call::Foresee { .. } => return Ok(Reply::Declined),
             Call::GiveUp { .. } => state.given_up += 1,
             Call::Account => return Ok(Reply::Account(Counters::new())),
             _ => {}

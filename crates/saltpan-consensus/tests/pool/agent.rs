@@ -83,7 +83,7 @@ impl Agent {
                     least_coded_bytes: 1,
                 },
                 has_lapsed_writers: false,
-                is_short_of_flash: false,
+                flash_need: None,
                 topped_up_for: Version(u64::MAX),
                 membership: self.control.last_membership().changed,
                 most_extent_bytes: u64::MAX,

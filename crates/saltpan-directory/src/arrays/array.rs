@@ -419,6 +419,15 @@ impl Array {
         costs
     }
 
+    /// What would be freed if only the `held` epochs were kept.
+    pub(super) fn kept_beyond(&self, held: &BTreeSet<Version>) -> Cost {
+        let parked = self.layers().into_iter().flat_map(|map| map.retired.parked());
+        let unseen = parked.filter(|&([first, last], _)| held.range(first..=last).next().is_none());
+        let is_gone = self.is_deleted() && held.is_empty();
+        let memory_bytes = if is_gone { self.description_bytes() } else { 0 };
+        unseen.fold(Cost { memory_bytes, ..Cost::default() }, |sum, (_, cost)| sum + cost)
+    }
+
     fn unneeded_epochs(
         &self,
         horizon: Version,

@@ -250,6 +250,12 @@ impl Arrays {
         }
     }
 
+    /// What is kept for silent nodes and for nobody else, given the other nodes' `pins`.
+    pub fn kept_for_lapses_alone(&self, pins: &BTreeSet<Pin>) -> Cost {
+        let kept = |it: &Array| it.kept_beyond(&held_epochs(it, &self.known_pins_on(it, pins)));
+        self.old().map(kept).fold(Cost::default(), |sum, cost| sum + cost)
+    }
+
     /// Those of the nodes' `pins` that are on an array, and those that the directory holds itself.
     fn pins_on(
         &self,
@@ -258,14 +264,20 @@ impl Arrays {
         budget: &StepBudget,
     ) -> Vec<(Version, Payer)> {
         budget.try_spend(4 * self.holds.len() as u64);
+        let lapsed = self.kept_through.into_iter().flat_map(|last| array.epochs_through(last));
+        let mut all = self.known_pins_on(array, pins);
+        all.extend(lapsed.map(|version| (version, LAPSES)));
+        all
+    }
+
+    /// Likewise, without those that silent nodes may have.
+    fn known_pins_on(&self, array: &Array, pins: &BTreeSet<Pin>) -> Vec<(Version, Payer)> {
         let at = |version, uid| Pin { array: array.id, version: Version(version), uid };
         let reported = pins.range(at(0, 0)..=at(u64::MAX, u32::MAX));
         let reported = reported.map(|pin| (pin.version, (pin.uid, Account::Pins)));
         let let_go = self.let_go.range((array.id, Version(0))..=(array.id, Version(u64::MAX)));
         let let_go = let_go.map(|(&(_, version), &(_, uid))| (version, (uid, Account::Snapshots)));
-        let lapsed = self.kept_through.into_iter().flat_map(|last| array.epochs_through(last));
-        let lapsed = lapsed.map(|version| (version, LAPSES));
-        reported.chain(self.holds.on(array)).chain(let_go).chain(lapsed).collect()
+        reported.chain(self.holds.on(array)).chain(let_go).collect()
     }
 
     fn charge_pinners(&mut self, id: ArrayId) {

@@ -142,7 +142,7 @@ impl Directory {
             self.split_layer((cut.array, |it| &mut it.overlay), &cut.outline, room, budget);
         budget.check()?;
         let Split::Done { steps_to_unmap } = split else {
-            self.lacks_kept_room |= self.shares().needs_release_to_split(owner, is_operator);
+            self.note_no_room_to_split(owner, is_operator);
             return Ok(false);
         };
         budget.spend(steps_to_unmap).map(|()| true)
@@ -173,8 +173,9 @@ impl Directory {
         let owner = array.access.owner;
         let room = self.shares().room_to_split(owner, is_operator);
         let (done, split) = self.split_layer((id, |it| &mut it.map), cutters, room, budget);
-        self.lacks_kept_room |=
-            split == Split::OutOfRoom && self.shares().needs_release_to_split(owner, is_operator);
+        if split == Split::OutOfRoom {
+            self.note_no_room_to_split(owner, is_operator);
+        }
         (done, split)
     }
 

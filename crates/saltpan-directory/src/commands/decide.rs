@@ -20,7 +20,7 @@ impl Directory {
     ) -> Result<Applied> {
         let txn = commit.txn;
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some()).count();
-        let needs_release = self.record_needs_release(&commit);
+        let shortages = self.record_shortages(&commit);
         let publish = |directory: &mut Self| match revised {
             Some(revised) => directory.commit_revised(commit, revised, budget),
             None => directory.commit(commit, budget),
@@ -28,7 +28,7 @@ impl Directory {
         let attempt = |directory: &mut Self| match publish(directory) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             Err(_) if budget.is_spent() => Ok(Attempt::TooCostly),
-            attempt => directory.awaiting_release(needs_release, attempt),
+            attempt => directory.awaiting_release(shortages, attempt),
         };
         match self.decide(txn, attempt)? {
             // A repeat so late that the places of its appends have been forgotten.
@@ -62,7 +62,7 @@ impl Directory {
             CatalogChange::Delete { .. } | CatalogChange::Rename { .. } => false,
             _ => self.replays_format_4,
         };
-        let needs_release = self.needs_release(user, arrays.iter().map(|it| it.id), CHANGE_BYTES);
+        let shortages = self.shortages(user, arrays.iter().map(|it| it.id), CHANGE_BYTES);
         if arrays.iter().any(|array| array.is_being_published())
             || matches!(&change, CatalogChange::Revise { revision, .. } if self.must_await_batch(revision))
         {
@@ -70,7 +70,7 @@ impl Directory {
         } else if let Some(array) = arrays.iter().find(|array| needs_merge && array.has_overlay()) {
             let (id, owner) = (array.id, array.access.owner);
             let is_stuck = matches!(self.merge_overlay(id), Attempt::Crowded);
-            if !is_stuck || self.lacks_kept_room || self.replays_format_4 {
+            if !is_stuck || !self.shortages.is_empty() || self.replays_format_4 {
                 return Ok(Applied::Busy);
             } else if self.outcomes.state(txn) == TxnState::Undecided {
                 self.refuse(txn, Error::NoSpace(Limit::DirectoryMemory.reached_by(owner)));
@@ -79,10 +79,9 @@ impl Directory {
         let applied =
             self.decide(txn, |it| match it.change_catalog(user, change, fresh_id, budget) {
                 Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-                changed => it.awaiting_release(
-                    needs_release,
-                    changed.map(|()| Attempt::Published(Vec::new())),
-                ),
+                changed => {
+                    it.awaiting_release(shortages, changed.map(|()| Attempt::Published(Vec::new())))
+                }
             });
         match applied {
             Ok(Applied::OverBudget) => return applied,

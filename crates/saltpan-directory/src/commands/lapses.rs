@@ -10,6 +10,7 @@ use crate::Directory;
 use crate::footprint::weight_of;
 use crate::nodes::Lapse;
 use crate::outcomes::Attempt;
+use crate::rules::shares::Shortage;
 
 impl Directory {
     pub(crate) fn lapse(&mut self, node: NodeId, incarnation: Incarnation) {
@@ -29,41 +30,60 @@ impl Directory {
         self.set_lapse(node, keeps_shards.then_some(Lapse { keeps_versions: false, ..lapse }));
     }
 
-    /// Whether a record may lack room that a release would give it.
-    pub(crate) fn record_needs_release(&self, commit: &Commit) -> bool {
-        self.arrays.kept_through.is_some() && {
-            let pieces = commit.writes.iter().flat_map(|write| &write.pieces);
-            let tiles = commit.writes.iter().map(|write| write.tiles.len()).sum();
-            let arrays = commit.writes.iter().map(|write| write.array);
-            self.needs_release(&commit.user, arrays, weight_of(pieces, tiles, &commit.series))
+    /// Every incarnation that had ended by the lapse began before it.
+    pub(crate) fn release_shards(&mut self, node: NodeId, lapsed_at: Version) {
+        let Some(lapse) = self.nodes.lapse(node).filter(|it| it.at == lapsed_at) else { return };
+        self.set_lapse(node, Some(Lapse { keeps_shards_from: Incarnation(lapse.at.0), ..lapse }));
+    }
+
+    /// What a record may lack, that a release may give it.
+    pub(crate) fn record_shortages(&self, commit: &Commit) -> Vec<Shortage> {
+        if self.arrays.kept_through.is_none() {
+            return Vec::new();
         }
+        let pieces = commit.writes.iter().flat_map(|write| &write.pieces);
+        let tiles = commit.writes.iter().map(|write| write.tiles.len()).sum();
+        let arrays = commit.writes.iter().map(|write| write.array);
+        self.shortages(&commit.user, arrays, weight_of(pieces, tiles, &commit.series))
     }
 
     /// Likewise for any change to these arrays that takes so much more memory.
-    pub(crate) fn needs_release(
+    pub(crate) fn shortages(
         &self,
         user: &User,
         arrays: impl Iterator<Item = ArrayId>,
         added_bytes: u64,
-    ) -> bool {
+    ) -> Vec<Shortage> {
         if self.arrays.kept_through.is_none() {
-            return false;
+            return Vec::new();
         }
         let owners = arrays.filter_map(|id| Some(self.arrays.get(id)?.access.owner));
-        let payers = BTreeSet::from_iter(owners.chain([user.uid]));
-        payers.into_iter().any(|uid| self.shares().needs_release(user, uid, added_bytes))
+        let payers = BTreeSet::from_iter(owners.chain([user.uid])).into_iter();
+        let (is_operator, added_bytes) = (user.operator, Some(added_bytes));
+        let all = payers.map(|uid| Shortage { uid, is_operator, added_bytes });
+        all.filter(|&it| self.shares().may_need_release(it)).collect()
     }
 
-    /// Has an attempt that found no room wait, if it `needs_release`. The leader hears of that.
+    /// Notes that there was no room to split an owner's entries.
+    pub(crate) fn note_no_room_to_split(&mut self, uid: u32, is_operator: bool) {
+        let shortage = Shortage { uid, is_operator, added_bytes: None };
+        if self.shares().may_need_release(shortage) {
+            self.shortages.push(shortage);
+        }
+    }
+
+    /// Has an attempt that found no room wait, if it has `shortages`. The leader hears of them.
     pub(crate) fn awaiting_release(
         &mut self,
-        needs_release: bool,
+        shortages: Vec<Shortage>,
         attempt: Result<Attempt>,
     ) -> Result<Attempt> {
-        let is_crowded = matches!(attempt, Ok(Attempt::Crowded) | Err(Error::NoSpace(_)));
-        self.lacks_kept_room = is_crowded && (needs_release || self.lacks_kept_room);
         match attempt {
-            Err(Error::NoSpace(_)) if self.lacks_kept_room && !self.replays_format_4 => {
+            Ok(Attempt::Crowded) | Err(Error::NoSpace(_)) => self.shortages.extend(shortages),
+            _ => self.shortages.clear(),
+        }
+        match attempt {
+            Err(Error::NoSpace(_)) if !self.shortages.is_empty() && !self.replays_format_4 => {
                 Ok(Attempt::Crowded)
             }
             attempt => attempt,

@@ -153,7 +153,7 @@ impl Directory {
                 Split::Done { .. } => {}
                 Split::OutOfSteps => break,
                 Split::OutOfRoom => {
-                    self.lacks_kept_room |= self.shares().needs_release_to_split(owner, false);
+                    self.note_no_room_to_split(owner, false);
                     return Attempt::Crowded;
                 }
             }

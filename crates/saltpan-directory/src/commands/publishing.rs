@@ -38,12 +38,12 @@ impl Directory {
         revised: Option<&Revised>,
         budget: &StepBudget,
     ) -> Result<Applied> {
-        let needs_release = self.batches.get(txn).is_some_and(|batch| {
-            self.needs_release(&batch.user, batch.staging.iter().map(|it| it.target), 0)
+        let shortages = self.batches.get(txn).map_or(Vec::new(), |batch| {
+            self.shortages(&batch.user, batch.staging.iter().map(|it| it.target), 0)
         });
         self.decide(txn, |directory| match directory.start_publishing(txn, revised, budget) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-            attempt => directory.awaiting_release(needs_release, attempt),
+            attempt => directory.awaiting_release(shortages, attempt),
         })
     }
 

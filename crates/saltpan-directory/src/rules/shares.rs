@@ -48,6 +48,16 @@ enum Level {
     Reserve = 15,
 }
 
+/// What a change has lacked, and might get if nothing were kept for silent nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shortage {
+    /// Who would pay for it.
+    pub(crate) uid: u32,
+    pub(crate) is_operator: bool,
+    /// The memory that it adds. `None` if it has entries to split.
+    pub(crate) added_bytes: Option<u64>,
+}
+
 /// The parts of the directory that say what each user holds.
 #[derive(Clone, Copy)]
 pub(crate) struct Shares<'a> {
@@ -73,31 +83,38 @@ impl Shares<'_> {
         self.series.all_held_bytes().saturating_sub(self.ignored.flash_bytes)
     }
 
-    /// As they would be without the versions that are kept for silent nodes, if any are.
-    fn after_release(self) -> Option<Self> {
-        self.arrays.kept_through?;
-        Some(Self { ignored: self.arrays.usage.of(LAPSES.0, LAPSES.1), ..self })
+    /// Whether a release may end a shortage. It goes by all that silent nodes keep, whoever else does.
+    pub fn may_need_release(self, shortage: Shortage) -> bool {
+        self.arrays.kept_through.is_some() && {
+            let after = Self { ignored: self.arrays.usage.of(LAPSES.0, LAPSES.1), ..self };
+            // Either way round, since that is how the entries of old logs were answered.
+            self.lifts_limit(after, shortage) || after.lifts_limit(self, shortage)
+        }
     }
 
-    /// Whether `uid` is at a limit only because of the versions that are kept for silent nodes.
-    pub fn needs_release(self, user: &User, uid: u32, added_bytes: u64) -> bool {
+    /// Whether a release lifts a limit, if that is all that it frees.
+    pub fn needs_release(self, shortage: Shortage, freed: Cost) -> bool {
+        let data_bytes = self.arrays.usage.of(LAPSES.0, LAPSES.1).data_bytes;
+        self.lifts_limit(Self { ignored: Cost { data_bytes, ..freed }, ..self }, shortage)
+    }
+
+    fn lifts_limit(self, after: Self, shortage: Shortage) -> bool {
+        let Shortage { uid, is_operator, added_bytes } = shortage;
+        let Some(added_bytes) = added_bytes else {
+            let room = |it: Self| it.room_to_split(uid, is_operator);
+            return room(after) > room(self) + FEW_PIECES;
+        };
         let pinned = Cost { memory_bytes: 0, ..self.arrays.usage.of(uid, Account::Pins) };
         let passes = |it: Self| {
-            let has_memory = |level| it.has_memory(uid, user.operator, added_bytes, level);
+            let has_memory = |level| it.has_memory(uid, is_operator, added_bytes, level);
             [
                 has_memory(Level::Ordinary),
                 has_memory(Level::Reserve),
-                user.operator || it.has_flash(uid, 0),
-                user.operator || it.may_keep(uid, pinned),
+                is_operator || it.has_flash(uid, 0),
+                is_operator || it.may_keep(uid, pinned),
             ]
         };
-        self.after_release().is_some_and(|after| passes(after) != passes(self))
-    }
-
-    /// Whether those versions take room in which an owner's entries could be split.
-    pub fn needs_release_to_split(self, owner: u32, is_operator: bool) -> bool {
-        let room = |it: Self| it.room_to_split(owner, is_operator);
-        self.after_release().is_some_and(|after| room(after) > room(self) + FEW_PIECES)
+        passes(after).into_iter().zip(passes(self)).any(|(after, before)| after && !before)
     }
 
     /// The part that is not maps or series.

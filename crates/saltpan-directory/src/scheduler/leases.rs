@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Coding, Heartbeat, Maintenance, Pin};
+use saltpan_proto::directory::{Coding, FlashNeed, Heartbeat, Maintenance, Pin};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 
@@ -143,8 +143,9 @@ impl Leases {
         self.leases.get(&node)?.report.as_ref()
     }
 
-    pub fn is_any_short_of_flash(&self) -> bool {
-        self.leases.values().flat_map(|lease| &lease.report).any(|it| it.is_short_of_flash)
+    /// What the transactions need that are waiting for flash.
+    pub fn flash_needs(&self) -> impl Iterator<Item = FlashNeed> {
+        self.leases.values().filter_map(|lease| lease.report.as_ref()?.flash_need)
     }
 
     /// Every pin that has been reported, with its node and process.

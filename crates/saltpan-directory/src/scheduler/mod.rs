@@ -144,9 +144,7 @@ impl Scheduler {
     /// Takes note of a command that `directory` has just applied.
     pub fn handle_applied(&mut self, now: Duration, directory: &Directory, effects: &Effects) {
         let clock = self.advance(now, directory);
-        if effects.awaits_release {
-            self.lapses.note_awaited(clock);
-        }
+        effects.shortages.iter().for_each(|&it| self.lapses.note_awaited(clock, it));
         self.awaits_reports = self.awaits_reports || directory.arrays.awaits_horizon();
         effects.garbage.iter().for_each(|(node, garbage)| {
             self.leases.queue_garbage(*node, directory.version(), garbage)

@@ -45,6 +45,14 @@ impl Paused {
         )
     }
 
+    /// Once the collections have caught up.
+    fn lack_flash(&mut self, total_bytes: u64) {
+        self.leader.run_ms(500);
+        let flash_need = Some(FlashNeed { shard_bytes: 100, total_bytes });
+        let heartbeat = Heartbeat { flash_need, ..self.leader.heartbeat(0) };
+        self.leader.send(heartbeat);
+    }
+
     fn rejoin(&mut self) {
         let pool = &mut self.leader.pool;
         let instance = pool.directory.membership().members[&NODE].instance;
@@ -102,8 +110,27 @@ fn nothing_is_kept_for_a_node_that_has_restarted() {
 #[test]
 fn nothing_is_kept_for_a_silent_node_once_another_is_short_of_flash() {
     let mut paused = Paused::new();
-    let heartbeat = Heartbeat { is_short_of_flash: true, ..paused.leader.heartbeat(0) };
-    paused.leader.send(heartbeat);
+    paused.lack_flash(100);
+    assert_eq!(paused.kept_after_ms(500), (false, false));
+}
+
+#[test]
+fn all_is_kept_for_a_silent_node_if_the_write_that_is_short_of_flash_cannot_fit() {
+    let mut paused = Paused::new();
+    paused.lack_flash(1 << 50);
+    assert_eq!(paused.kept_after_ms(500), (true, true));
+}
+
+/// Even root's reader, who pays from the same account.
+#[test]
+fn only_the_shards_go_for_flash_if_a_reader_keeps_the_versions_too() {
+    let mut paused = Paused::new();
+    paused.leader.pins = vec![(1, Pin { uid: 0, ..paused.pin })];
+    paused.lack_flash(100);
+    paused.leader.run_ms(500);
+    paused.leader.pins.clear();
+    assert_eq!(paused.kept_after_ms(1000), (true, false));
+    paused.lack_flash(100);
     assert_eq!(paused.kept_after_ms(500), (false, false));
 }
 
@@ -201,7 +228,6 @@ fn a_full_directory_gives_up_kept_versions_only_for_a_commit_that_needs_their_me
 
 /// A snapshot keeps the same version, so the release frees nothing, and the commit is refused after all.
 #[test]
-#[should_panic(expected = "given up for nothing")] // Known issue K16.
 fn kept_versions_are_not_given_up_for_room_that_a_snapshot_holds_too() {
     let mut pool = Pool::new(4);
     let (array, other) = (pool.create(spec("a", &[600 << 20])), pool.create(spec("b", &[1])));

@@ -66,7 +66,7 @@ impl Leader {
             open_writers: self.open_writers,
             membership: self.pool.directory.membership().changed,
             has_lapsed_writers: self.has_lapsed_writers,
-            is_short_of_flash: false,
+            flash_need: None,
             topped_up_for: if self.topping_up.contains(&node) {
                 Version(0)
             } else {
@@ -95,8 +95,8 @@ impl Leader {
             self.pool.must(Command::Maintenance(maintenance));
         }
         let garbage = std::mem::take(&mut self.pool.garbage);
-        let awaits_release = std::mem::take(&mut self.pool.awaits_release);
-        let effects = Effects { garbage, changed: vec![], awaits_release };
+        let shortages = std::mem::take(&mut self.pool.shortages);
+        let effects = Effects { garbage, changed: vec![], shortages };
         self.scheduler.handle_applied(self.now, &self.pool.directory, &effects);
     }
 

@@ -56,7 +56,7 @@ pub struct Pool {
     /// The allowances of the entries that the last command took, those of its reviews included.
     pub allowances: Vec<u64>,
     /// Whether a command has had to wait for room that is kept for silent nodes.
-    pub awaits_release: bool,
+    pub shortages: Vec<saltpan_directory::Shortage>,
     counter: u64,
 }
 
@@ -103,7 +103,7 @@ impl Pool {
             let (applied, effects) =
                 self.directory.apply_within(version, command.clone(), allowance);
             self.garbage.extend(effects.garbage);
-            self.awaits_release |= effects.awaits_release;
+            self.shortages.extend(effects.shortages.clone());
             if applied != Ok(Applied::OverBudget) {
                 return applied;
             }

@@ -62,8 +62,17 @@ pub(super) async fn compact(
     }
     let stored = finish(node, id.extent(0), buffer);
     let (near, discards, is_needed) = (node.config.node, &Discards::default(), &|_, _| false);
-    let protector =
-        Protector { node, job: job.id(), payer, protection, near, shun: &[], discards, is_needed };
+    let protector = Protector {
+        node,
+        job: job.id(),
+        payer,
+        protection,
+        foreseen_bytes: 0,
+        near,
+        shun: &[],
+        discards,
+        is_needed,
+    };
     let placed = [protector.protect(Placed::nowhere(id.extent(0), &stored), &stored.bytes).await?];
 
     let (pieces, tiles) = if tiles.is_empty() {

@@ -69,8 +69,17 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
         .unwrap_or(node.config.node);
     let (job, shun, discards) = (job.id(), &goal.shun, &Discards::default());
-    let protector =
-        Protector { node, job, payer, protection, near, shun, discards, is_needed: &|_, _| false };
+    let protector = Protector {
+        node,
+        job,
+        payer,
+        protection,
+        foreseen_bytes: 0,
+        near,
+        shun,
+        discards,
+        is_needed: &|_, _| false,
+    };
     match goal.layout {
         Some(layout) => protector.recut(placed, layout, &bytes).await,
         None => protector.protect(placed, &bytes).await,

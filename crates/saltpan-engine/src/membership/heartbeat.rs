@@ -102,7 +102,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             pins,
             open_writers: node.lease.open_writers.load(Ordering::Relaxed),
             has_lapsed_writers: node.lease.has_writers_before(incarnation),
-            is_short_of_flash: node.lease.is_short_of_flash(node.host.now()),
+            flash_need: node.lease.flash_need(node.host.now()),
             membership: membership.changed,
             topped_up_for: node.open_writes.topped_up_for(&membership),
             coding: node.config.coding(),

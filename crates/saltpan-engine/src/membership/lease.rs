@@ -1,11 +1,11 @@
 //! The incarnation that this node believes it is in. Nothing is safe because of that belief: the directory
 //! checks the incarnation named in every commit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use saltpan_proto::directory::LockOwner;
+use saltpan_proto::directory::{FlashNeed, LockOwner};
 use saltpan_proto::{Incarnation, TxnId};
 use tokio::sync::{Notify, watch};
 
@@ -26,7 +26,8 @@ pub(crate) struct Lease {
     pub news: Notify,
     /// A begin is waiting for its pins to be reported.
     pub new_pins: Notify,
-    short_of_flash_until: parking_lot::Mutex<Duration>,
+    /// The transactions that have lately found no room, each with until when that counts.
+    flash_needs: parking_lot::Mutex<BTreeMap<TxnId, (Duration, FlashNeed)>>,
     /// Until when heartbeats come quickly, whatever the leader says.
     hurry_until: parking_lot::Mutex<Duration>,
 }
@@ -59,15 +60,19 @@ impl Lease {
     }
 
     /// Notes that a write finds no room, so that the leader frees what it keeps for silent nodes.
-    pub fn note_short_of_flash(&self, now: Duration) {
-        let mut until = self.short_of_flash_until.lock();
-        if now >= std::mem::replace(&mut *until, now + SHORT_OF_FLASH_FOR) {
+    pub fn note_short_of_flash(&self, now: Duration, txn: TxnId, need: FlashNeed) {
+        if self.flash_needs.lock().insert(txn, (now + SHORT_OF_FLASH_FOR, need)).is_none() {
             self.news.notify_one();
         }
     }
 
-    pub fn is_short_of_flash(&self, now: Duration) -> bool {
-        now < *self.short_of_flash_until.lock()
+    pub fn flash_need(&self, now: Duration) -> Option<FlashNeed> {
+        let mut needs = self.flash_needs.lock();
+        needs.retain(|_, &mut (until, _)| now < until);
+        needs.values().map(|&(_, need)| need).reduce(|a, b| FlashNeed {
+            shard_bytes: a.shard_bytes.min(b.shard_bytes),
+            total_bytes: a.total_bytes.min(b.total_bytes),
+        })
     }
 
     /// Waits until the node is in service.

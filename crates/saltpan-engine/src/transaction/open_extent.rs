@@ -230,9 +230,19 @@ impl OpenExtent {
             return self.spill(placed, bytes, job).await;
         }
         let (payer, protection) = (self.txn.payer, self.protection);
-        let near = node.config.node;
+        let (near, foreseen_bytes) = (node.config.node, self.txn.foreseen_bytes());
         let (discards, is_needed) = (&self.discards, &|holder, key| self.needs(holder, key));
-        let protector = Protector { node, job, payer, protection, near, shun, discards, is_needed };
+        let protector = Protector {
+            node,
+            job,
+            payer,
+            protection,
+            foreseen_bytes,
+            near,
+            shun,
+            discards,
+            is_needed,
+        };
         node.count("extents_placed", 1);
         let sending = (protection == Protection::Saved).then(|| node.throughput.start(bytes.len()));
         let placed = node.timed("extent_place_us", protector.protect(placed, &bytes)).await?;

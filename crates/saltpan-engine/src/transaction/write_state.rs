@@ -35,6 +35,8 @@ struct State {
     committing: u32,
     /// For each placement under way, the version of the membership when it began.
     placing: Vec<Version>,
+    /// The most that its program has said that it is about to store, once compressed.
+    foreseen_bytes: u64,
 }
 
 /// An end call that is under way.
@@ -163,6 +165,15 @@ impl WriteState {
     /// Why it is doomed, if it is.
     pub fn failure(&self) -> Option<Error> {
         self.state.lock().failure.clone()
+    }
+
+    pub fn foresee(&self, stored_bytes: u64) {
+        let mut state = self.state.lock();
+        state.foreseen_bytes = state.foreseen_bytes.max(stored_bytes);
+    }
+
+    pub fn foreseen_bytes(&self) -> u64 {
+        self.state.lock().foreseen_bytes
     }
 
     pub fn mark_proposed(&self) {

@@ -63,6 +63,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::CommitRevised { txn, within_ms, revision } => {
             writing::commit(&shared, txn, Some(*revision), Duration::from_millis(within_ms))
         }
+        Call::Foresee { txn, stored_bytes } => writing::foresee(&shared, txn, stored_bytes),
         Call::Abort { txn } => writing::abort(&shared, txn),
         Call::GiveUp { txn } => writing::give_up(&shared, txn),
         Call::Salvage { range, saved, slot } => writing::salvage(shared, range, saved, slot),

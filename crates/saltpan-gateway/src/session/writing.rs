@@ -232,6 +232,11 @@ pub(super) fn clear(session: &Session, at: RangeRef) -> Result<Work> {
     Ok(txn.unless_forgotten(work.boxed()))
 }
 
+pub(super) fn foresee(session: &Session, handle: Handle, stored_bytes: u64) -> Result<Work> {
+    let is_of_use = session.transactions.get(handle)?.engine.foresee(stored_bytes);
+    Ok(std::future::ready(Ok(if is_of_use { Reply::Done } else { Reply::Declined })).boxed())
+}
+
 pub(super) fn commit(
     session: &Session,
     handle: Handle,

@@ -122,6 +122,8 @@ pub enum Maintenance {
     /// Stops keeping the versions for a node whose last lapse was at `lapsed_at`, and the shards too
     /// unless it `keeps_shards`.
     Release { node: NodeId, lapsed_at: Version, keeps_shards: bool },
+    /// Like `Release`, of the shards alone.
+    ReleaseShards { node: NodeId, lapsed_at: Version },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

@@ -39,6 +39,15 @@ impl Coding {
     }
 }
 
+/// The least that any of a node's waiting transactions needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlashNeed {
+    /// The size of a shard that has found no holder.
+    pub shard_bytes: u64,
+    /// The flash that it is known to take in the end, on all nodes together.
+    pub total_bytes: u64,
+}
+
 /// Renews a node's lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -56,8 +65,8 @@ pub struct Heartbeat {
     pub open_writers: u32,
     /// Whether a write transaction of an earlier incarnation is still open on it.
     pub has_lapsed_writers: bool,
-    /// Whether one of its transactions is waiting for flash, and will be refused unless some is freed.
-    pub is_short_of_flash: bool,
+    /// Set while some of its transactions are waiting for flash, and will be refused unless some is freed.
+    pub flash_need: Option<FlashNeed>,
     /// The [`Membership::changed`] that it knows.
     pub membership: Version,
     /// Its open transactions have no shard, and will place none, on a node whose drain began by this

@@ -12,7 +12,9 @@ pub use command::{
     Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, Revised,
     SeenLength, Stage,
 };
-pub use heartbeat::{Coding, Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY, Task};
+pub use heartbeat::{
+    Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY, Task,
+};
 pub use membership::{Member, Membership, NodeState};
 pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, Query, SeriesVerdict,
