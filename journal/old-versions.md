@@ -48,7 +48,7 @@ seeds failed, both on the fullest pools:
 - **Compaction took the last of the flash from an open batch**, which kept everything that the rewrite replaced. On a tight pool it now leaves
   the arrays of a user with an open batch alone.
 - **The test was wrong too.** It allowed 4/3 of the array for each version, but small tiles and appended days are three copies, and a batch
-  keeps the dead bytes of the version that it began at. Its pools were really over 88% full. It now allows three copies, and another test fills a pool to 80%. See also [needless refusals](needless-refusals.md).
+  keeps the dead bytes of the version that it began at. Its pools were really over 88% full. It then allowed three copies, and another test fills a pool to 80%. Since [K11](bug-K11-needless-no-space.md) it has its first numbers again.
 
 ## Stripes that narrowed while they waited
 

@@ -192,11 +192,11 @@ class Mix:
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SALTPAN_MIXES", "4"))))
 def test_any_mix_of_slabs_tiles_steps_appends_and_batches(start_pool, seed):
-    """Two versions of the array, in small extents of three copies, would fill the pool to 80%."""
-    dice, nodes, flash_bytes, array_bytes = np.random.default_rng(seed), 8, 192 * MIB, 48 * MIB
+    """At its fullest, with two versions of the array, the pool is 80% full."""
+    dice, nodes, flash_bytes, array_bytes = np.random.default_rng(seed), 8, 128 * MIB, 48 * MIB
     stand_ins = start_pool(nodes, "--flash", flash_bytes)
     pools = connect_all(stand_ins)
-    most_filler_bytes = int(0.8 * nodes * flash_bytes - 2 * 3 * array_bytes) * 6 // 8
+    most_filler_bytes = int(0.8 * nodes * flash_bytes * 6 / 8) - 2 * array_bytes
     rows = most_filler_bytes * (3 - seed % 4) // 3 // (6 * MIB)
     filler = pools[0].create("filler", (rows, 6 * MIB), "u1")
     for row in range(rows):

@@ -41,11 +41,9 @@ def test_one_slow_disk_does_not_make_a_pool_that_is_40_percent_full_refuse_a_rew
         assert np.array_equal(array[5], noise([1, 5], MIB))
 
 
-@pytest.mark.open_bug("K11")
 def test_the_mix_of_requests_with_its_first_numbers(start_pool):
     """Seed 8 as it was before 9b4c788. Two versions would fill 76% of the pool, but a part of a
-    batch raises NoSpace: its open batch stops the compaction that frees 10% within four seconds
-    afterwards."""
+    batch raised NoSpace: the array took five times its size, and an open batch stops compaction."""
     stand_ins, dice = start_pool(8, "--flash", 128 * MIB), np.random.default_rng(8)
     pools = connect_all(stand_ins)
     filler = pools[0].create("filler", (86, 6 * MIB), "u1")
@@ -99,7 +97,6 @@ def test_rows_that_are_put_in_order_keep_their_values(start_pool):
         assert (array[start : start + 256] == np.arange(start + 1, start + 257)[:, None]).all()
 
 
-@pytest.mark.open_bug("K11")
 def test_backward_sweeps_of_several_ranges_commit(start_pool):
     """No one range has enough rows to have them put in order, but together they are too many."""
     stand_ins = start_pool(3, memory="64MiB")

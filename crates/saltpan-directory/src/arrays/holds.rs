@@ -60,6 +60,12 @@ impl Holds {
         self.count_of(uid).saturating_sub(ended)
     }
 
+    /// Those of [`Self::on`] whose batches have not ended.
+    pub fn open_on<'a>(&'a self, array: &'a Array) -> impl Iterator<Item = Version> + 'a {
+        let versions = self.on(array).map(|(version, _)| version);
+        versions.filter(|version| self.ended.iter().all(|(_, began)| began != version))
+    }
+
     /// The versions of `array` that are held, and who pays for each.
     pub fn on<'a>(&'a self, array: &'a Array) -> impl Iterator<Item = (Version, Payer)> + 'a {
         let readers = self.users.iter().filter(|(_, user)| array.check_may_read(user).is_ok());

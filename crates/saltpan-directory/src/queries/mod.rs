@@ -60,6 +60,9 @@ impl Directory {
             Query::Losses { array, version, index, cursor } => {
                 Answer::Losses(self.check_losses((*array, *version), index, *cursor)?)
             }
+            Query::Bloated { user, coding } => {
+                Answer::Bloated(self.bloat(*coding).map_or(0, |it| it.left_for(user)))
+            }
             Query::Status => Answer::Status(self.status()),
         })
     }

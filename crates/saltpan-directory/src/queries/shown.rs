@@ -39,6 +39,7 @@ impl Directory {
                 | Query::Verdicts { .. }
                 | Query::Membership
                 | Query::Status
+                | Query::Bloated { .. }
                 | Query::Locks { .. },
                 _,
             ) => Version(0),

@@ -232,6 +232,11 @@ impl Shares<'_> {
         self.series.all_held_bytes() > self.flash_bytes() / 8 * 7
     }
 
+    /// Whether it is time to free flash by rewriting, which itself takes room.
+    pub fn is_flash_filling(self) -> bool {
+        self.series.all_held_bytes() > self.flash_bytes() / 4 * 3
+    }
+
     /// A commit that does not add to an owner's stored bytes passes even when they are over a limit.
     pub fn check_flash_room(self, commit: &Commit, budget: &StepBudget) -> Result<()> {
         let is_limited =
@@ -471,7 +476,7 @@ impl Shares<'_> {
         self.may_keep(uid, kept) || kept.flash_bytes / 4 * 9 <= self.free_flash_bytes()
     }
 
-    fn free_flash_bytes(self) -> u64 {
+    pub fn free_flash_bytes(self) -> u64 {
         self.flash_bytes().saturating_sub(self.held_bytes())
     }
 

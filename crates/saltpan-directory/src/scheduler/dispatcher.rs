@@ -11,8 +11,10 @@ use super::compaction::{self, Compaction};
 use super::leases::Leases;
 use super::rebalancing::Rebalancing;
 use super::recutting::Recutting;
+use super::repacking::Repacking;
 use super::repair::Repair;
 use crate::Directory;
+use crate::arrays::Array;
 use crate::budget::{ANSWERING, StepBudget};
 
 /// Data is compacted once it has been left alone for this long, or sooner if flash is nearly full,
@@ -35,6 +37,7 @@ pub(super) struct Dispatcher {
     assignments: Assignments,
     repair: Repair,
     compaction: Compaction,
+    repacking: Repacking,
     rebalancing: Rebalancing,
     recutting: Recutting,
     /// Tasks that were too large for the node that asked. Each waits for its own node's heartbeat.
@@ -50,6 +53,7 @@ impl Dispatcher {
             assignments: Assignments::new(directory),
             repair: Repair::default(),
             compaction: Compaction::default(),
+            repacking: Repacking::default(),
             rebalancing: Rebalancing::default(),
             recutting: Recutting::default(),
             passed_on: BTreeMap::new(),
@@ -71,6 +75,8 @@ impl Dispatcher {
             self.rebalancing.survey(directory);
             self.recutting.survey(now, directory, &self.assignments, leases.narrowest_coding());
             self.recutting.find_narrow(directory, self.version_aged(now, SETTLED));
+            let due = (leases.narrowest_coding(), self.version_aged(now, QUIET / 4));
+            self.repacking.poll(now, directory, &self.assignments, due);
         }
         if changed {
             self.assignments.forgive();
@@ -97,12 +103,14 @@ impl Dispatcher {
         // An open batch keeps what a rewrite replaces, and its parts need the flash.
         let is_held = |id| {
             let arrays = &directory.arrays;
-            is_tight
-                && arrays.get(id).is_some_and(|it| arrays.holds.open_count_of(it.access.owner) > 0)
+            let is_in_batch = |it: &Array| arrays.holds.open_count_of(it.access.owner) > 0;
+            is_tight && arrays.get(id).is_some_and(is_in_batch)
         };
         match target {
             Target::Move(id) => self.repair.due(now, directory, &self.recutting, id).is_some(),
             Target::Defragment(id, number) => {
+                // One that fills the directory cannot wait for repacking.
+                let quiet = if self.repacking.has_claimed(id) { Version(0) } else { quiet };
                 !is_held(id) && compaction::is_window_due(directory, id, number, quiet)
             }
             Target::Evacuate(id) => directory.series.get(id.series()).is_some_and(|record| {
@@ -114,7 +122,10 @@ impl Dispatcher {
                     _ => {
                         (record.is_worth_rewriting(number, quiet)
                             || compaction::is_due_for_quota(directory, record, number, quiet))
-                            && !record.uses.iter().any(|it| is_held(it.0))
+                            && !record
+                                .uses
+                                .iter()
+                                .any(|it| is_held(it.0) || self.repacking.has_claimed(it.0))
                     }
                 }
             }),
@@ -130,7 +141,8 @@ impl Dispatcher {
     ) {
         for &number in done {
             self.assignments.finish(now, (node, number), |target, given_at| {
-                !has_progressed(directory, target, given_at)
+                self.repacking.has_failed(directory, target)
+                    || !has_progressed(directory, target, given_at)
             });
         }
     }
@@ -138,6 +150,7 @@ impl Dispatcher {
     pub fn has_work_for(&self, node: NodeId) -> bool {
         !self.repair.is_idle()
             || !self.compaction.queue.is_empty()
+            || !self.repacking.is_idle()
             || self.assignments.out_on(node) > 0
     }
 
@@ -208,7 +221,8 @@ impl Dispatcher {
         if repair.is_some() || self.assignments.out_on(node) >= MAX_UNURGENT_PER_NODE {
             return repair;
         }
-        let compaction = self.next_compaction(now, directory);
+        let repacking = self.repacking.next(now, directory, &self.assignments);
+        let compaction = repacking.or_else(|| self.next_compaction(now, directory));
         let task =
             compaction.or_else(|| self.recutting.next_widening(now, directory, &self.assignments));
         task.or_else(|| {

@@ -138,6 +138,10 @@ impl Leases {
         self.leases.values().map(|lease| Some(lease.report.as_ref()?.most_extent_bytes)).min()?
     }
 
+    pub fn count(&self) -> usize {
+        self.leases.len()
+    }
+
     /// The last heartbeat of a node that has a lease.
     pub fn report(&self, node: NodeId) -> Option<&Heartbeat> {
         self.leases.get(&node)?.report.as_ref()

@@ -9,6 +9,7 @@ mod leases;
 mod overtaking;
 mod rebalancing;
 mod recutting;
+mod repacking;
 mod repair;
 mod slow_disks;
 
@@ -122,6 +123,9 @@ impl Scheduler {
             slow_disks: Vec::new(),
             stalled_disks: Vec::new(),
             most_extent_bytes: self.most_extent_bytes,
+            spare_directory_bytes: (directory.nodes.room_bytes / 2)
+                .saturating_sub(directory.footprint_bytes())
+                / self.leases.count().max(1) as u64,
             tasks: Vec::new(),
         };
         if leased {

@@ -283,3 +283,24 @@ fn a_pool_that_narrowing_has_filled_to_the_brim_returns_to_its_layout() {
     pool.drain(5).unwrap();
     assert_eq!(settle(&mut Leader::new(pool))[..5], [846; 5]);
 }
+
+/// 64 days of 256 KiB are too long to be fragments, and take over twice the flash that they need.
+#[test]
+fn small_copies_are_rewritten_once_and_only_when_flash_is_short() {
+    let mut pool = Pool::new(8);
+    let (array, filler) = (pool.create(spec("a", &[16 << 20])), pool.create(spec("b", &[1 << 40])));
+    (0..64).for_each(|day| drop(pool.write(array, day << 18..(day + 1) << 18)));
+    let coding = Coding { most_data_shards: 6, least_coded_bytes: 512 << 10 };
+    let (mut leader, question) = (Leader::new(pool), Query::Bloated { user: user(1), coding });
+    leader.run_ms(5000);
+    assert_eq!(leader.pool.directory.query(&question), Ok(Answer::Bloated(0)));
+    assert_eq!(leader.pool.status().extents, 64);
+    for at in [0, 1 << 32] {
+        leader.pool.write_on(filler, at..at + (2670 << 20), 6, &[0, 1, 2, 3, 4, 5, 6, 7]);
+    }
+    assert_eq!(leader.pool.directory.query(&question), Ok(Answer::Bloated(4)));
+    leader.run_ms(9000);
+    let compactions = leader.tasks.iter().filter(|(_, it)| matches!(it, Task::Compact { .. }));
+    assert_eq!(compactions.count(), 4);
+    assert_eq!(leader.pool.directory.query(&question), Ok(Answer::Bloated(0)));
+}

@@ -39,7 +39,7 @@ pub(super) async fn compact(
 ) -> Result<()> {
     let low_watermark = node.pins.low_watermark();
     let read_at = low_watermark.version;
-    let _pinned = node.pins.pin([Pin { array, version: read_at, uid: 0 }], node.config.pid);
+    let pinned = node.pins.pin([Pin { array, version: read_at, uid: 0 }], node.config.pid);
     drop(low_watermark);
 
     let Entries { grid, runs, tiles } = entries(node, array, read_at, window, rewrite).await?;
@@ -60,6 +60,8 @@ pub(super) async fn compact(
         }
         tokio::task::yield_now().await;
     }
+    // It may have to wait for the flash that the old version takes.
+    drop(pinned);
     let stored = finish(node, id.extent(0), buffer);
     let (near, discards, is_needed) = (node.config.node, &Discards::default(), &|_, _| false);
     let protector = Protector {

@@ -127,6 +127,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
         if let Some(bytes) = reply.most_extent_bytes {
             node.roster.set_most_extent_bytes(bytes);
         }
+        node.lease.spare_directory_bytes.store(reply.spare_directory_bytes, Ordering::Relaxed);
         if node.config.avoids_slow_disks {
             node.roster.slow_disks.update(reply.slow_disks, reply.stalled_disks, node.host.now());
         }

@@ -2,7 +2,7 @@
 //! checks the incarnation named in every commit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use saltpan_proto::directory::{FlashNeed, LockOwner};
@@ -18,6 +18,8 @@ pub(crate) struct Lease {
     incarnation: watch::Sender<Option<Incarnation>>,
     /// How many jobs that could commit are open.
     pub open_writers: AtomicU32,
+    /// As of the last answer to a heartbeat.
+    pub spare_directory_bytes: AtomicU64,
     /// The write transactions whose shards a view may still read. Ids sort by incarnation.
     pub writers: parking_lot::Mutex<BTreeSet<TxnId>>,
     /// The threads whose last locks are being freed in the background, once for each job.
@@ -53,6 +55,12 @@ impl Lease {
 
     pub fn expects_garbage(&self, now: Duration) -> bool {
         now < *self.hurry_until.lock()
+    }
+
+    /// What each open writer could add to the directory, if those of all nodes did at once.
+    pub fn directory_bytes_per_writer(&self) -> u64 {
+        let writers = self.open_writers.load(Ordering::Relaxed).max(1);
+        self.spare_directory_bytes.load(Ordering::Relaxed) / u64::from(writers)
     }
 
     pub fn has_writers_before(&self, incarnation: Incarnation) -> bool {

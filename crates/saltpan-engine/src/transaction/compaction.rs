@@ -23,6 +23,10 @@ const SLACK_BYTES: u64 = 32 * BLOCK_BYTES;
 
 /// A run of a backward sweep is at most this long. A longer one is worth its entry.
 const MOST_BACKWARD_BYTES: u64 = 16 * BLOCK_BYTES;
+/// The directory has shorter ones compacted.
+const LEAST_BACKWARD_BYTES: u64 = BLOCK_BYTES / 16;
+/// So many may always lie backwards. Any more, once in order, are a run that is not moved again.
+pub(super) const ASSURED_BACKWARD_RUNS: u64 = MOST_BACKWARD_BYTES / LEAST_BACKWARD_BYTES;
 
 /// A live run, with its extent.
 type Run = (Range<u64>, Arc<OpenExtent>);
@@ -35,27 +39,32 @@ pub(super) struct Compaction {
     /// Since the last look for sparse extents, and how many bytes were live then.
     written_bytes: u64,
     live_bytes: u64,
-    /// The runs that were found in them, each within a block's length. The last goes first.
+    /// Since the last look for backward runs, and how many runs were stored then.
+    writes: u64,
+    runs: u64,
+    /// The runs that were found, each within a block's length. The last goes first.
     backlog: Vec<Range<u64>>,
 }
 
 impl Compaction {
     /// Takes in a write of some bytes, and returns about as many to move, of the runs that are `stored`.
-    /// About `most_backward` of them may lie in the wrong order.
+    /// It looks at them less often as they grow, up to `most_live_bytes`. About `most_backward` of them
+    /// may lie in the wrong order.
     pub fn handle_write(
         &mut self,
         bytes: u64,
+        most_live_bytes: u64,
         most_backward: u64,
-        stored: impl FnOnce() -> Stored,
+        stored: impl Fn() -> Stored,
     ) -> Vec<Range<u64>> {
         self.written_bytes += bytes;
-        let look_after = SLACK_BYTES + self.live_bytes.min(most_backward * BLOCK_BYTES / 8) / 2;
+        self.writes += u64::from(bytes >= LEAST_BACKWARD_BYTES);
+        let look_after = SLACK_BYTES + self.live_bytes.min(most_live_bytes) / 2;
         if self.backlog.is_empty() && self.written_bytes > look_after {
-            let stored = stored();
-            self.find_sparse(&stored);
-            if self.backlog.is_empty() {
-                self.find_backward(&stored, most_backward);
-            }
+            self.find_sparse(&stored());
+        }
+        if self.backlog.is_empty() && self.writes > most_backward.max(self.runs) / 4 {
+            self.find_backward(&stored(), most_backward);
         }
         let (mut runs, mut left) = (Vec::new(), bytes);
         while left > 0
@@ -86,10 +95,11 @@ impl Compaction {
     }
 
     fn find_backward(&mut self, stored: &Stored, most: u64) {
+        (self.writes, self.runs) = (0, stored.len() as u64);
         // Neighbours in one extent would be one run if they were in order there.
         let is_backward = |((run, extent), (next, its_extent)): &(&Run, &Run)| {
             let (own, other) = (extent.id(), its_extent.id());
-            (BLOCK_BYTES / 16..=MOST_BACKWARD_BYTES).contains(&(run.end - run.start))
+            (LEAST_BACKWARD_BYTES..=MOST_BACKWARD_BYTES).contains(&(run.end - run.start))
                 && run.end == next.start
                 && own.series() == other.series()
                 && own >= other

@@ -133,9 +133,11 @@ impl WriteSet {
         Ok(kept)
     }
 
-    /// The runs that a write of some bytes is to [rewrite](Self::rewrite), so that extents can be freed.
-    pub fn runs_to_move(&self, bytes: u64, config: &Config) -> Vec<Range<u64>> {
-        self.compaction.lock().handle_write(bytes, config.most_backward_runs(), || self.stored())
+    /// The runs that a write of some bytes is to [rewrite](Self::rewrite), so that extents can be freed,
+    /// and so that no more than about `most_backward` lie in the wrong order.
+    pub fn runs_to_move(&self, bytes: u64, config: &Config, most_backward: u64) -> Vec<Range<u64>> {
+        let most_live_bytes = config.most_backward_runs() * BLOCK_BYTES / 8;
+        self.compaction.lock().handle_write(bytes, most_live_bytes, most_backward, || self.stored())
     }
 
     /// Writes some runs again. No other write comes between that and their `read`. If that fails, they

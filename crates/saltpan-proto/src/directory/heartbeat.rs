@@ -105,6 +105,8 @@ pub struct HeartbeatReply {
     /// The least of the nodes' [`Heartbeat::most_extent_bytes`], once all have said. No new extent
     /// may be larger.
     pub most_extent_bytes: Option<u64>,
+    /// The memory that the directory has left until it is half full, for each node with a lease.
+    pub spare_directory_bytes: u64,
     /// Background work, each with a number.
     pub tasks: Vec<(u64, Task)>,
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Membership;
+use super::{Coding, Membership};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
     ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, Incarnation, Index, NodeId, Opened,
@@ -57,6 +57,8 @@ pub enum Query {
     /// Goes on looking for lost bytes in a range that a begin left [unchecked](Begun::unchecked), and fails
     /// as that would have. `array` is as for `Map`.
     Losses { array: ArrayId, version: Version, index: Index, cursor: LossCursor },
+    /// How many windows of the arrays that `user` may write are to be rewritten because flash is short.
+    Bloated { user: User, coding: Coding },
 }
 
 /// The answer to a [`Query`].
@@ -87,6 +89,7 @@ pub enum Answer {
     Written(bool),
     /// From where to go on, unless all of the range has been checked.
     Losses(Option<LossCursor>),
+    Bloated(u64),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
