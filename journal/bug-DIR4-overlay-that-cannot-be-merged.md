@@ -12,7 +12,7 @@ attempt took 64 entries from the reserve, until the owner could write nothing at
 - A merge leaves the reserve alone, unless a record is waiting to be staged. A restore that needs one without room raises `NoSpace`.
 
 **Cost.** Until compaction has made the room, a batch on that array waits, and may raise `NoSpace`. So may a write or a truncation that cuts many of the overlay's
-tiles in two. That is DIR14, which is open. It lasts for as long as a snapshot or a view keeps the entries that compaction replaces. Compaction also rewrites the bytes that the overlay hides. The log has a new kind of record,
+tiles in two. That was [DIR14](bug-DIR14-batch-under-an-overlay.md). It lasted for as long as a snapshot or a view keeps the entries that compaction replaces. Compaction also rewrites the bytes that the overlay hides. The log has a new kind of record,
 so that the entries of format 4 are replayed by the old rules.
 
 **Tests.** `test_an_array_can_be_emptied_or_overwritten_whatever_was_committed`, `test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted`, and in `directory/tests/directory/overlays.rs`

@@ -23,7 +23,7 @@ array. Readers already knew two layers, from batches. The overlay is a second ve
 
 The last writer finds no other lock. It *merges* the overlay first, along the outline of all the commits, which is one box with its own tile
 missing. A merge is invisible, so it is paced like a split. Whatever would cut the overlay or lie over it (a second write to the same bytes, a batch, a
-truncation) also merges it first, so there is never a third layer. If the last writer has died, the leader merges after 5 s of quiet.
+truncation) also merges it first, if there is [memory for that](bug-DIR14-batch-under-an-overlay.md), and no reader sees a third layer. If the last writer has died, the leader merges after 5 s of quiet.
 
 We first meant to leave all merging to the leader. But a reader fetches both layers, and the next sweep begins within a millisecond:
 it would have read everything twice, and kept a third copy on flash.

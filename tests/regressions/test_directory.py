@@ -108,7 +108,7 @@ def test_an_array_can_be_emptied_or_overwritten_whatever_was_committed(
 
 
 def test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted(start_pool):
-    """A batch is the one thing that needs the merge."""
+    """An update of both staged and overlaid bytes is the one write that needs the merge."""
     pool = start_pool(3, memory="64MiB").connect(0)
     a = _stations_over_days(pool, 100)
     expected = a[:]
@@ -117,10 +117,27 @@ def test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted(s
         with contextlib.suppress(saltpan.NoSpace), pool.batch() as batch:
             with pool.transaction(a.write(5), batch=batch) as (y,):
                 y[:] = expected[5] = 1
+            with pool.transaction(a.update(np.s_[5:7]), batch=batch) as (y,):
+                assert np.array_equal(y, expected[5:7])
         return (a[5] == 1).all()
 
     wait_until(is_written, "the merge", 120)
     assert np.array_equal(a[:], expected)
+
+
+def test_a_batch_commits_under_an_overlay_that_cannot_be_merged(start_pool):
+    """The snapshot keeps the entries that compaction replaces."""
+    pool = start_pool(3, memory="64MiB").connect(0)
+    a = _stations_over_days(pool, 100)
+    pool.create_snapshot("s", "a")
+    before, expected = a[:], a[:]
+    with pool.batch() as batch:
+        for day in (5, 9, 5):
+            with pool.transaction(a.update(day), batch=batch) as (y,):
+                y += 1
+            expected[day] += 1
+    assert np.array_equal(a[:], expected)
+    assert np.array_equal(pool.open_snapshot("s")["a"][:], before)
 
 
 @pytest.mark.parametrize("rows_are_tiles", [False, True], ids=["over_runs", "over_tiles"])

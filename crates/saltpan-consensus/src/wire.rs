@@ -233,10 +233,12 @@ pub(crate) enum Record {
     Format4Command(Command, u64),
     /// Changes nothing. Its commit proves that the leader led after the node asked to be admitted.
     Admit(NodeId),
-    /// With the steps that applying it may take.
-    Command(Command, u64),
+    /// Like `Format4Command`, for format 5.
+    Format5Command(Command, u64),
     /// Like `Format4Command`. Format 3 knew no such mark, so the entry got it when its log was read.
     Format3Command(Command, u64),
+    /// With the steps that applying it may take.
+    Command(Command, u64),
 }
 
 impl Record {
@@ -250,6 +252,9 @@ impl Record {
     ) -> Option<(Result<Applied>, Effects)> {
         Some(match self {
             Self::Command(command, steps) => directory.apply_within(version, command, steps),
+            Self::Format5Command(command, steps) => {
+                directory.replay_format_5(version, command, steps)
+            }
             Self::Format4Command(command, steps) => {
                 directory.replay_format_4(version, command, steps)
             }

@@ -40,6 +40,9 @@ pub struct Directory {
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
+    /// Likewise for format 5, or any earlier one.
+    #[serde(skip)]
+    pub(crate) replays_format_5: bool,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -154,6 +157,7 @@ impl Directory {
             outcomes: self.outcomes.clone(),
             merge_waiters: self.merge_waiters.clone(),
             replays_format_4: false,
+            replays_format_5: false,
             shortages: Vec::new(),
         })
     }
@@ -182,8 +186,21 @@ impl Directory {
         allowance: u64,
     ) -> (Result<Applied>, Effects) {
         self.replays_format_4 = true;
-        let outcome = self.apply_within(version, command, allowance);
+        let outcome = self.replay_format_5(version, command, allowance);
         self.replays_format_4 = false;
+        outcome
+    }
+
+    /// Likewise for format 5.
+    pub fn replay_format_5(
+        &mut self,
+        version: Version,
+        command: Command,
+        allowance: u64,
+    ) -> (Result<Applied>, Effects) {
+        self.replays_format_5 = true;
+        let outcome = self.apply_within(version, command, allowance);
+        self.replays_format_5 = false;
         outcome
     }
 

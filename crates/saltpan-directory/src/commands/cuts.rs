@@ -8,10 +8,11 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::ArrayWrite;
-use saltpan_proto::{ArrayId, Grid, Piece, Result, Source, Tile, User};
+use saltpan_proto::{ArrayId, Grid, Piece, Result, Source, Tile, TxnId, User};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, LiveMap, Split, Under, VersionedMap};
+use crate::batches::Phase;
 use crate::budget::{MERGE_STEPS, StepBudget, TILE_STEPS};
 
 /// What is written to an array, where tiles or an overlay are involved.
@@ -116,7 +117,43 @@ impl Directory {
         Ok(Some(cuts))
     }
 
-    /// Does the same for the overlay. False if there is no memory for that.
+    /// Does the same for a batch, in the overlays of its arrays alone. Its outlines must be complete.
+    pub(crate) fn prepare_overlay_cuts(
+        &mut self,
+        id: TxnId,
+        budget: &StepBudget,
+    ) -> Result<Option<Cuts>> {
+        let Some(batch) =
+            self.batches.get(id).filter(|it| it.phase == Phase::Open && !self.replays_format_5)
+        else {
+            return Ok(Some(Vec::new()));
+        };
+        // While another is being published there, this one waits, and then comes here again.
+        let is_overlaid = |it: &Array| it.has_overlay() && !it.is_being_published();
+        let overlaid =
+            batch.staging.iter().filter(|it| self.arrays.get(it.target).is_some_and(is_overlaid));
+        let cuts = overlaid.filter_map(|it| {
+            let outline = batch.outlines.get(&it.id)?.cutters.clone();
+            Some(Cut { array: it.target, outline, hidden_bytes: None })
+        });
+        let (mut cuts, is_operator) = (Vec::from_iter(cuts), batch.user.operator);
+        for cut in &mut cuts {
+            if !self.prepare_overlay_cut(cut, is_operator, budget)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(cuts))
+    }
+
+    /// How many entries a write may add to a layer of an array by splitting.
+    fn room_to_cut(&self, array: &Array, is_operator: bool) -> usize {
+        if array.has_overlay() && !self.replays_format_5 {
+            return self.shares().room_to_split_under_overlay(array.access.owner, is_operator);
+        }
+        self.shares().room_to_split(array.access.owner, is_operator)
+    }
+
+    /// Does the same for one overlay. False if there is no memory for that.
     fn prepare_overlay_cut(
         &mut self,
         cut: &mut Cut,
@@ -137,7 +174,7 @@ impl Directory {
         let hidden_bytes = array.hidden_within(&cut.outline, &counting);
         cut.hidden_bytes = Some(hidden_bytes.unwrap_or(covered_bytes));
         budget.spend(counting.used())?;
-        let room = self.shares().room_to_split(owner, is_operator);
+        let room = self.room_to_cut(array, is_operator);
         let (_, split) =
             self.split_layer((cut.array, |it| &mut it.overlay), &cut.outline, room, budget);
         budget.check()?;
@@ -171,7 +208,7 @@ impl Directory {
     ) -> (usize, Split) {
         let Some(array) = self.arrays.get(id) else { return (0, Split::OutOfRoom) };
         let owner = array.access.owner;
-        let room = self.shares().room_to_split(owner, is_operator);
+        let room = self.room_to_cut(array, is_operator);
         let (done, split) = self.split_layer((id, |it| &mut it.map), cutters, room, budget);
         if split == Split::OutOfRoom {
             self.note_no_room_to_split(owner, is_operator);
@@ -207,17 +244,22 @@ impl Directory {
 
     /// Retires all that lies under some writes, which must follow in the same command.
     pub(crate) fn unmap(&mut self, cuts: &Cuts) {
-        for &Cut { array: id, outline: ref cutters, hidden_bytes } in cuts {
-            let mut edit = Edit { array: id, version: self.version, series: &mut self.series };
-            self.arrays.update(id, |array| {
-                if let Some(hidden_bytes) = hidden_bytes {
-                    array.unmap_on_top(&mut edit, cutters, hidden_bytes);
-                }
-                cutters
-                    .iter()
-                    .for_each(|it| _ = array.map.unmap(&mut edit, it, &StepBudget::unlimited()));
+        for cut in cuts {
+            self.unmap_on_top(cut);
+            let mut edit =
+                Edit { array: cut.array, version: self.version, series: &mut self.series };
+            self.arrays.update(cut.array, |array| {
+                let cutters = cut.outline.iter();
+                cutters.for_each(|it| _ = array.map.unmap(&mut edit, it, &StepBudget::unlimited()));
             });
         }
+    }
+
+    /// Likewise in the overlay alone. The map under it must be retired before any epoch starts.
+    pub(crate) fn unmap_on_top(&mut self, cut: &Cut) {
+        let Some(hidden_bytes) = cut.hidden_bytes else { return };
+        let mut edit = Edit { array: cut.array, version: self.version, series: &mut self.series };
+        self.arrays.update(cut.array, |it| it.unmap_on_top(&mut edit, &cut.outline, hidden_bytes));
     }
 }
 

@@ -4,9 +4,9 @@
 //! last rank. So while others are still writing, such a commit is mapped in the array's *overlay*, which
 //! readers see on top of its map. A *merge* later cuts the map once, along the outline of them all.
 //!
-//! Whatever would lie over the overlay waits for a merge. So there are never more than two layers: an
-//! array does not have an overlay and a batch's staging array at once. A write that goes into the map
-//! cuts both layers, so none depends on a merge, for which there may be no memory.
+//! Whatever would lie over the overlay waits for a merge. But there may be no memory for that, so none
+//! depends on it: a write then cuts both layers, and so does a batch when it is published. No reader
+//! sees more than two layers. A part's update gets the overlay or what its batch has staged.
 
 use std::collections::BTreeMap;
 
@@ -128,17 +128,19 @@ impl Directory {
         self.merge_using(id, self.replays_format_4)
     }
 
-    /// Likewise for a record that `txn` cannot stage otherwise. Nobody adds to the overlay meanwhile.
+    /// Likewise for a record that `txn` is to stage. Nobody adds to the overlay meanwhile.
     pub(crate) fn merge_to_stage(&mut self, txn: TxnId, id: ArrayId) -> Attempt {
         if !self.replays_format_4 {
             self.merge_waiters.retain(|_, it| self.outcomes.state(*it) == TxnState::Undecided);
             self.merge_waiters.insert(id, txn);
         }
-        self.merge_using(id, true)
+        self.merge_using(id, self.replays_format_5)
     }
 
     fn merge_using(&mut self, id: ArrayId, uses_reserve: bool) -> Attempt {
-        let Some(array) = self.arrays.get(id).filter(|array| array.has_overlay()) else {
+        // A merge starts an epoch, which would show a batch that is half published.
+        let may_merge = |array: &&Array| array.has_overlay() && !array.is_being_published();
+        let Some(array) = self.arrays.get(id).filter(may_merge) else {
             return Attempt::Busy;
         };
         let owner = array.access.owner;

@@ -81,6 +81,9 @@ impl Directory {
             },
             _ => {}
         }
+        let Some(overlay_cuts) = self.prepare_overlay_cuts(txn, budget)? else {
+            return Ok(Attempt::Crowded);
+        };
         let Some(batch) = self.batches.get(txn).filter(|batch| batch.phase == Phase::Open) else {
             return Err(Error::Refused(format!("transaction {txn} is not an open batch")));
         };
@@ -142,6 +145,7 @@ impl Directory {
         // A transaction that staged itself must keep its locks even if its node is lost now.
         self.locks.hand_to_batch(txn, (txn, owner), claims);
         staging.iter().for_each(|it| self.arrays.update(it.target, |it| it.hide_changes(version)));
+        overlay_cuts.iter().for_each(|cut| self.unmap_on_top(cut));
         self.batches.set_phase(txn, Phase::Publishing);
         if revised.is_some_and(|it| it.revision.has_edits()) {
             self.publish(txn, &StepBudget::unlimited());
@@ -191,7 +195,8 @@ impl Directory {
                 continue;
             };
             let is_done = |it: &Outline| it.split == it.cutters.len();
-            if staged.tiles().len() + target.tiles().len() == 0
+            let has_overlay = self.arrays.has_overlay(staging.target) && !self.replays_format_5;
+            if (staged.tiles().len() + target.tiles().len() == 0 && !has_overlay)
                 || outlines.get(&staging.id).is_some_and(is_done)
             {
                 continue;

@@ -89,7 +89,10 @@ impl Directory {
         if let Some(array) =
             commit.writes.iter().map(|it| it.array).find(|&id| self.arrays.has_overlay(id))
         {
-            return Ok(self.merge_to_stage(commit.txn, array));
+            match self.merge_to_stage(commit.txn, array) {
+                Attempt::Crowded if !self.replays_format_5 => {}
+                attempt => return Ok(attempt),
+            }
         }
         budget.spend(steps_to_list(&commit.series))?;
         let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;

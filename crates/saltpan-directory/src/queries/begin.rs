@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use saltpan_proto::directory::{BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources};
+use saltpan_proto::share::Limit;
 use saltpan_proto::{
-    ArrayId, ArrayInfo, Error, Index, Intent, Opened, Result, Selection, Source, Version,
+    ArrayId, ArrayInfo, Error, Index, Intent, Opened, Result, Selection, Source, Tile, Version,
 };
 
 use crate::Directory;
 use crate::arrays::{Array, Epoch, MapAt, PAGE_PIECES};
 use crate::budget::{ANSWERING, RANGE_STEPS, StepBudget};
+use crate::rules::losses::shown_of;
 
 /// The search for lost bytes leaves this much of the budget.
 const STEPS_FOR_OTHER_RANGES: u64 = 256 << 10;
@@ -108,6 +110,7 @@ impl Directory {
                 array: (array, epoch.from),
                 staged: staged.map(|(it, epoch)| (it, epoch.from)),
             };
+            let map = in_two_layers(map, &opened.selection, query.user.uid, budget)?;
             let (id, map_version) = map.name();
             let reads = declared.intent.reads() && !opened.selection.is_empty();
             if reads && !self.is_checked(&map, &opened.selection, budget)? {
@@ -252,6 +255,34 @@ impl Directory {
         });
         MapPage { series: short.cloned().collect(), ..page }
     }
+}
+
+/// What a batch has staged takes the place of the array's overlay. If that shows in a range, the range
+/// is read without what is staged, and so must have none of it.
+fn in_two_layers<'a>(
+    map: MapAt<'a>,
+    range: &Selection,
+    uid: u32,
+    budget: &StepBudget,
+) -> Result<MapAt<'a>> {
+    let (Some((staging, staged_from)), (array, from)) = (map.staged, map.array) else {
+        return Ok(map);
+    };
+    let (grid, overlaid) = (array.map.live.grid(), array.overlay.selected(from, range, budget));
+    let shows = |tile: &Tile| {
+        let shown = shown_of(&map, tile.clone(), budget);
+        shown.iter().any(|it| !grid.selected(it, range).is_empty())
+    };
+    let chosen = if overlaid.is_empty() {
+        Ok(map)
+    } else if staging.map.selected(staged_from, range, budget).is_empty() {
+        Ok(MapAt { staged: None, ..map })
+    } else if overlaid.iter().any(shows) {
+        Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(uid)))
+    } else {
+        Ok(map)
+    };
+    budget.check().and(chosen)
 }
 
 fn open(array: &Array, epoch: Epoch, intent: &Intent) -> Result<Opened> {

@@ -57,7 +57,7 @@ fn first_selected(
 }
 
 /// What the upper layer does not hide of a tile of the lower one. Too little if the budget runs out.
-fn shown_of(map: &MapAt, tile: Tile, budget: &StepBudget) -> Vec<Tile> {
+pub(crate) fn shown_of(map: &MapAt, tile: Tile, budget: &StepBudget) -> Vec<Tile> {
     let [_, ((_, upper), version)] = map.layers();
     let grid = upper.live.grid();
     let mut above = upper.tiles_under(version, &tile, budget);

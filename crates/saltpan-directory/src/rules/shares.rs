@@ -43,6 +43,8 @@ const ASSURED_BATCHES: usize = 2;
 enum Level {
     /// For splitting entries, which is not undone if the write that needed it is refused.
     Splitting = 12,
+    /// Likewise under an overlay, whose merge may have taken all of that and still not have ended.
+    SplittingUnderOverlay = 13,
     Ordinary = 14,
     /// For an operator's changes to the catalog, and for commits that leave it no larger in the end.
     Reserve = 15,
@@ -179,11 +181,20 @@ impl Shares<'_> {
 
     /// How many entries a split may add to an owner's map. A few are always allowed, if any commit is.
     pub fn room_to_split(self, owner: u32, is_operator: bool) -> usize {
+        self.room_to_split_up_to(Level::Splitting, owner, is_operator)
+    }
+
+    /// Likewise for a write to an array that has an overlay.
+    pub fn room_to_split_under_overlay(self, owner: u32, is_operator: bool) -> usize {
+        self.room_to_split_up_to(Level::SplittingUnderOverlay, owner, is_operator)
+    }
+
+    fn room_to_split_up_to(self, most: Level, owner: u32, is_operator: bool) -> usize {
         let fits = |entries: usize, level| {
             self.has_memory(owner, is_operator, entries as u64 * ENTRY_BYTES, level)
         };
         let with_bit = |found, bit: u32| {
-            if fits(found | 1 << bit, Level::Splitting) { found | 1 << bit } else { found }
+            if fits(found | 1 << bit, most) { found | 1 << bit } else { found }
         };
         let least = if fits(FEW_PIECES, Level::Reserve) { FEW_PIECES } else { 0 };
         (0..28).rev().fold(0, with_bit).max(least)

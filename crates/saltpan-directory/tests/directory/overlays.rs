@@ -180,17 +180,27 @@ proptest! {
 
 /// 200 days of 64 KiB under 60 overlaid points, in a directory that has no memory to merge them.
 fn stuck() -> (Pool, ArrayId) {
+    stuck_with(256, |point| [4 * point, point])
+}
+
+/// Likewise with days of 256 bytes.
+fn small_and_stuck() -> (Pool, ArrayId) {
+    stuck_with(16, |point| [point / 8 * 2, point % 8 * 2])
+}
+
+fn stuck_with(side: u64, place: fn(i64) -> [i64; 2]) -> (Pool, ArrayId) {
     let mut pool = Pool::new(3);
     let mut join = pool.join_command(2);
     let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
     *directory_bytes = 4 << 20;
     pool.must(join);
     pool.must(Command::Ready { node: NodeId(2), incarnation: pool.incarnation(2) });
-    let array = pool.create(spec("a", &[200, 256, 256]));
-    (0..200).for_each(|day| assert!(commits(&mut pool, array, &[Axis::At(day)], 1 << 16)));
+    let array = pool.create(spec("a", &[200, side, side]));
+    (0..200).for_each(|day| assert!(commits(&mut pool, array, &[Axis::At(day)], side * side)));
     let other = lock(&mut pool, array, &Index(vec![Axis::At(0); 3]));
     for point in 1..=60 {
-        assert!(commits(&mut pool, array, &[Axis::ALL, Axis::At(4 * point), Axis::At(point)], 200));
+        let [y, x] = place(point).map(Axis::At);
+        assert!(commits(&mut pool, array, &[Axis::ALL, y, x], 200));
     }
     pool.close(other);
     let merge = |pool: &mut Pool| {
@@ -244,19 +254,160 @@ fn an_overlay_that_cannot_be_merged_stops_no_overwrite_and_no_truncation() {
     }
 }
 
-/// The part needs one entry, but has to wait for a merge, and that for compaction.
+/// The part needs one entry, but had to wait for a merge, and that for compaction.
 #[test]
-#[should_panic(expected = "found no room")] // Known issue DIR14.
 fn an_overlay_that_cannot_be_merged_stops_no_batch() {
     let (mut pool, array) = stuck();
     let (batch, day) = (pool.open_batch(0), Index(vec![Axis::At(5)]));
     let part = pool.lock_part(batch, 1, &[Declared { array, intent: Intent::Write(day.clone()) }]);
     let stage = stage_command(batch, pool.tile_record(part, array, &day, 0..1 << 16, false));
+    let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
+    let then = old.replay_format_5(version, stage.clone(), u64::MAX).0;
+    assert_eq!(then, Ok(Applied::Crowded), "an old log must mean what it did");
     let is_staged = (0..50).any(|_| {
         pool.collect(&[]);
         matches!(pool.log(stage.clone()), Ok(Applied::Committed(_)))
     });
     assert!(is_staged, "the part found no room");
+    assert!(matches!(pool.must(Command::Publish { txn: batch }), Applied::Committed(_)));
+    let day = read(&pool, array, pool.version(), 5 << 16..6 << 16).unwrap();
+    assert!(day.iter().zip(0..).all(|(it, at)| *it == day[0].map(|(id, _)| (id, at))));
+    assert_eq!(pool.status().stored_bytes, 200 << 16);
+}
+
+/// Each cuts all 60 tiles of the overlay.
+#[test]
+fn an_overlay_that_cannot_be_merged_stops_no_crossing_write_and_no_partial_truncation() {
+    let (mut pool, array) = stuck();
+    assert!(commits(&mut pool, array, &[Axis::At(50)], 1 << 16));
+    let lengths = vec![("a".into(), 100)];
+    pool.catalog(1, CatalogChange::Truncate { lengths }).unwrap();
+    assert_eq!(pool.status().stored_bytes, 100 << 16);
+}
+
+const SMALL_BYTES: u64 = 200 * 256;
+
+/// Where a part finds the bytes of an `update` range.
+fn seen_by_part(pool: &Pool, batch: TxnId, array: ArrayId, index: &Index) -> Result<Places> {
+    let ranges = vec![(Declared { array, intent: Intent::Update(index.clone()) }, None)];
+    let query = BeginQuery { user: user(1), ranges, at: None, batch: Some(batch), reader: None };
+    let Answer::Begin(mut begun) = pool.directory.query(&Query::Begin(vec![query]))? else {
+        panic!()
+    };
+    let Begun { version, ranges, part, .. } = begun.remove(0)?;
+    let all = read(pool, part.expect("it is one").arrays[0], version, 0..SMALL_BYTES)?;
+    Ok(ranges[0].selection.runs().flatten().map(|at| all[at as usize]).collect())
+}
+
+fn stage_days(pool: &mut Pool, batch: TxnId, array: ArrayId, days: Axis, len: u64) {
+    let index = Index(vec![days]);
+    let part =
+        pool.lock_part(batch, 1, &[Declared { array, intent: Intent::Write(index.clone()) }]);
+    let stage = stage_command(batch, pool.tile_record(part, array, &index, 0..len, false));
+    assert!(matches!(pool.must(stage), Applied::Committed(_)));
+    pool.close(part);
+}
+
+/// Logs a batch's end with so few steps that it takes several entries.
+fn publish_a_little(pool: &mut Pool, txn: TxnId) -> Result<Applied> {
+    let allowances = std::iter::successors(Some(64), |it| Some(it + it / 16));
+    let mut answers = allowances.map(|allowance| {
+        let version = Version(pool.version().0 + 1);
+        pool.directory.apply_within(version, Command::Publish { txn }, allowance).0
+    });
+    answers.find(|it| *it != Ok(Applied::OverBudget)).expect("they do not end")
+}
+
+#[test]
+fn no_merge_shows_a_batch_that_is_half_published() {
+    let (mut pool, array) = small_and_stuck();
+    let (batch, before) = (pool.open_batch(0), read(&pool, array, pool.version(), 0..SMALL_BYTES));
+    [3, 5, 7].into_iter().for_each(|day| stage_days(&mut pool, batch, array, Axis::At(day), 256));
+    let question = Query::Written { user: user(1), array, index: Index::default() };
+    while pool.directory.query(&question) != Ok(Answer::Publishing) {
+        assert_eq!(publish_a_little(&mut pool, batch), Ok(Applied::Busy));
+    }
+    pool.log(pool.join_command(2)).unwrap();
+    pool.log(Command::Maintenance(Maintenance::MergeOverlay { array })).unwrap();
+    assert!(read(&pool, array, pool.version(), 0..SMALL_BYTES) == before);
+}
+
+/// That would take a third layer.
+#[test]
+#[should_panic(expected = "NoSpace")] // Known issue DIR16.
+fn a_part_can_update_both_staged_bytes_and_those_of_an_overlay_that_cannot_be_merged() {
+    let (mut pool, array) = small_and_stuck();
+    let batch = pool.open_batch(0);
+    stage_days(&mut pool, batch, array, Axis::At(5), 256);
+    for days in [Axis::At(5), Axis::At(6), Axis::range(5, 7)] {
+        seen_by_part(&pool, batch, array, &Index(vec![days])).unwrap();
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+
+    /// The directory may get the room to merge at any point, also in the middle of a publication.
+    #[test]
+    fn batches_under_an_overlay_that_cannot_be_merged_match_a_plain_vector(
+        parts in prop::collection::vec((0..6i64, 1..4i64, 0..16i64, 0..4u8), 1..10),
+        roomy_at in 1..24u32,
+    ) {
+        let (mut pool, array) = small_and_stuck();
+        let all = |pool: &Pool, version| {
+            let all = read(pool, array, version, 0..SMALL_BYTES).expect("it is kept");
+            Places::from_iter(all.into_iter().map(|place| place.filter(|it| it.0 != SeriesId::ZEROS)))
+        };
+        let first = (Pin { array, version: pool.version(), uid: 1 }, all(&pool, pool.version()));
+        let (mut now, mut entries) = (first.1.clone(), 0);
+        let mut meanwhile = |pool: &mut Pool| {
+            entries += 1;
+            if entries == roomy_at {
+                pool.log(pool.join_command(2)).unwrap();
+                pool.log(Command::Ready { node: NodeId(2), incarnation: pool.incarnation(2) }).unwrap();
+            }
+            pool.log(Command::Maintenance(Maintenance::MergeOverlay { array })).unwrap();
+            let horizon = pool.version();
+            pool.log(Command::Maintenance(Maintenance::Collect { horizon, pins: vec![first.0] })).unwrap();
+        };
+        for parts in parts.chunks(5) {
+            let (batch, before) = (pool.open_batch(0), now.clone());
+            for &(day, days, y, kind) in parts {
+                let rows = if kind < 2 { Axis::ALL } else { Axis::range(y, y + 3) };
+                let index = Index(vec![Axis::range(day, day + days), rows]);
+                let places = Vec::from_iter(index.resolve(&[200, 16, 16], 1).unwrap().0.runs().flatten());
+                let is_staged = |&at: &u64| now[at as usize] != before[at as usize];
+                let is_mixed = places.iter().any(is_staged) && !places.iter().all(is_staged);
+                match seen_by_part(&pool, batch, array, &index) {
+                    Ok(seen) => for (seen, &at) in seen.iter().zip(&places) {
+                        prop_assert_eq!(seen.filter(|it| it.0 != SeriesId::ZEROS), now[at as usize]);
+                    },
+                    Err(error) => prop_assert!(matches!(error, Error::NoSpace(_)) && (is_mixed || now.contains(&None))),
+                }
+                let part = pool.lock_part(batch, 1, &[Declared { array, intent: Intent::Write(index.clone()) }]);
+                let commit = pool.tile_record(part, array, &index, 0..places.len() as u64, kind == 3);
+                let id = commit.series[0].id;
+                prop_assert!(matches!(pool.must(stage_command(batch, commit)), Applied::Committed(_)));
+                pool.close(part);
+                (0..).zip(places).for_each(|(offset, at)| now[at as usize] = (kind != 3).then_some((id, offset)));
+                meanwhile(&mut pool);
+            }
+            let is_published = (0..200).any(|_| {
+                let applied = publish_a_little(&mut pool, batch);
+                meanwhile(&mut pool);
+                let seen = all(&pool, pool.version());
+                assert!(seen == before || seen == now, "a reader saw half of the batch");
+                matches!(applied, Ok(Applied::Committed(_)))
+            });
+            prop_assert!(is_published && all(&pool, pool.version()) == now);
+            prop_assert_eq!(pool.status().stored_bytes, now.iter().flatten().count() as u64);
+            prop_assert!(all(&pool, first.0.version) == first.1);
+            pool.restore();
+        }
+        pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+        (0..10).for_each(|_| pool.collect(&[]));
+        prop_assert_eq!((pool.status().extents, pool.status().map_entries), (0, 0));
+    }
 }
 
 #[test]

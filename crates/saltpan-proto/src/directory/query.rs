@@ -57,7 +57,8 @@ pub enum Query {
     /// Goes on looking for lost bytes in a range that a begin left [unchecked](Begun::unchecked), and fails
     /// as that would have. `array` is as for `Map`.
     Losses { array: ArrayId, version: Version, index: Index, cursor: LossCursor },
-    /// How many windows of the arrays that `user` may write are to be rewritten because flash is short.
+    /// Zero unless an array that `user` may write is to be rewritten because flash is short. The figure
+    /// changes as that gets on.
     Bloated { user: User, coding: Coding },
 }
 
