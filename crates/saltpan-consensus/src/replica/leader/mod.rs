@@ -271,6 +271,10 @@ impl Leadership {
             }
             // A drained node may be switched off, so it first leaves the voter set. This comes again.
             Maintenance::Drained { node, .. } if state.voter_set.contains(node) => {}
+            Maintenance::Release { .. } | Maintenance::ReleaseShards { .. } => {
+                tracing::info!(?maintenance, "releasing what was kept for a silent node");
+                self.pipeline.stage(maintenance)
+            }
             _ => self.pipeline.stage(maintenance),
         }
     }
