@@ -9,6 +9,7 @@ node the result. The node's heartbeat says what that would take in the widest st
 
 **What no code can know.** A view's stores have not been made yet, and neither have a program's later copy calls. Take two programs that have stored the same bytes when the flash runs out:
 one will store a page more and fit, and the other a terabyte. Nothing tells them apart. The first is promised the room, so both get it. The declared range says nothing, since most of it may stay as it is, or be zeros.
+An assignment that casts its values, or whose values are not contiguous, is many copy calls. It could be sampled, but is not yet. Those cases are K20, which is open.
 
 **Cost.** One more call to its own node for each copy of 16 MiB or more, and 2 MiB of compression while a node is down. Both protocols have a new number: there is a new call, and the heartbeat has figures in place of a flag.
 

@@ -138,8 +138,12 @@ def test_a_write_over_its_quota_costs_a_paused_node_nothing(start_pool, second_u
     assert ends_within(program, 150) == str(noise(0, 300 * MIB).sum(dtype="u8"))
 
 
-def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_pool):
-    """Nobody knew what the rest of a write would take, so 64 MiB were given up for one of 400."""
+@pytest.mark.parametrize(
+    "step", [1, pytest.param(-1, marks=pytest.mark.open_bug("K20"))], ids=["whole", "in slabs"]
+)
+def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_pool, step):
+    """Nobody knew what the rest of a write would take, so 64 MiB were given up for one of 400.
+    Values that are not contiguous are copied in slabs, each of which would fit."""
     stand_ins = start_pool(5, "--flash", "64MiB", memory="64MiB")
     node = (stand_ins.leader() + 1) % 5
     pool = stand_ins.connect((node + 1) % 5)
@@ -156,7 +160,7 @@ def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_p
     array[:] = 1
     time.sleep(5)
     with pytest.raises(saltpan.NoSpace):
-        other[:] = noise(1, 400 * MIB)
+        other[:] = noise(1, 400 * MIB)[::step]
     stand_ins.signal(signal.SIGCONT, node)
     stand_ins.wait_for_health()
     program.tell()
