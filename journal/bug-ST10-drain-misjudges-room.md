@@ -9,7 +9,7 @@ If that would take a node beyond 90%, the drain is turned down.
 The directory's own check is unchanged, so old logs replay as they did. The command fails after any minute in which neither the drain nor repair has moved anything, and names a snapshot that keeps lost bytes.
 
 The estimate takes the roomiest node for each shard, and repair takes the next on a ring. Repair also narrows a stripe only once a holder is quite full.
-So an accepted drain can still take a node to 99%, and it stays there if it is in every stripe. That is known issue ST18.
+So an accepted drain can still take a node to 99%. It is then [relieved](bug-ST18-drain-overfills-a-node.md).
 
 **Tests.** `engine::a_node_is_drained_onto_a_new_one_although_its_stripes_share_domains`, `engine::a_drain_is_turned_down_only_if_the_narrower_stripes_would_not_fit`, `cli::copies_that_do_not_move_are_no_progress_whatever_the_reason`, and three in `test_storage.py`.
 The one with a snapshot could pass without this fix: since [ST7](bug-ST7-lost-bytes-of-old-versions.md) a snapshot's lost bytes count as lost, which is one of the reasons that the command knew.

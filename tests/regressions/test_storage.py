@@ -88,7 +88,6 @@ def test_a_pool_takes_writes_again_after_nodes_have_rebooted(
 
 
 @pytest.mark.parametrize("mib", [168, 24], ids=["44-percent", "control"])
-@pytest.mark.open_bug("ST21", cases=["44-percent"])
 def test_a_small_write_commits_while_two_of_five_nodes_are_down(start_pool, unprivileged, mib):
     """Repair cuts every stripe as three copies, which do not fit. It goes on beyond the share that
     users may fill, so their writes raise NoSpace until a node is back."""

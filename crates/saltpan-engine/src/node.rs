@@ -180,7 +180,7 @@ impl Node {
     /// Frees a shard on this node's flash.
     pub fn delete_shard(&self, key: ShardKey) {
         self.store.delete(key);
-        self.flash_shares.release(key);
+        self.flash_shares.forget(key);
         self.cache.remove_beside(key);
     }
 

@@ -25,7 +25,7 @@ pub fn is_within_share(held: u64, total: u64, room: u64, factor: u64) -> bool {
 /// Who is charged for some flash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Payer {
-    /// Repair or a drain, which may use all of it.
+    /// Repair or a drain, which may use all of it but what is kept for writers while a node is out.
     Repair,
     /// An operator, or compaction.
     Operator,

@@ -184,7 +184,8 @@ impl Dispatcher {
     }
 
     /// Gives a task to the least busy of the nodes that have the memory for it. If there is none, one
-    /// with half as much will do: that squeezes its programs, but does not get it killed.
+    /// with half as much will do: that squeezes its programs, but does not get it killed. Failing that,
+    /// any node can make a stripe, shard by shard. What must be copies is rewritten as smaller extents.
     fn pass_on(
         &mut self,
         now: Duration,
@@ -200,14 +201,43 @@ impl Dispatcher {
         };
         let bytes = task.extent_bytes();
         let squeezed_bytes = if bytes <= ALWAYS_FITS_BYTES { 0 } else { bytes / 2 };
-        match least_busy(bytes).or_else(|| least_busy(squeezed_bytes)) {
-            Some(node) if self.assignments.out_on(node) < MAX_UNURGENT_PER_NODE => {
+        let work = match least_busy(bytes).or_else(|| least_busy(squeezed_bytes)) {
+            Some(node) => Some((node, (target, task))),
+            None => least_busy(0).zip(self.for_small_node(directory, target, task)),
+        };
+        match work {
+            Some((node, (target, task)))
+                if self.assignments.out_on(node) < MAX_UNURGENT_PER_NODE
+                    && self.assignments.is_open(now, target) =>
+            {
                 let number = self.assignments.assign(now, directory, target, node);
                 self.passed_on.insert((node, number), task);
             }
             // It is found again.
             Some(_) => {}
             None => self.assignments.back_off(now, target),
+        }
+    }
+
+    /// The work that takes the place of a task whose extents no node can hold whole.
+    fn for_small_node(
+        &self,
+        directory: &Directory,
+        target: Target,
+        task: Task,
+    ) -> Option<(Target, Task)> {
+        let Target::Move(id) = target else { return None };
+        match task {
+            Task::Reprotect { prefer: Some(_), .. } => None,
+            Task::Reprotect { scratch: false, .. } | Task::Recut { .. }
+                if self.recutting.allows_stripes() =>
+            {
+                Some((target, task))
+            }
+            _ => {
+                let task = compaction::evacuate(directory, id, &StepBudget::full(ANSWERING))?;
+                Some((Target::Evacuate(id), task))
+            }
         }
     }
 

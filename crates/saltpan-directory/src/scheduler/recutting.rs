@@ -1,15 +1,17 @@
 //! Gives extents the layout that the pool's nodes allow. One with two holders in a failure domain is
 //! *spread*, and cut narrower if it must be. One that is narrower than it need be is *widened*, once
-//! flash is short.
+//! flash is short. A node that repair or a drain has overfilled is *relieved* of some, which are cut
+//! narrower if they must be.
 //!
-//! Both leave each holder in a domain of its own, and only spreading narrows, so the moves come to
-//! an end. Spreading never takes the flash that users need to go on writing.
+//! All leave each holder in a domain of its own, and none overfills a node that would then be relieved,
+//! so the moves come to an end. Spreading and relief never take the flash that users need to go on writing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::{Coding, Task};
+use saltpan_proto::share::OPERATOR_FLASH_PERCENT;
 use saltpan_proto::{ExtentId, ExtentRef, HolderSet, Layout, NodeId, SeriesId, Version};
 
 use super::assignments::{Assignments, Target};
@@ -27,6 +29,8 @@ const ABOVE_MEAN_PERCENT: u64 = 5;
 const WIDEN_FROM_PERCENT: u64 = 33;
 /// Up to here, writers leave a slow holder out of a wide stripe on purpose.
 const WIDEN_BY_ONE_FROM_PERCENT: u64 = 60;
+/// Relief takes at most this many data shards from a stripe. More would cost too much flash.
+const MOST_NARROWED_FOR_RELIEF: u8 = 2;
 /// Nothing is cut anew until the number of domains has been the same for this long.
 const STEADY_FOR: Duration = Duration::from_secs(10);
 /// More than any layout is wide.
@@ -47,7 +51,7 @@ pub(super) struct Recutting {
     /// The narrowest of the nodes' own.
     coding: Option<Coding>,
     cursor: SeriesId,
-    /// The first extents of steps to widen.
+    /// The first extents of steps to widen, or to take off an overfull node.
     narrow: VecDeque<ExtentId>,
 }
 
@@ -68,6 +72,10 @@ struct Flash {
 impl Flash {
     fn room_bytes(self, percent: u64) -> u64 {
         (self.capacity_bytes / 100 * percent).saturating_sub(self.held_bytes)
+    }
+
+    fn excess_bytes(self, percent: u64) -> u64 {
+        self.held_bytes.saturating_sub(self.capacity_bytes / 100 * percent)
     }
 }
 
@@ -102,7 +110,12 @@ impl Recutting {
         self.is_steady = now >= self.domains.1 + STEADY_FOR;
     }
 
-    /// Looks through the next few series for extents to widen. None was written to after `settled`.
+    /// Whether the nodes that are up could hold a stripe, and not only copies.
+    pub fn allows_stripes(&self) -> bool {
+        self.domains.0 > FULL_COPIES && self.coding.is_some_and(|it| it.most_data_shards > 1)
+    }
+
+    /// Looks through the next few series for extents to widen or relieve. None was written to after `settled`.
     pub fn find_narrow(&mut self, directory: &Directory, settled: Version) {
         let is_short_of_flash =
             self.flash.values().any(|it| it.room_bytes(WIDEN_FROM_PERCENT) == 0);
@@ -119,7 +132,7 @@ impl Recutting {
             if record.touched <= settled {
                 let mut steps = BTreeSet::new();
                 let narrow = record.series.extents().filter(|it| {
-                    self.wider(liveness, it).is_some() && steps.insert(Record::step_key(it))
+                    self.better(liveness, it).is_some() && steps.insert(Record::step_key(it))
                 });
                 let narrow: Vec<_> = narrow.map(|it| record.series.id.extent(it.number)).collect();
                 self.narrow.extend(narrow);
@@ -132,6 +145,25 @@ impl Recutting {
         let data = extent.set.layout.data;
         let least = if self.is_steady { 1 } else { data };
         liveness.shares_domain(extent.set).then(|| self.widest(liveness, extent, least, data))?
+    }
+
+    fn better(&self, liveness: &Liveness, extent: &ExtentRef) -> Option<Layout> {
+        self.wider(liveness, extent).or_else(|| self.relieved(liveness, extent))
+    }
+
+    /// The widest layout, up to its own, in which an extent could do without its overfull holders.
+    fn relieved(&self, liveness: &Liveness, extent: &ExtentRef) -> Option<Layout> {
+        let data = extent.set.layout.data;
+        extent.set.nodes().find(|&node| self.must_leave(liveness, extent.set, node))?;
+        self.widest(liveness, extent, data.saturating_sub(MOST_NARROWED_FOR_RELIEF).max(1), data)
+    }
+
+    /// Whether a holder is fuller than writers may make it. In a pool that is nearly full, widening may
+    /// overfill a node, so none is relieved.
+    fn must_leave(&self, liveness: &Liveness, set: &HolderSet, node: NodeId) -> bool {
+        self.to_widen.percent == FILL_PERCENT
+            && self.flash.get(&node).is_some_and(|it| it.excess_bytes(OPERATOR_FLASH_PERCENT) > 0)
+            && !liveness.shares_domain(set)
     }
 
     fn wider(&self, liveness: &Liveness, extent: &ExtentRef) -> Option<Layout> {
@@ -166,7 +198,8 @@ impl Recutting {
     fn room_bytes(&self, liveness: &Liveness, set: &HolderSet, layout: Layout) -> u64 {
         let keeps_shards = layout.data == set.layout.data;
         let holders = set.nodes().map(|node| {
-            (node, if keeps_shards { u64::MAX } else { self.room_on(node, set, layout) })
+            let keeps_shard = keeps_shards && !self.must_leave(liveness, set, node);
+            (node, if keeps_shard { u64::MAX } else { self.room_on(node, set, layout) })
         });
         let room = if layout.data > set.layout.data { &self.to_widen } else { &self.to_spread };
         let rooms = by_domain(liveness, holders.chain(room.domains.iter().copied()));
@@ -196,7 +229,7 @@ impl Recutting {
             if self.is_steady
                 && assignments.is_open(now, Target::Move(id))
                 && let Some(layout) =
-                    extent.and_then(|it| self.wider(directory.series.liveness(), &it))
+                    extent.and_then(|it| self.better(directory.series.liveness(), &it))
                 && let Some(task) = self.plan(directory, id, layout)
             {
                 return Some((Target::Move(id), task));
@@ -211,11 +244,16 @@ impl Recutting {
         let set = record.series.get(id.number())?.set;
         let (room_bytes, others_bytes) =
             (self.room_bytes(liveness, set, layout), self.due_bytes.values().sum::<u64>());
+        let is_relieved =
+            |&node: &NodeId| layout.data <= set.layout.data && self.must_leave(liveness, set, node);
+        let relieved: Vec<_> = set.nodes().filter(is_relieved).collect();
+        let excesses = relieved.iter().map(|node| self.flash[node].excess_bytes(FILL_PERCENT));
+        let enough_bytes = excesses.max().unwrap_or(u64::MAX);
         let (mut extents, mut bytes) = (Vec::new(), 0);
         for extent in record.step_from(id.number()) {
             let worth = self.coding.map_or(1, |it| it.data_shards_for(extent.stored_len()));
             let more = bytes + layout.shard_bytes(extent.stored_len());
-            if others_bytes + more > room_bytes {
+            if others_bytes + more > room_bytes || others_bytes + bytes >= enough_bytes {
                 break;
             } else if layout.data <= worth.max(set.layout.data) {
                 bytes = more;
@@ -226,7 +264,8 @@ impl Recutting {
         *self.due_bytes.entry(id).or_default() += bytes;
         let is_full = |&node: &NodeId| self.room_on(node, set, layout) < others_bytes + bytes;
         let shun = self.flash.keys().copied().filter(is_full).collect();
-        Some(Task::Recut { extents, layout, vacate: liveness.sharing_holders(set).collect(), shun })
+        let vacate = liveness.sharing_holders(set).chain(relieved).collect();
+        Some(Task::Recut { extents, layout, vacate, shun })
     }
 }
 

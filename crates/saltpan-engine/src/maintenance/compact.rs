@@ -74,6 +74,7 @@ pub(super) async fn compact(
         shun: &[],
         discards,
         is_needed,
+        on_no_room: &drop,
     };
     let placed = [protector.protect(Placed::nowhere(id.extent(0), &stored), &stored.bytes).await?];
 

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{
-    Discards, Location, Placed, Protection, Protector, fetch_whole, incarnations_of,
+    Contents, Discards, Location, Placed, Protection, Protector, fetch_whole, incarnations_of,
 };
 
 /// After this long, what has been done is published, and the leader hands out the rest again.
@@ -59,11 +59,21 @@ pub(super) async fn reprotect(
 
 async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Result<Placed> {
     let (payer, protection) = (Payer::Repair, goal.protection);
-    let whole = fetch_whole(node, &Location::new(extent.clone()), true, (payer, protection)).await;
-    let (bytes, _room) = whole.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
+    let location = Location::new(extent.clone());
+    let fits = extent.stored_len() <= node.config.most_shard_bytes();
+    let whole;
+    let contents = if fits {
+        let fetched = fetch_whole(node, &location, true, (payer, protection)).await;
+        whole = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
+        Contents::InMemory(&whole.0)
+    } else {
+        Contents::OnHolders(node, &location)
+    };
 
     let mut placed = Placed::listed(extent);
-    placed.vacate(|id| goal.vacate.contains(&id) || !node.roster.is_up(id));
+    // No further copy can be made of it, so it must become a stripe.
+    let must_recut = !fits && placed.extent.layout.data == 1;
+    placed.vacate(|id| must_recut || goal.vacate.contains(&id) || !node.roster.is_up(id));
     let near = goal
         .prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
@@ -79,9 +89,10 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
         shun,
         discards,
         is_needed: &|_, _| false,
+        on_no_room: &drop,
     };
     match goal.layout {
-        Some(layout) => protector.recut(placed, layout, &bytes).await,
-        None => protector.protect(placed, &bytes).await,
+        Some(layout) => protector.recut(placed, layout, contents).await,
+        None => protector.protect_from(placed, contents).await,
     }
 }

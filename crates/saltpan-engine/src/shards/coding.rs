@@ -40,7 +40,8 @@ fn padded_slice(bytes: &Bytes, start: usize, len: usize) -> Bytes {
     shard.freeze()
 }
 
-fn parity(data: &[Bytes], spare: usize) -> Vec<Bytes> {
+/// The parity of some data shards, or of the same aligned part of each.
+pub(super) fn parity(data: &[Bytes], spare: usize) -> Vec<Bytes> {
     let shard_bytes = data[0].len();
     let mut parity: Vec<_> = (0..spare).map(|_| Buffer::new(shard_bytes)).collect();
     let mut encoder =

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use saltpan_proto::ShardKey;
 use saltpan_runtime::Counter;
 
+use super::write_reserve::WriteReserve;
+
 /// The shards that users have put here, until they are deleted or known to be committed.
 #[derive(Default)]
 pub(crate) struct FlashShares(pub(super) Mutex<State>);
@@ -17,9 +19,16 @@ pub(crate) struct FlashShares(pub(super) Mutex<State>);
 pub(super) struct State {
     pub shards: BTreeMap<ShardKey, (Counter, u64)>,
     pub bytes_by_user: BTreeMap<u32, Counter>,
+    pub reserve: WriteReserve,
 }
 
 impl FlashShares {
+    /// For a shard that is gone. One that is committed is only [released](Self::release).
+    pub fn forget(&self, key: ShardKey) {
+        self.release(key);
+        self.0.lock().reserve.release(key);
+    }
+
     pub fn release(&self, key: ShardKey) {
         let mut state = self.0.lock();
         if let Some((held, bytes)) = state.shards.remove(&key) {

@@ -1,9 +1,10 @@
 //! Who may put more on this node's flash.
 
+use saltpan_proto::directory::NodeState;
 use saltpan_proto::share::{
     Limit, OPERATOR_FLASH_PERCENT, Payer, USERS_FLASH_PERCENT, is_within_share,
 };
-use saltpan_proto::{ShardKey, TxnId};
+use saltpan_proto::{PAGE_BYTES, ShardKey, TxnId};
 
 use super::flash_shares::{FlashShares, State};
 use super::peer::Failure;
@@ -25,6 +26,13 @@ pub(crate) enum ShardUse {
     Temporary,
 }
 
+/// Where the flash for a shard comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Room {
+    Ordinary,
+    WriteReserve,
+}
+
 /// A charge for a shard that is being put. It is taken back unless it is [kept](Self::keep).
 pub(crate) struct Admitted<'a> {
     shares: &'a FlashShares,
@@ -39,7 +47,7 @@ impl Admitted<'_> {
 
 impl Drop for Admitted<'_> {
     fn drop(&mut self) {
-        self.key.into_iter().for_each(|key| self.shares.release(key));
+        self.key.into_iter().for_each(|key| self.shares.forget(key));
     }
 }
 
@@ -52,9 +60,14 @@ pub(crate) fn admit(
     bytes: u64,
 ) -> Result<Admitted<'_>, Failure> {
     let mut state = node.flash_shares.0.lock();
-    check(node, &mut state, (payer, shard_use), bytes)?;
+    let freed_bytes = if payer == Payer::Repair { replaced_bytes(node, key, bytes) } else { 0 };
+    let room = check(node, &mut state, (payer, shard_use), bytes, freed_bytes)?;
     *node.written_by.lock().entry(payer).or_default() += bytes;
     let mut admitted = Admitted { shares: &node.flash_shares, key: None };
+    if room == Room::WriteReserve && !node.store.contains(&key) {
+        state.reserve.charge(payer, key, on_flash(bytes));
+        admitted.key = Some(key);
+    }
     if let Payer::User(uid) = payer
         && !state.shards.contains_key(&key)
     {
@@ -66,29 +79,43 @@ pub(crate) fn admit(
     Ok(admitted)
 }
 
-/// Whether a shard of `bytes` for a commit would be admitted now.
+/// Whether a shard of `bytes` for a commit could be admitted now. What it replaces is not yet known.
 pub(crate) fn check_room(node: &Node, payer: Payer, bytes: u64) -> Result<(), Failure> {
-    check(node, &mut node.flash_shares.0.lock(), (payer, ShardUse::Commit), bytes)
+    check(node, &mut node.flash_shares.0.lock(), (payer, ShardUse::Commit), bytes, bytes).map(drop)
 }
 
+/// `freed_bytes` are those that a repair will free here once it is published.
 fn check(
     node: &Node,
     state: &mut State,
     (payer, shard_use): (Payer, ShardUse),
     bytes: u64,
-) -> Result<(), Failure> {
+    freed_bytes: u64,
+) -> Result<Room, Failure> {
     let percent = match payer {
         Payer::Repair => 100,
         Payer::Operator => OPERATOR_FLASH_PERCENT,
         Payer::User(_) => USERS_FLASH_PERCENT,
     };
     node.cache.make_room(bytes);
-    let room_bytes = node.store.capacity_bytes() / 100 * percent;
-    let total_bytes = (node.store.capacity_bytes() - node.store.free_bytes())
-        .saturating_add(bytes)
-        .saturating_sub(node.cache.bytes());
+    let capacity_bytes = node.store.capacity_bytes();
+    let room_bytes = capacity_bytes / 100 * percent;
+    let used_bytes = (capacity_bytes - node.store.free_bytes()).saturating_sub(node.cache.bytes());
+    let (total_bytes, is_node_out) = (used_bytes.saturating_add(bytes), is_any_node_out(node));
+    state.reserve.follow(is_node_out, used_bytes, capacity_bytes);
+    if payer == Payer::Repair {
+        // Once all are back, the moves that free flash may need the reserve for a moment.
+        let kept_bytes = if is_node_out { state.reserve.free_bytes() } else { 0 };
+        let fits = total_bytes.saturating_add(kept_bytes.saturating_sub(freed_bytes)) <= room_bytes;
+        return fits.then_some(Room::Ordinary).ok_or(Failure::Full);
+    }
+    let fits_reserve =
+        total_bytes <= capacity_bytes && state.reserve.has_room(payer, on_flash(bytes));
     let Payer::User(uid) = payer else {
-        return if total_bytes <= room_bytes { Ok(()) } else { Err(Failure::Full) };
+        let ordinary = (total_bytes <= room_bytes).then_some(Room::Ordinary);
+        let is_displaced = is_node_out || used_bytes > room_bytes;
+        let reserve = (fits_reserve && is_displaced).then_some(Room::WriteReserve);
+        return ordinary.or(reserve).ok_or(Failure::Full);
     };
     let held = state.bytes_by_user.entry(uid).or_default();
     let held_bytes = held.get().saturating_add(bytes);
@@ -98,7 +125,9 @@ fn check(
     let excess_bytes =
         held_bytes.saturating_sub(quota_bytes.max(LEAST_QUOTA_BYTES).saturating_mul(2));
     if excess_bytes == 0 && is_within_share(held_bytes, total_bytes, room_bytes, factor) {
-        Ok(())
+        Ok(Room::Ordinary)
+    } else if excess_bytes == 0 && fits_reserve {
+        Ok(Room::WriteReserve)
     } else if held.get() == 0 {
         Err(Failure::Full)
     } else {
@@ -106,6 +135,24 @@ fn check(
         let is_quota = excess_bytes > 0 && excess_bytes > lapsed_bytes(node, state);
         Err(if is_quota { Failure::OverQuota } else { Failure::OverShare })
     }
+}
+
+/// About how large this node's shard is of another cut of the same extent, if it has one.
+fn replaced_bytes(node: &Node, key: ShardKey, bytes: u64) -> u64 {
+    let keys = node.store.keys_of(key.name.extent..=key.name.extent);
+    let is_other_cut =
+        |it: &&ShardKey| it.name.data != key.name.data && !it.placed_by.is_read_only();
+    let data = keys.iter().filter(is_other_cut).map(|it| it.name.data).max();
+    data.map_or(0, |data| bytes * u64::from(key.name.data) / u64::from(data.max(1)))
+}
+
+fn on_flash(bytes: u64) -> u64 {
+    bytes.next_multiple_of(PAGE_BYTES)
+}
+
+fn is_any_node_out(node: &Node) -> bool {
+    let membership = node.roster.membership();
+    membership.members.values().any(|it| !matches!(it.state, NodeState::Up | NodeState::Drained))
 }
 
 /// What is here of transactions whose nodes have lost their leases.

@@ -59,7 +59,8 @@ pub(super) async fn commit(
             "it could not be saved in time; see `saltpan status`, and run it again".into(),
         )
     };
-    let committed = match published.unwrap_or_else(|_| Err(too_slow())) {
+    let why_late = || txn.outgoing.failure().or_else(|| txn.outgoing.lack_of_room());
+    let committed = match published.unwrap_or_else(|_| Err(why_late().unwrap_or_else(too_slow))) {
         Ok(committed) => committed,
         Err(error) => {
             txn.pins.lock().extend(held.staged.take());

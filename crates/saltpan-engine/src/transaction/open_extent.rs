@@ -232,6 +232,7 @@ impl OpenExtent {
         let (payer, protection) = (self.txn.payer, self.protection);
         let (near, foreseen_bytes) = (node.config.node, self.txn.foreseen_bytes());
         let (discards, is_needed) = (&self.discards, &|holder, key| self.needs(holder, key));
+        let on_no_room = &|error| self.txn.note_no_room(error);
         let protector = Protector {
             node,
             job,
@@ -242,6 +243,7 @@ impl OpenExtent {
             shun,
             discards,
             is_needed,
+            on_no_room,
         };
         node.count("extents_placed", 1);
         let sending = (protection == Protection::Saved).then(|| node.throughput.start(bytes.len()));

@@ -1,6 +1,7 @@
 //! What a transaction shares with the extents that it writes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
@@ -8,6 +9,9 @@ use saltpan_proto::{Error, Result, TxnId, Version};
 use tokio::sync::watch;
 
 use crate::node::Node;
+
+/// An extent that waits for flash tries again within this long.
+const NO_ROOM_FOR: Duration = Duration::from_secs(1);
 
 pub(super) struct WriteState {
     pub node: Arc<Node>,
@@ -37,6 +41,8 @@ struct State {
     placing: Vec<Version>,
     /// The most that its program has said that it is about to store, once compressed.
     foreseen_bytes: u64,
+    /// When an extent last had to wait for flash, and why.
+    no_room: Option<(Duration, Error)>,
 }
 
 /// An end call that is under way.
@@ -79,6 +85,16 @@ impl WriteState {
             is_doomed: watch::Sender::new(false),
             stranded: watch::Sender::new(None),
         })
+    }
+
+    pub fn note_no_room(&self, error: Error) {
+        self.state.lock().no_room = Some((self.node.host.now(), error));
+    }
+
+    /// Why an extent is waiting for flash, if one is.
+    pub fn lack_of_room(&self) -> Option<Error> {
+        let (noted, error) = self.state.lock().no_room.clone()?;
+        (self.node.host.now() < noted + NO_ROOM_FOR).then_some(error)
     }
 
     /// Fails if the transaction has ended, or can no longer commit.

@@ -1,6 +1,7 @@
 //! Maintenance as a whole: seeded runs of reboots, drains, new nodes, changed domains and slow disks,
 //! under load, with flash up to 80% full. After each, the pool must become healthy, stop moving data,
-//! take writes, and survive any two further losses.
+//! take writes, and survive any two further losses. Meanwhile no commit may stall, and other users' small
+//! writes must go on.
 //!
 //! `MAINTENANCE_SEEDS=FIRST..END` runs other seeds than CI's few.
 #![allow(clippy::disallowed_methods, reason = "the seeds come from outside the simulation")]
@@ -13,13 +14,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use itertools::Itertools;
-use saltpan_engine::{Config, Engine};
+use saltpan_engine::{Config, Engine, Transaction};
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Error, Intent, NodeId, Result};
+use saltpan_proto::{Error, Intent, NodeId, Result, User};
 use saltpan_runtime::fake::{SeededRng, World};
 use tokio::time::{Instant, sleep};
 
-use crate::pool::{Node, Pool, begin, begin_as, create, operator, read, user};
+use crate::pool::{
+    Node, Pool, begin, begin_as, begin_in, create, create_named, operator, read, user,
+};
 
 /// The last has found two bugs.
 const CI_SEEDS: Range<u64> = 33_000_008..33_000_012;
@@ -32,6 +35,11 @@ const MOST_PERCENT: usize = 80;
 const WITHIN: Duration = Duration::from_secs(300);
 /// Longer than a task that has failed waits for its next turn.
 const AT_REST_AFTER: Duration = Duration::from_secs(35);
+/// From the first store to the end call's answer.
+const COMMIT_WITHIN: Duration = Duration::from_secs(10);
+const BYSTANDERS: usize = 3;
+const NOTES: &str = "notes";
+const NOTE_BYTES: usize = 8 << 10;
 
 struct Run {
     pool: Pool,
@@ -41,6 +49,8 @@ struct Run {
     domains: Rc<RefCell<Vec<usize>>>,
     /// For each slab, the last write that was confirmed, and those after it.
     writes: RefCell<Vec<Vec<u64>>>,
+    /// The node that takes no writes, from the start of its drain until it is back in service.
+    drained: Cell<Option<NodeId>>,
 }
 
 fn contents(write: u64) -> Vec<u8> {
@@ -52,10 +62,29 @@ fn bytes_of(slab: usize) -> Range<usize> {
     slab * SLAB_BYTES..(slab + 1) * SLAB_BYTES
 }
 
-async fn write(engine: Engine, slab: usize, write: u64) -> Result<()> {
-    let txn = begin_as(user(), &engine, Intent::Write, bytes_of(slab)).await?;
-    txn.write(0, &[(0, &contents(write))]).await?;
-    txn.commit(Duration::from_millis(9500)).await.map(drop)
+async fn write(engine: Engine, slab: usize, write: u64) -> Attempt {
+    let txn = begin_as(user(), &engine, Intent::Write, bytes_of(slab)).await;
+    commit(txn, &contents(write)).await
+}
+
+/// Each bystander is a user of their own, who rewrites the same few bytes.
+async fn write_note(engine: Engine, bystander: usize) -> Attempt {
+    let user = User { uid: 2000 + bystander as u32, ..user() };
+    let bytes = bystander * NOTE_BYTES..(bystander + 1) * NOTE_BYTES;
+    commit(begin_in(NOTES, user, &engine, Intent::Write, bytes).await, &[7; NOTE_BYTES]).await
+}
+
+/// How a write ended, and how long it took once it had its lock.
+type Attempt = (Result<()>, Duration);
+
+async fn commit(txn: Result<Transaction>, bytes: &[u8]) -> Attempt {
+    let started = Instant::now();
+    let result = async {
+        let txn = txn?;
+        txn.write(0, &[(0, bytes)]).await?;
+        txn.commit(Duration::from_millis(9500)).await.map(drop)
+    };
+    (result.await, started.elapsed())
 }
 
 /// The failure domains that count. With under three, each node is its own.
@@ -101,8 +130,10 @@ impl Run {
         let slabs = slabs_that_fit(&domains.borrow(), percent);
         println!("{count} nodes, {percent}% full");
         create(&nodes[0].engine, slabs * SLAB_BYTES).await;
+        create_named(NOTES, &nodes[0].engine, BYSTANDERS * NOTE_BYTES).await;
         let nodes = RefCell::new(nodes.into_iter().map(|it| Some(Rc::new(it))).collect());
-        let run = Self { pool, rng, nodes, domains, writes: vec![Vec::new(); slabs].into() };
+        let (writes, drained) = (vec![Vec::new(); slabs].into(), Cell::new(None));
+        let run = Self { pool, rng, nodes, domains, writes, drained };
         for slab in 0..slabs {
             let written = run.write(&run.running()[slab % count], slab).await;
             assert!(written.is_ok(), "slab {slab} of {slabs} gave {written:?}, {}", run.fullness());
@@ -150,15 +181,48 @@ impl Run {
     async fn write(&self, node: &Node, slab: usize) -> Result<()> {
         let number = self.rng.bits();
         self.writes.borrow_mut()[slab].push(number);
-        let written = node.host.run(write(node.engine.clone(), slab, number)).await;
-        written.unwrap_or_else(|| Err(Error::Unavailable("its node has stopped".into())))?;
+        self.judge(node, write(node.engine.clone(), slab, number)).await?;
         self.writes.borrow_mut()[slab] = vec![number];
         Ok(())
     }
 
-    /// Writes may fail meanwhile, but what is read must be right.
+    /// A write may lack room, which is for the caller to judge. Otherwise it needs an excuse to fail.
+    async fn judge(
+        &self,
+        node: &Node,
+        write: impl Future<Output = Attempt> + Send + 'static,
+    ) -> Result<()> {
+        let was_excused = self.is_excused(node);
+        let Some((result, took)) = node.host.run(write).await else {
+            return Err(Error::Unavailable("its node has stopped".into()));
+        };
+        let id = node.engine.node();
+        assert!(took <= COMMIT_WITHIN, "a commit on node {id} stalled for {took:?}: {result:?}");
+        let may_fail = was_excused || self.is_excused(node);
+        let is_right = may_fail || matches!(result, Ok(()) | Err(Error::NoSpace(_)));
+        assert!(is_right, "a write on node {id} gave {result:?}, {}", self.fullness());
+        result
+    }
+
+    /// Whether the node is being drained, or too few failure domains are left to protect a write.
+    fn is_excused(&self, node: &Node) -> bool {
+        let (domains, nodes) = (effective(&self.domains.borrow()), self.nodes.borrow());
+        let left = domains.iter().zip(&*nodes).filter(|it| it.1.is_some()).map(|it| it.0);
+        self.drained.get() == Some(node.engine.node()) || left.unique().count() < 3
+    }
+
+    /// A slab may find no room meanwhile, but a note must. What is read must be right.
     async fn under_load(&self, work: impl Future<Output = ()>) {
         let is_done = Cell::new(false);
+        let bystander = async |number: usize| {
+            while !is_done.get() {
+                let node = self.any();
+                let written = self.judge(&node, write_note(node.engine.clone(), number)).await;
+                let lacks_room = matches!(written, Err(Error::NoSpace(_)));
+                assert!(!lacks_room, "a small write gave {written:?}, {}", self.fullness());
+                sleep(self.rng.millis(0..1500)).await;
+            }
+        };
         let load = async {
             while !is_done.get() {
                 let _ = self.write(&self.any(), self.rng.index(self.slabs())).await;
@@ -169,9 +233,10 @@ impl Run {
         let work = async {
             work.await;
             self.await_health().await;
+            self.drained.set(None);
             is_done.set(true);
         };
-        futures::join!(load, work);
+        futures::join!(load, join_all((0..BYSTANDERS).map(bystander)), work);
     }
 
     async fn episode(&mut self) {
@@ -212,9 +277,11 @@ impl Run {
     /// A drain is either turned down, or ends.
     async fn drain(&self) {
         let number = self.choose(1)[0];
+        self.drained.set(Some(NodeId(number as u32)));
         let drain = self.any().engine.drain(&operator(), NodeId(number as u32)).await;
         println!("node {number} is drained: {drain:?}");
         if let Err(error) = drain {
+            self.drained.set(None);
             return assert!(matches!(error, Error::NoSpace(_) | Error::BadValue(_)), "{error}");
         }
         let is_drained = async || match self.any().engine.status().await.nodes[number].state {

@@ -11,11 +11,13 @@ use futures::future::join_all;
 use saltpan_engine::{Config, Engine, LayoutPolicy, Transaction};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{Error, Intent, NodeId, User};
+use saltpan_proto::{CatalogChange, Error, Intent, NodeId, Result, User};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
-use crate::pool::{Node, Pool, begin, begin_as, create, operator, read, total, user};
+use crate::pool::{
+    Node, Pool, begin, begin_as, begin_in, create, create_named, operator, read, total, user,
+};
 
 const SHARD_BYTES: usize = 128 << 10;
 const EXTENT_BYTES: usize = 6 * SHARD_BYTES;
@@ -330,9 +332,61 @@ fn a_node_is_drained_onto_a_new_one_although_its_stripes_share_domains() {
     });
 }
 
+/// Writes the `nth` 64 KiB of the array `notes`.
+async fn write_note(engine: &Engine, uid: u32, nth: usize) -> Result<()> {
+    let (user, bytes) = (User { uid, ..user() }, nth << 16..(nth + 1) << 16);
+    let txn = begin_in("notes", user, engine, Intent::Write, bytes).await?;
+    txn.write(0, &[(0, &contents(1 << 16))]).await?;
+    txn.commit(WITHIN).await.map(drop)
+}
+
+/// As copies, the data would take 93% of the three that are left, or far more than they have.
+#[test]
+fn writes_go_on_when_repair_has_filled_the_nodes_that_are_left() {
+    for (extents, is_repaired) in [(20, true), (28, false), (48, false)] {
+        World::run(0, async |world| {
+            let (pool, mut nodes) = Pool::with_flash(world, 5, 16 << 20, small).await;
+            let engine = &nodes[0].engine.clone();
+            fill(engine, extents * EXTENT_BYTES).await;
+            create_named("notes", engine, 1 << 16).await;
+            nodes[3..].iter().for_each(|node| node.host.kill());
+            wait_s(90).await;
+            assert!(nodes[..3].iter().all(|it| it.store.used_bytes() > (16 << 20) / 100 * 93));
+            assert_eq!(status(&nodes[0]).await.under_protected_bytes == 0, is_repaired);
+            for turn in 0..100 {
+                if turn == 50 {
+                    (nodes[3], nodes[4]) = futures::join!(pool.start(3), pool.start(4));
+                }
+                write_note(engine, 1000, 0).await.unwrap();
+                wait_s(1).await;
+            }
+            assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0);
+            assert_intact(engine, extents * EXTENT_BYTES).await;
+        });
+    }
+}
+
+/// The directory counts the flash of the two as free, so it never stops that user.
+#[test]
+fn a_user_who_fills_the_nodes_that_are_left_leaves_room_for_another() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::with_flash(world, 5, 16 << 20, small).await;
+        let engine = &nodes[0].engine;
+        create_named("notes", engine, 32 << 20).await;
+        nodes[3..].iter().for_each(|node| node.host.kill());
+        wait_s(10).await;
+        let mut nth = 1;
+        while write_note(engine, 1000, nth).await.is_ok() {
+            nth += 1;
+            wait_s(1).await;
+        }
+        assert!(nodes[0].store.used_bytes() <= (16 << 20) / 100 * 92, "repair has no room");
+        write_note(engine, 1001, 0).await.unwrap();
+    });
+}
+
 /// Seven large nodes and a small one are left, and each stripe needs all eight unless it is cut narrower.
 #[test]
-#[should_panic(expected = "over 90% full")] // Known issue ST18.
 fn a_drain_that_is_accepted_leaves_no_node_over_90_percent_full() {
     World::run(0, async |world| {
         let (mut pool, mut nodes) = Pool::with_flash(world, 9, 16 << 20, small).await;
@@ -349,6 +403,37 @@ fn a_drain_that_is_accepted_leaves_no_node_over_90_percent_full() {
     });
 }
 
+/// Whether stripes must be cut narrower for it or not, and however many are small.
+#[test]
+fn nodes_that_a_drain_has_overfilled_are_relieved_and_the_pool_then_rests() {
+    for (count, small_ones, extents) in [(9, 2, 34), (10, 1, 60), (6, 1, 20), (5, 1, 12)] {
+        World::run(0, async |world| {
+            let (mut pool, mut nodes) = Pool::with_flash(world, count, 16 << 20, small).await;
+            pool.flash_bytes = 4 << 20;
+            for (number, node) in nodes.iter_mut().enumerate().take(small_ones) {
+                node.host.kill();
+                *node = pool.start(number).await;
+            }
+            wait_s(20).await;
+            let engine = &nodes[2].engine;
+            fill(engine, extents * EXTENT_BYTES).await;
+            wait_s(30).await;
+            engine.drain(&operator(), NodeId(count as u32 - 1)).await.unwrap();
+            wait_s(150).await;
+            assert_eq!(engine.status().await.nodes[count - 1].state, NodeState::Drained);
+            let held = status(&nodes[2]).await.held_bytes;
+            let used = Vec::from_iter(held.into_values().take(small_ones));
+            assert!(used.iter().all(|&it| it <= pool.flash_bytes / 10 * 9), "{count}: {used:?}");
+            let sent = total(&nodes, "shards_sent");
+            wait_s(60).await;
+            assert_eq!(total(&nodes, "shards_sent"), sent);
+            // The directory of four nodes survives only one loss.
+            nodes[..(count - 4).min(2)].iter().for_each(|node| node.host.kill());
+            assert_intact(engine, extents * EXTENT_BYTES).await;
+        });
+    }
+}
+
 /// Two versions take 80% of the flash. No put gets through in time, so the disk stays half empty.
 #[test]
 #[should_panic(expected = "NoSpace")] // Known issue K17.
@@ -363,7 +448,6 @@ fn a_disk_that_takes_seconds_does_not_make_a_pool_refuse_a_rewrite_that_fits() {
 }
 
 #[test]
-#[should_panic(expected = "not repaired")] // Known issue ST19.
 fn large_extents_are_repaired_when_only_small_nodes_are_left() {
     World::run(0, async |world| {
         let memory_bytes = Rc::new(Cell::new(10 << 30));
@@ -379,6 +463,71 @@ fn large_extents_are_repaired_when_only_small_nodes_are_left() {
         let nodes = join_all((0..7).map(|number| pool.start(number))).await;
         wait_s(60).await;
         assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0, "not repaired");
+    });
+}
+
+/// Founds a pool of large nodes, with one large extent and perhaps a snapshot of it, and starts them
+/// again, and `added` more, with 64 MiB each. Then only `kept` of the founders stay.
+async fn shrink(world: World, counts: [usize; 3], bytes: usize, has_snapshot: bool) -> Vec<Node> {
+    let [founders, kept, added] = counts;
+    let memory_bytes = Rc::new(Cell::new(10 << 30));
+    let memory = memory_bytes.clone();
+    let configure = move |it: Config| Config {
+        compress: false,
+        ..Config::new(it.node, it.address, memory.get())
+    };
+    let (mut pool, nodes) = Pool::found(world, founders, configure).await;
+    fill(&nodes[0].engine, bytes).await;
+    if has_snapshot {
+        let snapshot = CatalogChange::CreateSnapshot { name: "kept".into(), prefix: String::new() };
+        nodes[0].engine.catalog(&operator(), snapshot).await.unwrap();
+    }
+    memory_bytes.set(64 << 20);
+    nodes.iter().for_each(|node| node.host.kill());
+    let numbers = Vec::from_iter((0..founders).chain((0..added).map(|_| pool.add_machine())));
+    let mut nodes = join_all(numbers.into_iter().map(|number| pool.start(number))).await;
+    wait_s(20).await;
+    nodes.drain(kept..founders).for_each(|node| node.host.kill());
+    // The old version of what is rewritten is kept for five minutes, for a node that has fallen silent.
+    wait_s(if nodes.len() == 3 { 360 } else { 60 }).await;
+    nodes
+}
+
+/// A stripe is filled up, cut narrower, made from copies, and rewritten as copies.
+#[test]
+fn what_small_nodes_have_repaired_of_a_large_extent_is_right_after_two_more_losses() {
+    const BYTES: usize = (34 << 20) + 12_345;
+    for counts in [[8, 6, 2], [8, 7, 0], [3, 2, 4], [4, 3, 0]] {
+        World::run(0, async |world| {
+            let nodes = shrink(world, counts, BYTES, false).await;
+            assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0, "{counts:?}");
+            let lost = if nodes.len() > 4 { 2 } else { 0 };
+            nodes[..lost].iter().for_each(|node| node.host.kill());
+            assert_intact(&nodes[2].engine, BYTES).await;
+        });
+    }
+}
+
+/// Three nodes can hold only copies, and a rewrite does not reach what a snapshot keeps.
+#[test]
+#[should_panic(expected = "not repaired")] // Known issue ST22.
+fn a_snapshots_large_extent_is_repaired_when_only_three_small_nodes_are_left() {
+    World::run(0, async |world| {
+        let nodes = shrink(world, [4, 3, 0], 34 << 20, true).await;
+        assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0, "not repaired");
+    });
+}
+
+/// An extent waits 6 s for room, and the end call may have spent some of its time on others.
+#[test]
+fn an_end_call_that_runs_out_of_time_while_it_waits_for_flash_says_no_space() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 8, small).await;
+        create(&nodes[0].engine, EXTENT_BYTES).await;
+        pool.disks.iter().for_each(|disk| disk.set_full(true));
+        let txn = write(&nodes[0].engine, EXTENT_BYTES).await;
+        let ended = txn.commit(Duration::from_secs(4)).await;
+        assert!(matches!(ended, Err(Error::NoSpace(_))), "{ended:?}");
     });
 }
 
