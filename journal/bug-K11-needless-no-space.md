@@ -24,7 +24,8 @@ Windows with holes, and arrays in a snapshot, are left as they are. The leader's
 
 **Fix.** The answer to a heartbeat says how much the directory has left until it is half full, for each node. That is divided among the node's open writers and their ranges. Any range may leave 256 runs.
 
-**Cost.** A backward sweep is read back and written twice sooner than before: on three nodes of 64 MiB from 7,000 rows on, not 21,000.
+**Cost.** A backward sweep is read back and written twice sooner than before: on three nodes of 64 MiB from 7,000 rows on, not 21,000. On a crowded machine a row of 1 MiB then took 10 ms in place of 0.4,
+so such a sweep of 40 GiB should take about three quarters longer than it did.
 
 ## Tests
 
