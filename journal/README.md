@@ -162,7 +162,18 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL21](bug-CL21-code-that-stays.md) | Where MPI's code could not be changed, an early address moved the wrong bytes |
 | [CL22](bug-CL22-undefined-pointers.md) | `saltpan_view` refused a Fortran pointer that was private to an OpenMP thread |
 | [CL23](bug-CL23-jumps-out-of-faults.md) | A handler that jumped out of a fault had its thread's stack overwritten |
+| [CL25](bug-CL25-handlers-in-malloc.md) | A signal handler that touched a view hung if its thread was in `malloc` |
+| [CL27](bug-CL27-too-large-to-pin.md) | Where MPI's code could not be changed, a receive that was too large to pin stopped the program |
+| [CL28](bug-CL28-many-small-views.md) | A transaction of hundreds of small views could never commit |
 | [CL29](bug-CL29-fork-of-salvaged-bytes.md) | The forked child of a doomed writer could read zeros |
+| [CL32](bug-CL32-stopped-doomed-writers.md) | A doomed writer that was stopped lost its bytes |
+| [CL33](bug-CL33-short-messages.md) | A short message undid what another thread had stored beyond it |
+| [CL34](bug-CL34-threads-that-complete.md) | With `MPI_THREAD_MULTIPLE`, one thread's call lost another's message |
+| [CL35](bug-CL35-copies-that-spilled.md) | The copy that MPI was given could itself be a spill |
+| [CL36](bug-CL36-large-datagrams.md) | A datagram of over 1 MiB was split when sent from a view, and cut when received into one |
+| [CL37](bug-CL37-sends-without-a-copy.md) | A send with `MSG_ZEROCOPY` sent other bytes than the view's |
+| [CL38](bug-CL38-narrowed-appends.md) | C and Fortran ignored the index of an append |
+| [CL39](bug-CL39-counts-past-the-end.md) | A read whose count ran past the end of a view left its tail unfilled |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -177,6 +188,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CON13](bug-CON13-flash-that-fails.md) | A voter whose flash failed passed for one with an empty disk |
 | [CON14](bug-CON14-polls-in-turn.md) | Voters that lagged could hold recovery polls in turn for ever |
 | [CON16](bug-CON16-garbage-before-the-fourth-record.md) | Shards were deleted for a change that was then undone |
+| [CON17](bug-CON17-snapshot-over-a-slow-link.md) | A snapshot never got through a slow link |
+| [CON19](bug-CON19-drain-that-may-be-logged.md) | A drain that had failed took effect |
 | [DIR1](bug-DIR1-snapshot-goes-under-a-view.md) | Deleting, purging or closing a snapshot killed a reader that had just begun on it |
 | [DIR4](bug-DIR4-overlay-that-cannot-be-merged.md) | An overlay that could not be merged made its array unwritable |
 | [DIR6](bug-DIR6-part-starved-by-overlays.md) | A part was refused while others committed tiles to the same array |
@@ -187,6 +200,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR11](bug-DIR11-among-lost-tiles.md) | Bytes among very many lost tiles could not be read |
 | [DIR12](bug-DIR12-steps-over-lost-tiles.md) | A range that stepped over very many lost tiles could not be read |
 | [DIR13](bug-DIR13-update-beside-an-append.md) | An update in place and an append had no serial order |
+| [DIR14](bug-DIR14-batch-under-an-overlay.md) | An overlay that could not be merged stopped batches and crossing writes |
 | [DIR15](bug-DIR15-compaction-of-staged-bytes.md) | Staged bytes were rewritten for nothing |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
@@ -232,6 +246,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS44](bug-DS44-named-version-of-a-hidden-array.md) | A read at a named version saw an unfilled array |
 | [DS45](bug-DS45-colleagues-plain-array.md) | An array that a colleague created was left out of a shared dataset |
 | [DS46](bug-DS46-colleagues-c-array.md) | An array from a colleague's C, Fortran or Rust program was left out of a shared dataset |
+| [DS48](bug-DS48-labels-change-before-the-commit.md) | Values landed at labels that another write had changed |
+| [DS49](bug-DS49-two-first-writers.md) | Of two writers that began a dataset, one got `AlreadyExists` |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -240,8 +256,13 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K8](bug-K8-remedy-that-loses-nothing.md) | A waiting pool named only the rebuild |
 | [K9](bug-K9-slow-disk-given-up-for-good.md) | One slow disk made a pool that was 40% full refuse a rewrite |
 | [K10](bug-K10-assured-versions.md) | A reader with a small quota stopped an owner from rewriting |
+| [K11](bug-K11-needless-no-space.md) | `NoSpace` in a pool that had the room |
 | [K13](bug-K13-silent-node-loses-bytes.md) | Three ways in which a silent node's programs still lost their bytes |
 | [K14](bug-K14-half-full-directory.md) | A short pause killed readers while the directory was over half full |
+| [K15](bug-K15-release-for-a-write-that-cannot-fit.md) | A silent node's bytes were given up for a write that could not fit anyway |
+| [K16](bug-K16-release-that-frees-nothing.md) | A silent node's versions were given up although that freed nothing |
+| [K18](bug-K18-long-columns-of-tiles.md) | A long column of a tile raised a needless `NoSpace` |
+| [K19](bug-K19-several-long-columns.md) | Several long columns in one transaction raised a needless `NoSpace` |
 | [P4](bug-P4-page-from-two-voters.md) | A page of the map from two voters read as the fill value |
 | [REC1](bug-REC1-rebuilt-node-starts-last.md) | A rebuilt node that started last undid what was saved meanwhile |
 | [REC2](bug-REC2-rebuild-beside-a-healthy-pool.md) | Rebuilding one stopped node took a healthy pool back |
@@ -253,6 +274,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC10](bug-REC10-a-copy-takes-the-only-seed.md) | A copy that named the original's only seed took that node |
 | [REC11](bug-REC11-a-clone-misses-its-original.md) | A clone did not find its original in a stopped pool |
 | [REC12](bug-REC12-a-copy-that-starts-at-once.md) | A node joined a copy that started as its own pool stopped |
+| [REC13](bug-REC13-a-copy-leaves-its-addresses.md) | A node kept the addresses of a copy that had called it |
+| [REC14](bug-REC14-a-copy-beside-a-stopped-pool.md) | A non-voter of a stopped pool joined a copy |
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
 | [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
 | [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |
@@ -281,6 +304,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC27](bug-SEC27-a-dtype-that-lies.md) | A dtype that lied made C and Fortran overrun a view |
 | [SEC28](bug-SEC28-discarded-bytes.md) | `MSG_TRUNC` put old bytes into a view |
 | [SEC35](bug-SEC35-the-port-of-the-metrics.md) | A user who took the port of the metrics kept a node from starting |
+| [SEC36](bug-SEC36-blame-shifted.md) | A user who kept pages got a busy one refused in their place |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
@@ -298,10 +322,15 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST15](bug-ST15-open-transaction-and-new-domains.md) | A transaction that was open while the domains changed was acknowledged unspread |
 | [ST16](bug-ST16-refused-as-the-pool-grows.md) | A write was refused just after the pool had grown |
 | [ST17](bug-ST17-small-pools-fill-unevenly.md) | A pool a little larger than a stripe refused writes at under 80% full |
+| [ST18](bug-ST18-drain-overfills-a-node.md) | An accepted drain left a node 99% full for good |
+| [ST19](bug-ST19-large-extents-on-small-nodes.md) | Large extents were not repaired when only small nodes were left |
 | [ST20](bug-ST20-repair-narrows-for-passing-fullness.md) | A drain that fitted could fill the pool for good |
+| [ST21](bug-ST21-repair-fills-the-nodes-that-are-left.md) | With two nodes out, the others filled up and every write got `NoSpace` |
+| [ST23](bug-ST23-no-room-reported-as-no-time.md) | A write that did not fit was told to run again |
 
 The designs and checks that several of them share:
 
+- [Three suspicions about the client](client-loose-ends.md)
 - [Pages of a spill that are dropped with the library unaware](dropped-pages.md)
 - [Two histories of one directory](histories.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
