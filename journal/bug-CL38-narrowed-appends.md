@@ -4,8 +4,8 @@
 
 **Cause.** An append has whole rows. `saltpan-c/src/range.rs` never looked at its index.
 
-**Fix.** The begin call fails with `SALTPAN_BAD_INDEX`. Fortran sets no index unless it is given one, so it can now reach an array with no dimensions too.
+**Fix.** The begin call fails with `SALTPAN_BAD_INDEX`, unless the index names everything. Fortran sets no index unless it is given one, so it can now reach an array with no dimensions too.
 
-**Test.** `test_an_append_that_names_some_columns_is_turned_down`.
+**Test.** `test_an_append_that_names_some_columns_is_turned_down` and `test_an_append_may_name_all_of_its_columns`.
 
 **Cost.** None.

@@ -15,6 +15,8 @@ static atomic_long wrong;
 static atomic_int is_over;
 static pthread_barrier_t together;
 static MPI_Win window;
+static MPI_File file;
+static MPI_Comm grid;
 
 static void fill(long *to, long count, long value) {
     for (long at = 0; at < count; at++) to[at] = value;
@@ -43,8 +45,8 @@ static void receive_short(int count, MPI_Datatype type) {
     expect(x + 4, LONG - 4, 5);
 }
 
-static void *count_up(void *unused) {
-    volatile long *counter = x + 8;
+static void *count_up(void *address) {
+    volatile long *counter = address;
     long steps = *counter = 0;
     for (; !is_over; steps++) ++*counter;
     wrong += *counter != steps;
@@ -55,7 +57,7 @@ static void *count_up(void *unused) {
 static void receive_many_short(int count, MPI_Datatype type) {
     pthread_t other;
     is_over = 0;
-    pthread_create(&other, NULL, count_up, NULL);
+    pthread_create(&other, NULL, count_up, x + 8);
     for (long round = 0; round < 5000; round++) {
         MPI_Request request;
         MPI_Irecv(x, count, type, 0, 0, SELF, &request);
@@ -65,6 +67,100 @@ static void receive_many_short(int count, MPI_Datatype type) {
     }
     is_over = 1;
     pthread_join(other, NULL);
+}
+
+/* The other thread stores all the time at a place of the buffer that `receive` leaves alone. */
+static void beside_counter(long at, void (*receive)(long, MPI_Datatype), MPI_Datatype type) {
+    pthread_t other;
+    is_over = 0;
+    pthread_create(&other, NULL, count_up, x + at);
+    for (long round = 1; round <= 2000; round++) receive(round, type);
+    is_over = 1;
+    pthread_join(other, NULL);
+}
+
+static void receive_part_of_item(long round, MPI_Datatype column) {
+    long message[] = {round, round};
+    MPI_Sendrecv(message, 2, MPI_LONG, 0, 0, x, 1, column, 0, 0, SELF, MPI_STATUS_IGNORE);
+    expect(x, 1, round), expect(x + 2, 1, round);
+}
+
+/* No status gives the length of these. MPICH's own reads overwrite what lies past a file's end. */
+static void read_part_of_item(long round, MPI_Datatype column) {
+    long message[] = {7, 7};
+    MPI_Request request;
+    x[0] = x[2] = 0;
+#ifdef OPEN_MPI
+    MPI_File_read_at(file, 0, x, 1, column, MPI_STATUS_IGNORE);
+#else
+    MPI_Isendrecv(message, 2, MPI_LONG, 0, 0, x, 1, column, 0, 0, SELF, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+#endif
+    expect(x, 1, 7), expect(x + 2, 1, 7);
+}
+
+static void split_items(void) {
+    MPI_Datatype column;
+    MPI_Type_vector(SHORT, 1, 2, MPI_LONG, &column);
+    MPI_Type_commit(&column);
+    beside_counter(4, receive_part_of_item, column);
+    MPI_File_open(SELF, "short", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+    MPI_File_write(file, (long[]){7, 7}, 2, MPI_LONG, MPI_STATUS_IGNORE);
+    beside_counter(4, read_part_of_item, column);
+    MPI_File_close(&file);
+    MPI_Type_free(&column);
+}
+
+/* The third and fourth of six neighbours are absent. */
+static void exchange_at_wall(long round, MPI_Datatype type) {
+    long halos[] = {round, round, round, round, round, round};
+    MPI_Neighbor_alltoall(halos, 1, MPI_LONG, x, 1, type, grid);
+    expect(x, 1, round), expect(x + (type == MPI_LONG ? 5 : 10), 1, round);
+}
+
+static void exchange_at_walls(MPI_Datatype spaced) {
+    MPI_Cart_create(SELF, 3, (int[]){1, 1, 1}, (int[]){1, 0, 1}, 0, &grid);
+    beside_counter(2, exchange_at_wall, MPI_LONG);
+    beside_counter(4, exchange_at_wall, spaced);
+}
+
+static void gather_in_place(long round, MPI_Datatype type) {
+    MPI_Gather(MPI_IN_PLACE, 0, type, x, SHORT, type, 0, SELF);
+}
+
+static void *clear_and_send(void *unused) {
+    MPI_Recv(NULL, 0, MPI_LONG, 0, 0, SELF, MPI_STATUS_IGNORE);
+    fill(x, 8, -1);
+    MPI_Send((long[]){7, 7}, 2, MPI_LONG, 0, 1, SELF);
+    return NULL;
+}
+
+/* The buffer is cleared after the receive has begun, and the message has its old values. */
+static void receive_again(MPI_Datatype type) {
+    for (int way = 0; way < 10; way++) {
+        pthread_t other;
+        MPI_Request both[] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL}, *own = both + 1;
+        MPI_Status all[2], *one = MPI_STATUS_IGNORE, *none = MPI_STATUSES_IGNORE;
+        int flag = 0, which[2];
+        fill(x, 8, 7);
+        pthread_create(&other, NULL, clear_and_send, NULL);
+        if (way == 0) MPI_Sendrecv(NULL, 0, MPI_LONG, 0, 0, x, 4, type, 0, 1, SELF, one);
+        if (way > 0 && way < 9) MPI_Irecv(x, 4, type, 0, 1, SELF, own);
+        if (way == 9) MPI_Recv_init(x, 4, type, 0, 1, SELF, own), MPI_Start(own);
+        if (way > 0) MPI_Send(NULL, 0, MPI_LONG, 0, 0, SELF);
+        pthread_join(other, NULL);
+        if (way == 1) MPI_Wait(own, one);
+        if (way == 2) MPI_Waitall(2, both, all);
+        if (way == 3) MPI_Waitany(2, both, which, one);
+        if (way == 4) MPI_Waitsome(2, both, &flag, which, all);
+        while (way == 5 && !flag) MPI_Test(own, &flag, one);
+        while (way == 6 && !flag) MPI_Testall(2, both, &flag, none);
+        while (way == 7 && !flag) MPI_Testany(2, both, which, &flag, one);
+        while (way == 8 && !flag) MPI_Testsome(2, both, &flag, which, none);
+        if (way == 9) MPI_Wait(own, one), MPI_Request_free(own);
+        long second = type == MPI_LONG ? 1 : 2;
+        expect(x, 1, 7), expect(x + second, 1, 7), expect(x + second + 1, 5, -1);
+    }
 }
 
 static void *get_and_flush(void *nth) {
@@ -138,6 +234,10 @@ int main(int count, char **arguments) {
     x = malloc(2 * LONG * sizeof(long));
     if (!strcmp(arguments[1], "short")) receive_short(LONG, MPI_LONG), receive_short(SHORT, spaced);
     if (!strcmp(arguments[1], "many")) receive_many_short(SHORT, MPI_LONG), receive_many_short(SHORT, spaced);
+    if (!strcmp(arguments[1], "item")) split_items();
+    if (!strcmp(arguments[1], "wall")) exchange_at_walls(spaced);
+    if (!strcmp(arguments[1], "gather")) beside_counter(4, gather_in_place, MPI_LONG);
+    if (!strcmp(arguments[1], "again")) receive_again(MPI_LONG), receive_again(spaced);
     if (!strcmp(arguments[1], "flush")) flush_together();
     if (!strcmp(arguments[1], "reuse")) reuse_requests();
     printf("%ld wrong\n", (long)wrong);

@@ -31,6 +31,15 @@ def test_a_short_message_undoes_no_store_of_another_thread(run_threads, case):
     assert run_threads(case) == (0, "0 wrong\n")
 
 
+@pytest.mark.parametrize("case", ["item", "wall", "gather"])
+def test_what_a_call_leaves_alone_keeps_the_stores_of_another_thread(run_threads, case):
+    assert run_threads(case) == (0, "0 wrong\n")
+
+
+def test_a_message_with_the_old_values_of_a_cleared_buffer_is_stored(run_threads):
+    assert run_threads("again") == (0, "0 wrong\n")
+
+
 def test_each_thread_has_what_it_got_when_its_flush_returns(run_threads):
     assert run_threads("flush") == (0, "0 wrong\n")
 

@@ -1146,6 +1146,70 @@ def test_the_last_read_of_a_file_may_ask_for_more_than_the_view_has_room_for(
     assert np.array_equal(array[:], noise(1, 40 * MIB))
 
 
+@pytest.mark.parametrize("call", ["read", "readv", "preadv2"])
+def test_threads_that_share_a_descriptor_read_whole_records(run_c, pool, public_dir, call):
+    array = pool.create("a", (4, 8 * MIB), "u1", mode=0o666)
+    records = np.frombuffer(noise(1, 32 * MIB), "u1").reshape(4, -1)
+    (public_dir / "input").write_bytes(records.tobytes())
+    (public_dir / "input").chmod(0o644)
+    source = r"""
+        #include <sys/uio.h>
+        static int file;
+        static char *call;
+        static pthread_barrier_t together;
+        static void *take(void *to) {
+            struct iovec part = {to, 8 << 20};
+            pthread_barrier_wait(&together);
+            if (!strcmp(call, "read")) read(file, to, part.iov_len);
+            if (!strcmp(call, "readv")) readv(file, &part, 1);
+            if (!strcmp(call, "preadv2")) preadv2(file, &part, 1, -1, 0);
+        }
+        int main(int count, char **arguments) {
+            connect_without_privilege();
+            saltpan_array *array;
+            saltpan_txn *txn;
+            void *data;
+            pthread_t threads[4];
+            CHECK(saltpan_open(pool, "a", &array));
+            saltpan_range range = saltpan_write(array, 0, SALTPAN_END);
+            CHECK(saltpan_begin(pool, &range, 1, NULL, &txn));
+            CHECK(saltpan_view(txn, 0, &data, NULL));
+            file = open(arguments[1], O_RDONLY), call = arguments[2];
+            pthread_barrier_init(&together, NULL, 4);
+            for (int at = 0; at < 4; at++) pthread_create(threads + at, NULL, take, data + (at << 23));
+            for (int at = 0; at < 4; at++) pthread_join(threads[at], NULL);
+            lseek(file, -5, SEEK_CUR);
+            printf("%ld", read(file, malloc(8 << 20), 8 << 20));
+            printf(" %ld\n", lseek(file, 0, SEEK_CUR));
+            CHECK(saltpan_end(txn));
+        }
+    """
+    assert run_c(source, public_dir / "input", call, SALTPAN_HEAP="0") == f"5 {32 * MIB}"
+    assert sorted(map(hash, map(bytes, array[:]))) == sorted(map(hash, map(bytes, records)))
+
+
+def test_an_append_may_name_all_of_its_columns(run_c, pool):
+    array = pool.create("a", (0, 4), "f8", mode=0o666)
+    source = r"""
+        int main(void) {
+            connect_without_privilege();
+            saltpan_array *array;
+            saltpan_txn *txn;
+            void *data;
+            CHECK(saltpan_open(pool, "a", &array));
+            saltpan_range range = saltpan_append(array, 3);
+            range.index[0] = (saltpan_slice){0, 3, 1};
+            range.index[1] = (saltpan_slice){0, 4, 1};
+            CHECK(saltpan_begin(pool, &range, 1, NULL, &txn));
+            CHECK(saltpan_view(txn, 0, &data, NULL));
+            for (int at = 0; at < 12; at++) ((double *)data)[at] = at;
+            CHECK(saltpan_end(txn));
+        }
+    """
+    run_c(source)
+    assert np.array_equal(array[:], np.arange(12).reshape(3, 4))
+
+
 def test_an_append_that_names_some_columns_is_turned_down(run_c, pool):
     """Its view would have them all, so the program's packed values would land in other places."""
     pool.create("a", (0, 4), "f8", mode=0o666)

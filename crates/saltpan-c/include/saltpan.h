@@ -125,7 +125,7 @@ typedef struct {
     int32_t intent; /* A saltpan_intent. */
     int32_t sweeps; /* Hint: how many passes the program will make. 0 means 1. */
     int32_t random; /* Hint: nonzero if access has no order, so that nothing is fetched ahead. */
-    int64_t rows;   /* For an append: how many. They are whole, so it takes no index. */
+    int64_t rows;   /* For an append: how many. Its index may leave nothing out. */
     saltpan_slice index[SALTPAN_INDEXED_AXES];
 } saltpan_range;
 

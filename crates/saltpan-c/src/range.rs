@@ -59,9 +59,17 @@ impl<'a> Range<'a> {
         axes.collect::<Result<_>>().map(Index)
     }
 
-    fn is_narrowed(&self) -> bool {
-        let whole = [Slice::default(), Slice { start: 0, stop: i64::MAX, step: 1 }];
-        !self.index.iter().all(|slice| whole.contains(slice))
+    /// Whether the index of an append leaves out some of its rows or columns.
+    fn is_narrowed(&self) -> Result<bool> {
+        let shape = &self.array()?.info.spec.shape;
+        let len = |axis| {
+            if axis == 0 { self.rows } else { shape.get(axis).map_or(i64::MAX, |&it| it as i64) }
+        };
+        let is_whole = |(axis, slice): (usize, &Slice)| {
+            *slice == Slice::default()
+                || (slice.start, slice.step) == (0, 1) && slice.stop >= len(axis)
+        };
+        Ok(!self.index.iter().enumerate().all(is_whole))
     }
 
     pub fn declare(&self) -> Result<(Declared, Hints)> {
@@ -69,8 +77,10 @@ impl<'a> Range<'a> {
             READ => Intent::Read(self.index()?),
             WRITE => Intent::Write(self.index()?),
             UPDATE => Intent::Update(self.index()?),
-            APPEND if self.is_narrowed() => {
-                return Err(Error::BadIndex("an append has whole rows, and takes no index".into()));
+            APPEND if self.is_narrowed()? => {
+                return Err(Error::BadIndex(
+                    "an append has whole rows, so its index may leave nothing out".into(),
+                ));
             }
             APPEND => Intent::Append(unsigned(self.rows, "the number of rows to append")?),
             other => return Err(Error::BadValue(format!("{other} is not a saltpan_intent"))),

@@ -77,6 +77,40 @@ unsafe fn write_at_once(
     }
 }
 
+/// Reads at the file's position, with no other reader taking bytes in between, as one `read(2)` of
+/// a regular file does. `read_at` is given a place in the file, or -1 for its position.
+///
+/// # Safety
+/// The parts must be writable.
+unsafe fn read_at_once(
+    file: c_int,
+    parts: &[iovec],
+    mut read_at: impl FnMut(Buffer, usize, off_t) -> isize,
+) -> isize {
+    let total = off_t::try_from(bounce::total_bytes(parts)).unwrap_or(off_t::MAX);
+    // SAFETY: the caller's promise. The other calls only ask about the file, or move its position.
+    unsafe {
+        let mut status: libc::stat = std::mem::zeroed();
+        let needs_pieces = total > bounce::PIECE_BYTES as off_t
+            && libc::fstat(file, &mut status) == 0
+            && status.st_mode & libc::S_IFMT == libc::S_IFREG
+            && status.st_size > bounce::PIECE_BYTES as off_t;
+        // Its place in the file is taken first, in one step, and what is left over is given back.
+        let end = if needs_pieces { libc::lseek(file, total, libc::SEEK_CUR) } else { -1 };
+        if end < 0 {
+            return bounce::receive(file, parts, is_seekable(file), |to, len, _| {
+                read_at(to, len, -1)
+            });
+        }
+        let done =
+            bounce::read(parts, true, |to, len, done| read_at(to, len, after(end - total, done)));
+        if done as off_t != total {
+            libc::lseek(file, done.max(0) as off_t - total, libc::SEEK_CUR);
+        }
+        done
+    }
+}
+
 /// Linux then appends whatever place a call names.
 pub fn appends(file: c_int) -> bool {
     // SAFETY: this only asks.
@@ -126,7 +160,9 @@ fn one(iov_base: Buffer, iov_len: usize) -> iovec {
 interpose! {
     ["read"] next(file: c_int, to: Buffer, len: usize) -> isize {
         let Some(parts) = in_view(to, len) else { return next(file, to, len) };
-        bounce::receive(file, &parts, is_seekable(file), |to, len, _| next(file, to, len))
+        read_at_once(file, &parts, |to, len, at| {
+            if at < 0 { next(file, to, len) } else { libc::pread(file, to, len, at) }
+        })
     }
     ["write"] next(file: c_int, from: Buffer, len: usize) -> isize {
         let Some(parts) = in_view(from, len) else { return next(file, from, len) };
@@ -142,7 +178,9 @@ interpose! {
     }
     ["readv"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
-        bounce::receive(file, parts, is_seekable(file), |to, len, _| next(file, &one(to, len), 1))
+        read_at_once(file, parts, |to, len, at| {
+            if at < 0 { next(file, &one(to, len), 1) } else { libc::pread(file, to, len, at) }
+        })
     }
     ["writev"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
@@ -160,8 +198,11 @@ interpose! {
     ["preadv2", "preadv64v2"]
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at, flags) };
-        let read = |to, len, done| next(file, &one(to, len), 1, after(at, done), flags);
-        bounce::receive(file, parts, is_seekable(file), read)
+        let read = |to, len, at| next(file, &one(to, len), 1, at, flags);
+        match at {
+            -1 => read_at_once(file, parts, read),
+            _ => bounce::read(parts, true, |to, len, done| read(to, len, after(at, done))),
+        }
     }
     ["pwritev2", "pwritev64v2"]
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {

@@ -11,6 +11,7 @@ pub struct Abi {
     pub has_int_handles: bool,
     pub in_place: usize,
     pub status_ignore: usize,
+    pub status_bytes: usize,
     pub proc_null: c_int,
     pub root: c_int,
     pub cartesian: c_int,
@@ -26,6 +27,7 @@ const MPICH: Abi = Abi {
     has_int_handles: true,
     in_place: usize::MAX,
     status_ignore: 1,
+    status_bytes: 20,
     proc_null: -1,
     root: -3,
     cartesian: 2,
@@ -41,6 +43,7 @@ const STANDARD: Abi = Abi {
     has_int_handles: false,
     in_place: 1,
     status_ignore: 0,
+    status_bytes: 32,
     proc_null: -3,
     root: -4,
     cartesian: 211,
@@ -76,6 +79,7 @@ fn open_mpi() -> Option<Abi> {
     // A program that names one of these has the only copy that counts.
     let object = |name: &CStr| next::global(name).or_else(|| loaded::find(name));
     Some(Abi {
+        status_bytes: 24,
         proc_null: -2,
         cartesian: 1,
         graph: 2,

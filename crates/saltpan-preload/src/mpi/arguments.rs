@@ -99,6 +99,21 @@ impl Arguments {
         }
     }
 
+    /// Which of its statuses such a call has given to its `nth` request.
+    pub fn status_of(&self, report: Report, nth: usize) -> Option<usize> {
+        match report {
+            Report::All | Report::Flag => Some(nth),
+            Report::Index => Some(0),
+            Report::Indices => (0..self.entry(2, 0, false))
+                .position(|at| self.entry(3, at as usize, false) == nth as isize),
+        }
+    }
+
+    /// Whether the root of a gather has its own part in place, which MPI then leaves alone.
+    pub fn gathers_in_place(&self, signature: &Signature) -> bool {
+        signature.root.is_some() && signature.may_pack && self.0[0] == abi().in_place
+    }
+
     /// Whether `index` is among the first `count` entries of a list.
     pub fn lists(&self, at: usize, count: isize, index: usize) -> bool {
         (0..count).any(|nth| self.entry(at, nth as usize, false) == index as isize)
@@ -121,6 +136,13 @@ impl Arguments {
             Shape::Partitioned { partitions, count } => {
                 let count = self.number(count, is_long);
                 (0..self.int(partitions) as isize).map(|nth| (nth * count, count)).collect()
+            }
+            // MPI may leave one of these parts alone, and then so must the mirror.
+            Shape::Even { count, peers }
+                if peers == Peers::Sources || self.gathers_in_place(signature) =>
+            {
+                let count = self.number(count, is_long);
+                (0..comm?.count(peers)? as isize).map(|nth| (nth * count, count)).collect()
             }
             Shape::Even { count, peers } => {
                 vec![(0, self.number(count, is_long).checked_mul(comm?.count(peers)? as isize)?)]

@@ -14,7 +14,8 @@ use super::library::{self, Words, is_complete};
 use super::mirror::{Mirror, hull};
 use super::pending::{self, Key, Operation};
 use super::proxies;
-use super::signature::{Action, Buffer, Report, Requests, Shape, Signature};
+use super::signature::{Action, Buffer, Report, Requests, Signature};
+use super::status::Statuses;
 use super::windows::{self, Exposed};
 use crate::next::Next;
 use crate::spans;
@@ -110,10 +111,14 @@ impl Call {
             Mirror::replace(&mut arguments, signature, buffer, parts, outlives_call)
         };
         let mirrors = in_views.into_iter().map(replace).collect();
-        let is_partitioned = matches!(signature.buffers[0].shape, Shape::Partitioned { .. });
-        let operation = Operation::new(mirrors, loans, signature.is_persistent, is_partitioned);
+        // A receive from nobody may share its request, and so its status, with other operations.
+        let has_peer = signature.source.is_none_or(|at| arguments.int(at) != abi().proc_null);
+        let operation = Operation::new(mirrors, loans, signature, signature.has_length && has_peer);
         operation.each(|mirror| mirror.load(|_| true));
+        let status = signature.status.filter(|_| signature.has_length);
+        let status = status.map(|at| Statuses::ask_for(&mut arguments, at, 1));
         let result = self.forward(&arguments);
+        operation.store_message(status.filter(|_| result == 0).and_then(|it| it.message_bytes(0)));
         // MPICH 4 does a persistent collective's local copies already when it is set up.
         if result != 0 || !outlives_call || signature.is_persistent {
             operation.finish();
@@ -179,7 +184,7 @@ impl Call {
             }
             Action::EndSplit => self.flush(&arguments, only(Key::SplitFile(arguments.0[0]))),
             Action::Start(given) => self.start(&arguments, given),
-            Action::Complete(given, report) => self.complete(&arguments, given, report),
+            Action::Complete(given, report) => self.complete(&mut arguments, given, report),
             Action::FreeRequest => self.free_request(&arguments),
             Action::Ready => self.ready(&arguments, 1, |index| index == first),
             Action::ReadyRange => {
@@ -258,14 +263,21 @@ impl Call {
     }
 
     /// MPI is asked which are complete only after an error: MPICH would then take a persistent one for inactive.
-    fn complete(&self, arguments: &Arguments, given: Requests, report: Report) -> c_int {
+    fn complete(&self, arguments: &mut Arguments, given: Requests, report: Report) -> c_int {
         let with_operations = |request| (request, pending::get(Key::Request(request)));
-        let before: Vec<_> = arguments.requests(given).into_iter().map(with_operations).collect();
-        before.iter().flat_map(|it| &it.1).for_each(|it| _ = it.waiters.fetch_add(1, SeqCst));
+        let mut before: Vec<_> =
+            arguments.requests(given).into_iter().map(with_operations).collect();
+        before.iter_mut().for_each(|it| it.1.retain(|operation| operation.add_waiter()));
+        let statuses = (before.iter().flat_map(|it| &it.1).any(|it| it.has_length))
+            .then(|| Statuses::ask_for(arguments, self.status_place(given, report), before.len()));
         let result = self.forward(arguments);
         let after = arguments.requests(given);
         for (nth, (request, operations)) in before.into_iter().enumerate() {
             for operation in operations {
+                if operation.has_length && result == 0 && arguments.reports(given, report, nth) {
+                    let status = statuses.as_ref().zip(arguments.status_of(report, nth));
+                    operation.store_message(status.and_then(|(all, at)| all.message_bytes(at)));
+                }
                 if after[nth] != request {
                     operation.finish();
                     pending::remove(Key::Request(request), &operation);
@@ -278,6 +290,17 @@ impl Call {
             }
         }
         result
+    }
+
+    /// The statuses are the last argument of a call that completes requests.
+    fn status_place(&self, given: Requests, report: Report) -> usize {
+        let answers = match report {
+            Report::All => 0,
+            Report::Flag => 1,
+            Report::Index if self.next.name().ends_with("Waitany") => 1,
+            Report::Index | Report::Indices => 2,
+        };
+        1 + usize::from(given == Requests::List) + answers
     }
 
     fn free_request(&self, arguments: &Arguments) -> c_int {

@@ -5,11 +5,12 @@
 
 use std::ffi::c_int;
 use std::ops::Range;
+use std::sync::Mutex;
 
 use super::abi::abi;
 use super::signature::Peers;
 use crate::next::Next;
-use crate::support::die;
+use crate::support::{die, lock};
 
 /// As many as the longest call has. A shorter call ignores the rest.
 pub type Words = [usize; 13];
@@ -149,6 +150,32 @@ impl Datatype {
             true => mpi!(Unpack_c(bytes, len, done, at, count, of, comm)),
             false => mpi!(Unpack(bytes, len, done, at, count, of, comm)),
         });
+    }
+
+    /// Like [`Self::unpack`], but the bytes may end within an item, at the end of a basic element.
+    /// Only a receive can fill part of an item, so that part is sent to this process itself.
+    pub fn unpack_prefix(&self, packed: &mut [u8], address: usize) {
+        static OWN_COMM: Mutex<usize> = Mutex::new(0);
+        let items = packed.len() / self.size;
+        let (whole, rest) = packed.split_at_mut(items * self.size);
+        self.unpack(whole, address);
+        if rest.is_empty() {
+            return;
+        }
+        let (from, len, of) = (rest.as_ptr(), rest.len(), abi().packed);
+        let to = address.wrapping_add_signed(items as isize * self.extent);
+        let (mut comm, status) = (lock(&OWN_COMM), abi().status_ignore);
+        let has_comm = *comm != 0 || mpi!(Comm_split(abi().comm_self, 0, 0, &raw mut *comm));
+        let is_stored = has_comm
+            && match c_int::try_from(len) {
+                Ok(_) => {
+                    mpi!(Sendrecv(from, len, of, 0, 0, to, 1, self.handle, 0, 0, *comm, status))
+                }
+                _ => mpi!(Sendrecv_c(from, len, of, 0, 0, to, 1, self.handle, 0, 0, *comm, status)),
+            };
+        if !is_stored {
+            die("MPI could not store part of an item in a view; send whole items");
+        }
     }
 
     /// Whether an `int` cannot count the bytes of one item.

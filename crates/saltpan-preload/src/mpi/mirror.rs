@@ -10,6 +10,7 @@ use super::abi::abi;
 use super::arguments::{Arguments, Part, has_long_displs};
 use super::library::OwnType;
 use super::signature::{Buffer, Shape, Signature};
+use super::status::end_of_element;
 use crate::spans;
 use crate::staging::Staging;
 use crate::support::die;
@@ -25,6 +26,7 @@ pub struct Mirror {
     /// differ from this are stored, so a short or absent message undoes none of the program's stores.
     twin: Option<Staging>,
     pub is_received: bool,
+    may_split_item: bool,
     /// What MPI was given in place of the program's datatypes and lists.
     types: Vec<OwnType>,
     lists: Vec<Vec<u8>>,
@@ -79,13 +81,16 @@ impl Mirror {
             Entry { part, in_image: start..start + part.bytes(), is_loaded: false }
         };
         let entries = parts.into_iter().map(place).collect();
-        let has_twin = buffer.is_received && (outlives_call || signature.may_fall_short);
+        let may_leave_some = signature.may_fall_short && !signature.has_length
+            || arguments.gathers_in_place(signature);
+        let has_twin = buffer.is_received && (outlives_call || may_leave_some);
         let mut mirror = Self {
             entries,
             layout,
             image: stage(end, bytes),
             twin: has_twin.then(|| stage(end, bytes)),
             is_received: buffer.is_received,
+            may_split_item: signature.may_split_item,
             types: Vec::new(),
             lists: Vec::new(),
         };
@@ -188,8 +193,34 @@ impl Mirror {
             if let Layout::Dense = self.layout {
                 merge(dense_bytes(part), image, twin);
             } else {
-                merge_items(part, image, twin);
+                merge_items(part, image, twin, self.may_split_item);
             }
+        }
+    }
+
+    /// Copies out all of a message of this length, and no more. The twin cannot tell where one ends
+    /// that has the buffer's old values, which the program may have overwritten in the meantime.
+    pub fn store_message(&mut self, bytes: usize) {
+        let [Entry { part, in_image, is_loaded }] = &mut self.entries[..] else { return };
+        if !(*is_loaded && self.is_received) {
+            return;
+        }
+        let image = &mut self.image.bytes()[in_image.clone()];
+        if let Some(in_shadow) = self.layout.shadow_of(part) {
+            part.datatype.pack(in_shadow, image);
+        }
+        let Some((message, rest)) = image.split_at_mut_checked(bytes) else { return };
+        let twin = self.twin.as_mut().map(|twin| &twin.bytes()[in_image.clone()]);
+        if twin.is_some_and(|twin| twin[bytes..] != *rest) {
+            return; // The status is wrong, so the twin must tell.
+        }
+        *is_loaded = false;
+        if let Layout::Dense = self.layout {
+            let original = dense_bytes(part);
+            let len = bytes.min(original.len());
+            merge(&mut original[..len], message, None);
+        } else {
+            merge_prefix(part, message, None);
         }
     }
 
@@ -242,14 +273,25 @@ fn changed(new: &[u8], old: &[u8]) -> Option<Range<usize>> {
     Some(start..nth * PAGE + a.iter().zip(b).rposition(|(a, b)| a != b)? + 1)
 }
 
-/// Like [`merge`], for items with gaps. Those after the last that has changed are not touched.
-fn merge_items(part: &Part, new: &[u8], twin: Option<&[u8]>) {
+/// Like [`merge`], for items with gaps. Those after the last that has changed are not touched, nor
+/// the rest of that one if the call `may_split_item`.
+fn merge_items(part: &Part, new: &[u8], twin: Option<&[u8]>, may_split_item: bool) {
     let Some(run) = twin.map_or(Some(0..new.len()), |twin| changed(new, twin)) else { return };
-    let len = run.end.next_multiple_of(part.datatype.size);
-    let mut current = stage(len, len);
-    part.datatype.pack(part.address, current.bytes());
-    if merge(current.bytes(), new, twin) {
-        part.datatype.unpack(current.bytes(), part.address);
+    let len = match may_split_item {
+        true => end_of_element(&part.datatype, run.end),
+        false => run.end.next_multiple_of(part.datatype.size),
+    };
+    merge_prefix(part, &new[..len], twin);
+}
+
+/// Touches only as many bytes of the items as `new` has.
+fn merge_prefix(part: &Part, new: &[u8], twin: Option<&[u8]>) {
+    let len = new.len().next_multiple_of(part.datatype.size);
+    let mut items = stage(len, len);
+    part.datatype.pack(part.address, items.bytes());
+    let current = &mut items.bytes()[..new.len()];
+    if merge(current, new, twin) {
+        part.datatype.unpack_prefix(current, part.address);
     }
 }
 

@@ -19,6 +19,7 @@ mod pending;
 mod prologue;
 mod proxies;
 mod signature;
+mod status;
 mod windows;
 
 pub use self::binding::rebind;

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use super::lending::Loan;
 use super::library::{is_complete, mpi};
 use super::mirror::Mirror;
+use super::signature::{Shape, Signature};
 use crate::support::lock;
 
 /// What the program will name when it completes an operation.
@@ -30,8 +31,12 @@ pub struct Operation {
     is_over: AtomicBool,
     /// How many calls that may complete it are under way.
     pub waiters: AtomicUsize,
+    /// The thread that made the last of those.
+    last_waiter: AtomicUsize,
     pub is_persistent: bool,
     pub is_partitioned: bool,
+    /// It receives one message, whose length its status gives.
+    pub has_length: bool,
 }
 
 static PENDING: Mutex<BTreeMap<Key, Vec<Arc<Operation>>>> = Mutex::new(BTreeMap::new());
@@ -42,16 +47,18 @@ impl Operation {
     pub fn new(
         mirrors: Vec<Mirror>,
         loans: Vec<Loan>,
-        is_persistent: bool,
-        is_partitioned: bool,
+        signature: &Signature,
+        has_length: bool,
     ) -> Arc<Self> {
         Arc::new(Self {
             mirrors: Mutex::new(mirrors),
             loans: Mutex::new(loans),
             is_over: AtomicBool::new(false),
             waiters: AtomicUsize::new(0),
-            is_persistent,
-            is_partitioned,
+            last_waiter: AtomicUsize::new(0),
+            is_persistent: signature.is_persistent,
+            is_partitioned: matches!(signature.buffers[0].shape, Shape::Partitioned { .. }),
+            has_length,
         })
     }
 
@@ -69,6 +76,28 @@ impl Operation {
 
     pub fn any(&self, holds: impl FnMut(&Mirror) -> bool) -> bool {
         lock(&self.mirrors).iter().any(holds)
+    }
+
+    /// Notes that a call which may complete it is under way. False if it is a receive that another
+    /// thread has completed and is storing: the request and its status are then another operation's.
+    pub fn add_waiter(&self) -> bool {
+        // SAFETY: this only asks.
+        let thread = unsafe { libc::pthread_self() } as usize;
+        // This thread's own call may have been left through an error handler.
+        if self.has_length
+            && self.waiters.load(SeqCst) > 0
+            && self.last_waiter.load(SeqCst) != thread
+        {
+            return false;
+        }
+        self.last_waiter.store(thread, SeqCst);
+        self.waiters.fetch_add(1, SeqCst);
+        true
+    }
+
+    /// Stores a message of this length, ahead of [`Self::finish`].
+    pub fn store_message(&self, bytes: Option<usize>) {
+        bytes.inspect(|&bytes| self.each(|mirror| mirror.store_message(bytes)));
     }
 
     /// Stores what was received. It does no harm to call this again.

@@ -82,6 +82,13 @@ pub struct Signature {
     /// It may leave part of a buffer that receives as it is: a message or a file may be short, and a
     /// neighbour may be absent.
     pub may_fall_short: bool,
+    /// What it receives may end within an item.
+    pub may_split_item: bool,
+    /// It receives one message, whose length the status gives. That of a file may count bytes past
+    /// the end, and MPICH leaves that of `MPI_Isendrecv` unset.
+    pub has_length: bool,
+    pub status: Option<usize>,
+    pub source: Option<usize>,
     pub comm: Option<usize>,
     pub root: Option<usize>,
     pub request: Option<usize>,
@@ -174,6 +181,10 @@ impl Signature {
             may_pack: call.find(&["op", "fh", "*compare_addr"]).is_none(),
             is_persistent: call.is("_init"),
             may_fall_short: ["recv", "read", "neighbor", "exscan"].iter().any(|it| call.is(it)),
+            may_split_item: call.is("recv") && !call.is("precv") || call.is("read"),
+            has_length: call.is("recv") && !call.is("precv") && !call.is("isendrecv"),
+            status: call.find(&["status"]),
+            source: call.find(&["source"]),
             comm: call.find(&["comm"]),
             root: call.find(&["root"]),
             request: call.find(&["request"]),
