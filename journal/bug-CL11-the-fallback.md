@@ -10,10 +10,10 @@
 Without `saltpan exec`, the program's calls are led to the wrappers at its first view, as [MPI's are](bug-K5-mpi-through-dlsym.md). Handlers that it has by then have their masks changed.
 
 The wrappers also cover `epoll_pwait2`, `pthread_attr_setsigmask_np` and `syscall`. The thread of a `SIGEV_THREAD` timer unblocks the signal before it calls the program (`preload/timers.rs`), for up to
-64 different functions. libsaltpan itself defines `pthread_sigmask` and `sigprocmask` (`c/masks.rs`), so a program that is linked to it is covered from its start, without `saltpan exec` too.
+64 different functions. libsaltpan itself defines `pthread_sigmask` and `sigprocmask` (`c/masks.rs`), so a program that is linked to it is covered from its start, without `saltpan exec` too. One that gets it only through another shared library is not, since the C library then comes first.
 
 **What is left is CL24.** A thread still dies at its first fault if its mask passed no wrapper: by a system call instruction of the program's own, by `setcontext`, or, without `saltpan exec`,
-before the first view. That last is any mask in a program that loads the library at run time, as Python does, and otherwise only timers and the rarer calls.
+before the first view. That last is any mask in a program that loads the library at run time, as Python does, or through another library, and otherwise only timers and the rarer calls.
 Only a thread can change its own mask. The C library's reserved signals would reach it, but any handler cuts its `sleep` or its `write` short, in a thread that
 blocked all signals so that this could not happen. So that was not built.
 

@@ -17,5 +17,5 @@ Python runs its handlers between instructions, never within `malloc`, so its mod
 **Tests.** `test_a_handler_may_read_a_view_while_its_thread_is_in_malloc`, `test_a_handler_may_sweep_a_large_spill_while_malloc_is_locked`, and those in `allocator.rs`.
 
 **Cost.** One more thread for each connection that has paged views, and one more system call for each view in a forked child. In C and Fortran, each of the library's allocations
-takes 16 bytes more, and one of 128 KiB or more gets fresh pages. Leak checkers no longer see them.
+takes 16 bytes more, and one of 128 KiB or more gets fresh pages. Leak checkers no longer see them, and `malloc_trim` does not give back what they leave: up to 4 MiB more stayed after walks down columns.
 On a busy machine, sweeps of 512 MiB by four threads took 0.8 to 1.3 times as long as before, in four pairs of runs; three were slower.

@@ -728,6 +728,7 @@ OWN_DROP = r"""
         puts(status == 0 ? "right" : WTERMSIG(status) == SIGBUS ? "stopped" : "wrong");
     }
 """
+KERNEL = tuple(map(int, os.uname().release.split(".")[:2]))
 only_on_x86_64 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="it has x86-64 code")
 
 
@@ -750,6 +751,50 @@ def test_a_drop_is_noticed_where_the_kernel_cannot_write_protect_shared_memory(r
 
 
 @only_on_x86_64
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root is sure to have a userfaultfd there")
+def test_a_drop_is_noticed_where_userfaultfd_has_no_user_mode(run_c):
+    """As before Linux 5.11."""
+    source = r"""
+        #include <linux/filter.h>
+        #include <linux/seccomp.h>
+        #include <sys/syscall.h>
+        static void connect_on_old_kernel(void) {
+            struct sock_filter steps[] = {
+                BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+                BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_userfaultfd, 0, 3),
+                BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 16),
+                BPF_JUMP(BPF_JMP | BPF_JSET, 1, 0, 1),
+                BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EINVAL),
+                BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+            };
+            prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+            if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, steps})) exit(1);
+            setvbuf(stdout, NULL, _IONBF, 0);
+            CHECK(saltpan_connect(&pool));
+        }
+        #define connect_without_privilege connect_on_old_kernel
+    """
+    env = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "userfaultfd"}
+    assert run_c(source + OWN_DROP, 4, 4, 0, **env) == "dropping stopped"
+
+
+# The library is told that there is no limit. The kernel keeps to the real one.
+UNLIMITED_LOCKING = r"""
+    #include <sys/resource.h>
+    int getrlimit(__rlimit_resource_t kind, struct rlimit *limit) {
+        int result = prlimit(0, kind, NULL, limit);
+        if (kind == RLIMIT_MEMLOCK) limit->rlim_cur = RLIM_INFINITY;
+        return result;
+    }
+"""
+needs_locking = pytest.mark.skipif(
+    0 <= resource.getrlimit(resource.RLIMIT_MEMLOCK)[0] < 8 * MIB or KERNEL < (5, 18),
+    reason="less than 8 MiB may be locked, or the kernel is too old for spills to be",
+)
+
+
+@only_on_x86_64
+@needs_locking
 @pytest.mark.parametrize(
     ("mib", "written_mib", "at", "outcome"),
     [(4, 2, 0, "refused"), (4, 0, 3 * MIB, "refused"), (64, 64, -1, "nothing")],
@@ -758,18 +803,73 @@ def test_a_drop_is_noticed_where_the_kernel_cannot_write_protect_shared_memory(r
 def test_a_drop_is_refused_where_any_amount_of_memory_may_be_locked(
     run_c, mib, written_mib, at, outcome
 ):
-    """The library is told that there is no limit. The kernel keeps to the real one."""
-    if 0 <= resource.getrlimit(resource.RLIMIT_MEMLOCK)[0] < 8 * MIB:
-        pytest.skip("less than 8 MiB may be locked")
+    env = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "signal"}
+    printed = run_c(OWN_DROP + UNLIMITED_LOCKING, mib, written_mib, at, **env)
+    assert printed == f"dropping {outcome} right"
+
+
+@needs_locking
+def test_a_locked_spill_is_evicted_and_comes_back(run_c):
+    """It is small enough to be locked throughout. The others, which push it out, are not."""
     source = r"""
-        int getrlimit(__rlimit_resource_t kind, struct rlimit *limit) {
-            int result = prlimit(0, kind, NULL, limit);
-            if (kind == RLIMIT_MEMLOCK) limit->rlim_cur = RLIM_INFINITY;
-            return result;
+        static long resident(void *start, long bytes) {
+            unsigned char states[bytes / 4096];
+            long pages = 0;
+            mincore(start, bytes, states);
+            for (long at = 0; at < sizeof states; at++) pages += states[at] & 1;
+            return pages;
+        }
+        static void push_out(void *start, long bytes) {
+            static char *volatile others[200];
+            int count = 0;
+            for (; resident(start, 1 << 20); count++) {
+                if (count == 200) puts("it stays"), exit(1);
+                others[count] = aligned_alloc(4096, bytes);
+                for (long at = 0; at < bytes; at += 4096) others[count][at] = 1;
+            }
+            while (count--) free(others[count]);
+        }
+        int main(void) {
+            long bytes = 3 << 20, count = bytes / sizeof(long), wrong = 0, unlocked = 0;
+            connect_without_privilege();
+            is_unlimited = 1;
+            long *small = aligned_alloc(4096, bytes);
+            is_unlimited = 0;
+            for (long turn = 0; turn < 3; turn++) {
+                for (long at = 0; at < count; at++) {
+                    wrong += turn && small[at] != at + turn - 1;
+                    small[at] = at + turn;
+                }
+                if (fork() == 0) _exit(small[count - 1] != count - 1 + turn);
+                int status;
+                wait(&status);
+                wrong += status != 0 || small[0] != turn;
+                if (turn < 2) push_out(small, bytes);
+                // This fails wherever a page is locked.
+                for (long at = 0; at < count; at += 512)
+                    unlocked += !msync(small + at, 4096, MS_INVALIDATE);
+            }
+            printf("%ld %ld\n", wrong, unlocked);
         }
     """
+    limit = UNLIMITED_LOCKING.replace("if (kind", "if (is_unlimited && kind")
     env = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "signal"}
-    assert run_c(OWN_DROP + source, mib, written_mib, at, **env) == f"dropping {outcome} right"
+    assert run_c("static volatile int is_unlimited;" + limit + source, seconds=90, **env) == "0 0"
+
+
+def test_a_spill_is_not_locked_where_unmapping_it_would_visit_every_page(run_c):
+    """As before Linux 5.18, which is known by the advice that it lacks."""
+    source = r"""
+        #include <sys/syscall.h>
+        int madvise(void *start, size_t bytes, int advice) {
+            return advice == 24 ? (errno = EINVAL, -1) : syscall(SYS_madvise, start, bytes, advice);
+        }
+        int main(void) {
+            connect_without_privilege();
+            printf("%d\n", msync(aligned_alloc(4096, 4 << 20), 4 << 20, MS_INVALIDATE));
+        }
+    """
+    assert run_c(UNLIMITED_LOCKING + source, SALTPAN_HEAP="0", SALTPAN_FAULTS="signal") == "0"
 
 
 def test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym(run_c):

@@ -104,7 +104,10 @@ def test_a_thread_may_use_a_view_if_the_program_started_with_all_signals_blocked
         int main(int count, char **words) {
             if (count == 1) {
                 long (*unwrapped)(long, ...) = dlsym(dlopen("libc.so.6", RTLD_NOW), "syscall");
-                unwrapped(SYS_rt_sigprocmask, SIG_BLOCK, &(long){-1}, NULL, 8);
+                long mask = -1;
+                unwrapped(SYS_rt_sigprocmask, SIG_BLOCK, &mask, NULL, 8);
+                unwrapped(SYS_rt_sigprocmask, SIG_BLOCK, NULL, &mask, 8);
+                if (!(mask >> (SIGSEGV - 1) & 1)) return 1;
                 execl(words[0], words[0], "again", NULL);
             }
             pthread_t thread;

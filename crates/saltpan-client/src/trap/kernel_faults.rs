@@ -60,7 +60,9 @@ pub(super) fn open_descriptor(is_wanted: bool) -> Result<OwnedFd> {
 pub(super) fn open_for_polling() -> Result<OwnedFd> {
     let flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::NONBLOCK;
     // SAFETY: the descriptor does nothing until addresses are registered with it.
-    unsafe { mm::userfaultfd(flags | UserfaultfdFlags::from_bits_retain(USER_MODE_ONLY)) }
+    let open = |flags| unsafe { mm::userfaultfd(flags) };
+    // That mode came with Linux 5.11.
+    open(flags | UserfaultfdFlags::from_bits_retain(USER_MODE_ONLY)).or_else(|_| open(flags))
 }
 
 /// Whether `/proc` shows this process's threads, by their own numbers, and where they wait.

@@ -42,7 +42,7 @@ impl Span {
         }
         let locking = match trap.mechanism {
             // Nothing reports a drop of its pages, so the kernel is made to refuse one.
-            Mechanism::Signal(_) if is_temporary => Locking::if_unlimited(),
+            Mechanism::Signal(_) if is_temporary => Locking::if_harmless(),
             _ => Locking::Off,
         };
         let mapping = match fenced {
