@@ -19,8 +19,11 @@ And a note goes with the array that holds it. Such an array was left out with a 
 
 - The note goes into up to 64 shared arrays of each owner, and not into one (`a_colleagues_array_stays_when_*`). That costs two calls for each, once.
 - The system's user database is asked who is in the group (`the_systems_database_tells_*`, `a_move_does_not_leave_*`). That needs no note. Such a user brings nobody else in, since they never said
-  that they add to the dataset. It costs one lookup for each owner who would be a stranger, and the client depends on `nix`.
+  that they add to the dataset, and a new variable does not join them (`a_new_variable_does_not_pass_*`). They count only if all may read their arrays there, or a private one would close the dataset
+  to its owner (`a_listed_colleagues_private_*`). It costs one lookup for each owner who would be a stranger, and the client depends on `nix`. As with any colleague's array, the owner
+  can then no longer move the dataset, replace it, or restore all of it in place. Taking the group's right to write away ends that.
 
-**What is left of DS47** is a colleague who has no note, and whom the reader's machine does not list in the group. The pool cannot mend that. It could record each maker's groups, but take a user who made
+**What is left of DS47** is a colleague who has no note, and whom the reader's machine does not list in the group, or who has an array there that not all may read. The pool cannot mend all of that.
+It could record each user's groups, which would serve those who make a call once the dataset is shared. But take a user who made
 an array while in the group, and made no call since. The pool sees the same calls whether or not they had left the group before the dataset was shared. In one case they are a colleague, and in the other a stranger
 who could never write it, and who [must have no say](bug-SEC6-strangers-arrays.md). `chown` to the shared group tells the two apart.

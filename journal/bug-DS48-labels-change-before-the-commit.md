@@ -11,9 +11,12 @@ lay at `[3, 4]`. In either serial order the second raises. So it went for append
 - A delayed chunk of a new variable compares them if its place has been written.
 - New rows and variables hold no such lock. Their [revision](one-commit.md) depends on the coordinates' bytes.
 - A write that changes labels is refused if a variable that they label has been made or lengthened since it was planned. Its revision depends on that too.
+  That goes by the ids and shapes that it saw. By names, a group that had labels of its own, or no variables, refused it every time.
+- A region does not write labels that are stored already, since that would refuse the appends and new variables beside it.
 
 **Tests.** `tests/regressions/test_crossed_labels.py`.
 
-**Cost.** One more query for each coordinate that a write gives, and one more read of those that it overwrites. One more query for each delayed chunk. A write that changes labels, or gives them as Dask arrays, lists the dataset again,
-and is refused if a variable is added while it commits. So is a new variable or an append if one of its coordinates is written while it commits, even with the same values.
+**Cost.** One more query for each coordinate that a write gives, and one more read of those that it overwrites. One more query for each delayed chunk. Dask computes a coordinate twice if it replaces written labels. A write that changes labels, or gives over 16 MiB of them as a Dask array, lists the dataset again,
+and is refused if a variable is added while it commits. So is a new variable or an append if one of its coordinates is written while it commits, even with the same values: by a write that is no region,
+or by a region that gives them as Dask arrays, or has the fill value among them.
 An appending import is refused if any of its variables that lack the dimension is written while it runs. A delayed write that replaces Dask coordinates is refused after a move.

@@ -16,7 +16,7 @@ and an owner replaces all of theirs. A reader took the first owner's arrays and 
 
 **Why no rule can tell the two apart.** Nobody owns a prefix, so both users have the same rights under it, and either can copy all that the other's arrays show. Take any history
 in which a reader should get A's arrays and not B's. B can play A's part in it, call for call, while A plays B's as ordinary work: one makes a plain array, the other writes, restores or moves a dataset.
-The pool sees the same history with the uids swapped. So a rule that picks the owner in one picks the stranger in the other. Only something from outside can decide: the reader's `owners=`,
+The pool sees the same history with the uids swapped. A group that the reader shares with one of them does not help, since that one may be either. So a rule that picks the owner in one picks the stranger in the other. Only something from outside can decide: the reader's `owners=`,
 an operator who moves the array, or prefixes that have owners, which would refuse writes that work today.
 
 **Tests.** In `tests/regressions/test_strangers.py`, `a_stranger_locks_no_reader_out` is expected to fail. The attacks stay as tests that a reader gets an error: `a_reader_gets_*`,

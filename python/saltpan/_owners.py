@@ -137,13 +137,22 @@ def colleagues(pool: Client, dataset: Infos, *, is_replaced: bool) -> list[int]:
 
     An operator needs no group, and gives what they add to the owner if there is only one. A
     newcomer cannot tell colleagues from strangers, and so joins only those who trust each other.
+    Trust would pass on from whoever is joined, so the system's database is not asked.
     """
-    known = without_strangers(pool, dataset)
-    owners = {it.owner for it in known}
+    owners = {it.owner for it in dataset}
+    is_newcomer = os.geteuid() not in owners
+    if len(owners) > 1 and not is_newcomer:
+        owners &= _shown_trusted_by(pool, os.geteuid(), dataset)
+    known = only(owners, dataset)
     if not is_operator(pool) or is_replaced or len(owners) == 1:
         owners = {it.owner for it in known if is_shared(it)}
-    is_newcomer = all(it.owner != os.geteuid() for it in known)
-    return [] if is_newcomer and _doubt(pool, known, owners) else sorted(owners - {os.geteuid()})
+    if (
+        is_newcomer
+        and len(owners) > 1
+        and any(owners - _shown_trusted_by(pool, it, known) for it in owners)
+    ):
+        return []
+    return sorted(owners - {os.geteuid()})
 
 
 def join(pool: Client, dataset: Infos, owners: Container[int]) -> None:
@@ -225,6 +234,19 @@ def _doubt(pool: Client, infos: Infos, owners: set[int]) -> str | None:
 
 
 def _trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:
+    """Those whom only the database shows have not said that they add to the dataset.
+
+    So an open array of theirs lets nobody in, and a private one does not close the dataset.
+    """
+    trusted = _shown_trusted_by(pool, owner, infos)
+    shared = {it.group for it in infos if it.owner in trusted and it.mode >> 3 & WRITE}
+    closed = {it.owner for it in infos if not it.mode & it.mode >> 3 & READ}
+    others = {it.owner for it in infos} - trusted - closed if shared else ()
+    return trusted | {uid for uid in others if shared & _listed_groups(uid)}
+
+
+def _shown_trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:
+    """As far as the arrays show."""
     in_group: dict[int, set[int]] = {}
     by_owner: dict[int, list[_native.ArrayInfo]] = {}
     for each in infos:
@@ -238,10 +260,7 @@ def _trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:
             unasked |= in_group[each.group] if each.mode >> 3 & WRITE else set()
             unasked |= by_owner.keys() if each.mode & WRITE else set()
         unasked -= trusted
-    # These have not said that they add to the dataset, so an open array of theirs lets nobody in.
-    shared = {it.group for it in infos if it.owner in trusted and it.mode >> 3 & WRITE}
-    others = by_owner.keys() - trusted if shared else ()
-    return trusted | {uid for uid in others if shared & _listed_groups(uid)}
+    return trusted
 
 
 def _listed_groups(uid: int) -> set[int]:

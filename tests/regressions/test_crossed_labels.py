@@ -10,7 +10,7 @@ import xarray as xr
 import saltpan
 from saltpan import housekeeping
 from saltpan.transfer import _joining, import_files
-from saltpan.xarray import _labels, _writer, write_dataset
+from saltpan.xarray import _labels, _writer, write_dataset, write_datatree
 
 OLD, NEW = [1, 2], [3, 4]
 
@@ -217,3 +217,124 @@ def test_a_restore_keeps_zeros_as_labels_without_a_view_of_them(stand_ins, pool,
     part = xr.Dataset({"u": ("x", [1])}, {"zone": ("x", [1])})
     with pytest.raises(ValueError, match="'zone'"):
         write_dataset(part, "d", region={"x": slice(1)}, pool=pool)
+
+
+def tree(labels, **groups):
+    """Its groups inherit the labels."""
+    children = {at: profiles("v", labels, value).drop_vars("z") for at, value in groups.items()}
+    return xr.DataTree.from_dict({"/": xr.Dataset(coords={"z": labels}), **children})
+
+
+def opened_tree(pool):
+    return xr.open_datatree("d", engine="saltpan", pool=pool).load()
+
+
+@pytest.mark.parametrize(("mode", "group"), [("a", "c"), ("a", "b"), ("r+", "b")])
+def test_a_tree_does_not_relabel_the_groups_that_it_leaves_out(pool, mode, group):
+    write_datatree(tree(OLD, a=1.0, b=1.0), "d", pool=pool)
+    with pytest.raises(ValueError, match="'z'"):
+        write_datatree(tree(NEW, **{group: 2.0}), "d", mode=mode, pool=pool)
+    write_datatree(tree(OLD, **{group: 2.0}), "d", mode=mode, pool=pool)
+    assert opened_tree(pool).identical(tree(OLD, **{"a": 1.0, "b": 1.0, group: 2.0}))
+
+
+@pytest.mark.parametrize("is_relabelled_first", [True, False])
+def test_trees_that_cross_put_no_values_at_other_labels(pool, monkeypatch, is_relabelled_first):
+    write_datatree(tree(OLD, a=1.0), "d", pool=pool)
+    first, second = [tree(OLD, a=1.0, b=2.0), tree(NEW, a=3.0)][:: -1 if is_relabelled_first else 1]
+    cross(monkeypatch, lambda: write_datatree(first, "d", mode="a", pool=pool))
+    with pytest.raises(saltpan.Refused):
+        write_datatree(second.drop_nodes(["a"] * is_relabelled_first), "d", mode="a", pool=pool)
+    assert opened_tree(pool).identical(first)
+
+
+@pytest.mark.parametrize(
+    ("name", "how"),
+    [("v", {"region": {"time": slice(1)}}), ("v", {"append_dim": "time"}), ("w", {"mode": "a"})],
+    ids=["region", "append", "add"],
+)
+def test_a_write_to_a_group_needs_the_labels_that_it_inherits(pool, monkeypatch, name, how):
+    def write(labels):
+        write_dataset(profiles(name, labels, 2.0), "d", group="a/b", pool=pool, **how)
+
+    write_datatree(tree(OLD, **{"a/b": 1.0}), "d", pool=pool)
+    with pytest.raises(ValueError, match="'z'"):
+        write(NEW)
+    relabelled = tree(NEW, **{"a/b": 3.0})
+    cross(monkeypatch, lambda: write_datatree(relabelled, "d", mode="r+", pool=pool))
+    with pytest.raises(saltpan.Refused):
+        write(OLD)
+    assert opened_tree(pool).identical(relabelled)
+    write(NEW)
+    assert opened_tree(pool)["a/b"][name].values[-1].tolist() == [2, 2]
+
+
+def test_a_group_may_get_labels_of_its_own_with_all_its_values(pool):
+    write_datatree(tree(OLD, a=1.0), "d", pool=pool)
+    for group in ("a", "b"):
+        write_dataset(profiles("v", NEW), "d", group=group, mode="a", pool=pool)
+        assert opened(pool)[f"{group}/z"].values.tolist() == NEW
+
+
+def test_labels_can_be_replaced_beside_a_group_that_has_its_own(pool):
+    write = changes(pool)
+    write_dataset(profiles("v", [5, 6]), "d", group="g", pool=pool)
+    write["relabel"]()
+    assert opened(pool).z.values.tolist() == NEW
+
+
+def test_a_scalar_label_can_be_replaced_beside_an_empty_group(pool):
+    write_dataset(old := profiles("v", OLD).assign_coords(height=2.0), "d", pool=pool)
+    write_dataset(xr.Dataset(attrs={"a": 1}), "d", group="g", pool=pool)
+    write_dataset(old.assign_coords(height=10.0), "d", mode="r+", pool=pool)
+    assert opened(pool).height == 10
+
+
+@pytest.mark.parametrize(("name", "how"), [("w", {"mode": "a"}), ("v", {"append_dim": "time"})])
+def test_a_groups_labels_are_guarded_under_their_flat_names(pool, monkeypatch, name, how):
+    write = partial(write_dataset, name="d", group="g", pool=pool)
+    write(profiles("v", OLD))
+    cross(monkeypatch, lambda: write(profiles(name, OLD), **how))
+    with pytest.raises(saltpan.Refused):
+        write_dataset(opened(pool).assign_coords({"g/z": NEW}), "d", mode="r+", pool=pool)
+
+
+@pytest.mark.parametrize("is_crossed", [False, True])
+def test_a_tile_does_not_relabel_the_tiles_beside_it(pool, monkeypatch, is_crossed):
+    def write(at, lead):
+        region = {"time": slice(1), "z": slice(at, at + 1)}
+        tile = whole.isel(region).assign_coords(lead=("time", [lead]))
+        write_dataset(tile, "d", region=region, pool=pool)
+
+    whole = profiles("v", OLD).assign_coords(lead=("time", [6]))
+    write_dataset(whole.chunk(), "d", template=True, pool=pool)
+    cross(monkeypatch, lambda: write(0, 6)) if is_crossed else write(0, 6)
+    with pytest.raises(saltpan.Refused if is_crossed else ValueError):
+        write(1, 12)
+    write(1, 6)
+    assert opened(pool).identical(whole)
+
+
+@pytest.mark.parametrize("coordinate", ["z", "depth"])
+def test_two_regions_fill_in_the_same_labels_at_once(pool, monkeypatch, coordinate):
+    def fill(name):
+        part = profiles(name, OLD, coordinate=coordinate)
+        write_dataset(part, "d", region={"z": slice(2)}, pool=pool)
+
+    whole = profiles("u", [0, 0], coordinate=coordinate).assign(v=lambda it: it.u)
+    write_dataset(whole.chunk(), "d", template=True, pool=pool)
+    cross(monkeypatch, lambda: fill("u"), saltpan.Array, "_is_written")
+    fill("v")
+    assert opened(pool).identical(whole.assign_coords({coordinate: ("z", OLD)}))
+
+
+@pytest.mark.parametrize("first", ["region", "add", "add beside chunks"])
+def test_a_region_with_the_stored_labels_commits_beside_a_new_variable(pool, monkeypatch, first):
+    old = profiles("v", OLD).assign_coords(lead=("time", [6]))
+    part = (old + 1).chunk() if first == "add beside chunks" else old + 1
+    region = partial(write_dataset, part, "d", region={"time": slice(1)}, pool=pool)
+    add = partial(write_dataset, old.rename(v="w"), "d", mode="a", pool=pool)
+    write_dataset(old, "d", pool=pool)
+    cross(monkeypatch, region if first == "region" else add, _labels.Labels, "check", is_after=True)
+    add() if first == "region" else region()
+    assert opened(pool).identical((old + 1).assign(w=old.v))

@@ -679,6 +679,34 @@ def test_a_move_does_not_leave_a_listed_colleagues_array_behind(be, listed):
         assert sorted(opened(pool)) == ["salt", "temp"]
 
 
+@pytest.mark.parametrize("mode", [0o600, 0o640])
+def test_a_listed_colleagues_private_array_does_not_close_the_dataset(be, listed, mode):
+    colleague, _, project = listed
+    with be(colleague, also_in=[project]) as pool:
+        pool.create("d/salt", 2, dims=["depth"], mode=mode)
+    with be(OWNER, also_in=[project]) as pool:
+        pool.create("d/temp", 2, dims=["depth"], mode=0o664)
+        pool.chown("d/temp", group=project)
+        write_dataset(OCEAN, "d", mode="r+", pool=pool)
+        assert opened(pool).equals(OCEAN)
+        with pytest.warns(UserWarning, match="stays"):
+            pool.move("d", "e")
+
+
+def test_a_new_variable_does_not_pass_trust_on_through_a_listed_colleague(be, listed):
+    colleague, stranger, project = listed
+    with be(colleague, also_in=[project, PROJECT]) as pool:
+        pool.create("d/salt", 2, dims=["depth"], mode=0o666)
+        pool.chown("d/salt", group=PROJECT)
+    with be(stranger) as pool:
+        pool.create("d/z", 2, dims=["depth"])
+    with be(OWNER, also_in=[project]) as pool:
+        pool.create("d/temp", 2, dims=["depth"], mode=0o664)
+        pool.chown("d/temp", group=project)
+        write_dataset(OCEAN.rename(temp="u"), "d", mode="a", pool=pool)
+        assert sorted(opened(pool)) == ["salt", "temp", "u"]
+
+
 @pytest.mark.open_bug("DS47", strict=True)
 def test_an_array_that_a_colleague_made_before_the_dataset_was_shared_is_a_variable(be):
     with be(OWNER) as pool:

@@ -1,5 +1,6 @@
 //! The pool, as a program sees it through its own node.
 
+use std::cell::LazyCell;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -364,10 +365,11 @@ pub fn default_mode() -> u16 {
 
 /// Whether `other` is surely no part of the dataset that `own` are in: see python/saltpan/_owners.py.
 fn is_stranger(other: &ArrayInfo, own: &[ArrayInfo]) -> bool {
-    let listed = listed_groups(other.access.owner);
+    let is_open = other.access.mode & 0o044 == 0o044;
+    let listed = LazyCell::new(|| listed_groups(other.access.owner));
     let is_shared = |it: &ArrayInfo| {
         let write_bit = if it.access.group == other.access.group { 0o020 } else { 0o002 };
-        let is_listed = it.access.mode & 0o020 != 0 && listed.contains(&it.access.group);
+        let is_listed = is_open && it.access.mode & 0o020 != 0 && listed.contains(&it.access.group);
         it.access.mode & write_bit != 0 || is_listed || joins(it, other.access.owner)
     };
     other.access.owner != 0 && !own.iter().any(is_shared)

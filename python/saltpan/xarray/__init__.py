@@ -116,5 +116,14 @@ def write_datatree(
     writer = Writer(to_pool(pool), group_name(name, None), mode or "w-")
     for path, node in tree.subtree_with_keys:
         store = SaltpanStore(writer.pool, group_name(name, path), mode, root=group_name(name, None))
-        store.add(node.to_dataset(inherit=node is tree), (encoding or {}).get(node.path), writer)
+        own, below = node.to_dataset(inherit=node is tree), _variables_below(node)
+        store.add(own, (encoding or {}).get(node.path), writer, below=below)
     return writer.commit(Revision(writer.pool), compute=compute)
+
+
+def _variables_below(node: xr.DataTree) -> dict[Hashable, xr.Variable]:
+    return {
+        f"{each.relative_to(node)}/{name}": variable
+        for each in node.descendants
+        for name, variable in each.to_dataset(inherit=False).variables.items()
+    }

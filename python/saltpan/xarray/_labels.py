@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import hashlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -19,6 +19,9 @@ from saltpan.pool import Pool
 from saltpan.xarray._coding import Codec
 
 Slices = tuple[slice, ...]
+
+_COMPARED_BYTES = 16 << 20
+"""Labels that are larger are not read, or computed again, merely to spare others a refusal."""
 
 
 @dataclass(frozen=True)
@@ -54,19 +57,45 @@ class Given:
         """Whether Dask is to compute and write them."""
         return self.variable.chunks is not None
 
+    @property
+    def dims(self) -> set[str]:
+        """As arrays name them, which is without their group."""
+        return {*(self.place.array.dims or ())[: self.variable.ndim]}
+
+    def labels(self, array: Array) -> bool:
+        """Whether the array has all their dimensions."""
+        return self.dims <= {*(array.dims or ())}
+
+    def are_stored(self) -> bool:
+        """Whether it is quickly seen that writing them would change nothing."""
+        if self.is_chunked or self.variable.nbytes > _COMPARED_BYTES:
+            return False
+        labels = self.place.read()
+        is_written = self._is_set(labels).all()
+        return bool(is_written) and self.codec.matches(self.variable.values, labels)
+
+    def may_relabel(self) -> bool:
+        """Like `relabels`, but it spares Dask what work it can."""
+        if self.is_chunked and not self.place.array._is_written(self.place.index):
+            return False
+        return (self.is_chunked and self.variable.nbytes > _COMPARED_BYTES) or self.relabels()
+
     def relabels(self) -> bool:
         """Whether they differ from any that are written. They may fill in the others."""
         array, labels, values = self.place.array, self.place.read(), self.variable.values
-        is_written = (labels != array.fill_value) & (labels == labels)
+        is_written = self._is_set(labels)
         # The zeros of an index may be placeholders.
         is_index = self.variable.dims == (array.name.rpartition("/")[2],)
         if labels.dtype.kind in "iuf" and array.fill_value == 0 and not is_index:
             is_other = self.codec.encode(values) != labels
             if _is_any_written(array, self.place.index, is_other & ~is_written):
-                return True
-        if self.codec.characters is not None:
-            is_written = is_written.any(-1)
+                # Another region may have filled them in since they were read.
+                return self.place.read().tobytes() == labels.tobytes() or self.relabels()
         return not self.codec.matches(values[is_written], labels[is_written])
+
+    def _is_set(self, labels: NDArray[Any]) -> Any:
+        is_set = (labels != self.place.array.fill_value) & (labels == labels)
+        return is_set if self.codec.characters is None else is_set.any(-1)
 
 
 @dataclass
@@ -77,20 +106,21 @@ class Labels:
     """Each with a digest, since a delayed write takes this to its worker."""
     filled: list[Given] = field(default_factory=list)
     replaced: list[Given] = field(default_factory=list)
-    known: dict[str, Mapping[Any, int]] = field(default_factory=dict)
-    """The variables that the write gives, by name, with their lengths outside of its region."""
+    seen: dict[int, Sequence[int]] = field(default_factory=dict)
+    """The shapes of the arrays that the write was planned with, by id."""
     coordinates: set[str] = field(default_factory=set)
-    """The names of those that are coordinates."""
+    """The names of the coordinates that it gives."""
 
     def keep(self, place: Place, slabs: Iterable[NDArray[Any]]) -> None:
         """The write needs these raw labels to stay."""
         self.kept.append((place, _digest(slabs)))
 
-    def for_delayed_chunks(self) -> Labels:
+    def for_delayed_chunks(self, new: Iterable[Array]) -> Labels:
         """The call itself has stored the other labels by then, and they must still be there."""
         stored = [each for each in self.replaced if not each.is_chunked]
         rest = [each for each in self.replaced if each.is_chunked]
-        return Labels([*self.kept], self.filled + stored, rest, self.known)
+        seen = self.seen | {each._id: each.shape for each in new}
+        return Labels([*self.kept], self.filled + stored, rest, seen)
 
     def expect_kept(self, revision: Revision, since: int) -> None:
         """New rows and variables hold no lock that a change of labels needs. Call `check` next."""
@@ -109,7 +139,7 @@ class Labels:
             changed += [it.place for it in self.filled if it.place.has_changed() and it.relabels()]
             if changed:
                 raise _crossed(f"a coordinate of {name!r} has got other labels")
-            if any(each.is_chunked or each.relabels() for each in self.replaced):
+            if any(each.may_relabel() for each in self.replaced):
                 self._check_replaced(revision, pool, name)
         except NotFound as error:
             raise _crossed(f"a coordinate of {name!r} was moved or deleted") from error
@@ -120,23 +150,21 @@ class Labels:
             arrays = [now[info.name] for info in infos]
             revision.expect_no_others(name, now.version)
             for array in arrays:
-                is_whole = (array.dims or [None])[0] in self.known.get(array.name, ())
-                revision.expect(array._id, length=now.version if is_whole else None)
-            gained = self._with_other_values(arrays)
+                first = {*(array.dims or ())[:1]}
+                could_gain = any(it.labels(array) and first - it.dims for it in self.replaced)
+                revision.expect(array._id, length=now.version if could_gain else None)
             for each in self.replaced:
                 revision.expect(each.place.array._id, each.place.array.name)
-                labelled = [it for it in gained if {*each.variable.dims} <= {*(it.dims or ())}]
-                if labelled and each.relabels():
-                    raise _crossed(f"{labelled[0].name!r} has got values at the old labels")
+                gained = [it for it in arrays if each.labels(it) and self._has_grown(it, each.dims)]
+                if gained and each.relabels():
+                    raise _crossed(f"{gained[0].name!r} has got values at the old labels")
 
-    def _with_other_values(self, arrays: Sequence[Array]) -> list[Array]:
-        """Those that were made or lengthened since the write was planned."""
-
-        def is_longer(array: Array) -> bool:
-            sizes = zip(array.dims or (), array.shape, strict=False)
-            return any(length > self.known[array.name].get(dim, length) for dim, length in sizes)
-
-        return [each for each in arrays if each.name not in self.known or is_longer(each)]
+    def _has_grown(self, array: Array, but_along: set[str]) -> bool:
+        """Whether it was made or lengthened since the write was planned."""
+        if array._id not in self.seen:
+            return True
+        sizes = zip(array.dims or (), self.seen[array._id], array.shape, strict=False)
+        return any(new > old for dim, old, new in sizes if dim not in but_along)
 
 
 def _crossed(what: str) -> Refused:

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import os
 import warnings
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any, Literal, get_args
@@ -19,7 +20,7 @@ from saltpan import _dataset, _owners
 from saltpan._encoding import missing_element
 from saltpan._revision import Revision
 from saltpan.array import Array
-from saltpan.errors import Error, NotFound
+from saltpan.errors import Error, NotFound, PermissionDenied
 from saltpan.pool import Pool
 from saltpan.xarray import _coding
 from saltpan.xarray._backend import flat_variables
@@ -29,6 +30,7 @@ from saltpan.xarray._writer import Source, Writer
 
 Mode = Literal["w", "w-", "a", "a-", "r+"]
 Region = Mapping[Hashable, slice | Literal["auto"]] | Literal["auto"]
+_Variables = Mapping[Hashable, xr.Variable]
 _Use = Literal["keep", "fill", "replace"]
 """What a write does with a stored coordinate. See `Labels`."""
 
@@ -66,6 +68,8 @@ class SaltpanStore(WritableCFDataStore):
         self._region: dict[Hashable, slice] = {}
         self._stored: dict[Any, xr.Variable] = {}
         self._uses: dict[Hashable, _Use | None] = {}
+        self._shapes: dict[int, Sequence[int]] = {}
+        self._whole: _owners.Infos = []
         self._is_outdated = False
         self._layout = _dataset.Dataset([], {"": _dataset.Group()})
         if mode == "r+" or append_dim is not None:
@@ -88,13 +92,17 @@ class SaltpanStore(WritableCFDataStore):
         encoding: Mapping[Hashable, Any] | None,
         writer: Writer,
         unlimited_dims: Iterable[Hashable] | None = None,
+        below: _Variables | None = None,
     ) -> None:
-        """Check a dataset against what is stored, and tell `writer` what to write."""
+        """Check a dataset against what is stored, and tell `writer` what to write.
+
+        `below` has the variables that the same write gives the groups under this one, by path.
+        """
         if clash := sorted(self._stored.keys() & (encoding or {}).keys()):
             raise ValueError(f"variable {clash[0]!r} already exists, but encoding was provided")
         self._region = self._find_region(dataset)
         dataset = dataset.assign(self._decoded_bounds(dataset))
-        dataset = dataset.drop_vars(self._check_context(dataset, writer.labels))
+        dataset = dataset.drop_vars(self._check_context(dataset, below or {}, writer.labels))
         unlimited = _unlimited(dataset, unlimited_dims)
         dataset.dump_to_store(self, writer=writer, encoding=encoding, unlimited_dims=unlimited)
 
@@ -137,6 +145,7 @@ class SaltpanStore(WritableCFDataStore):
         whole = [] if self._root == self.name else self.pool._arrays(self._root, with_attrs=False)
         owners = _owners.of_dataset(arrays, whole)
         self._layout = _dataset.from_arrays(self.name, arrays, owners)
+        self._shapes, self._whole = {each._id: each.shape for each in arrays}, whole
         self._stored, self._is_outdated = flat_variables(self._layout), False
         for each in self._layout.variables:
             raw = self._stored[each.path]
@@ -191,58 +200,95 @@ class SaltpanStore(WritableCFDataStore):
             raise ValueError(f"the values of coordinate {dim!r} are not a run of the stored ones")
         return slice(int(found[0]), int(found[-1]) + 1) if found.size else slice(0)
 
-    def _check_context(self, dataset: xr.Dataset, labels: Labels) -> list[Hashable]:
+    def _check_context(
+        self, dataset: xr.Dataset, below: _Variables, labels: Labels
+    ) -> list[Hashable]:
         """Names the variables that only say where the others belong. They must be as stored."""
         context = []
         attrs = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
         listed = " ".join(str(each.get("coordinates", "")) for each in attrs)
         coords = {*dataset.coords, *listed.split()}
         labels.coordinates |= {f"{self.name}/{name}" for name in coords}
+        labels.seen |= self._shapes
         self._uses = {
-            name: self._use_of(dataset, name)
+            name: self._use_of(dataset, below, name)
             for name, variable in dataset.variables.items()
             if name in self._stored and name in coords and not self._is_outside(variable)
         }
         for name, variable in dataset.variables.items():
-            sizes = {dim: n for dim, n in variable.sizes.items() if dim not in self._region}
-            labels.known[f"{self.name}/{name}"] = sizes
             if name not in self._stored:
                 context += [name] * (self._is_outside(variable) and name in dataset.coords)
+                if self._would_hide(dataset, below, name) and (above := self._above(name)):
+                    above._keep(name, variable, labels)
             elif self._is_outside(variable) or self._uses.get(name) == "keep":
                 context.append(name)
-                given = self._given(name, variable)
-                raw = self._stored[name][given.place.index].values
-                if not given.codec.matches(given.variable.values, raw):
-                    kind = "coordinate" if name in coords else "variable"
-                    raise ValueError(
-                        f"{kind} {name!r} differs from the stored one, in its values or its shape, "
-                        "and this write would not change it; reindex the dataset, or drop it"
-                    )
-                if name in coords:
-                    labels.keep(given.place, [np.asarray(raw, self._array(name).dtype)])
+                self._keep(name, variable, labels if name in coords else None)
         return context
+
+    def _keep(self, name: Hashable, variable: xr.Variable, labels: Labels | None) -> None:
+        """Raise unless it is as stored. A coordinate, which has `labels`, must also stay so."""
+        given = self._given(name, variable)
+        raw = self._stored[name][given.place.index].values
+        if not given.codec.matches(given.variable.values, raw):
+            raise ValueError(
+                f"{'coordinate' if labels else 'variable'} {name!r} differs from the stored one, "
+                "in its values or its shape, and this write would not change it; reindex the "
+                "dataset, or drop it"
+            )
+        if labels:
+            labels.keep(given.place, [np.asarray(raw, self._array(name).dtype)])
+
+    def _would_hide(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> bool:
+        """Whether a new index would stand in for an inherited one, at values that are to stay."""
+        if name not in dataset.indexes or name in (*self._region, self._append_dim):
+            return False
+        given = _having({name}, {**dataset.variables, **below})
+        stored = _having({name}, self._stored)
+        if not stored or name in self._layout.groups[""].dims:
+            return False
+        is_in_part = bool(self._region) or self._append_dim is not None
+        return is_in_part or not (given == {name} or stored <= given)
+
+    def _above(self, dim: Hashable) -> SaltpanStore | None:
+        """The index that this group inherits, alone. A stranger's has no say."""
+        infos = _owners.without_strangers(self.pool, self._whole)
+        if all(it.owner != os.geteuid() for it in infos):
+            infos = _owners.only({each.data.owner for each in self._layout.variables}, infos)
+        lengths = {it.name: it.shape[:1] for it in infos}
+        path = _dataset.resolve(str(dim), self.name, lengths)
+        if any(lengths.get(path) == [it.sizes.get(dim)] for it in self._stored.values()):
+            with contextlib.suppress(NotFound, PermissionDenied):
+                above = SaltpanStore(self.pool, path, "r+")
+                return above if dim in _having({dim}, above._stored) else None
+        return None
 
     def _is_outside(self, variable: xr.Variable) -> bool:
         return bool(self._region) and self._region.keys().isdisjoint(variable.dims)
 
-    def _use_of(self, dataset: xr.Dataset, name: Hashable) -> _Use | None:
+    def _use_of(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> _Use | None:
         """A coordinate is kept if changing it would put old or new values in the wrong places."""
         is_index, dims = name in dataset.indexes, set(dataset[name].dims)
         if self._append_dim is not None:
             is_kept = self._append_dim not in dims and (is_index or self.mode != "a-")
             return "keep" if is_kept else None
-        given = {key for key, each in dataset.variables.items() if dims <= set(each.dims)}
-        stored = {key for key, each in self._stored.items() if dims <= set(each.dims)}
+        given, stored = _having(dims, {**dataset.variables, **below}), _having(dims, self._stored)
         if self._region and is_index:
             is_blank = self._is_unwritten(name, dataset[name].variable)
             return "fill" if is_blank and not self._labels_any(name, stored - given) else "keep"
-        if given == {name} if is_index else dataset.data_vars.keys() <= {name}:
+        if given == {name} if is_index else {*dataset.data_vars, *_having(dims, below)} <= {name}:
             return None
-        if stored <= given:
-            return "replace"
+        if stored <= given and all(self._spans(self._stored[each], dims) for each in stored):
+            # Writing the same labels again would refuse others' appends and new variables.
+            is_same = self._region and self._given(name, dataset[name].variable).are_stored()
+            return "keep" if is_same else "replace"
         if not self._region:
             return "keep"
         return "keep" if self._given(name, dataset[name].variable).relabels() else "fill"
+
+    def _spans(self, stored: xr.Variable, but_along: set[Hashable]) -> bool:
+        """Whether the region has the whole length of its other dimensions."""
+        sizes = ((dim, length) for dim, length in stored.sizes.items() if dim not in but_along)
+        return all(len(range(n)[self._region.get(dim, slice(None))]) == n for dim, n in sizes)
 
     def _labels_any(self, dim: Hashable, names: Iterable[Hashable]) -> bool:
         """Whether the region of an index has been written, and so has one of these variables.
@@ -255,7 +301,12 @@ class SaltpanStore(WritableCFDataStore):
             index = tuple(self._region[dim] if each == dim else whole for each in dims)
             return self._array(name)._is_written(index)
 
-        return is_written(dim) and any(map(is_written, names))
+        if not (is_written(dim) and any(map(is_written, names))):
+            return False
+        # The directory speaks of now, and another region may have filled them in since.
+        index = self._region[dim]
+        now = Array(self.pool, self._array(dim)._describe())[index]
+        return bool(now.tobytes() == self._array(dim)[index].tobytes())
 
     def _array(self, name: Hashable) -> Array:
         array: Array = next(each.data for each in self._layout.variables if each.path == name)
@@ -398,6 +449,10 @@ class SaltpanStore(WritableCFDataStore):
             if use := self._uses.get(name):
                 labels = plan.labels.filled if use == "fill" else plan.labels.replaced
                 labels.append(self._given(name, variable))
+
+
+def _having(dims: set[Hashable], variables: _Variables) -> set[Hashable]:
+    return {name for name, each in variables.items() if dims <= set(each.dims)}
 
 
 def _is_monotonic(labels: Any) -> bool:

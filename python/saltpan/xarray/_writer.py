@@ -200,7 +200,7 @@ class Writer:
 
     def _later_check(self, new: Sequence[Array]) -> Callable[[Revision], None]:
         """What the delayed chunks need of the labels, including those of new coordinates."""
-        labels = self.labels.for_delayed_chunks()
+        labels = self.labels.for_delayed_chunks(new)
         for array, each in zip(new, self._new.variables, strict=True):
             if f"{self._name}/{each.path}" in self.labels.coordinates and not each.data.is_chunked:
                 labels.keep(Place(array, tuple(map(slice, each.shape)), 0), each.data.slabs())
