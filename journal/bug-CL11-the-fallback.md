@@ -11,6 +11,7 @@ Without `saltpan exec`, the program's calls are led to the wrappers at its first
 
 The wrappers also cover `epoll_pwait2`, `pthread_attr_setsigmask_np` and `syscall`. The thread of a `SIGEV_THREAD` timer unblocks the signal before it calls the program (`preload/timers.rs`), for up to
 64 different functions. libsaltpan itself defines `pthread_sigmask` and `sigprocmask` (`c/masks.rs`), so a program that is linked to it is covered from its start, without `saltpan exec` too. One that gets it only through another shared library is not, since the C library then comes first.
+In a wholly static program they make the system call themselves, and leave out the C library's own signals as it would: a mask of all ones once made `setgid` hang there.
 
 **What is left is CL24.** A thread still dies at its first fault if its mask passed no wrapper: by a system call instruction of the program's own, by `setcontext`, or, without `saltpan exec`,
 before the first view. That last is any mask in a program that loads the library at run time, as Python does, or through another library, and otherwise only timers and the rarer calls.

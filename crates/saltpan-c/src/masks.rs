@@ -24,14 +24,17 @@ extern "C" fn find() {
     NEXT.store(unsafe { libc::dlsym(libc::RTLD_NEXT, c"pthread_sigmask".as_ptr()) }, Relaxed);
 }
 
-/// The system call alone. The C library's own signals are never in a set that its functions made.
+/// As the C library does it: its own two signals stay unblocked, or `setuid` and `pthread_cancel` would hang.
 unsafe extern "C-unwind" fn set_directly(
     how: c_int,
     new: *const sigset_t,
     old: *mut sigset_t,
 ) -> c_int {
+    const RESERVED: u64 = 0b11 << 31;
     // SAFETY: the kernel's masks are the first word of a set, and `errno` is this thread's.
     unsafe {
+        let new = new.cast::<u64>().as_ref().map(|signals| signals & !RESERVED);
+        let new = new.as_ref().map_or(null(), std::ptr::from_ref);
         let result = libc::syscall(libc::SYS_rt_sigprocmask, how, new, old, size_of::<u64>());
         if result == 0 { 0 } else { *libc::__errno_location() }
     }
@@ -72,5 +75,24 @@ unsafe extern "C-unwind" fn sigprocmask(
             *libc::__errno_location() = error;
         }
         -c_int::from(error != 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_set_that_was_filled_by_hand_blocks_none_of_the_c_librarys_own_signals() {
+        // SAFETY: any bits are a valid set, and only this test's thread is changed.
+        let blocked = unsafe {
+            let mut set = std::mem::transmute::<[u8; size_of::<sigset_t>()], sigset_t>([0xFF; _]);
+            let mut before = set;
+            assert_eq!(set_directly(libc::SIG_SETMASK, &set, &mut before), 0);
+            assert_eq!(set_directly(libc::SIG_SETMASK, &before, &mut set), 0);
+            (&raw const set).cast::<u64>().read()
+        };
+        let is_blocked = |signal: c_int| blocked >> (signal - 1) & 1 == 1;
+        assert_eq!([31, 32, 33, 34].map(is_blocked), [true, false, false, true]);
     }
 }
