@@ -328,13 +328,16 @@ def test_two_regions_fill_in_the_same_labels_at_once(pool, monkeypatch, coordina
     assert opened(pool).identical(whole.assign_coords({coordinate: ("z", OLD)}))
 
 
+@pytest.mark.parametrize("others", [[], ["u"]])
 @pytest.mark.parametrize("first", ["region", "add", "add beside chunks"])
-def test_a_region_with_the_stored_labels_commits_beside_a_new_variable(pool, monkeypatch, first):
+def test_a_region_with_the_stored_labels_commits_beside_a_new_variable(
+    pool, monkeypatch, first, others
+):
     old = profiles("v", OLD).assign_coords(lead=("time", [6]))
     part = (old + 1).chunk() if first == "add beside chunks" else old + 1
     region = partial(write_dataset, part, "d", region={"time": slice(1)}, pool=pool)
     add = partial(write_dataset, old.rename(v="w"), "d", mode="a", pool=pool)
-    write_dataset(old, "d", pool=pool)
+    write_dataset(old.assign(dict.fromkeys(others, old.v)), "d", pool=pool)
     cross(monkeypatch, region if first == "region" else add, _labels.Labels, "check", is_after=True)
     add() if first == "region" else region()
-    assert opened(pool).identical((old + 1).assign(w=old.v))
+    assert opened(pool).drop_vars(others).identical((old + 1).assign(w=old.v))

@@ -277,13 +277,14 @@ class SaltpanStore(WritableCFDataStore):
             return "fill" if is_blank and not self._labels_any(name, stored - given) else "keep"
         if given == {name} if is_index else {*dataset.data_vars, *_having(dims, below)} <= {name}:
             return None
-        if stored <= given and all(self._spans(self._stored[each], dims) for each in stored):
-            # Writing the same labels again would refuse others' appends and new variables.
-            is_same = self._region and self._given(name, dataset[name].variable).are_stored()
-            return "keep" if is_same else "replace"
+        is_whole = stored <= given and all(self._spans(self._stored[it], dims) for it in stored)
         if not self._region:
+            return "replace" if is_whole else "keep"
+        labels = self._given(name, dataset[name].variable)
+        # Writing them again would refuse others' appends and new variables.
+        if labels.are_stored():
             return "keep"
-        return "keep" if self._given(name, dataset[name].variable).relabels() else "fill"
+        return "replace" if is_whole else "keep" if labels.relabels() else "fill"
 
     def _spans(self, stored: xr.Variable, but_along: set[Hashable]) -> bool:
         """Whether the region has the whole length of its other dimensions."""
