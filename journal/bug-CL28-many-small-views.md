@@ -11,9 +11,11 @@
 - Small writable views are in memory from the start only up to half of the share, or 96 MiB if that is more, in one transaction. Further ones of over 16 KiB are paged on demand (`client/transaction.rs`).
 
 **Cost.** Only transactions with more than 96 MiB of small views, or more than 16 views and a smaller share than they would keep, pay. The share is 192 MiB until the node has measured its network.
-With that share, on a crowded machine, a loop over 300 views of 2 MiB side by side took 26 s instead of 4. The pager's work for each fault grows with the number of views: 8,000 of 32 KiB took 52 s instead of 8.
+With that share, on a crowded machine, a loop over 300 views of 2 MiB side by side took 26 s instead of 4. The pager's work for each fault grows with the number of views: 8,000 of 32 KiB took 52 s instead of 8,
+and 16,000 had not been written after five minutes.
 A system call on such a view needs `saltpan exec`, as on a large one.
 
-**What is left.** Each program may keep 9 MiB uncounted, and more in small views. If so many end at one moment that their node cannot send that in 8 s, their end calls raise, and nothing is saved.
+**What is left.** Each program may keep 9 MiB uncounted, and 96 MiB in small views. If so many end at one moment that their node cannot send that in 8 s, their end calls raise, and nothing is saved:
+eight were enough at 1 Gbit/s. That is CL43, shown by `test_ranks_that_end_transactions_of_tiny_views_together_commit`.
 
 **Tests.** `test_a_transaction_of_hundreds_of_small_views_commits`, `test_a_transaction_of_thousands_of_tiny_views_commits`.

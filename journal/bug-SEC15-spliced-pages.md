@@ -17,4 +17,4 @@ Sweeps of 120 MiB by such a user on a node of 256 MiB took 0.6 s, against 0.05 s
 **Tests.** `test_a_workspace_that_is_spliced_and_kept_does_not_stop_others`, `test_a_cache_that_is_spliced_and_kept_does_not_stop_others`,
 `a_user_who_was_busy_whenever_another_kept_pages_is_served_and_then_cleared`.
 
-[SEC36](bug-SEC36-blame-shifted.md) closed a way to shift the blame.
+The blame can still be [shifted](shifted-blame.md) (SEC36).

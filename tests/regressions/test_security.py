@@ -430,6 +430,66 @@ def test_a_user_is_not_refused_for_pages_that_another_keeps(start_pool, as_user)
     assert victim("done.set()\npool.open('a')[:].sum()") == str(8 * MIB)
 
 
+@contextlib.contextmanager
+def unaccounted(stand_ins, mib):
+    """Memory that the node is charged for, and that none of its programs is seen to hold."""
+    grow = f"kept = [time.sleep(0.02) or b'x' * 2**20 for _ in range({mib})]"
+    code = f"import time; {grow}; print(flush=True); input()"
+    python = ["env", "-u", "LD_PRELOAD", sys.executable, "-S", "-c", code]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    command = [COMMAND, "exec", "--node", "0", "--", *python]
+    with subprocess.Popen(command, env=stand_ins.env, **pipes) as process:
+        try:
+            assert process.stdout.readline()
+            time.sleep(1)
+            yield
+        finally:
+            process.kill()
+
+
+# The node is then always at work for the user, so no moment has to be met.
+LEAVE_UNREAD = """
+    unread = [Raw() for _ in range(30)]
+    for each in unread:
+        each.post(2, 1, ord("b"))
+    [each.socket.recv(1) for each in unread] and None
+"""
+
+
+def pool_with_a_long_answer(start_pool):
+    stand_ins = capped(start_pool(1))
+    stand_ins.connect().create("a", 8 * MIB, "u1", mode=0o644)[:] = 1
+    stand_ins.connect().create("b", 1, attrs={"text": "x" * 100_000})
+    return stand_ins
+
+
+def test_a_rise_is_blamed_on_the_user_who_leaves_answers_unread(start_pool, as_user):
+    stand_ins = pool_with_a_long_answer(start_pool)
+    hostile, victim = as_user(stand_ins), as_user(stand_ins, VICTIM)
+    assert [hostile(LEAVE_UNREAD), victim("None")] == ["None"] * 2
+    with unaccounted(stand_ins, 80):
+        assert victim("pool.open('a')[:].sum()") == str(8 * MIB)
+
+
+@pytest.mark.parametrize(
+    "when", ["before", pytest.param("after", marks=pytest.mark.open_bug("SEC36"))]
+)
+def test_a_small_rise_of_another_cause_does_not_shift_the_blame(start_pool, as_user, when):
+    """Both users are blamed for a large rise, and only the victim for a small one."""
+    stand_ins = pool_with_a_long_answer(start_pool)
+    hostile, victim = as_user(stand_ins), as_user(stand_ins, VICTIM)
+    assert victim(LEAVE_UNREAD) == "None"
+    with contextlib.ExitStack() as rises:
+        if when == "before":
+            rises.enter_context(unaccounted(stand_ins, 12))
+        assert hostile(LEAVE_UNREAD) == "None"
+        rises.enter_context(unaccounted(stand_ins, 70))
+        if when == "after":
+            hostile("unread.clear()\ntime.sleep(1)")
+            rises.enter_context(unaccounted(stand_ins, 12))
+        assert victim("pool.open('a')[:].sum()") == str(8 * MIB)
+
+
 def test_many_mappings_of_one_users_cache_do_not_stall_others(start_pool, as_user):
     """Freeing a block visits every mapping of it, on the thread of whoever needs the room."""
     stand_ins = start_pool(1)

@@ -2,6 +2,7 @@
 //!
 //! None is ever dropped, so the bound is kept by taking no new bytes. A user is stopped early enough
 //! that all they have in the outbox could follow, and the node would still take other users' bytes.
+//! One that goes to flash beyond its user's share still counts against that user, and no other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,42 +10,60 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
 
-type Held = Arc<Mutex<BTreeMap<Payer, u64>>>;
+#[derive(Default)]
+struct Held {
+    by_payer: BTreeMap<Payer, u64>,
+    in_memory_bytes: u64,
+}
 
 pub(crate) struct Stranded {
-    held: Held,
+    held: Arc<Mutex<Held>>,
     outbox_bytes: u64,
 }
 
 /// Counts one extent until it is dropped.
 pub(crate) struct StrandedCharge {
-    held: Held,
+    held: Arc<Mutex<Held>>,
     payer: Payer,
     bytes: u64,
+    in_memory_bytes: u64,
 }
 
 impl Stranded {
     pub fn new(outbox_bytes: u64) -> Self {
-        Self { held: Held::default(), outbox_bytes }
+        Self { held: Arc::default(), outbox_bytes }
     }
 
     pub fn charge(&self, payer: Payer, bytes: u64) -> StrandedCharge {
-        *self.held.lock().entry(payer).or_default() += bytes;
-        StrandedCharge { held: self.held.clone(), payer, bytes }
+        let mut held = self.held.lock();
+        *held.by_payer.entry(payer).or_default() += bytes;
+        held.in_memory_bytes += bytes;
+        StrandedCharge { held: self.held.clone(), payer, bytes, in_memory_bytes: bytes }
     }
 
     /// How many bytes have to go before `payer` may open another extent.
     pub fn excess_bytes(&self, payer: Payer) -> u64 {
-        let held = self.held.lock();
-        let (own, all) = (held.get(&payer).copied().unwrap_or(0), held.values().sum::<u64>());
-        own.saturating_sub(self.outbox_bytes / 4).max(all.saturating_sub(self.outbox_bytes / 3 * 4))
+        let own = self.held.lock().by_payer.get(&payer).copied().unwrap_or(0);
+        own.saturating_sub(self.outbox_bytes / 4).max(self.common_excess_bytes())
+    }
+
+    /// How many have to leave memory before anyone may.
+    pub fn common_excess_bytes(&self) -> u64 {
+        self.held.lock().in_memory_bytes.saturating_sub(self.outbox_bytes / 3 * 4)
+    }
+}
+
+impl StrandedCharge {
+    pub fn leave_memory(&mut self) {
+        self.held.lock().in_memory_bytes -= std::mem::take(&mut self.in_memory_bytes);
     }
 }
 
 impl Drop for StrandedCharge {
     fn drop(&mut self) {
-        let mut held = self.held.lock();
-        held.entry(self.payer).and_modify(|bytes| *bytes -= self.bytes);
-        held.retain(|_, bytes| *bytes > 0);
+        self.leave_memory();
+        let by_payer = &mut self.held.lock().by_payer;
+        by_payer.entry(self.payer).and_modify(|bytes| *bytes -= self.bytes);
+        by_payer.retain(|_, bytes| *bytes > 0);
     }
 }

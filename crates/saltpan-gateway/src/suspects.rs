@@ -25,6 +25,7 @@ pub(crate) struct Suspects {
     memory_bytes: u64,
     /// Follows the unaccounted memory up at once, and down with a margin, so that jitter blames nobody.
     level_bytes: u64,
+    is_limiting: bool,
     users: BTreeMap<u32, Suspect>,
 }
 
@@ -37,7 +38,7 @@ struct Suspect {
 
 impl Suspects {
     pub fn new(memory_bytes: u64) -> Self {
-        Self { memory_bytes, level_bytes: 0, users: BTreeMap::new() }
+        Self { memory_bytes, level_bytes: 0, is_limiting: false, users: BTreeMap::new() }
     }
 
     /// Takes in a measurement, and each user's exposure since the last.
@@ -51,6 +52,19 @@ impl Suspects {
             let last_bytes = std::mem::replace(&mut user.last_exposed_bytes, exposed_bytes);
             let added_bytes = rise.min(exposed_bytes + last_bytes);
             user.blamed_bytes = (user.blamed_bytes + added_bytes).saturating_sub(fall);
+        }
+        let is_limiting = bytes > self.memory_bytes / 4;
+        if !std::mem::replace(&mut self.is_limiting, is_limiting) && is_limiting {
+            self.level_leaders();
+        }
+    }
+
+    /// A busy user is also blamed for what the kernel keeps for the node, so a small lead that was
+    /// gained before anyone was limited says nothing.
+    fn level_leaders(&mut self) {
+        let most_bytes = self.users.values().map(|it| it.blamed_bytes).max().unwrap_or(0);
+        for user in self.users.values_mut().filter(|it| it.blamed_bytes >= most_bytes / 2) {
+            user.blamed_bytes = most_bytes;
         }
     }
 

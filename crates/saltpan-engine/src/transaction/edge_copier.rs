@@ -87,6 +87,10 @@ impl EdgeCopier {
                         (len, len),
                     ))
                     .await;
+                // Nobody would take these back if they were stranded.
+                if outgoing.failure().is_some() {
+                    return;
+                }
                 let taken = extent.append(rest);
                 extent.seal();
                 let Some(taken) = taken else { return };

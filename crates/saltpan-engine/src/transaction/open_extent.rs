@@ -60,7 +60,7 @@ enum Stage {
     /// No flash has taken it.
     Stranded {
         stored: Stored,
-        _charge: StrandedCharge,
+        charge: StrandedCharge,
     },
     Failed(Error),
 }
@@ -201,8 +201,8 @@ impl OpenExtent {
 
     fn strand(self: &Arc<Self>, stored: Stored, error: Error) {
         let node = &self.txn.node;
-        let _charge = node.stranded.charge(self.txn.payer, stored.bytes.len() as u64);
-        *self.stage.lock() = Stage::Stranded { stored, _charge };
+        let charge = node.stranded.charge(self.txn.payer, stored.bytes.len() as u64);
+        *self.stage.lock() = Stage::Stranded { stored, charge };
         self.txn.note_stranded(error);
         node.host.spawn(spill_when_there_is_room(Arc::downgrade(self)));
     }
@@ -259,10 +259,20 @@ impl OpenExtent {
     }
 
     /// A temporary goes straight to this node's flash, unknown to the directory.
-    async fn spill(&self, mut placed: Placed, bytes: Bytes, placed_by: TxnId) -> Result<Placed> {
+    async fn spill(&self, placed: Placed, bytes: Bytes, placed_by: TxnId) -> Result<Placed> {
+        self.spill_for(self.txn.payer, placed, bytes, placed_by).await
+    }
+
+    async fn spill_for(
+        &self,
+        payer: Payer,
+        mut placed: Placed,
+        bytes: Bytes,
+        placed_by: TxnId,
+    ) -> Result<Placed> {
         let node = &self.txn.node;
         let key = ShardKey { name: placed.extent.layout.shard_name(self.id, 0), placed_by };
-        let (payer, len) = (self.txn.payer, bytes.len() as u64);
+        let len = bytes.len() as u64;
         let full = || Error::NoSpace("this node's flash has no room for a temporary".into());
         let admitted = admit(node, (payer, ShardUse::Temporary), key, len);
         let admitted = admitted.map_err(|why| match (why, payer) {
@@ -384,8 +394,8 @@ async fn reserve(txn: &WriteState, bytes: u64) -> Reservation {
             if bytes < least_bytes {
                 (least_bytes, fell_at) = (bytes, Instant::now());
             } else if fell_at.elapsed() > WAIT_FOR_STRANDED {
-                let problem = "this node's flash is full, and so is its memory for writers that \
-                    cannot commit; free some flash, or resume or end such programs";
+                let problem = "this node's flash, or your share of it, is full, and so is its memory \
+                    for writers that cannot commit; free some flash, or resume or end such programs";
                 txn.fail(Error::NoSpace(problem.into()));
             }
             sleep(IDLE_AFTER).await;
@@ -394,19 +404,52 @@ async fn reserve(txn: &WriteState, bytes: u64) -> Reservation {
 }
 
 /// Its program may be stopped, and so take nothing back.
-async fn spill_when_there_is_room(extent: Weak<OpenExtent>) {
+async fn spill_when_there_is_room(weak: Weak<OpenExtent>) {
     loop {
         sleep(SPILL_AGAIN_AFTER).await;
-        let Some(extent) = extent.upgrade() else { return };
+        let Some(extent) = weak.upgrade() else { return };
         let stored = match &*extent.stage.lock() {
             Stage::Stranded { stored, .. } => stored.clone(),
             _ => return,
         };
-        let (nowhere, id) = (Placed::nowhere(extent.id, &stored), read_only_id(&extent.txn.node));
-        if let Ok(placed) = extent.spill(nowhere, stored.bytes, id).await {
-            *extent.stage.lock() = Stage::Placed(placed.clone(), Location::new(placed.extent));
-            return;
+        let (node, id) = (&extent.txn.node, read_only_id(&extent.txn.node));
+        // A user who is over their share must not keep the others from writing.
+        let is_in_the_way = node.stranded.common_excess_bytes() > 0;
+        let payer = if is_in_the_way { Payer::Operator } else { extent.txn.payer };
+        let nowhere = Placed::nowhere(extent.id, &stored);
+        let Ok(placed) = extent.spill_for(payer, nowhere, stored.bytes, id).await else { continue };
+        let shard = placed.extent.shards().next();
+        let stage = Stage::Placed(placed.clone(), Location::new(placed.extent));
+        let old = std::mem::replace(&mut *extent.stage.lock(), stage);
+        if let (true, Stage::Stranded { stored, mut charge }, Some((_, key))) =
+            (is_in_the_way, old, shard)
+        {
+            charge.leave_memory();
+            node.host.spawn(charge_when_there_is_room(
+                weak,
+                key,
+                stored.bytes.len() as u64,
+                charge,
+            ));
         }
+        return;
+    }
+}
+
+/// A spilled extent counts as stranded until its user's share of the flash has room for it.
+async fn charge_when_there_is_room(
+    extent: Weak<OpenExtent>,
+    key: ShardKey,
+    bytes: u64,
+    _charge: StrandedCharge,
+) {
+    while let Some(extent) = extent.upgrade() {
+        let (node, payer) = (&extent.txn.node, extent.txn.payer);
+        if let Ok(admitted) = admit(node, (payer, ShardUse::Temporary), key, bytes) {
+            return admitted.keep();
+        }
+        drop(extent);
+        sleep(SPILL_AGAIN_AFTER).await;
     }
 }
 

@@ -602,11 +602,41 @@ fn stranded_extents_are_bounded_and_never_dropped_and_stop_no_other_user() {
         let outbox_bytes = (32 << 20) / 10;
         let stranded = idle.iter().filter_map(|txn| txn.until_stranded().now_or_never()).count();
         assert!((outbox_bytes..outbox_bytes * 7 / 3).contains(&(stranded * EXTENT_BYTES)));
+        wait_s(60).await;
+        check_kept(&idle).await;
         pool.disks.iter().for_each(|disk| disk.set_full(false));
         commit(user(), 90 * EXTENT_BYTES..105 * EXTENT_BYTES).await;
-        for txn in &idle {
-            assert!(read(txn).await.unwrap() == contents(EXTENT_BYTES));
-        }
+        check_kept(&idle).await;
+    });
+}
+
+async fn check_kept(idle: &[Transaction]) {
+    for txn in idle {
+        assert!(read(txn).await.unwrap() == contents(EXTENT_BYTES));
+    }
+}
+
+/// Their node has flash, but they have all of it that they may.
+#[test]
+fn users_whose_shares_keep_their_extents_stranded_stop_nobody_else() {
+    World::run(0, async |world| {
+        let configure = |config| Config { compress: false, ..small(config) };
+        let (pool, nodes) = Pool::with_flash(world, 8, 64 << 20, configure).await;
+        let engine = &nodes[0].engine;
+        create(engine, 300 * EXTENT_BYTES).await;
+        pool.disks[1..].iter().for_each(|disk| disk.set_full(true));
+        let mut idle = strand_all(engine, 77, 1).await;
+        idle.extend(strand_all(engine, 78, 100).await);
+        idle.extend(strand_all(engine, 79, 200).await);
+        pool.disks.iter().for_each(|disk| disk.set_full(false));
+        wait_s(60).await;
+        write(engine, EXTENT_BYTES).await.commit(WITHIN).await.unwrap();
+        check_kept(&idle).await;
+        assert!(strand_all(engine, 77, 280).await.is_empty(), "a user could fill the flash");
+        drop(idle);
+        wait_s(5).await;
+        let txn = begin_as(User { uid: 77, ..user() }, engine, Intent::Write, 0..1).await.unwrap();
+        txn.write(0, &[(0, &[1])]).await.unwrap();
     });
 }
 

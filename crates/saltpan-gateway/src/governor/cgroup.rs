@@ -58,6 +58,12 @@ impl Cgroup {
         };
         Ok((total.saturating_sub(file_bytes), file_bytes))
     }
+
+    /// Likewise, but pages of files that have just come are not taken for others.
+    pub fn measure_afresh(&mut self, now: Duration) -> io::Result<(u64, u64)> {
+        self.file_bytes = None;
+        self.measure(now)
+    }
 }
 
 /// Whether a process is in the cgroup at `dir`, or below it.
