@@ -56,7 +56,7 @@ class Errors(Claims):
 
     def has_cause(self, op):
         """Whether what other clients did explains an error, without any fault."""
-        role, text = op["role"], op["error"]
+        role, text = op["role"], op.get("error", "")
         causes = {
             OUTGROWN: True,  # Judged by itself.
             BROKEN: self.was_meddled_with(op) or self.unit(op).get("result") == "Abort",

@@ -30,7 +30,7 @@ class Intruders(Trials):
         self.write = write_dataset
         first = lambda pool: write_dataset(steps(0, 1), f"warden0/{next(self.calls)}", pool=pool)
         self.persist("make", first)  # Its imports may be out of the other users' reach.
-        self.rounds(self.interfere, self.operate, self.purge, self.inherit, self.plant)
+        self.rounds(self.interfere, self.operate, self.purge, self.inherit, self.plant, self.decoy)
 
     def deny(self, op, promise, what, action):
         end = self.answer(action, self.sp.PermissionDenied)
@@ -106,6 +106,23 @@ class Intruders(Trials):
         arrays = map(self.pool(node).open, self.pool(node).list(name))
         seen = [each.name for each in arrays if each.mode & 0o004 and each[:].any()]
         self.claim(op, [58, 78], "private values are in an array that is open to all", seen, [])
+
+    def decoy(self, op, node, name):
+        """A stranger's array looks like a dead import's lock, while a write is under way."""
+
+        def meanwhile(values):
+            with self.acting_as(STRANGER, node) as pool:
+                make = lambda: pool.create(".staging", 1, "u1", mode=0o666)
+                self.answer(make, self.sp.AlreadyExists, self.sp.PermissionDenied, ValueError)
+            self.write(steps(0, 1), f"{name}/short", pool=self.pool(node))
+            self.answer(lambda: self.pool(node).delete(".staging"), self.sp.NotFound)
+            return values
+
+        long = steps(0, 1)[["a"]].chunk()
+        long["a"].data = long["a"].data.map_blocks(meanwhile, meta=np.empty((0, 0), "i4"))
+        write = lambda: self.write(long, f"{name}/long", pool=self.pool(node))
+        end = self.answer(write, self.sp.NotFound)
+        self.claim(op, [49], "a live write was deleted", end, "ok", needs=[node])
 
     def intruder(self):
         """Sends garbage, listens to the network, and reads the metrics."""
