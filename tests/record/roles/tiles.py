@@ -144,18 +144,17 @@ class Tiles(Client):
         """Splits tiles a few at a time, while threads read just those, cold, in a snapshot."""
         name, first = "rake", 0
 
-        def read(node, fixed, done):
+        def read(node, fixed, since, done):
             while not done.is_set() and self.running(0.005):
                 box = [[63, 64, 1], [max(0, first - 80), first + 20, 1]]
-                self.transact(
-                    node, lambda: [(Handle(fixed[name], name), "read", box)], snapshot=True
-                )
+                plan = lambda: [(Handle(fixed[name], name), "read", box)]
+                self.transact(node, plan, snapshot=True, since=since)
 
         while self.running(0.1):
             node, fixed, done = self.any_node(), None, threading.Event()
             teeth = [[[0, 64, 1], [n, n + 1, 1]] for n in range(0, 10_000, 2)]
             self.transact(node, lambda: [(self.open(node, name), "write", box) for box in teeth])
-            with self.call("pin", node := self.outsider()):
+            with self.call("pin", node := self.outsider()) as (pin, _):
                 fixed = self.pool(node).snapshot(name)
             with ThreadPoolExecutor(3) as threads:
                 for first in range(0, 1200 if fixed else 0, 20):
@@ -165,7 +164,7 @@ class Tiles(Client):
                     )
                     if first == 0:
                         self.one(node, name, "read", [[0, 1, 1]] * 2)
-                        [threads.submit(read, node, fixed, done) for _ in range(3)]
+                        [threads.submit(read, node, fixed, pin["t0"], done) for _ in range(3)]
                     if not self.running(0.3):
                         break
                 done.set()
