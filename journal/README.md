@@ -174,6 +174,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL37](bug-CL37-sends-without-a-copy.md) | A send with `MSG_ZEROCOPY` sent other bytes than the view's |
 | [CL38](bug-CL38-narrowed-appends.md) | C and Fortran ignored the index of an append |
 | [CL39](bug-CL39-counts-past-the-end.md) | A read whose count ran past the end of a view left its tail unfilled |
+| [CL40](bug-CL40-old-values-again.md) | A message that had a buffer's old values was not stored |
+| [CL41](bug-CL41-shared-descriptors.md) | Readers that shared a descriptor got pieces of each other's records |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -248,6 +250,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS46](bug-DS46-colleagues-c-array.md) | An array from a colleague's C, Fortran or Rust program was left out of a shared dataset |
 | [DS48](bug-DS48-labels-change-before-the-commit.md) | Values landed at labels that another write had changed |
 | [DS49](bug-DS49-two-first-writers.md) | Of two writers that began a dataset, one got `AlreadyExists` |
+| [DS50](bug-DS50-tree-relabels-groups.md) | A tree relabelled the groups that it left out |
+| [DS51](bug-DS51-inherited-labels.md) | A write to a group ignored the labels that it inherits |
+| [DS52](bug-DS52-tile-relabels-its-neighbours.md) | A tile relabelled the tiles beside it |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -304,7 +309,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC27](bug-SEC27-a-dtype-that-lies.md) | A dtype that lied made C and Fortran overrun a view |
 | [SEC28](bug-SEC28-discarded-bytes.md) | `MSG_TRUNC` put old bytes into a view |
 | [SEC35](bug-SEC35-the-port-of-the-metrics.md) | A user who took the port of the metrics kept a node from starting |
-| [SEC36](bug-SEC36-blame-shifted.md) | A user who kept pages got a busy one refused in their place |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
@@ -338,4 +342,5 @@ The designs and checks that several of them share:
 - [One change to a dataset is one commit](one-commit.md)
 - [A second reading of the change that followed `817c83f`](reading-the-speed-work.md)
 - [Loose ends of security: suspicions, the libraries, and two promises](security-loose-ends.md)
+- [SEC36: a user who keeps pages can get a busy one refused in their place](shifted-blame.md)
 - [Who came first under a name does not say whose the dataset is](who-came-first.md)
