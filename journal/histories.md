@@ -127,10 +127,8 @@ non-voter that answers and had the news. In a pool of six that is one. This is a
 | A clone of a non-voter vouches for old disks | Only while its original is silent, and then it is one more old disk, as above. With the original started up to 2.5 s later, 24 of 24 simulated pools waited. |
 | Under load the lead is handed round until nothing commits | No. With slow flash under whoever leads, bad links and up to two frozen nodes, it moved about every 4 s, and the longest stall in 20 runs was 3.4 s. |
 | A snapshot never gets through a slow link | True below 2 Mbit/s: [CON17](bug-CON17-snapshot-over-a-slow-link.md). On real sockets it took no longer than its bytes at 10 Mbit/s, and got through beside writes at 20. |
-| Heartbeats, which name every pin, swamp the leader | True, for a user who means it: CON18, which is open. Five nodes with 270,000 idle ranges each stalled commits for 0.6 s at 250 Mbit/s, and for 9 s at 80. That is like 60 such nodes at 1 Gbit/s. |
+| Heartbeats, which name every pin, swamp the leader | True, for a user who means it: [CON18](bug-CON18-heartbeats-name-every-pin.md). Five nodes with 270,000 idle ranges each stalled commits for 0.6 s at 250 Mbit/s, and for 9 s at 80. That is like 60 such nodes at 1 Gbit/s. |
 | Real sockets fail otherwise than simulated ones | The [history checker](history-checker.md) cuts, delays and drops their packets. |
-
-CON18 needs heartbeats that name only the pins that have changed, and a bound on those that the leader keeps. Holding back the horizon instead would let one user keep everyone's old versions without paying.
 
 ## Costs
 

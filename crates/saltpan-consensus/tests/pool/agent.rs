@@ -76,7 +76,7 @@ impl Agent {
                 incarnation,
                 sequence,
                 horizon,
-                pins: Vec::new(),
+                pins: Default::default(),
                 open_writers: 0,
                 coding: saltpan_proto::directory::Coding {
                     most_data_shards: 1,

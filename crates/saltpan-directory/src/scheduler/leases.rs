@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Coding, FlashNeed, Heartbeat, Maintenance, Pin};
+use saltpan_proto::directory::{Coding, FlashNeed, Heartbeat, Maintenance, Pin, PinReport};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 
@@ -32,6 +32,8 @@ struct NodeReport {
     heard: Duration,
     probed: Option<Probed>,
     report: Option<Heartbeat>,
+    /// All that the node had at that report.
+    pins: BTreeSet<(Pin, u32)>,
     /// Each with the version that freed it.
     garbage: VecDeque<(Version, Garbage)>,
 }
@@ -64,15 +66,27 @@ impl Leases {
         }
     }
 
-    /// Returns whether the heartbeat is the latest from its node.
-    pub fn renew(&mut self, now: Duration, heartbeat: Heartbeat) -> bool {
+    /// Returns whether the heartbeat is now its node's report. It must be the latest, and if it
+    /// names only changes, the leader must have the pins that they start from.
+    pub fn renew(&mut self, now: Duration, mut heartbeat: Heartbeat) -> bool {
         let Some(lease) = self.leases.get_mut(&heartbeat.node) else { return false };
-        let is_latest =
-            lease.report.as_ref().is_none_or(|last| heartbeat.sequence >= last.sequence);
-        if is_latest {
-            (lease.heard, lease.probed, lease.report) = (now, None, Some(heartbeat));
+        let last = lease.report.as_ref().map(|last| last.sequence);
+        if last > Some(heartbeat.sequence) {
+            return false;
         }
-        is_latest
+        (lease.heard, lease.probed) = (now, None);
+        let PinReport { since, held, dropped } = std::mem::take(&mut heartbeat.pins);
+        if since > last {
+            return false;
+        }
+        if since.is_none() {
+            lease.pins = held.into_iter().collect();
+        } else {
+            dropped.iter().for_each(|pin| _ = lease.pins.remove(pin));
+            lease.pins.extend(held);
+        }
+        lease.report = Some(heartbeat);
+        true
     }
 
     pub fn silent(&self, now: Duration) -> impl Iterator<Item = NodeId> {
@@ -142,7 +156,7 @@ impl Leases {
         self.leases.len()
     }
 
-    /// The last heartbeat of a node that has a lease.
+    /// The last heartbeat of a node that has a lease, without its pins.
     pub fn report(&self, node: NodeId) -> Option<&Heartbeat> {
         self.leases.get(&node)?.report.as_ref()
     }
@@ -154,8 +168,12 @@ impl Leases {
 
     /// Every pin that has been reported, with its node and process.
     pub fn pins(&self) -> impl Iterator<Item = (NodeId, Pin, u32)> {
-        let reports = self.leases.values().filter_map(|lease| lease.report.as_ref());
-        reports.flat_map(|report| report.pins.iter().map(|&(pin, pid)| (report.node, pin, pid)))
+        let leases = self.leases.iter();
+        leases.flat_map(|(&node, lease)| lease.pins.iter().map(move |&(pin, pid)| (node, pin, pid)))
+    }
+
+    pub fn count_pins(&self) -> usize {
+        self.leases.values().map(|lease| lease.pins.len()).sum()
     }
 
     /// The horizon, and the pins that matter before it. Nothing until every node with a lease has reported.

@@ -116,6 +116,7 @@ impl Scheduler {
             // A later incarnation began in an entry that this leader has yet to apply.
             alive: leased || incarnation.0 > version.0,
             version,
+            knows_pins: false,
             hurry: false,
             membership: (membership.changed > heartbeat.membership)
                 .then(|| directory.nodes.changes_since(known)),
@@ -133,12 +134,14 @@ impl Scheduler {
             reply.stalled_disks = self.slow_disks.stalled(clock);
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
-            if self.leases.renew(clock, heartbeat) {
+            reply.knows_pins = self.leases.renew(clock, heartbeat);
+            if reply.knows_pins {
                 reply.garbage = self.leases.take_garbage(node, recorded);
                 reply.tasks =
                     self.dispatcher.hand_out(clock, directory, &self.leases, node, tasks_wanted);
             }
             reply.hurry = self.awaits_reports
+                || !reply.knows_pins
                 || self.leases.has_garbage(node)
                 || self.dispatcher.has_work_for(node);
         }
@@ -235,7 +238,7 @@ impl Scheduler {
             return None;
         }
         // However many versions and pins there are, looking takes a small share of the time.
-        let looked_at = self.leases.pins().count() + directory.arrays.count_with_old_versions();
+        let looked_at = self.leases.count_pins() + directory.arrays.count_with_old_versions();
         let pause = (PAUSE_PER_LOOK * looked_at.min(u32::MAX as usize) as u32).min(MAX_PAUSE);
         self.next_collect = clock + pause.max(LOOK_FOR_GARBAGE_EVERY);
         let (horizon, pins) = self.leases.needed_versions(directory)?;

@@ -62,7 +62,10 @@ impl Leader {
             incarnation: self.pool.incarnation(node),
             sequence: self.beats,
             horizon: self.pool.version(),
-            pins: pins.map(|&(_, pin)| (pin, 42)).collect(),
+            pins: PinReport {
+                held: pins.map(|&(_, pin)| (pin, 42)).collect(),
+                ..PinReport::default()
+            },
             open_writers: self.open_writers,
             membership: self.pool.directory.membership().changed,
             has_lapsed_writers: self.has_lapsed_writers,

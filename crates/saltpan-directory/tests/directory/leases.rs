@@ -95,6 +95,37 @@ fn hazard_3_a_new_leader_collects_only_once_every_node_with_a_lease_has_reported
 }
 
 #[test]
+fn changes_to_pins_count_only_if_the_leader_has_what_they_start_from() {
+    let mut pool = Pool::new(4);
+    let array = pool.create(spec("a", &[100]));
+    let [first, second, _] = [(); 3].map(|()| {
+        pool.write(array, 0..100);
+        (Pin { array, version: pool.version(), uid: 1 }, 42)
+    });
+    let mut leader = Leader::new(pool);
+    leader.silent.insert(3);
+    let mut send = |sequence, since, held: &[_], dropped: &[_]| {
+        let pins = PinReport { since, held: held.to_vec(), dropped: dropped.to_vec() };
+        let heartbeat = Heartbeat { sequence, pins, ..leader.heartbeat(3) };
+        let knows_pins = leader.send(heartbeat).knows_pins;
+        leader.run_ms(1900);
+        assert_eq!(leader.pool.state(3), NodeState::Up);
+        let is_kept = |(pin, _): (Pin, u32)| leader.pool.map(array, pin.version, 0..100).is_ok();
+        (knows_pins, [first, second].map(is_kept))
+    };
+    // A new leader renews the lease, and collects nothing.
+    for sequence in 5..8 {
+        assert_eq!(send(sequence, Some(4), &[], &[]), (false, [true, true]));
+    }
+    assert_eq!(send(8, None, &[first, second], &[]), (true, [true, true]));
+    assert_eq!(send(11, Some(10), &[], &[first]), (false, [true, true]));
+    assert_eq!(send(12, Some(8), &[], &[]), (true, [true, true]));
+    assert_eq!(send(9, Some(8), &[], &[first]), (false, [true, true]));
+    assert_eq!(send(13, Some(8), &[], &[second]), (true, [true, false]));
+    assert_eq!(send(14, None, &[], &[]), (true, [false, false]));
+}
+
+#[test]
 fn the_pins_of_a_node_whose_process_is_gone_end_with_its_lease() {
     let mut pool = Pool::new(4);
     let array = pool.create(spec("a", &[100]));

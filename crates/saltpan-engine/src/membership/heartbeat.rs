@@ -10,6 +10,7 @@ use saltpan_proto::{Incarnation, Result};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
+use super::pin_reports::PinReports;
 use crate::calls::{Backoff, unpack};
 use crate::maintenance::{self, TaskRunner};
 use crate::node::Node;
@@ -89,6 +90,7 @@ async fn enter_service(node: &Arc<Node>, incarnation: Incarnation) {
 async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
     let tasks = TaskRunner::new(node.clone());
     let mut backoff = Backoff::new();
+    let mut pin_reports = PinReports::default();
     for sequence in 1.. {
         let report = node.pins.number_report();
         let (horizon, pins) = node.pins.report();
@@ -99,7 +101,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             incarnation,
             sequence,
             horizon,
-            pins,
+            pins: pin_reports.next(sequence, pins),
             open_writers: node.lease.open_writers.load(Ordering::Relaxed),
             has_lapsed_writers: node.lease.has_writers_before(incarnation),
             flash_need: node.lease.flash_need(node.host.now()),
@@ -120,7 +122,10 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             return;
         }
         node.pins.observe(reply.version);
-        node.pins.note_answered(report);
+        pin_reports.handle_answer(sequence, reply.knows_pins);
+        if reply.knows_pins {
+            node.pins.note_answered(report);
+        }
         if let Some(membership) = reply.membership {
             node.roster.update(membership);
         }

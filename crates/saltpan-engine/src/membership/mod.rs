@@ -6,6 +6,7 @@ pub(crate) mod ids;
 mod job;
 pub(crate) mod lease;
 pub(crate) mod open_writes;
+mod pin_reports;
 pub(crate) mod pins;
 pub(crate) mod roster;
 mod slow_disks;

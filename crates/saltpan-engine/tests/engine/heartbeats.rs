@@ -10,10 +10,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::pool::{Pool, operator, user};
 
-/// Every heartbeat names every pin, and the leader's link carries those of all nodes. This is one
+/// The leader's link carries the heartbeats of all nodes. This is one
 /// node's part of that link, and of a user's idle views, each at a twentieth of its real size.
 #[test]
-#[should_panic(expected = "bug CON18")] // Known issue CON18.
 fn idle_views_hold_up_no_call_to_the_directory() {
     World::run(0, async |world| {
         let (pool, nodes) = Pool::found(world, 6, |config| config).await;

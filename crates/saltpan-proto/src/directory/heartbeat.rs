@@ -22,6 +22,18 @@ pub struct Pin {
     pub uid: u32,
 }
 
+/// What a node is reading, each pin with the process id of one reader.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinReport {
+    /// Without this, `held` is every pin. With it, a pin that is not named has been the same in
+    /// every heartbeat from this sequence number on.
+    pub since: Option<u64>,
+    /// Pins that the node has.
+    pub held: Vec<(Pin, u32)>,
+    /// Pins that it no longer has.
+    pub dropped: Vec<(Pin, u32)>,
+}
+
 /// How widely a node cuts extents, where there are holders enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coding {
@@ -59,8 +71,8 @@ pub struct Heartbeat {
     pub sequence: u64,
     /// The node will never read a version older than this, except through `pins`.
     pub horizon: Version,
-    /// What it is reading, each with the process id of one reader.
-    pub pins: Vec<(Pin, u32)>,
+    /// What it is reading.
+    pub pins: PinReport,
     /// How many transactions that can commit are open on it. A drain waits for them.
     pub open_writers: u32,
     /// Whether a write transaction of an earlier incarnation is still open on it.
@@ -91,6 +103,8 @@ pub struct HeartbeatReply {
     pub alive: bool,
     /// A version that is committed.
     pub version: Version,
+    /// The leader now knows all the pins of this heartbeat. If not, the next must name them all.
+    pub knows_pins: bool,
     /// Garbage or tasks are waiting on reports, so send the next one soon.
     pub hurry: bool,
     /// The membership, if it is newer than the node's. To a node that has a lease, the leader sends
