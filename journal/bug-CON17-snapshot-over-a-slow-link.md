@@ -7,5 +7,6 @@
 **Fix** (`replica/snapshots.rs`). Each has a minute, and the receiver keeps what it has for as long. The network fails a call to a silent node after 2 s in any case.
 
 **Cost.** A voter keeps the parts of a snapshot whose sender has died for a minute instead of 10 s, or until the next one begins.
+The leader makes no new snapshot while it sends one, so a voter that needs a newer one waits for the slow transfer to end.
 
 **Test.** `a_voter_gets_a_snapshot_over_a_slow_link`.

@@ -13,3 +13,4 @@ A stopped pool still keeps the addresses of up to two voters that may be a copy'
 **Cost.** If a pool stops, and needs a voter that has just moved, it starts again up to 3 s later.
 
 **Tests.** `a_node_that_a_copy_has_called_does_not_join_it_later`; for ordinary moves, `two_nodes_may_move_at_each_restart`.
+If two voters move and a third is away, that test gives the nodes new `seeds`. Without them the same 5 of 60 runs wait before this fix and after it: that is [REC8's cost](bug-REC8-a-node-joins-a-copy.md).

@@ -3,7 +3,7 @@
 //! If most voters have moved, they may be a copy of the pool that lacks this node. Nothing that they
 //! say tells the two apart, so the node's `seeds` decide. A node that has moved itself hears everyone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use saltpan_proto::NodeId;
@@ -36,6 +36,8 @@ pub(crate) struct Contacts {
     moved_seed: Option<Standing>,
     /// The unknown addresses from which it has lately been called, each with its first and last call.
     strangers: BTreeMap<String, (Instant, Instant)>,
+    /// Addresses that it had kept, and has [forgotten](forget_moves). Calls may be under way there.
+    forgotten: BTreeSet<String>,
 }
 
 impl Contacts {
@@ -90,6 +92,36 @@ fn may_need(histories: &Histories, view: &PoolView, own: NodeId, caller: NodeId)
         && has_own_pool(histories, view, own, lease_end)
 }
 
+/// Whether it has lately heard, at their addresses on record, voters that meet every quorum.
+fn have_most_stayed(contacts: &Contacts, view: &PoolView, own: NodeId) -> bool {
+    let moved = view.moved_voters();
+    let is_heard = |node| is_recent(contacts.heard_at.get(&node).copied());
+    view.voter_set
+        .meets_every_quorum(|node| node == own || (is_heard(node) && !moved.contains_key(&node)))
+}
+
+/// Goes back to the addresses on record, if `caller` makes a quorum with the voters that were taken
+/// for moved. They may all be a copy that has started in steps.
+fn forget_moves(contacts: &mut Contacts, view: &mut PoolView, caller: NodeId) {
+    let moved = view.moved_voters();
+    if moved.keys().all(|&node| node == caller)
+        || !view.voter_set.is_quorum(|node| node == caller || moved.contains_key(&node))
+    {
+        return;
+    }
+    let PoolView { addresses, membership, voter_set, .. } = view;
+    for (node, address) in std::mem::take(addresses) {
+        let member = membership.members.get(&node).map(|member| &member.address);
+        let on_record = member.or(voter_set.addresses.get(&node));
+        addresses.extend(on_record.map(|it| (node, it.clone())));
+        if on_record != Some(&address) {
+            contacts.heard_at.remove(&node);
+            contacts.strangers.remove(&address);
+            contacts.forgotten.insert(address);
+        }
+    }
+}
+
 impl Shared {
     /// Takes in the answer to a call that this node made to the address `to`.
     pub fn note_answer(&self, to: &str, other: &Standing) {
@@ -101,20 +133,25 @@ impl Shared {
         }
     }
 
-    /// Whether the answer from `to` must be dropped. A node without a vote learns of a restart only
-    /// at an address on record, or from a seed. A voter is safe: it leads clones to their originals.
+    /// Whether the answer from `to` must be dropped. A node learns of a restart only at an address
+    /// on record, or from a seed. A voter is safe while it hears most voters where they were: it
+    /// leads clones to their originals.
     pub fn doubts_answer(&self, to: &str, other: &Standing) -> bool {
         let (view, own) = (self.view.lock(), &self.config);
-        may_be_copy(&view, other)
-            && !view.voter_set.votes(own.node)
+        let contacts = &self.histories.lock().contacts;
+        let is_forgotten = contacts.forgotten.contains(&other.address)
+            && view.addresses.get(&other.node) != Some(&other.address);
+        let is_safe =
+            || view.voter_set.votes(own.node) && have_most_stayed(contacts, &view, own.node);
+        (is_forgotten || (may_be_copy(&view, other) && !is_safe()))
             && is_on_record(&view, own.node, &own.address)
             && !own.seeds.iter().any(|seed| seed == to)
-            && !self.histories.lock().contacts.has_moved_seed(&view)
+            && !contacts.has_moved_seed(&view)
     }
 
     /// A call may come from a copy that has yet to log its branch.
     pub fn trust_in(&self, other: &Standing, call: &Call) -> Trust {
-        let (view, own) = (self.view.lock(), &self.config);
+        let (mut view, own) = (self.view.lock(), &self.config);
         let is_known = is_on_record(&view, other.node, &other.address)
             || view.addresses.get(&other.node) == Some(&other.address)
             || own.seeds.contains(&other.address);
@@ -125,6 +162,7 @@ impl Shared {
         if histories.contacts.has_moved_seed(&view) {
             return Trust::Full;
         }
+        forget_moves(&mut histories.contacts, &mut view, other.node);
         // A copy may start the moment that this node's pool stops, so that must show itself afresh.
         // A relay teaches no address, and is how a clone looks for its original.
         let since = (!matches!(call, Call::Relay { .. }))

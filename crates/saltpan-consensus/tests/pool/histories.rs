@@ -520,6 +520,41 @@ fn a_voter_of_a_stopped_pool_does_not_join_a_copy_that_reaches_only_it() {
     for_seeds(0..2, async |world| assert!(!joins_a_copy_beside_a_stopped_pool(world, true).await));
 }
 
+/// The voter takes two of the copy's voters for moved. The others start once its own have stopped,
+/// at once or later, and it may be cut off meanwhile.
+#[test]
+fn a_voter_does_not_join_a_copy_that_starts_in_two_steps() {
+    for (pause_s, is_cut_off) in [(0, false), (5, false), (0, true)] {
+        for_seeds(5..6, async |world| {
+            let mut pool = Pool::up(world, 7).await;
+            let running = pool.choose(3, pool.voters());
+            let (node, others) = (running[0], running[1..].to_vec());
+            pool.cut_power(&pool.all());
+            let mut copy = pool.copy();
+            pool.ledger = copy.ledger.clone();
+            for original in pool.all_but(&[node]) {
+                copy.addresses.iter().for_each(|other| pool.network.cut(&address(original), other));
+            }
+            pool.start_all(running.clone()).await;
+            sleep(seconds(2)).await;
+            copy.start_all(pool.all_but(&running)).await;
+            sleep(seconds(5)).await;
+            pool.cut_power(&others);
+            sleep(seconds(pause_s)).await;
+            if is_cut_off {
+                copy.addresses.iter().for_each(|other| pool.network.cut(&address(node), other));
+            }
+            copy.start_all(others).await;
+            if is_cut_off {
+                copy.await_that(seconds(30), "the copy runs", || copy.voters().len() == 5).await;
+                pool.network.heal();
+            }
+            sleep(seconds(12)).await;
+            assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
+        });
+    }
+}
+
 #[test]
 fn a_clone_finds_its_original_in_a_pool_that_has_stopped() {
     for_seeds(0..4, async |world| {

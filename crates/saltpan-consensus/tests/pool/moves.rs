@@ -1,5 +1,6 @@
 //! Pools whose machines get new addresses while they are stopped.
 
+use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
 use crate::harness::{Pool, for_seeds, seconds};
@@ -84,7 +85,7 @@ fn a_pool_that_waits_for_two_lost_nodes_names_the_remedy_that_loses_nothing() {
 /// No seed tells of the moves, and a node that was away learns of the restart from those that stayed.
 #[test]
 fn two_nodes_may_move_at_each_restart() {
-    for_seeds(0..3, async |world| {
+    let test = async |world: World| {
         let size = [5, 6, 9][world.rng().index(3)];
         let mut pool = Pool::up(world, size).await;
         pool.seeds = 1;
@@ -94,15 +95,23 @@ fn two_nodes_may_move_at_each_restart() {
             stopping.extend(pool.choose(pool.rng.index(size), pool.all_but(&moving)));
             pool.cut_power(&stopping);
             move_all(&mut pool, &moving);
-            let mut away = pool.choose(usize::from(size == 9), stopping.clone());
-            // If two voters move and a third is away, the rest could be a copy's, and rightly wait.
-            let both_vote = moving.iter().all(|node| voters.contains(node));
-            away.retain(|node| !(both_vote && voters.contains(node) && !moving.contains(node)));
+            let away = pool.choose(usize::from(size == 9), stopping.clone());
             stopping.retain(|node| !away.contains(node));
             pool.start_all(stopping).await;
+            // If two voters move and a third is away, they could be a copy's, so the others wait to be told.
+            // The movers need new seeds too, if the one that is away was theirs.
+            if voters.iter().filter(|it| moving.contains(it) || away.contains(it)).count() == 3 {
+                sleep(seconds(5)).await;
+                pool.seeds = size;
+                pool.start_all(pool.running()).await;
+                pool.seeds = 1;
+            }
             pool.await_health(seconds(20)).await;
             pool.start_all(away).await;
             pool.await_health(seconds(20)).await;
         }
-    });
+    };
+    for_seeds(0..3, test);
+    // Two voters move, and a third is away.
+    for_seeds(24..25, test);
 }
