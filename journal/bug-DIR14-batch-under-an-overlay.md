@@ -13,5 +13,5 @@ Writes that go on cutting such an array can still use up their owner's share of 
 
 **Cost.** The same entries now have other results, so the format is 6. Format 5's entries keep their tag and are replayed by the old rules, and an older release refuses the directory after the first start.
 
-**Tests.** In `directory/tests/directory/overlays.rs`: `an_overlay_that_cannot_be_merged_stops_no_batch`, `an_overlay_that_cannot_be_merged_stops_no_crossing_write_and_no_partial_truncation`, `no_merge_shows_a_batch_that_is_half_published` and
-`batches_under_an_overlay_that_cannot_be_merged_match_a_plain_vector`. Also `test_a_batch_commits_under_an_overlay_that_cannot_be_merged`, and `test_a_pool_that_was_killed_at_work_comes_through_and_works_on` for format 5.
+**Tests.** In `directory/tests/directory/overlays.rs`: `an_overlay_that_cannot_be_merged_stops_no_batch`, `an_overlay_that_cannot_be_merged_stops_no_crossing_write_and_no_partial_truncation`, `no_merge_shows_a_batch_that_is_half_published`,
+`batches_under_an_overlay_that_cannot_be_merged_match_a_plain_vector` and `all_that_may_happen_under_an_overlay_that_cannot_be_merged_matches_a_plain_vector`. Also `test_a_batch_commits_under_an_overlay_that_cannot_be_merged`, and `test_a_pool_that_was_killed_at_work_comes_through_and_works_on` for format 5.

@@ -464,3 +464,191 @@ fn a_snapshot_of_format_4_ends_before_the_merge_waiters() {
     let old = codec::decode(encoded.strip_suffix(&[0]).expect("there are none"));
     assert!(old == Ok(pool.directory));
 }
+
+/// An open batch, which writes five days of its own.
+struct OpenBatch {
+    txn: TxnId,
+    staged: BTreeMap<u64, Option<(SeriesId, u64)>>,
+    is_ending: bool,
+}
+
+/// Where each byte of a stuck array was first written, whatever compaction has done since.
+struct Origins {
+    pool: Pool,
+    array: ArrayId,
+    now: Places,
+    moved: BTreeMap<SeriesId, Places>,
+    batches: [Option<OpenBatch>; 2],
+}
+
+impl Origins {
+    fn of(&self, places: Places) -> Places {
+        let origin = |(id, offset): (SeriesId, u64)| match self.moved.get(&id) {
+            Some(origins) => origins[offset as usize],
+            None => (id != SeriesId::ZEROS).then_some((id, offset)),
+        };
+        places.into_iter().map(|place| place.and_then(origin)).collect()
+    }
+
+    fn at(&self, version: Version) -> Places {
+        let places = read(&self.pool, self.array, version, 0..SMALL_BYTES).expect("it is kept");
+        let ids = BTreeSet::from_iter(places.iter().flatten().map(|it| it.0));
+        ids.into_iter()
+            .filter(|&id| id != SeriesId::ZEROS)
+            .for_each(|id| drop(self.pool.series(id)));
+        self.of(places)
+    }
+
+    /// Writes a box as a part of one of the batches, or else by itself.
+    fn write(&mut self, slot: usize, index: &Index, is_hole: bool) {
+        let (selection, array) =
+            (index.resolve(&[200, 16, 16], 1).expect("it is valid").0, self.array);
+        let range = [Declared { array, intent: Intent::Write(index.clone()) }];
+        let txn = match self.batches.get_mut(slot) {
+            Some(Some(OpenBatch { is_ending: true, .. })) => return,
+            Some(batch) => {
+                let open = || OpenBatch {
+                    txn: self.pool.open_batch(0),
+                    staged: BTreeMap::new(),
+                    is_ending: false,
+                };
+                let batch = batch.get_or_insert_with(open).txn;
+                self.check_update(slot, index, &selection);
+                let (txn, owner) =
+                    (self.pool.txn(1), LockOwner { pid: 9, thread: self.pool.version().0 });
+                let (user, ranges, batch) = (user(1), range.into(), Some(batch));
+                self.pool
+                    .log(Command::Lock(LockRequest {
+                        txn,
+                        user,
+                        owner,
+                        ranges,
+                        batch,
+                        may_wait: false,
+                    }))
+                    .expect("it is valid");
+                txn
+            }
+            None => self.pool.lock(0, &range),
+        };
+        let commit = self.pool.tile_record(txn, array, index, 0..selection.len(), is_hole);
+        let (id, batch) =
+            (commit.series[0].id, self.batches.get_mut(slot).and_then(Option::as_mut));
+        let command = match &batch {
+            Some(batch) => stage_command(batch.txn, commit),
+            None => Command::Commit(commit),
+        };
+        let answer =
+            (0..4).map(|_| self.pool.log(command.clone())).find(|it| *it != Ok(Applied::Busy));
+        if matches!(answer, Some(Ok(Applied::Committed(_)))) {
+            let places = selection.runs().flatten().zip(0..);
+            let written = places.map(|(at, offset)| (at, (!is_hole).then_some((id, offset))));
+            match batch {
+                Some(batch) => batch.staged.extend(written),
+                None => written.for_each(|(at, place)| self.now[at as usize] = place),
+            }
+        }
+        self.pool.close(txn);
+    }
+
+    fn check_update(&self, slot: usize, index: &Index, selection: &Selection) {
+        let batch = self.batches[slot].as_ref().expect("it is open");
+        let places = Vec::from_iter(selection.runs().flatten());
+        let expected = |at: &u64| *batch.staged.get(at).unwrap_or(&self.now[*at as usize]);
+        match seen_by_part(&self.pool, batch.txn, self.array, index) {
+            Ok(seen) => assert!(self.of(seen) == Vec::from_iter(places.iter().map(expected))),
+            Err(error) => assert!(matches!(error, Error::NoSpace(_)), "{error}"),
+        }
+    }
+
+    /// Takes in the batches that have become visible, each of which must show whole or not at all.
+    fn check(&mut self) {
+        let seen = self.at(self.pool.version());
+        for slot in &mut self.batches {
+            let shows = |it: &mut OpenBatch| {
+                it.is_ending && it.staged.iter().all(|(&at, place)| seen[at as usize] == *place)
+            };
+            let shown = slot.as_mut().map(|it| (shows(it), it)).filter(|it| it.0);
+            shown
+                .iter()
+                .flat_map(|it| &it.1.staged)
+                .for_each(|(&at, &place)| self.now[at as usize] = place);
+        }
+        assert!(seen == self.now);
+    }
+
+    /// The record of a compaction of some days, which reads them now.
+    fn compaction(&mut self, days: std::ops::Range<u64>) -> Command {
+        let (bytes, version) = (days.start * 256..days.end * 256, self.pool.version());
+        let pieces = [Piece { bytes: bytes.clone(), source: Source::Hole }];
+        let (command, extent) = self.pool.remap(self.array, version, &pieces);
+        self.moved
+            .insert(extent.id.series(), self.now[bytes.start as usize..bytes.end as usize].into());
+        command
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4))]
+
+    /// Two batches, commits, truncations and compactions take turns. A compaction pins nothing.
+    #[test]
+    fn all_that_may_happen_under_an_overlay_that_cannot_be_merged_matches_a_plain_vector(
+        steps in prop::collection::vec((0..24u8, 0..3usize, 0..4i64, 0..14i64, 0..14i64, 0..8u8), 20..90),
+        roomy_at in 10..120usize,
+    ) {
+        let (pool, array) = small_and_stuck();
+        let mut it = Origins { pool, array, now: Vec::new(), moved: BTreeMap::new(), batches: [None, None] };
+        it.now = it.at(it.pool.version());
+        let (mut pins, mut compactions, mut rows) = (BTreeMap::new(), Vec::new(), 200);
+        for (number, (kind, slot, day, y, x, form)) in steps.into_iter().enumerate() {
+            if number == roomy_at {
+                it.pool.log(it.pool.join_command(2)).unwrap();
+                it.pool.log(Command::Ready { node: NodeId(2), incarnation: it.pool.incarnation(2) }).unwrap();
+            }
+            let day = 5 * slot as i64 + day;
+            match kind {
+                0..8 => {
+                    let along = |at, bit| if form & bit == 0 { Axis::ALL } else { Axis::range(at, at + 3) };
+                    let days = Axis::range(day, day + 1 + i64::from(form / 4));
+                    it.write(slot, &Index(vec![days, along(y, 1), along(x, 2)]), kind == 0);
+                }
+                8..14 => if let Some(batch) = &mut it.batches[slot % 2] {
+                    batch.is_ending = true;
+                    let answer = publish_a_little(&mut it.pool, batch.txn);
+                    it.check();
+                    if let Ok(Applied::Committed(_)) = answer {
+                        let staged = it.batches[slot % 2].take().unwrap().staged;
+                        prop_assert!(staged.iter().all(|(&at, place)| it.now[at as usize] == *place));
+                    } else {
+                        prop_assert!(answer.is_ok(), "{answer:?}");
+                    }
+                },
+                14 | 15 => compactions.push(it.compaction(day as u64..(day + 1 + y) as u64)),
+                16 | 17 => compactions.pop().into_iter().for_each(|remap| drop(it.pool.log(remap))),
+                18 => drop(it.pool.log(Command::Maintenance(Maintenance::MergeOverlay { array }))),
+                19 => drop(pins.insert(it.pool.version(), it.now.clone())),
+                20 => drop(pins.pop_first()),
+                21 => {
+                    let lengths = vec![("a".into(), rows - 7)];
+                    if it.pool.catalog(1, CatalogChange::Truncate { lengths }).is_ok() {
+                        rows -= 7;
+                        it.now[rows as usize * 256..].fill(None);
+                    }
+                }
+                _ => {
+                    let held = pins.keys().map(|&version| Pin { array, version, uid: 1 }).collect();
+                    let horizon = it.pool.version();
+                    it.pool.log(Command::Maintenance(Maintenance::Collect { horizon, pins: held })).unwrap();
+                    it.pool.restore();
+                    prop_assert!(pins.iter().all(|(&version, then)| it.at(version) == *then));
+                }
+            }
+            it.check();
+        }
+        it.batches.iter().flatten().for_each(|batch| it.pool.close(batch.txn));
+        it.pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+        (0..10).for_each(|_| it.pool.collect(&[]));
+        prop_assert_eq!((it.pool.status().extents, it.pool.status().map_entries), (0, 0));
+    }
+}
