@@ -14,6 +14,7 @@ needs, or if it is fragmented. What compaction made counts only for its dead byt
 A batch asks whether its user's arrays have such a window, and opens when they have none.
 
 **Cost.** On such a pool those bytes are written once more, and tiles become runs. A batch begins about a second later. It waits for 4 s if compaction cannot get on, as under a long reader, and for 20 s at most.
+That held up every batch of that user for as long as the reader stayed, whatever it wrote. So after two such waits in a row, their batches on that node do not wait for a minute.
 Windows with holes, and arrays in a snapshot, are left as they are. The leader's search takes at most a tenth of its time. There is one new question in the protocol, and nothing new is saved.
 
 ## Backward sweeps of several ranges or ranks
@@ -24,10 +25,10 @@ Windows with holes, and arrays in a snapshot, are left as they are. The leader's
 
 **Fix.** The answer to a heartbeat says how much the directory has left until it is half full, for each node. That is divided among the node's open writers and their ranges. Any range may leave 256 runs.
 
-**Cost.** A backward sweep is read back and written twice sooner than before: on three nodes of 64 MiB from 7,000 rows on, not 21,000. On a crowded machine a row of 1 MiB then took 10 ms in place of 0.4,
-so such a sweep of 40 GiB should take about three quarters longer than it did.
+**Cost.** A backward sweep is read back and written twice sooner than before: on three nodes of 64 MiB from 7,000 rows on, not 21,000. To decode and compress a row of 1 MiB again took its node 5 ms of processor
+time, where its first write took 0.3. So whole compressed frames now move as they are, in 0.9 ms. Such a sweep of 40 GiB of ones takes its node about 30 s, where it took 116 s before this fix.
 
 ## Tests
 
-`test_the_mix_of_requests_with_its_first_numbers`, `test_backward_sweeps_of_several_ranges_commit` and `small_copies_are_rewritten_once_and_only_when_flash_is_short`.
+`test_the_mix_of_requests_with_its_first_numbers`, `test_a_long_reader_on_tight_flash_does_not_hold_up_every_batch`, `test_backward_sweeps_of_several_ranges_commit`, `test_compressed_rows_that_are_put_in_order_keep_their_values` and `small_copies_are_rewritten_once_and_only_when_flash_is_short`.
 `test_any_mix_of_slabs_tiles_steps_appends_and_batches` has its first numbers again.

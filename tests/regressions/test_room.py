@@ -41,6 +41,27 @@ def test_one_slow_disk_does_not_make_a_pool_that_is_40_percent_full_refuse_a_rew
         assert np.array_equal(array[5], noise([1, 5], MIB))
 
 
+def test_a_long_reader_on_tight_flash_does_not_hold_up_every_batch(start_pool):
+    """It stops the rewrite of its array, for which each batch waited 4 s, whatever that wrote."""
+    pool = start_pool(8, "--flash", 128 * MIB).connect()
+    filler, days = pool.create("f", (86, 6 * MIB), "u1"), pool.create("a", (160, MIB // 4), "u1")
+    other, seconds = pool.create("b", 10, "u1"), []
+    for row in range(len(filler)):
+        filler[row] = noise(row, 6 * MIB)
+    days[0] = 1
+    with days.read(0):
+        for day in range(len(days)):
+            days[day] = noise(day, MIB // 4)
+        time.sleep(2)  # The directory learns of the reader.
+        for _ in range(6):
+            started = time.monotonic()
+            with pool.batch() as batch:
+                seconds.append(time.monotonic() - started)
+                with pool.transaction(other.write(), batch=batch) as (y,):
+                    y[:] = 1
+    assert min(seconds[2:]) < 3, seconds
+
+
 def test_the_mix_of_requests_with_its_first_numbers(start_pool):
     """Seed 8 as it was before 9b4c788. Two versions would fill 76% of the pool, but a part of a
     batch raised NoSpace: the array took five times its size, and an open batch stops compaction."""
@@ -95,6 +116,23 @@ def test_rows_that_are_put_in_order_keep_their_values(start_pool):
             transaction.write_from(row, start=number * row.size)
     for start in range(0, len(array), 256):
         assert (array[start : start + 256] == np.arange(start + 1, start + 257)[:, None]).all()
+
+
+def test_compressed_rows_that_are_put_in_order_keep_their_values(start_pool):
+    """Their frames move as they are. With so many ranges, each may leave few rows backwards."""
+    pool = start_pool(3, memory="64MiB").connect()
+    array = pool.create("a", (32, 640, 32 << 10), "u4")
+
+    def row(number):  # One frame of each is verbatim, and every seventh row has no other.
+        values = np.arange(array.shape[2], dtype="u4") + number
+        count = values.size if number % 7 == 0 else values.size // 2
+        values[:count] = noise(number, 4 * count).view("u4")
+        return values
+
+    with pool.transaction(*map(array.write, range(32))).copying() as transaction:
+        for number in reversed(range(640)):
+            transaction.write_from(row(number), start=number * array.shape[2])
+    assert all(np.array_equal(it, row(number)) for number, it in enumerate(array[0]))
 
 
 def test_backward_sweeps_of_several_ranges_commit(start_pool):

@@ -110,6 +110,15 @@ impl Encoded {
         self.runs.push(Run { skip, len, frame_len: frame_len as u32, stored });
     }
 
+    /// Whether it is whole frames, some of them compressed, as [`Compressor::compress`] gives them.
+    ///
+    /// [`Compressor::compress`]: super::Compressor::compress
+    pub(crate) fn is_compressed_frames(&self) -> bool {
+        let is_frame =
+            |it: &Run| [it.len, it.frame_len] == [FRAME_BYTES as u32; 2] && !it.stored.is_empty();
+        self.runs.iter().all(is_frame) && self.stored_len() < self.len
+    }
+
     /// What is stored for each frame.
     pub(crate) fn frames(&self) -> impl Iterator<Item = &[u8]> {
         self.runs.iter().map(|run| &run.stored[..])

@@ -50,7 +50,7 @@ impl Stream {
 pub(super) struct Streams {
     main: Stream,
     strips: Stream,
-    moved: Stream,
+    pub moved: Stream,
     threads: Vec<Stream>,
     writes: u64,
 }

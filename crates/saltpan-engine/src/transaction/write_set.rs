@@ -38,6 +38,32 @@ pub(super) enum Written {
     },
 }
 
+/// The bytes of a run that is written again.
+pub(super) enum Moved {
+    /// To decode and compress these would take ten times as long as their first write.
+    Frames(Encoded),
+    Plain(Vec<u8>),
+}
+
+impl Moved {
+    pub fn of(encoded: Encoded) -> Result<Self> {
+        if encoded.is_compressed_frames() {
+            return Ok(Self::Frames(encoded));
+        }
+        Self::Frames(encoded).into_plain().map(Self::Plain)
+    }
+
+    fn into_plain(self) -> Result<Vec<u8>> {
+        match self {
+            Self::Frames(encoded) => {
+                let mut plain = vec![0; encoded.len()];
+                encoded.decode_part(0, &mut plain).map(|()| plain)
+            }
+            Self::Plain(plain) => Ok(plain),
+        }
+    }
+}
+
 pub(super) struct WriteSet {
     len: u64,
     protection: Protection,
@@ -146,14 +172,25 @@ impl WriteSet {
         &self,
         outgoing: &Arc<Outgoing>,
         runs: &[Range<u64>],
-        read: impl Future<Output = Result<Vec<Vec<u8>>>>,
+        read: impl Future<Output = Result<Vec<Moved>>>,
     ) -> Result<()> {
         let mut streams = self.streams.lock().await;
         let Ok(contents) = read.await else { return Ok(()) };
-        let runs: Vec<_> =
-            runs.iter().zip(&contents).map(|(run, it)| (run.start, &it[..])).collect();
+        outgoing.check_writable()?;
+        let rest = runs.iter().map(|run| run.start).zip(contents);
+        let rest = rest.skip_while(|(offset, it)| self.try_move(&streams.moved, *offset, it));
+        let rest = rest.map(|(offset, it)| Ok((offset, it.into_plain()?)));
+        let Ok(rest) = rest.collect::<Result<Vec<_>>>() else { return Ok(()) };
+        let runs: Vec<_> = rest.iter().map(|(offset, it)| (*offset, &it[..])).collect();
         let stream = streams.for_moved(&runs, &outgoing.node.thread_streams);
         self.write_runs(stream, outgoing, &runs).await
+    }
+
+    /// Adds frames to a stream's open extent as they are. False if that does not take them.
+    fn try_move(&self, stream: &Stream, offset: u64, moved: &Moved) -> bool {
+        let (Moved::Frames(frames), Some(extent)) = (moved, &stream.open) else { return false };
+        let taken = extent.append_block(frames);
+        taken.map(|taken| self.note_taken(offset, extent.clone(), taken)).is_some()
     }
 
     /// `early` is the result of compressing the block, if that has been tried.
