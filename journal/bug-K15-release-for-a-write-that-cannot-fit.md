@@ -9,9 +9,10 @@ node the result. The node's heartbeat says what that would take in the widest st
 
 **What no code can know.** A view's stores have not been made yet, and neither have a program's later copy calls. Take two programs that have stored the same bytes when the flash runs out:
 one will store a page more and fit, and the other a terabyte. Nothing tells them apart. The first is promised the room, so both get it. The declared range says nothing, since most of it may stay as it is, or be zeros.
-An assignment that casts its values, or whose values are not contiguous, is many copy calls. It could be sampled, but is not yet. Those cases are K20, which is open.
+Those cases are K20, which is open. An assignment that casts its values, or whose values are not contiguous, is many copy calls too, but has all its values in hand. It is sampled as a whole before the first.
+A dataset's variables are not: their slabs may have yet to be computed.
 
-**Cost.** One more call to its own node for each copy of 16 MiB or more, and 2 MiB of compression while a node is down. Both protocols have a new number: there is a new call, and the heartbeat has figures in place of a flag.
+**Cost.** One more call to its own node for each copy or assignment of 16 MiB or more, and 2 MiB of compression while a node is down. Both protocols have a new number: there is a new call, and the heartbeat has figures in place of a flag.
 
 **Tests.** `test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing`, `all_is_kept_for_a_silent_node_if_the_write_that_is_short_of_flash_cannot_fit` and `the_figure_is_under_what_is_stored_wherever_the_noise_lies`.
 `test_a_write_that_needs_the_flash_gets_what_is_kept_for_a_silent_node` is the other side.

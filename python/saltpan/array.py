@@ -382,6 +382,7 @@ class Array:
             if source.dtype == self.dtype and source.flags.c_contiguous:
                 transaction.write_from(source)
                 return
+            transaction._foresee(source)
             slabs = _indexing.slabs(source.shape, self.dtype.itemsize, _memory.SLAB_BYTES)
             transaction._write_all(source[slab] for slab in slabs)
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import operator
 import os
+import random
 import weakref
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager
@@ -21,6 +22,8 @@ from saltpan.errors import Unavailable
 
 Views_co = TypeVar("Views_co", covariant=True)
 Intent = Literal["read", "write", "update", "append"]
+
+_SAMPLES, _FRAME_BYTES = 32, 64 << 10
 
 
 class _Array(Protocol):
@@ -222,6 +225,13 @@ class Transaction(_native.Scope, Generic[Views_co]):
     def __getnewargs__(self) -> tuple[()]:
         return ()  # Without this, pickle turns down a class that has a native base.
 
+    def _foresee(self, values: NDArray[Any]) -> None:
+        """Tell the node what these will take, if a silent node's bytes may be given up for them."""
+        native, dtype = self._opened().native, self._ranges[0].array.dtype
+        size = values.size * dtype.itemsize
+        if native.foresee(0, size, b""):
+            native.foresee(0, size, _sample(values, dtype))
+
     def _write_all(self, pieces: Iterable[NDArray[Any]], range: int = 0) -> None:
         """Fill a range from its start with consecutive pieces."""
         start = 0
@@ -318,6 +328,15 @@ def checked_scalar(values: Any, dtype: np.dtype[Any]) -> Any:
     element = np.zeros(1, dtype)
     element[0] = values
     return element[0, ...]
+
+
+def _sample(values: NDArray[Any], dtype: np.dtype[Any]) -> bytes:
+    """A frame from each of some equal stretches. A fixed step could meet only like rows."""
+    stretch, count = values.size // _SAMPLES, -(-_FRAME_BYTES // dtype.itemsize)
+    draw = random.Random(0)
+    starts = [at * stretch + draw.randint(0, max(stretch - count, 0)) for at in range(_SAMPLES)]
+    frames = (np.ascontiguousarray(values.flat[at : at + count], dtype) for at in starts)
+    return b"".join(_as_bytes(frame)[:_FRAME_BYTES].tobytes() for frame in frames)
 
 
 def _as_bytes(array: NDArray[Any]) -> NDArray[np.uint8]:

@@ -138,10 +138,20 @@ def test_a_write_over_its_quota_costs_a_paused_node_nothing(start_pool, second_u
     assert ends_within(program, 150) == str(noise(0, 300 * MIB).sum(dtype="u8"))
 
 
+def _store_to_a_view(array, values):
+    with array.write() as y:
+        y[:] = values
+
+
 @pytest.mark.parametrize(
-    "step", [1, pytest.param(-1, marks=pytest.mark.open_bug("K20"))], ids=["whole", "in slabs"]
+    "assign",
+    [
+        pytest.param(lambda array, values: array.__setitem__(..., values), id="whole"),
+        pytest.param(lambda array, values: array.__setitem__(..., values[::-1]), id="in slabs"),
+        pytest.param(_store_to_a_view, id="to a view", marks=pytest.mark.open_bug("K20")),
+    ],
 )
-def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_pool, step):
+def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_pool, assign):
     """Nobody knew what the rest of a write would take, so 64 MiB were given up for one of 400.
     Values that are not contiguous are copied in slabs, each of which would fit."""
     stand_ins = start_pool(5, "--flash", "64MiB", memory="64MiB")
@@ -160,14 +170,15 @@ def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_p
     array[:] = 1
     time.sleep(5)
     with pytest.raises(saltpan.NoSpace):
-        other[:] = noise(1, 400 * MIB)[::step]
+        assign(other, noise(1, 400 * MIB))
     stand_ins.signal(signal.SIGCONT, node)
     stand_ins.wait_for_health()
     program.tell()
     assert ends_within(program, 150) == str(noise(0, 64 * MIB).sum(dtype="u8"))
 
 
-def test_a_write_that_needs_the_flash_gets_what_is_kept_for_a_silent_node(start_pool):
+@pytest.mark.parametrize("step", [1, -1], ids=["whole", "in slabs"])
+def test_a_write_that_needs_the_flash_gets_what_is_kept_for_a_silent_node(start_pool, step):
     """Two versions fit, and three do not."""
     stand_ins, size = start_pool(6, "--flash", "64MiB"), 64 * MIB
     node = (stand_ins.leader() + 1) % 6
@@ -177,9 +188,9 @@ def test_a_write_that_needs_the_flash_gets_what_is_kept_for_a_silent_node(start_
     stand_ins.signal(signal.SIGSTOP, node)
     time.sleep(5)
     for sweep in (1, 2):
-        array[:] = noise(sweep, size)
+        array[:] = noise(sweep, size)[::step]
     stand_ins.signal(signal.SIGCONT, node)
-    assert np.array_equal(array[:], noise(2, size))
+    assert np.array_equal(array[:], noise(2, size)[::step])
 
 
 # ---- MPI that the wrappers do not see

@@ -15,14 +15,30 @@ const SAMPLES: usize = 32;
 
 /// Must come before `bytes` are stored in the `opened` range.
 pub(crate) fn announce(txn: &Remote, opened: &Opened, bytes: &[u8]) -> Result<()> {
-    let tell = |stored_bytes| {
-        let call = Call::Foresee { txn: txn.handle, stored_bytes };
-        txn.link.call(call, WaitLimit::interruptible(None))
-    };
-    if bytes.len() >= LEAST_BYTES && tell(0)? == Reply::Done {
-        tell(least_stored_bytes(Grain::of(opened), bytes))?;
+    if announce_by_sample(txn, opened, bytes.len() as u64, &[])? {
+        announce_by_sample(txn, opened, bytes.len() as u64, bytes)?;
     }
     Ok(())
+}
+
+/// Likewise for `len` bytes that are like the `sample`. Says whether the node has a use for that.
+pub(crate) fn announce_by_sample(
+    txn: &Remote,
+    opened: &Opened,
+    len: u64,
+    sample: &[u8],
+) -> Result<bool> {
+    if len < LEAST_BYTES as u64 {
+        return Ok(false);
+    }
+    let stored_bytes = match sample.len() {
+        short if short < SAMPLES * FRAME_BYTES => 0,
+        sampled => {
+            least_stored_bytes(Grain::of(opened), sample).saturating_mul(len / sampled as u64)
+        }
+    };
+    let call = Call::Foresee { txn: txn.handle, stored_bytes };
+    Ok(txn.link.call(call, WaitLimit::interruptible(None))? == Reply::Done)
 }
 
 /// By one frame from each of some equal stretches. Too high a figure could refuse a write that fits, so

@@ -189,6 +189,16 @@ impl Transaction {
         Ok(totals)
     }
 
+    /// Says that the next copies into a range are `len` bytes like the `sample`, which is 32 frames of
+    /// them. Gives whether a sample is of use, which an empty one can ask.
+    #[doc(hidden)]
+    pub fn foresee(&self, range: usize, len: u64, sample: &[u8]) -> Result<bool> {
+        let open = self.open()?;
+        open.range(range, 0, 0)?;
+        forecast::announce_by_sample(&open.remote, &self.opened[range], len, sample)
+            .inspect_err(|error| open.remote.fail(error))
+    }
+
     /// Copies bytes into a range. The range's other bytes keep their value.
     pub fn write_from(&self, range: usize, packed_offset: u64, bytes: &[u8]) -> Result<()> {
         let open = self.open()?;

@@ -139,6 +139,10 @@ impl Transaction {
         waiting(py, || self.inner.write_from(range, offset, bytes))
     }
 
+    fn foresee(&self, py: Python<'_>, range: usize, len: u64, sample: &[u8]) -> PyResult<bool> {
+        waiting(py, || self.inner.foresee(range, len, sample))
+    }
+
     /// `revision` is a `Revision` in JSON. Returns the commit's version, and the first row of each append.
     #[pyo3(signature = (revision=None))]
     fn commit(&self, py: Python<'_>, revision: Option<&str>) -> PyResult<(u64, Vec<u64>)> {
