@@ -12,3 +12,6 @@ A blocking receive needs no twin then. A nonblocking one keeps it, for errors an
 **Test.** `test_a_message_with_the_old_values_of_a_cleared_buffer_is_stored`, with each wait and test call.
 
 **Cost.** Two more calls into MPI for each receive. Files, collectives, gets, partitions and `MPI_Isendrecv` have no length to go by, so the standard's rule still binds there: nothing may store where such a call receives until it is complete.
+
+**Left open: CL42.** A mirror packs all of a buffer before it receives. If the datatype has gaps and the count runs past the end of the array, which the standard forbids, that can raise SIGSEGV. Dense items are cut
+at the view's end. These cannot be, since an item with gaps may rightly reach into other memory.

@@ -7,6 +7,15 @@
 | A user takes a node's port while it restarts | Real, and open: SEC29. A port below 1024 is safe, but needs a privilege that stand-ins and the shipped unit lack. If systemd held the port, a dead node would look frozen, and not gone. |
 | Anyone may enter a stand-in's cap under cgroup v1 | Real, and open: SEC30. Files in memory fill the cap, and the kernel kills the node. But `saltpan exec` promises every user that cap, and a lower one inside it would not bound what the node needs. |
 
+## Suspicions about the directory
+
+| Suspicion | Verdict |
+|---|---|
+| A page that is cached between two looks makes a node ask for no bytes | Gone: `gap_around` now always has the bytes that are wanted. |
+| A collected version of a staging array is taken for nothing staged | [DIR17](bug-DIR17-a-part-without-its-batch.md) |
+| A late repeat is given the present version | [DIR18](bug-DIR18-a-late-repeat.md) |
+| A batch's tiles are outlined in one entry | Real, and open: SEC39. 20,000 tiles took 18 ms, and 200,000 took 320 ms, on a busy machine. An outline that is half made would have to be saved, which is a new format. To refuse such batches would refuse ordinary work. |
+
 ## The preloaded library and the C interface
 
 Read for what another user controls: files, environment variables, and arrays' descriptions. That found [SEC25](bug-SEC25-planted-libraries.md), [SEC26](bug-SEC26-set-user-id-programs.md),

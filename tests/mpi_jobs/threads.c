@@ -223,6 +223,16 @@ static void reuse_requests(void) {
     pthread_join(other, NULL);
 }
 
+/* The message fills a column of the array, whose count runs far past its end. */
+static void receive_past_end(void) {
+    MPI_Datatype row;
+    MPI_Type_create_resized(MPI_LONG, 0, LONG * sizeof(long), &row);
+    MPI_Type_commit(&row);
+    MPI_Sendrecv((long[]){7, 7}, 2, MPI_LONG, 0, 0, x, LONG, row, 0, 0, SELF, MPI_STATUS_IGNORE);
+    expect(x, 1, 7), expect(x + LONG, 1, 7);
+    MPI_Type_free(&row);
+}
+
 int main(int count, char **arguments) {
     int level;
     saltpan_pool *pool;
@@ -240,6 +250,7 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "again")) receive_again(MPI_LONG), receive_again(spaced);
     if (!strcmp(arguments[1], "flush")) flush_together();
     if (!strcmp(arguments[1], "reuse")) reuse_requests();
+    if (!strcmp(arguments[1], "past")) receive_past_end();
     printf("%ld wrong\n", (long)wrong);
     MPI_Type_free(&spaced);
     return MPI_Finalize();

@@ -138,6 +138,39 @@ def test_a_write_over_its_quota_costs_a_paused_node_nothing(start_pool, second_u
     assert ends_within(program, 150) == str(noise(0, 300 * MIB).sum(dtype="u8"))
 
 
+def test_a_write_over_its_quota_takes_nothing_from_another_users_paused_writer(
+    start_pool, second_user
+):
+    """Anyone's uncommitted shards counted as if their release would make room in the quota."""
+    stand_ins = start_pool(5)
+    stand_ins.command("quota", second_user, "1MiB")
+    node = (stand_ins.leader() + 1) % 5
+    with as_user(second_user):
+        other = stand_ins.connect((node + 1) % 5).create("b", 400 * MIB, "u1")
+    code = """
+        try:
+            with pool.create("a", (300, 1 << 17), "u8").write() as y:
+                dice = np.random.default_rng(0)
+                for row in y:
+                    row[:] = dice.integers(1 << 63, size=len(row))
+                input("open\\n")
+                dice = np.random.default_rng(0)
+                print(all((row == dice.integers(1 << 63, size=len(row))).all() for row in y))
+        except saltpan.Refused:  # It has lost its lock, and is told so.
+            pass
+    """
+    program = stand_ins.start(node, code, uid=second_user - 1)
+    program.hear()
+    stand_ins.signal(signal.SIGSTOP, node)
+    time.sleep(5)
+    with pytest.raises(saltpan.NoSpace):
+        other[:] = noise(1, 400 * MIB)
+    stand_ins.signal(signal.SIGCONT, node)
+    stand_ins.wait_for_health()
+    program.tell()
+    assert ends_within(program, 150) == "True"
+
+
 def _store_to_a_view(array, values):
     with array.write() as y:
         y[:] = values

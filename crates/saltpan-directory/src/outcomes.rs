@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use roaring::RoaringTreemap;
-use saltpan_proto::{Committed, Incarnation, NodeId, Result, ShardKey, TxnId, format_3};
+use saltpan_proto::{Committed, Incarnation, NodeId, Result, ShardKey, TxnId, Version, format_3};
 use serde::{Deserialize, Serialize};
 
 /// An outcome is remembered for at least this long, and at most twice as long.
@@ -16,6 +16,7 @@ const ANSWERS_PER_CHUNK: usize = 32;
 const MAX_ANSWER_BYTES: usize = 256 << 10;
 /// and only this long after its end.
 const ANSWERS_AFTER_END_S: u64 = 600;
+const MAX_RECENT_BATCHES: usize = 4096;
 
 /// How an attempt to publish ended, short of a refusal.
 pub(crate) enum Attempt {
@@ -84,6 +85,33 @@ pub(crate) struct Outcomes {
     logs: BTreeMap<(NodeId, Incarnation), OutcomeLog>,
     /// The sum of all ticks. It runs no faster than real time.
     clock_s: u64,
+    #[serde(skip)]
+    pub batches: RecentBatches,
+}
+
+/// The versions of the latest batches. A batch always hears of its end from a repeat, and its node's
+/// other transactions may have pushed its answer out by then.
+#[derive(Clone, Debug, Default, Eq)]
+pub(crate) struct RecentBatches(VecDeque<(TxnId, Version)>);
+
+impl RecentBatches {
+    pub fn push(&mut self, txn: TxnId, version: Version) {
+        if self.0.len() == MAX_RECENT_BATCHES {
+            self.0.pop_front();
+        }
+        self.0.push_back((txn, version));
+    }
+
+    pub fn version(&self, txn: TxnId) -> Option<Version> {
+        self.0.iter().rfind(|it| it.0 == txn).map(|it| it.1)
+    }
+}
+
+/// They are not saved, and no change depends on them.
+impl PartialEq for RecentBatches {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Outcomes {

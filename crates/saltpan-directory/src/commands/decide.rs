@@ -19,7 +19,6 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<Applied> {
         let txn = commit.txn;
-        let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some()).count();
         let shortages = self.record_shortages(&commit);
         let publish = |directory: &mut Self| match revised {
             Some(revised) => directory.commit_revised(commit, revised, budget),
@@ -31,8 +30,8 @@ impl Directory {
             attempt => directory.awaiting_release(shortages, attempt),
         };
         match self.decide(txn, attempt)? {
-            // A repeat so late that the places of its appends have been forgotten.
-            Applied::Committed(repeat) if repeat.appended_at.len() < appends => {
+            // A repeat so late that its version and the places of its appends have been forgotten.
+            Applied::Committed(_) if self.outcomes.answer(txn).is_none() => {
                 Err(Error::OutcomeUnknown(txn))
             }
             applied => Ok(applied),

@@ -41,10 +41,18 @@ impl Directory {
         let shortages = self.batches.get(txn).map_or(Vec::new(), |batch| {
             self.shortages(&batch.user, batch.staging.iter().map(|it| it.target), 0)
         });
-        self.decide(txn, |directory| match directory.start_publishing(txn, revised, budget) {
+        let applied = self.decide(txn, |it| match it.start_publishing(txn, revised, budget) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-            attempt => directory.awaiting_release(shortages, attempt),
-        })
+            attempt => it.awaiting_release(shortages, attempt),
+        });
+        match applied? {
+            Applied::Committed(late) if self.outcomes.answer(txn).is_none() => {
+                let version =
+                    self.outcomes.batches.version(txn).ok_or(Error::OutcomeUnknown(txn))?;
+                Ok(Applied::Committed(Committed { version, ..late }))
+            }
+            applied => Ok(applied),
+        }
     }
 
     /// Runs a command that may end a batch, and answers only once the batch is gone. So whoever hears
@@ -265,6 +273,7 @@ impl Directory {
         let stagings = self.batches.get(id).map(|batch| batch.staging.clone()).unwrap_or_default();
         let appended_at = stagings.iter().filter_map(|&staging| self.reveal(staging)).collect();
         self.outcomes.decide(id, Ok(Committed { version: self.version, appended_at }));
+        self.outcomes.batches.push(id, self.version);
         self.series.close(id..=id);
         self.batches.set_phase(id, Phase::Ending);
         true

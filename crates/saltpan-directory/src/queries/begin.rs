@@ -104,8 +104,12 @@ impl Directory {
             }
             let opened = open(array, epoch, &declared.intent)?;
             let updating = query.batch.filter(|_| matches!(declared.intent, Intent::Update(_)));
+            // A staging array that was made later had nothing then. Any other must have the version.
             let staged = updating
-                .and_then(|id| self.at(ArrayId::staging(id, array.id, false), version).ok());
+                .and_then(|id| self.arrays.get(ArrayId::staging(id, array.id, false)))
+                .filter(|staging| staging.last_catalog_change <= version)
+                .map(|staging| self.at(staging.id, version))
+                .transpose()?;
             let map = MapAt {
                 array: (array, epoch.from),
                 staged: staged.map(|(it, epoch)| (it, epoch.from)),

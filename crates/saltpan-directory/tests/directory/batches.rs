@@ -140,3 +140,65 @@ fn batches_that_are_published_together_make_a_version_each() {
         assert_ne!(first, second, "with {pieces} pieces");
     }
 }
+
+#[test]
+fn a_part_that_has_lost_its_version_is_not_shown_the_array_without_its_batch() {
+    let mut pool = Pool::new(5);
+    let (array, batch) = (pool.create(spec("a", &[30])), pool.open_batch(0));
+    let begin = |pool: &Pool, bytes, at| {
+        let (ranges, batch) = (vec![(update(array, bytes), None)], Some(batch));
+        let query = BeginQuery { user: user(1), ranges, at: Some(at), batch, reader: None };
+        let Ok(Answer::Begin(mut all)) = pool.directory.query(&Query::Begin(vec![query])) else {
+            panic!()
+        };
+        all.remove(0).map(|begun| begun.part.expect("it is a part").arrays[0])
+    };
+    let before_any = pool.version();
+    pool.stage(batch, array, 0, 10, 1);
+    pool.lock_part(batch, 4, &[update(array, 0..10)]);
+    let granted = pool.version();
+    pool.stage(batch, array, 20, 10, 1);
+    assert_eq!(begin(&pool, 0..10, granted), Ok(ArrayId::staging(batch, array, false)));
+    pool.expire(4);
+    pool.collect(&[]);
+    assert!(matches!(begin(&pool, 0..10, granted), Err(Error::Unavailable(_))));
+    assert_eq!(begin(&pool, 10..20, before_any), Ok(array));
+}
+
+#[test]
+fn a_batch_is_never_told_a_later_version_than_its_own() {
+    let mut pool = Pool::new(3);
+    let (array, batch) = (pool.create(spec("a", &[10])), pool.open_batch(0));
+    pool.stage(batch, array, 0, 10, 1);
+    let publish = Command::Publish { txn: batch };
+    let first = pool.apply(publish.clone());
+    (0..3000).for_each(|_| _ = pool.write(array, 0..1));
+    assert_eq!(pool.apply(publish.clone()), first);
+    pool.restore();
+    assert_eq!(pool.apply(publish), Err(Error::OutcomeUnknown(batch)));
+}
+
+/// What an entry adds to the saved state stands for its work. Its allowance is for about 25 tiles.
+#[test]
+#[should_panic(expected = "in one entry")] // Known issue SEC39.
+fn the_tiles_of_a_batch_are_outlined_over_many_entries() {
+    let mut pool = Pool::new(3);
+    let (array, batch) = (pool.create(spec("a", &[2000, 400])), pool.open_batch(0));
+    for column in (0..400).step_by(2) {
+        let of_rows = |rows| Index(vec![rows, Axis::range(column, column + 1)]);
+        let intent = Intent::Write(of_rows(Axis::ALL));
+        let txn = pool.lock_part(batch, 1, &[Declared { array, intent }]);
+        let mut record =
+            |row| pool.tile_record(txn, array, &of_rows(Axis::range(row, row + 10)), 0..10, false);
+        let mut commit = record(0);
+        let source = commit.writes[0].tiles[0].source;
+        let others = (20..2000).step_by(20).map(|row| record(row).writes[0].tiles[0].clone());
+        commit.writes[0].tiles.extend(others);
+        commit.writes[0].tiles.iter_mut().for_each(|tile| tile.source = source);
+        pool.must(stage_command(batch, commit));
+    }
+    let before = codec::encode(&pool.directory).len();
+    assert_eq!(pool.log(Command::Publish { txn: batch }), Ok(Applied::Busy));
+    let added = codec::encode(&pool.directory).len().saturating_sub(before);
+    assert!(added < 64 << 10, "{added} bytes of outlines in one entry");
+}

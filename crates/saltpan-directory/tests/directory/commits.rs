@@ -184,6 +184,20 @@ fn a_repeated_append_happens_once_and_is_never_told_a_wrong_place() {
 }
 
 #[test]
+fn a_repeated_commit_is_never_told_a_later_version_than_its_own() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[7]));
+    let txn = pool.lock(0, &[update(array, 0..7)]);
+    let extent = pool.extent(txn, 7, 1, &[0, 1, 2]);
+    let commit = Command::Commit(pool.record(txn, array, 0, &extent));
+    let first = pool.apply(commit.clone());
+    assert_eq!(pool.apply(commit.clone()), first);
+    (0..3000).for_each(|_| _ = pool.write(array, 0..1));
+    assert_eq!(pool.apply(commit), Err(Error::OutcomeUnknown(txn)));
+    assert_eq!(pool.must(Command::Refuse { txn }), Applied::Outcome(Outcome::Committed));
+}
+
+#[test]
 fn loss_is_exact_to_the_byte_and_heals() {
     let mut pool = Pool::new(6);
     let array = pool.create(spec("a", &[20_000]));

@@ -17,7 +17,8 @@ pub(crate) struct FlashShares(pub(super) Mutex<State>);
 
 #[derive(Default)]
 pub(super) struct State {
-    pub shards: BTreeMap<ShardKey, (Counter, u64)>,
+    /// Each with its user and its size.
+    pub shards: BTreeMap<ShardKey, (u32, u64)>,
     pub bytes_by_user: BTreeMap<u32, Counter>,
     pub reserve: WriteReserve,
 }
@@ -31,7 +32,8 @@ impl FlashShares {
 
     pub fn release(&self, key: ShardKey) {
         let mut state = self.0.lock();
-        if let Some((held, bytes)) = state.shards.remove(&key) {
+        if let Some((uid, bytes)) = state.shards.remove(&key) {
+            let held = state.bytes_by_user.entry(uid).or_default();
             held.set(held.get().saturating_sub(bytes));
         }
     }

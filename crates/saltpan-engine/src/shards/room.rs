@@ -71,9 +71,8 @@ pub(crate) fn admit(
     if let Payer::User(uid) = payer
         && !state.shards.contains_key(&key)
     {
-        let held = state.bytes_by_user.entry(uid).or_default().clone();
-        held.add(bytes);
-        state.shards.insert(key, (held, bytes));
+        state.bytes_by_user.entry(uid).or_default().add(bytes);
+        state.shards.insert(key, (uid, bytes));
         admitted.key = Some(key);
     }
     Ok(admitted)
@@ -132,7 +131,7 @@ fn check(
         Err(Failure::Full)
     } else {
         node.refusals.note(uid, Limit::UncommittedFlash, held, node.host.now());
-        let is_quota = excess_bytes > 0 && excess_bytes > lapsed_bytes(node, state);
+        let is_quota = excess_bytes > 0 && excess_bytes > lapsed_bytes(node, state, uid);
         Err(if is_quota { Failure::OverQuota } else { Failure::OverShare })
     }
 }
@@ -155,9 +154,10 @@ fn is_any_node_out(node: &Node) -> bool {
     membership.members.values().any(|it| !matches!(it.state, NodeState::Up | NodeState::Drained))
 }
 
-/// What is here of transactions whose nodes have lost their leases.
-fn lapsed_bytes(node: &Node, state: &State) -> u64 {
+/// What is here of a user's transactions whose nodes have lost their leases.
+fn lapsed_bytes(node: &Node, state: &State, uid: u32) -> u64 {
     let membership = node.roster.membership();
     let is_lapsed = |by: TxnId| has_lapsed(&membership, by.node, by.incarnation);
-    state.shards.iter().filter(|(key, _)| is_lapsed(key.placed_by)).map(|(_, it)| it.1).sum()
+    let lapsed = state.shards.iter().filter(|(key, it)| it.0 == uid && is_lapsed(key.placed_by));
+    lapsed.map(|(_, it)| it.1).sum()
 }
