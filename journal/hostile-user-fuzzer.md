@@ -173,6 +173,11 @@ The machine and the code both differ from the runs that failed, and this was 22 
 
 Trying a batch's cuts before it is published has a price: it has turned down an ordinary batch on an array of 425 KB.
 
+## Later calls
+
+Revisions, `Written`, `Foresee`, deferred locks, truncations and shared bytes are sent by the attacks that were there: `forbidden`, `random`, `large-changes` and `queries`. So a seed has the same
+episodes as before, but those four draw other calls. No attack claims heap, and none stops a node, so none reaches what is kept for a silent one.
+
 ## Our wrong guesses
 
 We took the first of these pauses for a search that had escaped its budget, because the profile showed little but

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use saltpan_proto::local::{Call, Handle, Hints, RangeRef, ToNode};
 use saltpan_proto::{
-    ArrayId, ArrayListing, ArraySpec, Axis, CatalogChange, Declared, Index, Intent, TxnId, Version,
+    ArrayId, ArrayListing, ArraySpec, Axis, CatalogChange, Declared, Index, Intent, Revision,
+    TxnId, Version,
 };
 
 pub type Ranges = Vec<(ArrayId, Intent)>;
@@ -18,14 +19,15 @@ pub struct Begin {
     pub thread: Option<u64>,
     pub hints: Hints,
     pub batch: Option<TxnId>,
+    pub may_defer_lock: bool,
 }
 
 impl Begin {
     pub fn call(self, txn: Handle, ranges: Ranges) -> Call {
-        let Self { at, timeout_ms, thread, hints, batch } = self;
+        let Self { at, timeout_ms, thread, hints, batch, may_defer_lock } = self;
         let ranges = ranges.into_iter().map(|(array, intent)| (Declared { array, intent }, hints));
         Call::Begin {
-            may_defer_lock: false,
+            may_defer_lock,
             txn,
             ranges: ranges.collect(),
             at,
@@ -86,6 +88,10 @@ pub fn clear(range: RangeRef) -> Call {
 
 pub fn commit(txn: Handle) -> Call {
     Call::Commit { txn, within_ms: 10_000 }
+}
+
+pub fn commit_revised(txn: Handle, revision: Revision) -> Call {
+    Call::CommitRevised { txn, within_ms: 10_000, revision: revision.into() }
 }
 
 pub fn wait(array: ArrayId, index: Index, since: u64, timeout_ms: Option<u64>) -> Call {

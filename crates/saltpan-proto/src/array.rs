@@ -131,6 +131,11 @@ impl ArraySpec {
 
     /// Turns down a description that no array may have. The other methods assume that it passed.
     pub fn check(&self) -> Result<()> {
+        self.check_with_attrs(self.attrs.len())
+    }
+
+    /// Likewise, if it had attributes of this length.
+    pub fn check_with_attrs(&self, attrs_bytes: usize) -> Result<()> {
         check_name(&self.name)?;
         let row_bytes = self.shape.iter().skip(1).try_fold(self.item_bytes, |bytes, &length| {
             bytes.checked_mul(length.max(1)).filter(|&bytes| bytes <= MAX_ARRAY_BYTES)
@@ -150,7 +155,7 @@ impl ArraySpec {
             format!("shape {:?} is too large: an array has at most 1 EiB", self.shape)
         } else if self.fill.0.len() as u64 > self.item_bytes.min(MAX_FILL_BYTES) {
             "its fill value must be one element, of at most 4 KiB".into()
-        } else if self.attrs.len() > MAX_ATTRS_BYTES {
+        } else if attrs_bytes > MAX_ATTRS_BYTES {
             "its attributes are over 1 MiB; store large values as arrays".into()
         } else {
             return Ok(());

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Commit, Revised};
-use saltpan_proto::{
-    Access, ArrayId, ArraySpec, AttrsEdit, Error, Expected, Result, Revision, User, Version,
-};
+use saltpan_proto::{Access, ArrayId, AttrsEdit, Error, Expected, Result, Revision, User, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -187,17 +185,16 @@ impl Directory {
             let parts = array.attrs.split_at_checked(*at);
             let parts = parts.and_then(|(head, rest)| Some((head, rest.strip_prefix(old)?)));
             let (head, tail) = parts.ok_or_else(|| conflict(name, "given other attributes"))?;
-            let spec = ArraySpec { attrs: [head, new, tail].concat(), ..array.spec.clone() };
-            spec.check()?;
+            array.spec.check_with_attrs(head.len() + new.len() + tail.len())?;
             let (old_bytes, new_bytes) = weights.entry(array.access.owner).or_insert((0, 0));
             *old_bytes += weight_of_text(&array.attrs);
-            *new_bytes += weight_of_text(&spec.attrs);
+            *new_bytes += [head, new, tail].map(weight_of_text).iter().sum::<u64>();
             edited.insert(array.id, [head, new, tail]);
         }
         for (owner, (old_bytes, new_bytes)) in weights {
             self.shares().check_room_to_describe(user, owner, old_bytes, new_bytes)?;
         }
-        // Only now are the texts kept: one short message can ask for a thousand of the longest.
+        // Only now are the texts built: one short message can ask for a thousand of the longest.
         Ok(edited.into_iter().map(|(id, parts)| (id, parts.concat())).collect())
     }
 }

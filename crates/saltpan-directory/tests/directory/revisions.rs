@@ -1,5 +1,8 @@
 //! A revision happens in one entry with its commit, or refuses it.
 
+use std::alloc::{GlobalAlloc, System};
+use std::cell::Cell;
+
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
@@ -140,4 +143,39 @@ fn a_condition_waits_for_a_batch_that_is_half_published() {
     let expected = vec![Expected { id, bytes, ..Expected::default() }];
     let revision = Revision { expected, ..replacement() };
     assert!(matches!(pool.catalog(1, revision.into()), Err(Error::Refused(_))));
+}
+
+/// Adds up what each thread allocates.
+struct Counting;
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+thread_local! {
+    static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+// SAFETY: the system's allocator does the work.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: std::alloc::Layout) -> *mut u8 {
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get().wrapping_add(layout.size()));
+        // SAFETY: the caller's promise.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, address: *mut u8, layout: std::alloc::Layout) {
+        // SAFETY: the caller's promise.
+        unsafe { System.dealloc(address, layout) }
+    }
+}
+
+/// A node maps each large allocation anew, so a gigabyte of them takes it seconds.
+#[test]
+fn a_revision_that_is_turned_down_builds_none_of_its_texts() {
+    let (mut pool, _) = scene();
+    let (places, new) = (vec![("a".into(), 1); 1000], " ".repeat(1 << 19));
+    let attrs = vec![AttrsEdit { places, old: String::new(), new }];
+    let before = ALLOCATED_BYTES.get();
+    assert!(pool.catalog(1, Revision { attrs, ..Revision::default() }.into()).is_err());
+    assert!(ALLOCATED_BYTES.get() - before < 32 << 20);
 }

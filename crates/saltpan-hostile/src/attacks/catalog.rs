@@ -1,7 +1,9 @@
 //! Changes to the catalog, and questions about it.
 
 use saltpan_proto::local::{Call, Reply};
-use saltpan_proto::{ArraySpec, CatalogChange, Intent};
+use saltpan_proto::{
+    ArrayId, ArraySpec, AttrsEdit, CatalogChange, Expected, Intent, Revision, Version,
+};
 
 use crate::attacker::Attacker;
 use crate::calls::{self, at};
@@ -42,7 +44,7 @@ pub fn large_changes(attacker: &mut Attacker) -> Attempt {
         for _ in 0..8 {
             let len = attacker.dice.size(1 << 18, MAX_TEXT_BYTES);
             let (text, name, other) = ("x".repeat(len as usize), name.clone(), attacker.name());
-            let kind = attacker.dice.below(12);
+            let kind = attacker.dice.below(15);
             note(&format!("{len} bytes, kind {kind}"));
             let many_axes = || saltpan_proto::Index(vec![at(0); len as usize / 2]);
             let change = match kind {
@@ -64,6 +66,7 @@ pub fn large_changes(attacker: &mut Attacker) -> Attempt {
                 },
                 7 => CatalogChange::CreateSnapshot { name: other, prefix: text },
                 8 => CatalogChange::Delete { name: text },
+                12.. => large_revision(kind - 12, array, name, len as usize).into(),
                 _ => {
                     node.post(match kind {
                         9 => {
@@ -79,6 +82,20 @@ pub fn large_changes(attacker: &mut Attacker) -> Attempt {
         }
         node.wait_until_fewer_than(1)
     })
+}
+
+/// One of under `len` bytes, each of which stands for as much work as it can.
+fn large_revision(kind: u64, id: ArrayId, name: String, len: usize) -> Revision {
+    let none = Revision::default();
+    match kind {
+        0 => Revision { expected: vec![Expected { id, ..Default::default() }; len / 20], ..none },
+        1 => Revision { complete: vec![("victim".into(), Version(1 << 40)); len / 16], ..none },
+        _ => {
+            let places = vec![(name.clone(), 1); len / 2 / (name.len() + 4)];
+            let new = " ".repeat((len / 2).min(1 << 19));
+            Revision { attrs: vec![AttrsEdit { places, old: "".into(), new }], ..none }
+        }
+    }
 }
 
 /// Arrays and snapshots, made as fast as the log takes them.
@@ -123,7 +140,9 @@ pub fn costly_questions(attacker: &mut Attacker) -> Attempt<Vec<Call>> {
     }
     let prefix = attacker.prefix.clone();
     drop(node.change(CatalogChange::CreateSnapshot { name: attacker.name(), prefix })?);
-    Ok(vec![Call::Status, calls::arrays(""), calls::snapshots(), Call::Array { name }])
+    let unwritten = calls::index(&[calls::every(1, 2)]);
+    let written = Call::Written { array: attacker.victims("pieces")?, index: unwritten };
+    Ok(vec![Call::Status, calls::arrays(""), calls::snapshots(), Call::Array { name }, written])
 }
 
 /// One question, asked without end.

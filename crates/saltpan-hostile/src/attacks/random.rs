@@ -1,7 +1,10 @@
 //! Well-formed calls in any order, with the numbers at which arithmetic overflows.
 
 use saltpan_proto::local::{Call, Handle, Hints, ToNode};
-use saltpan_proto::{ArrayId, ArraySpec, Axis, Incarnation, Index, Intent, NodeId, TxnId, Version};
+use saltpan_proto::{
+    ArrayId, ArraySpec, AttrsEdit, Axis, Expected, Incarnation, Index, Intent, NodeId, Revision,
+    TxnId, Version,
+};
 
 use crate::attacker::Attacker;
 use crate::calls::{self, Begin};
@@ -11,17 +14,20 @@ use crate::dice::Dice;
 pub fn random(attacker: &mut Attacker) -> Attempt {
     let victims = [attacker.victims("pieces")?, attacker.victims("node-0/rows")?];
     attacker.in_parallel(8, |attacker, node| {
-        let mut arrays = victims.to_vec();
+        let (mut arrays, mut names) = (victims.to_vec(), vec!["victim/pieces".to_owned()]);
         for _ in 0..8 {
             let name = attacker.name();
-            arrays.extend(node.create(spec(&mut attacker.dice, &name)).ok());
+            if let Ok(array) = node.create(spec(&mut attacker.dice, &name)) {
+                arrays.push(array);
+                names.push(name);
+            }
         }
         node.fill_slot(0, &attacker.dice.noise(4096))?;
         let (batch_handle, batch) = node.open_batch()?;
         let mut open = vec![fresh()];
         for _ in 0..2000 {
             let (txn, dice) = (attacker.dice.pick(&open), &mut attacker.dice);
-            match dice.below(16) {
+            match dice.below(18) {
                 0 => node.forget(open.swap_remove(0)).map(|()| open.push(fresh()))?,
                 1 => node.tell(&calls::want(dice.extreme(), dice.extreme(), dice.extreme()))?,
                 2 => node.tell(&ToNode::Unpin { slots: vec![dice.below(64) as u32] })?,
@@ -31,6 +37,10 @@ pub fn random(attacker: &mut Attacker) -> Attempt {
                         open.push(txn);
                     }
                 }
+                16 => {
+                    node.flood(64, calls::commit_revised(txn, revision(dice, &arrays, &names)))?
+                }
+                17 => node.flood(64, question(dice, txn, &arrays))?,
                 _ => node.flood(64, call(dice, txn, &arrays))?,
             }
             if open.len() > 6 {
@@ -78,8 +88,40 @@ fn begin(dice: &mut Dice, txn: Handle, arrays: &[ArrayId], batch: TxnId) -> Call
         thread: Some(dice.extreme()),
         hints: Hints { sweeps: dice.extreme() as u32, random: dice.one_in(2) },
         batch: dice.one_in(3).then_some(batch),
+        may_defer_lock: dice.one_in(4),
     };
     begin.call(txn, (0..dice.pick(&[0, 1, 1, 1, 2, 3])).map(|_| range(dice)).collect())
+}
+
+fn revision(dice: &mut Dice, arrays: &[ArrayId], names: &[String]) -> Revision {
+    let version = |dice: &mut Dice| dice.one_in(4).then(|| Version(dice.extreme()));
+    let expected = Expected {
+        id: dice.pick(arrays),
+        bytes: version(dice),
+        length: version(dice),
+        ..Expected::default()
+    };
+    let (name, other, none) = (dice.pick(names), dice.pick(names), Revision::default());
+    let edits = match dice.below(5) {
+        0 => Revision { names: vec![(name.clone(), other.clone()), (other, name)], ..none },
+        1 => Revision { deleted: vec![name], ..none },
+        2 => Revision { complete: vec![("victim".into(), Version(dice.extreme()))], ..none },
+        3 => Revision { receipt: Some(spec(dice, &name)), ..none },
+        _ => {
+            let places = vec![(name, dice.extreme() as usize)];
+            Revision { attrs: vec![AttrsEdit { places, old: "".into(), new: " ".into() }], ..none }
+        }
+    };
+    Revision { expected: vec![expected], ..edits }
+}
+
+/// A call that stores and loads nothing.
+fn question(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
+    match dice.below(3) {
+        0 => Call::Foresee { txn, stored_bytes: dice.extreme() },
+        1 => Call::Written { array: dice.pick(arrays), index: index(dice) },
+        _ => Call::Locks { from: Default::default() },
+    }
 }
 
 fn call(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {

@@ -6,7 +6,8 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{SeekFrom, seek};
 use saltpan_proto::local::{Call, Handle, Reply, ToNode};
 use saltpan_proto::{
-    ArrayId, BLOCK_BYTES, CatalogChange, Incarnation, Intent, NodeId, TxnId, Version,
+    AccessEdit, ArrayId, AttrsEdit, BLOCK_BYTES, CatalogChange, Incarnation, Intent, NodeId,
+    Result, Revision, TxnId, Version,
 };
 
 use crate::attacker::Attacker;
@@ -51,13 +52,19 @@ fn locking_transactions(node: &mut Connection) -> Attempt<Vec<TxnId>> {
 
 /// Calls that only the victim or an operator may make.
 pub fn forbidden(attacker: &mut Attacker) -> Attempt {
-    let rows = attacker.victims("node-0/rows")?;
+    let (rows, secret) = (attacker.victims("node-0/rows")?, attacker.victims("secret")?);
+    let own = attacker.array(&[0]).unwrap_or(rows);
+    let read = calls::begin(fresh(), vec![(rows, Intent::Read(whole()))]);
+    let version = match attacker.connect()?.call(read)? {
+        Ok(Reply::Begun { version, .. }) => version,
+        _ => Version(0),
+    };
     let uid = rustix::process::getuid().as_raw();
     attacker.in_parallel(32, |attacker, node| {
         loop {
             let name = attacker.dice.pick(&["victim/secret", "victim/node-0/rows"]).to_owned();
             let intent = [Intent::Write(whole()), Intent::Update(whole()), Intent::Append(1)];
-            let kind = attacker.dice.below(10);
+            let kind = attacker.dice.below(18);
             let answer = match kind {
                 0 => node.call(Call::Drain { node: NodeId(0) }),
                 1 => node.call(Call::Undrain { node: NodeId(0) }),
@@ -75,6 +82,30 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
                     let attrs = calls::attrs(fresh(), 0);
                     node.change(CatalogChange::SetAttrs { name, attrs, replacing: None })
                 }
+                10 => node.call(Call::Written { array: secret, index: whole() }),
+                11 => node.change(CatalogChange::Revise {
+                    revision: Box::default(),
+                    lengths: vec![(name, 0)],
+                }),
+                12 => node.change(forbidden_revision(attacker, name).into()),
+                13 | 14 => {
+                    let (txn, revision) = (fresh(), forbidden_revision(attacker, name));
+                    let append = calls::begin(txn, vec![(own, Intent::Append(1))]);
+                    let begin = if kind == 13 { append } else { calls::batch(txn) };
+                    begin_and_end(node, txn, begin, calls::commit_revised(txn, revision))
+                }
+                15 => {
+                    let (txn, begin) =
+                        (fresh(), Begin { may_defer_lock: true, ..Begin::default() });
+                    let ranges = vec![(rows, Intent::Write(index(&[calls::at(0)])))];
+                    begin_and_end(node, txn, begin.call(txn, ranges), calls::commit(txn))
+                }
+                16 => node.change(CatalogChange::Truncate { lengths: vec![(name, 0)] }),
+                17 => {
+                    let (name, bytes) = (attacker.name(), 0..BLOCK_BYTES);
+                    drop(node.change(calls::create(calls::spec(&name, &[16 * BLOCK_BYTES]))));
+                    node.change(CatalogChange::Reflink { source: secret, version, name, bytes })
+                }
                 _ => {
                     let mode = Some(0o666);
                     node.change(CatalogChange::SetAccess { name, owner: None, group: None, mode })
@@ -85,6 +116,35 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
             }
         }
     })
+}
+
+fn forbidden_revision(attacker: &mut Attacker, name: String) -> Revision {
+    let none = Revision::default();
+    match attacker.dice.below(4) {
+        0 => Revision { names: vec![(name, attacker.name())], ..none },
+        1 => Revision { deleted: vec![name], ..none },
+        2 => {
+            let edit = AttrsEdit { places: vec![(name, 1)], old: "".into(), new: " ".into() };
+            Revision { attrs: vec![edit], ..none }
+        }
+        _ => {
+            let edit = AccessEdit { name, owner: None, group: None, mode: Some(0o666) };
+            Revision { access: vec![edit], ..none }
+        }
+    }
+}
+
+fn begin_and_end(
+    node: &mut Connection,
+    txn: Handle,
+    begin: Call,
+    end: Call,
+) -> Attempt<Result<Reply>> {
+    let answer = match node.call(begin)? {
+        Ok(_) => node.call(end)?,
+        refusal => refusal,
+    };
+    node.forget(txn).map(|()| answer)
 }
 
 /// Looks for the victim's private bytes at every version that it can name, in write-only ranges, in
