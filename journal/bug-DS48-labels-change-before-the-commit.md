@@ -12,7 +12,7 @@ lay at `[3, 4]`. In either serial order the second raises. So it went for append
 - New rows and variables hold no such lock. Their [revision](one-commit.md) depends on the coordinates' bytes.
 - A write that changes labels is refused if a variable that they label has been made or lengthened since it was planned. Its revision depends on that too.
   That goes by the ids and shapes that it saw. By names, a group that had labels of its own, or no variables, refused it every time.
-- A region does not write labels that are stored already, since that would refuse the appends and new variables beside it.
+- A region does not write labels that are stored already, since that would refuse the appends and new variables beside it. That goes by the version of its plan, as its comparison does: a tile that came since may have filled them in (`tiles_fill_in_the_same_*`).
 
 **Tests.** `tests/regressions/test_crossed_labels.py`.
 

@@ -5,7 +5,9 @@
 **Cause.** A region that had all the variables could replace such a coordinate, although it had only part of what that labels.
 
 **Fix.** It must also have the whole of their other dimensions. Otherwise it may fill the labels in, or give the stored ones.
+It may also replace a template's placeholders, while nothing that they label has been written. It then locks all of that, so that a tile beside it commits either before it looks, or after it.
 
-**Tests.** `test_crossed_labels.py::a_tile_does_not_relabel_the_tiles_beside_it`.
+**Tests.** In `test_crossed_labels.py`, `a_tile_does_not_relabel_*`, `the_first_tile_replaces_*` and `tiles_that_cross_*`.
 
-**Cost.** Tiles cannot replace placeholders that were written. Leave such a coordinate to Dask in the template, or write it whole.
+**Cost.** Tiles that replace placeholders use a batch, and take turns with those beside them. One more query for each variable, if the labels are not the stored ones.
+Tiles cannot replace placeholders if the template's values were written too, even as NaN. Leave the values or the coordinate to Dask in the template, or write the coordinate alone first.

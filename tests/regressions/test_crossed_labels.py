@@ -10,7 +10,7 @@ import xarray as xr
 import saltpan
 from saltpan import housekeeping
 from saltpan.transfer import _joining, import_files
-from saltpan.xarray import _labels, _writer, write_dataset, write_datatree
+from saltpan.xarray import _labels, _store, _writer, write_dataset, write_datatree
 
 OLD, NEW = [1, 2], [3, 4]
 
@@ -341,3 +341,66 @@ def test_a_region_with_the_stored_labels_commits_beside_a_new_variable(
     cross(monkeypatch, region if first == "region" else add, _labels.Labels, "check", is_after=True)
     add() if first == "region" else region()
     assert opened(pool).drop_vars(others).identical((old + 1).assign(w=old.v))
+
+
+def tiled(pool, placeholders, is_chunked=False, **how):
+    """A template whose `lead` is to be 6, and what writes one of its two tiles."""
+
+    def write(at, lead=6):
+        region = {"time": slice(1), "z": slice(at, at + 1)}
+        tile = whole.isel(region).assign_coords(lead=("time", [lead]))
+        tile = tile.chunk() if is_chunked else tile
+        rest = write_dataset(tile, "d", region=region, pool=pool, **how)
+        if rest is not None:
+            rest.compute()
+
+    whole = profiles("v", OLD).assign_coords(lead=("time", [6]))
+    template = whole.chunk()
+    if placeholders:
+        template = template.assign_coords(lead=("time", placeholders))
+    write_dataset(template, "d", template=True, pool=pool)
+    return whole, write
+
+
+@pytest.mark.parametrize("placeholders", [None, [0], [-1]])
+@pytest.mark.parametrize("step", [(_store.SaltpanStore, "add"), (_writer.Writer, "commit")])
+def test_tiles_fill_in_the_same_labels_at_once(pool, monkeypatch, placeholders, step):
+    whole, write = tiled(pool, placeholders)
+    cross(monkeypatch, lambda: write(0), *step)
+    write(1)
+    assert opened(pool).identical(whole)
+
+
+@pytest.mark.parametrize(("is_chunked", "compute"), [(False, True), (True, True), (True, False)])
+def test_the_first_tile_replaces_placeholders_and_holds_up_those_beside_it(
+    pool, monkeypatch, is_chunked, compute
+):
+    def check(labels, *args, **options):
+        if labels.replaced:
+            with pytest.raises(saltpan.Deadlock), pool.open("d/v").write((0, 1)):
+                pass
+            checked.append(labels)
+        return real(labels, *args, **options)
+
+    (whole, write), checked = tiled(pool, [0], is_chunked, compute=compute), []
+    real = _labels.Labels.check
+    monkeypatch.setattr(_labels.Labels, "check", check)
+    write(0)
+    monkeypatch.undo()
+    assert checked
+    assert not pool.open("d/v")._is_written((0, 1))
+    with pytest.raises(ValueError, match="'lead'"):
+        write(1, 12)
+    write(1)
+    assert opened(pool).identical(whole)
+
+
+@pytest.mark.parametrize(("first", "second"), [(-1, 6), (6, -1), (6, 12)])
+def test_tiles_that_cross_over_placeholders_put_no_values_at_other_labels(
+    pool, monkeypatch, first, second
+):
+    _, write = tiled(pool, [-1])
+    cross(monkeypatch, lambda: write(0, first))
+    with pytest.raises(saltpan.Refused):
+        write(1, second)
+    assert opened(pool).lead == first

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import hashlib
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -26,7 +26,7 @@ _COMPARED_BYTES = 16 << 20
 
 @dataclass(frozen=True)
 class Place:
-    """A range of a live coordinate, and the version at which a write found it."""
+    """A range of a live array, and the version at which a write found it."""
 
     array: Array
     index: Slices
@@ -38,6 +38,10 @@ class Place:
             return self.array._has_changed(self.index, self.seen_at)
         except Unavailable:
             return True
+
+    def is_written(self) -> bool:
+        """Whether any of it has been written by now."""
+        return self.array._is_written(self.index)
 
     def read(self) -> NDArray[Any]:
         """The raw labels that it has now."""
@@ -51,6 +55,8 @@ class Given:
     place: Place
     variable: xr.Variable
     codec: Codec
+    stripes: Sequence[Place] = ()
+    """If a tile replaces them, all that they label. That is locked, and must be unwritten."""
 
     @property
     def is_chunked(self) -> bool:
@@ -66,17 +72,17 @@ class Given:
         """Whether the array has all their dimensions."""
         return self.dims <= {*(array.dims or ())}
 
-    def are_stored(self) -> bool:
-        """Whether it is quickly seen that writing them would change nothing."""
+    def are_in(self, stored: Array) -> bool:
+        """Whether it is quickly seen that writing them would change nothing at that version."""
         if self.is_chunked or self.variable.nbytes > _COMPARED_BYTES:
             return False
-        labels = self.place.read()
+        labels = np.asarray(stored[(*self.place.index, ...)])
         is_written = self._is_set(labels).all()
         return bool(is_written) and self.codec.matches(self.variable.values, labels)
 
     def may_relabel(self) -> bool:
         """Like `relabels`, but it spares Dask what work it can."""
-        if self.is_chunked and not self.place.array._is_written(self.place.index):
+        if self.is_chunked and not self.place.is_written():
             return False
         return (self.is_chunked and self.variable.nbytes > _COMPARED_BYTES) or self.relabels()
 
@@ -122,6 +128,14 @@ class Labels:
         seen = self.seen | {each._id: each.shape for each in new}
         return Labels([*self.kept], self.filled + stored, rest, seen)
 
+    def stripes(self) -> list[Place]:
+        """What the write must lock beside its own values, as one range of each array."""
+        places: dict[int, Place] = {}
+        for place in (it for each in self.replaced for it in each.stripes):
+            if places.setdefault(place.array._id, place).index != place.index:
+                places[place.array._id] = replace(place, index=())
+        return [*places.values()]
+
     def expect_kept(self, revision: Revision, since: int) -> None:
         """New rows and variables hold no lock that a change of labels needs. Call `check` next."""
         for place, _ in self.kept:
@@ -139,6 +153,9 @@ class Labels:
             changed += [it.place for it in self.filled if it.place.has_changed() and it.relabels()]
             if changed:
                 raise _crossed(f"a coordinate of {name!r} has got other labels")
+            for each in self.replaced:
+                if any(map(Place.is_written, each.stripes)) and each.relabels():
+                    raise _crossed(f"another tile of {name!r} has been written at the old labels")
             if any(each.may_relabel() for each in self.replaced):
                 self._check_replaced(revision, pool, name)
         except NotFound as error:

@@ -68,6 +68,7 @@ class SaltpanStore(WritableCFDataStore):
         self._region: dict[Hashable, slice] = {}
         self._stored: dict[Any, xr.Variable] = {}
         self._uses: dict[Hashable, _Use | None] = {}
+        self._stripes: dict[Hashable, list[Place]] = {}
         self._shapes: dict[int, Sequence[int]] = {}
         self._whole: _owners.Infos = []
         self._is_outdated = False
@@ -277,14 +278,32 @@ class SaltpanStore(WritableCFDataStore):
             return "fill" if is_blank and not self._labels_any(name, stored - given) else "keep"
         if given == {name} if is_index else {*dataset.data_vars, *_having(dims, below)} <= {name}:
             return None
-        is_whole = stored <= given and all(self._spans(self._stored[it], dims) for it in stored)
+        in_part = {each for each in stored if not self._spans(self._stored[each], dims)}
+        is_whole = stored <= given and not in_part
         if not self._region:
             return "replace" if is_whole else "keep"
         labels = self._given(name, dataset[name].variable)
         # Writing them again would refuse others' appends and new variables.
-        if labels.are_stored():
+        if labels.are_in(self._array(name)):
             return "keep"
-        return "replace" if is_whole else "keep" if labels.relabels() else "fill"
+        if is_whole:
+            return "replace"
+        # Written labels are placeholders while they label nothing. Another tile may fill in both,
+        # so the values are asked about first.
+        stripes = [self._stripe(each, dims) for each in in_part.difference(dataset.coords)]
+        is_blank = stored <= given and not any(map(Place.is_written, stripes))
+        if not labels.relabels():
+            return "fill"
+        self._stripes[name] = stripes
+        return "replace" if is_blank else "keep"
+
+    def _stripe(self, name: Hashable, along: set[Hashable]) -> Place:
+        """All of a variable that lies in the region as far as these dimensions go."""
+        parts = {dim: part for dim, part in self._region.items() if dim in along}
+        index = tuple(parts.get(dim, slice(None)) for dim in self._stored[name].dims)
+        array = self._array(name)
+        index = tuple(slice(*it.indices(n)[:2]) for it, n in zip(index, array.shape, strict=True))
+        return Place(Array(self.pool, array._describe()), index, array.version or 0)
 
     def _spans(self, stored: xr.Variable, but_along: set[Hashable]) -> bool:
         """Whether the region has the whole length of its other dimensions."""
@@ -316,7 +335,7 @@ class SaltpanStore(WritableCFDataStore):
     def _given(self, name: Any, variable: xr.Variable) -> Given:
         (source, index), array = self._fit(name, variable), self._array(name)
         place = Place(Array(self.pool, array._describe()), index, array.version or 0)
-        return Given(place, source.variable, source.codec)
+        return Given(place, source.variable, source.codec, self._stripes.get(name, ()))
 
     def _is_unwritten(self, dim: Hashable, given: xr.Variable) -> bool:
         """Whether the region's writers are to fill in this coordinate too."""

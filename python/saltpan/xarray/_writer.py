@@ -178,7 +178,7 @@ class Writer:
             if stage and is_rewrite:
                 pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
                 replaced = stack.enter_context(stage.copying_in(pairs))
-            rest = None if compute else _delay(self.pool, self._writes, self._later_check(new))
+            rest = None if compute else self._rest(new)
             appends = [] if is_rewrite else self._appends
             stack.enter_context(self._writing(revision, appends, extended, compute=compute))
             if stage and self._mode == "w-":
@@ -198,13 +198,14 @@ class Writer:
                 revision.commit()
         return rest
 
-    def _later_check(self, new: Sequence[Array]) -> Callable[[Revision], None]:
-        """What the delayed chunks need of the labels, including those of new coordinates."""
+    def _rest(self, new: Sequence[Array]) -> Any:
+        """The delayed chunks. They need the labels, including those of new coordinates."""
         labels = self.labels.for_delayed_chunks(new)
         for array, each in zip(new, self._new.variables, strict=True):
             if f"{self._name}/{each.path}" in self.labels.coordinates and not each.data.is_chunked:
                 labels.keep(Place(array, tuple(map(slice, each.shape)), 0), each.data.slabs())
-        return partial(labels.check, pool=self.pool, name=self._name)
+        check = partial(labels.check, pool=self.pool, name=self._name)
+        return _delay(self.pool, self._writes, check, labels.stripes())
 
     def _fit_to_dataset(
         self, revision: Revision, new: Sequence[Array], longer: Mapping[int, Array]
@@ -307,8 +308,10 @@ class Writer:
             each.expect(revision)
         with contextlib.ExitStack() as stack:
             batch = None
-            if not all(each.is_staged for each in chunked):
-                batch = stack.enter_context(_open_batch(self.pool, revision, [*chunked, *eager]))
+            stripes = self.labels.stripes()
+            if stripes or not all(each.is_staged for each in chunked):
+                writes = [*chunked, *eager]
+                batch = stack.enter_context(_open_batch(self.pool, revision, writes, stripes))
             _store(chunked, batch=batch)
             if not ranges:
                 yield
@@ -334,7 +337,9 @@ def _holders(stored: _dataset.Dataset) -> list[_dataset.Variable]:
 
 
 @contextlib.contextmanager
-def _open_batch(pool: Pool, revision: Revision, writes: Sequence[_Write]) -> Iterator[str]:
+def _open_batch(
+    pool: Pool, revision: Revision, writes: Sequence[_Write], stripes: Sequence[Place]
+) -> Iterator[str]:
     """A batch that locks all its regions at once, so that two such writes take turns."""
     with contextlib.ExitStack() as stack:
 
@@ -343,9 +348,11 @@ def _open_batch(pool: Pool, revision: Revision, writes: Sequence[_Write]) -> Ite
             return batch
 
         batch = once_a_batch_is_free(begin)
-        regions = [each.array.write(each.index) for each in writes if not each.is_staged]
+        regions = {it.array._id: it.array.write(it.index) for it in writes if not it.is_staged}
+        regions |= {it.array._id: it.array.write(it.index) for it in stripes}
         # A region of more runs than one range may have is locked a chunk at a time instead.
-        with contextlib.suppress(ValueError), pool.transaction(*regions, batch=batch).copying():
+        too_many = contextlib.nullcontext() if stripes else contextlib.suppress(ValueError)
+        with too_many, pool.transaction(*regions.values(), batch=batch).copying():
             pass
         yield batch.id
 
@@ -377,7 +384,12 @@ def _store(
     return dask.array.store(sources, targets, lock=False, regions=regions, compute=not receipt)
 
 
-def _delay(pool: Pool, writes: Sequence[_Write], check_labels: Callable[[Revision], None]) -> Any:
+def _delay(
+    pool: Pool,
+    writes: Sequence[_Write],
+    check_labels: Callable[[Revision], None],
+    stripes: Sequence[Place],
+) -> Any:
     """A `dask.delayed` that writes the Dask arrays once, after the new arrays have their names."""
     from dask.delayed import delayed
 
@@ -385,7 +397,7 @@ def _delay(pool: Pool, writes: Sequence[_Write], check_labels: Callable[[Revisio
     published = [replace(each, is_staged=False) for each in chunked]
 
     def store_in_batch() -> None:
-        with Revision(pool) as revision, _open_batch(pool, revision, published) as batch:
+        with Revision(pool) as revision, _open_batch(pool, revision, published, stripes) as batch:
             _store(published, batch=batch)
             for each in published:
                 each.expect(revision)
