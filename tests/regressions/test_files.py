@@ -18,7 +18,14 @@ import xarray as xr
 import zarr
 
 from saltpan import housekeeping, transfer
-from saltpan.transfer import _joining, _replacing, export_dataset, import_dataset, import_files
+from saltpan.transfer import (
+    _copying,
+    _joining,
+    _replacing,
+    export_dataset,
+    import_dataset,
+    import_files,
+)
 from saltpan.xarray import write_dataset
 from standins import COMMAND
 
@@ -537,3 +544,25 @@ def test_a_masked_element_is_stored_as_numpy_stores_it(pool):
 def test_a_copy_call_does_not_wrap_a_scalar_round(pool):
     with pytest.raises(OverflowError), pool.create("a", 1, "i4").write().copying() as transaction:
         transaction.write_from(np.int64(3_000_000_000))
+
+
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+def test_an_export_writes_back_as_it_goes(pool, tmp_path, monkeypatch, suffix):
+    """Dirty pages count against the node's cap, and the kernel may kill before it writes them."""
+    pool.create("d/v", 32 << 20, "u1")[:] = np.random.default_rng(0).integers(256, size=32 << 20)
+    synced, dirty_bytes, copy_tile = {}, [], _copying._copy_tile
+
+    def fdatasync(descriptor):
+        synced[os.fstat(descriptor).st_ino] = os.fstat(descriptor).st_size
+
+    def copying(*args):
+        copied = copy_tile(*args)
+        files = [each.stat() for each in tmp_path.rglob("*") if each.is_file()]
+        dirty_bytes.append(sum(each.st_size - synced.get(each.st_ino, 0) for each in files))
+        return copied
+
+    monkeypatch.setattr(os, "fdatasync", fdatasync)
+    monkeypatch.setattr(_copying, "_copy_tile", copying)
+    export_dataset(pool, "d", tmp_path / f"out.{suffix}", jobs=1)
+    assert len(dirty_bytes) > 1
+    assert max(dirty_bytes) < 1 << 20

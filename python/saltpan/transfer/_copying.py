@@ -2,8 +2,10 @@
 
 import itertools
 import math
+import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -147,6 +149,12 @@ def _copy_tile(variable: Variable, target: Any, tile: Tile) -> int:
         values = values.astype(target.dtype, copy=False)  # Zarr would not swap the fields' bytes.
     target[tile or ...] = values
     return values.size * variable.dtype.itemsize
+
+
+def write_back(file: Path) -> None:
+    """Dirty pages count against the node's cap, and the kernel may kill before it writes them."""
+    with file.open("rb") as opened:
+        os.fdatasync(opened.fileno())
 
 
 def fixed_width(data: Any, shape: Sequence[int]) -> np.dtype[Any]:

@@ -16,7 +16,7 @@ import numpy as np
 
 from saltpan._dataset import Dataset, Group, Variable
 from saltpan.transfer import _classic, _libnetcdf
-from saltpan.transfer._copying import fixed_width
+from saltpan.transfer._copying import fixed_width, write_back
 
 _LIBRARY = threading.RLock()
 """libnetcdf is not thread-safe. The pool's side of a copy still runs in parallel."""
@@ -36,7 +36,7 @@ _TIME_UNITS = {
 class _Raw:
     """A variable of an open file, with no masking or scaling, for use by any thread."""
 
-    def __init__(self, variable: Any) -> None:
+    def __init__(self, variable: Any, written: Path | None = None) -> None:
         variable.set_auto_maskandscale(False)
         variable.set_auto_chartostring(False)
         chunking = variable.chunking()
@@ -45,7 +45,7 @@ class _Raw:
         if self.chunks and not any(self._unlimited):
             # Tiles are whole chunks, so the cache (tens of MiB for each variable) would never hit.
             variable.set_var_chunk_cache(size=1)
-        self._variable = variable
+        self._variable, self._written = variable, written
 
     def __getitem__(self, tile: Any) -> Any:
         with _LIBRARY:
@@ -85,6 +85,8 @@ class _Raw:
             values = values.astype(self._variable.dtype)
         with _LIBRARY:
             self._variable[tile] = values[()] if is_text else values
+        if self._written:
+            write_back(self._written)
 
 
 @contextlib.contextmanager
@@ -202,7 +204,7 @@ def writing(path: Path, dataset: Dataset) -> Iterator[list[_Raw]]:
                 _set_attrs(_group_at(file, at), group.attrs, group.storage)
             dims = dataset.named_dims()
             _create_dimensions(file, dataset, dims)
-            targets = [_create(file, each, dims[each.path]) for each in dataset.variables]
+            targets = [_Raw(_create(file, it, dims[it.path]), path) for it in dataset.variables]
         yield targets
 
 
@@ -232,7 +234,7 @@ def _create_dimensions(file: Any, dataset: Dataset, dims: dict[str, tuple[str, .
         _group_at(file, at).createDimension(dim, None if unlimited else length)
 
 
-def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
+def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     group, name = _group_at(file, variable.group), variable.path.rpartition("/")[2]
     datatype, attrs = _storable_type(variable)
     attrs |= variable.attrs
@@ -268,7 +270,7 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
         **({"compression": "zlib", **zlib} if zlib else {}),
     )
     _set_attrs(created, attrs, variable.storage)
-    return _Raw(created)
+    return created
 
 
 def _user_type(group: Any, dtype: Any, variable: Variable) -> Any:

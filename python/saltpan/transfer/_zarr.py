@@ -1,5 +1,6 @@
 """Reading and writing Zarr stores, formats 2 and 3, by xarray's conventions."""
 
+import asyncio
 import base64
 import contextlib
 import json
@@ -18,7 +19,7 @@ from zarr.storage import LocalStore
 from saltpan._dataset import Dataset, Group, Variable
 from saltpan.array import DIMENSIONS_KEY
 from saltpan.transfer._coding import same
-from saltpan.transfer._copying import fixed_width, tile_shape
+from saltpan.transfer._copying import fixed_width, tile_shape, write_back
 from saltpan.transfer._formats import ZARR_CHUNK, ZARR_METADATA
 
 _CHUNK_BYTES = 2 << 20
@@ -183,6 +184,7 @@ class _NewStore(LocalStore):
             self._writes += 1
         try:
             await super().set(key, value)
+            await asyncio.to_thread(write_back, self.root / key)
         finally:
             with self._changed:
                 self._writes -= 1
