@@ -6,6 +6,9 @@
 
 **Fix.** A repair now gives a full holder the [4.5 s that a writer gives it](short-of-flash.md#one-wait-for-room) before it cuts narrower. It does not wait meanwhile: it gives up, and is handed out again.
 
-**Test.** `engine::repair_cuts_nothing_narrower_for_a_holder_that_is_full_only_for_a_moment`.
+Each node keeps its own note of the holder. So at first the wait could start again on every node that got the task, and one extent on nine nodes stayed under-protected for 133 s. Now a node that has no other task
+keeps the repair, and tries it again every 1.5 s until the wait is over. Each attempt is a job of its own, and nothing is held between them.
 
-**Cost.** Where a holder stays full and no other can take its place, repair starts some seconds later. Each node keeps its own note of the holder, so with very few extents to repair that can be a minute, or more if the task goes to another node each time.
+**Tests.** `engine::repair_cuts_nothing_narrower_for_a_holder_that_is_full_only_for_a_moment`, `engine::repair_waits_only_once_for_a_holder_that_stays_full`.
+
+**Cost.** Where a holder stays full and no other can take its place, repair starts up to 6 s later. While nodes have other tasks, a repair may go to several before one has waited long enough.

@@ -1,10 +1,13 @@
 //! Running the tasks that the leader hands out, a few at a time so that jobs keep their share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::directory::Task;
+use saltpan_proto::{Error, Result};
 use tokio::sync::Semaphore;
+use tokio::time::sleep;
 use tracing::debug;
 
 use super::compact;
@@ -16,6 +19,9 @@ const AT_ONCE: u32 = 2;
 /// Moving a small extent is all waiting, so while those come, many are asked for.
 const SMALL_AT_ONCE: u32 = 32;
 const SMALL_BYTES: u64 = 64 << 10;
+/// A repair whose holder may yet get room is tried again this often, and this far apart.
+const RETRIES: u32 = 4;
+const RETRY_AFTER: Duration = Duration::from_millis(1500);
 
 /// The tasks of one incarnation.
 pub(crate) struct TaskRunner {
@@ -80,7 +86,10 @@ impl TaskRunner {
                     Some(turns) => turns.acquire().await.ok(),
                     None => None,
                 };
-                run(&node, task).await;
+                if let Err(error) = run_patiently(&node, task, &state).await {
+                    debug!(%error, "a task failed; the leader will hand it out again");
+                    node.count("tasks_failed", 1);
+                }
                 let mut state = state.lock();
                 state.running -= 1;
                 state.done.push(number);
@@ -90,8 +99,23 @@ impl TaskRunner {
     }
 }
 
-async fn run(node: &Arc<Node>, task: Task) {
-    let result = match task {
+/// Only this node knows how long it has waited for a full holder. So a repair that keeps no other task
+/// waiting stays here meanwhile, or the wait could start again on each node in turn.
+async fn run_patiently(node: &Arc<Node>, task: Task, state: &Mutex<State>) -> Result<()> {
+    if matches!(task, Task::Reprotect { prefer: None, .. }) {
+        let may_wait = || state.lock().running == 1 && node.roster.expects_room(node.host.now());
+        for _ in 0..RETRIES {
+            match run(node, task.clone()).await {
+                Err(Error::NoSpace(_)) if may_wait() => sleep(RETRY_AFTER).await,
+                result => return result,
+            }
+        }
+    }
+    run(node, task).await
+}
+
+async fn run(node: &Arc<Node>, task: Task) -> Result<()> {
+    match task {
         Task::Reprotect { extents, scratch, vacate, prefer: Some(taker) } => {
             // A shard that went elsewhere, or was cut narrower, would only have to move again.
             let members = node.roster.membership();
@@ -114,9 +138,5 @@ async fn run(node: &Arc<Node>, task: Task) {
         Task::Compact { array, scratch, bytes, rewrite } => {
             compact::compact(node, array, scratch, bytes, rewrite).await
         }
-    };
-    if let Err(error) = result {
-        debug!(%error, "a task failed; the leader will hand it out again");
-        node.count("tasks_failed", 1);
     }
 }

@@ -202,6 +202,11 @@ impl Roster {
         now < *expected_by.get_or_insert(now + wait)
     }
 
+    /// Whether any holder that had no room is still worth waiting for.
+    pub fn expects_room(&self, now: Duration) -> bool {
+        self.peers.lock().values().any(|peer| peer.room_expected_by.is_some_and(|by| now < by))
+    }
+
     /// Counts a large shard as being on their way to `node`, for as long as the result lives.
     pub fn note_sending(&self, node: NodeId) -> Sending<'_> {
         self.peers.lock().entry(node).or_default().load.backlog += 1;

@@ -100,11 +100,10 @@ fn check(
     let capacity_bytes = node.store.capacity_bytes();
     let room_bytes = capacity_bytes / 100 * percent;
     let used_bytes = (capacity_bytes - node.store.free_bytes()).saturating_sub(node.cache.bytes());
-    let (total_bytes, is_node_out) = (used_bytes.saturating_add(bytes), is_any_node_out(node));
-    state.reserve.follow(is_node_out, used_bytes, capacity_bytes);
+    let (total_bytes, nodes_out) = (used_bytes.saturating_add(bytes), count_nodes_out(node));
+    state.reserve.follow(nodes_out, used_bytes, capacity_bytes);
     if payer == Payer::Repair {
-        // Once all are back, the moves that free flash may need the reserve for a moment.
-        let kept_bytes = if is_node_out { state.reserve.free_bytes() } else { 0 };
+        let kept_bytes = state.reserve.kept_bytes(nodes_out, capacity_bytes);
         let fits = total_bytes.saturating_add(kept_bytes.saturating_sub(freed_bytes)) <= room_bytes;
         return fits.then_some(Room::Ordinary).ok_or(Failure::Full);
     }
@@ -112,7 +111,7 @@ fn check(
         total_bytes <= capacity_bytes && state.reserve.has_room(payer, on_flash(bytes));
     let Payer::User(uid) = payer else {
         let ordinary = (total_bytes <= room_bytes).then_some(Room::Ordinary);
-        let is_displaced = is_node_out || used_bytes > room_bytes;
+        let is_displaced = nodes_out > 0 || used_bytes > room_bytes;
         let reserve = (fits_reserve && is_displaced).then_some(Room::WriteReserve);
         return ordinary.or(reserve).ok_or(Failure::Full);
     };
@@ -149,9 +148,10 @@ fn on_flash(bytes: u64) -> u64 {
     bytes.next_multiple_of(PAGE_BYTES)
 }
 
-fn is_any_node_out(node: &Node) -> bool {
+fn count_nodes_out(node: &Node) -> usize {
     let membership = node.roster.membership();
-    membership.members.values().any(|it| !matches!(it.state, NodeState::Up | NodeState::Drained))
+    let states = membership.members.values().map(|it| it.state);
+    states.filter(|it| !matches!(it, NodeState::Up | NodeState::Drained)).count()
 }
 
 /// What is here of a user's transactions whose nodes have lost their leases.

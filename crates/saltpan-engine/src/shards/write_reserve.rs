@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use saltpan_proto::ShardKey;
 use saltpan_proto::share::{OPERATOR_FLASH_PERCENT, Payer, USERS_FLASH_PERCENT, is_within_share};
 
-/// Its part of the node's flash while another is out. Every point more is one that repair cannot use.
+/// Its part of the node's flash while two others are out. Every point more is one that repair cannot use.
 const PERCENT: u64 = 4;
-/// At other times it takes users no further than operators go.
+/// At other times it takes users no further than operators go. So eight nodes that are 80% full can
+/// repair the loss of one.
 const LEAST_PERCENT: u64 = OPERATOR_FLASH_PERCENT - USERS_FLASH_PERCENT;
 /// One writer may take this many times what they leave of it.
 const FACTOR: u64 = 3;
@@ -27,17 +28,18 @@ pub(super) struct WriteReserve {
 
 impl WriteReserve {
     /// It is open, and never shrinks, for as long as users have less room than it would give them.
-    pub fn follow(&mut self, is_node_out: bool, held_bytes: u64, capacity_bytes: u64) {
+    pub fn follow(&mut self, nodes_out: usize, held_bytes: u64, capacity_bytes: u64) {
         if held_bytes <= capacity_bytes / 100 * (USERS_FLASH_PERCENT - PERCENT) {
             *self = Self::default();
         } else {
-            let percent = if is_node_out { PERCENT } else { LEAST_PERCENT };
-            self.room_bytes = self.room_bytes.max(capacity_bytes / 100 * percent);
+            self.room_bytes = self.room_bytes.max(due_bytes(nodes_out, capacity_bytes));
         }
     }
 
-    pub fn free_bytes(&self) -> u64 {
-        self.room_bytes.saturating_sub(self.used_bytes)
+    /// What repair must leave. Once all are back, the moves that free flash may need it for a moment.
+    pub fn kept_bytes(&self, nodes_out: usize, capacity_bytes: u64) -> u64 {
+        let most_bytes = if nodes_out == 0 { 0 } else { due_bytes(nodes_out, capacity_bytes) };
+        self.room_bytes.min(most_bytes).saturating_sub(self.used_bytes)
     }
 
     pub fn has_room(&self, payer: Payer, bytes: u64) -> bool {
@@ -58,4 +60,8 @@ impl WriteReserve {
             self.used_bytes -= bytes;
         }
     }
+}
+
+fn due_bytes(nodes_out: usize, capacity_bytes: u64) -> u64 {
+    capacity_bytes / 100 * if nodes_out > 1 { PERCENT } else { LEAST_PERCENT }
 }

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use saltpan_engine::{Config, Engine, LayoutPolicy, Transaction};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{CatalogChange, Error, Intent, NodeId, Result, User};
+use saltpan_proto::{ArraySpec, CatalogChange, Error, Intent, NodeId, Result, User};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -283,6 +283,34 @@ fn a_small_node_takes_no_copy_that_would_get_it_killed() {
     });
 }
 
+/// The only node that could take the lost shard stays full, and the task may go to any of eight.
+#[test]
+fn repair_waits_only_once_for_a_holder_that_stays_full() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let (mut pool, mut nodes) = Pool::with_flash(world, 8, 380 << 10, small).await;
+            fill(&nodes[0].engine, EXTENT_BYTES).await;
+            // A node learns that flash is short by writing.
+            for node in &nodes {
+                let txn = write(&node.engine, EXTENT_BYTES).await;
+                wait_s(1).await;
+                txn.abort().await;
+                drop(txn);
+                wait_s(3).await;
+            }
+            pool.flash_bytes = 64 << 10;
+            let number = pool.add_machine();
+            nodes.push(pool.start(number).await);
+            wait_s(20).await;
+            nodes[7].host.kill();
+            wait_s(18).await;
+            assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0, "seed {seed}");
+            nodes[..2].iter().for_each(|node| node.host.kill());
+            assert_intact(&nodes[2].engine, EXTENT_BYTES).await;
+        });
+    }
+}
+
 /// Two holders are lost, and repair has made one of their shards anew when a third goes. No other
 /// cut fits, so the repair gives up.
 #[test]
@@ -385,6 +413,70 @@ fn a_user_who_fills_the_nodes_that_are_left_leaves_room_for_another() {
     });
 }
 
+/// As 5+2 the data takes 97% of the seven, so repair needs a part of what two losses keep for writers.
+#[test]
+fn eight_nodes_that_are_80_percent_full_repair_the_loss_of_one() {
+    const BYTES: usize = 100 * EXTENT_BYTES;
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::with_flash(world, 8, 16 << 20, small).await;
+        let engine = &nodes[0].engine;
+        fill(engine, BYTES).await;
+        let (spec, mode) = (ArraySpec::of_bytes("notes", &[32 << 20]), 0o666);
+        engine.catalog(&user(), CatalogChange::Create { spec, mode }).await.unwrap();
+        nodes[7].host.kill();
+        wait_s(300).await;
+        assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0);
+        write_note(engine, 1001, 0).await.unwrap();
+        nodes[..2].iter().for_each(|node| node.host.kill());
+        assert_intact(&nodes[2].engine, BYTES).await;
+    });
+}
+
+/// Three nodes with a window in fragments. One of them has no room for a second copy of it.
+async fn with_compaction_that_does_not_fit(world: World) -> (Pool, Vec<Node>) {
+    let (mut pool, mut nodes) = Pool::with_flash(world, 3, 64 << 20, small).await;
+    pool.flash_bytes = 8 << 20;
+    nodes[2].host.kill();
+    nodes[2] = pool.start(2).await;
+    wait_s(20).await;
+    create_named("notes", &nodes[0].engine, 4 << 20).await;
+    for nth in (0..128).map(|it| it * 37 % 128) {
+        let bytes = nth << 15..(nth + 1) << 15;
+        let txn = begin_in("notes", user(), &nodes[0].engine, Intent::Write, bytes).await.unwrap();
+        txn.write(0, &[(0, &contents(1 << 15))]).await.unwrap();
+        txn.commit(WITHIN).await.unwrap();
+    }
+    (pool, nodes)
+}
+
+#[test]
+fn compaction_that_finds_no_room_keeps_no_writer_waiting() {
+    const BYTES: usize = 300 << 10;
+    World::run(0, async |world| {
+        let (_pool, nodes) = with_compaction_that_does_not_fit(world).await;
+        create(&nodes[0].engine, BYTES).await;
+        for node in nodes.iter().cycle().take(60) {
+            let started = tokio::time::Instant::now();
+            write(&node.engine, BYTES).await.commit(WITHIN).await.unwrap();
+            assert!(started.elapsed() < Duration::from_secs(1), "{:?}", started.elapsed());
+            wait_s(1).await;
+        }
+        assert!(total(&nodes, "tasks_failed") > 0 && total(&nodes, "compacted_bytes") == 0);
+    });
+}
+
+#[test]
+#[should_panic(expected = "shards are still sent")] // Known issue ST26.
+fn an_idle_pool_rests_although_compaction_does_not_fit() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = with_compaction_that_does_not_fit(world).await;
+        wait_s(300).await;
+        let sent = total(&nodes, "shards_sent");
+        wait_s(60).await;
+        assert_eq!(total(&nodes, "shards_sent"), sent, "shards are still sent");
+    });
+}
+
 /// Seven large nodes and a small one are left, and each stripe needs all eight unless it is cut narrower.
 #[test]
 fn a_drain_that_is_accepted_leaves_no_node_over_90_percent_full() {
@@ -421,8 +513,7 @@ fn nodes_that_a_drain_has_overfilled_are_relieved_and_the_pool_then_rests() {
             engine.drain(&operator(), NodeId(count as u32 - 1)).await.unwrap();
             wait_s(150).await;
             assert_eq!(engine.status().await.nodes[count - 1].state, NodeState::Drained);
-            let held = status(&nodes[2]).await.held_bytes;
-            let used = Vec::from_iter(held.into_values().take(small_ones));
+            let used = Vec::from_iter(nodes[..small_ones].iter().map(|it| it.store.used_bytes()));
             assert!(used.iter().all(|&it| it <= pool.flash_bytes / 10 * 9), "{count}: {used:?}");
             let sent = total(&nodes, "shards_sent");
             wait_s(60).await;
@@ -432,6 +523,37 @@ fn nodes_that_a_drain_has_overfilled_are_relieved_and_the_pool_then_rests() {
             assert_intact(engine, extents * EXTENT_BYTES).await;
         });
     }
+}
+
+/// Sends a stripe to a disk of 3 s a call and to some `full` ones, with less time than a put may take.
+async fn commit_beside_slow_disk(world: World, full: Range<usize>) -> Result<()> {
+    let (mut pool, mut nodes) = Pool::with_flash(world, 8, 1 << 20, small).await;
+    fill(&nodes[0].engine, 3 * EXTENT_BYTES).await;
+    pool.flash_bytes = nodes[0].store.used_bytes();
+    for number in full {
+        nodes[number].host.kill();
+        nodes[number] = pool.start(number).await;
+        wait_s(3).await;
+    }
+    // After this the writer no longer waits for them to get room.
+    let _ = write(&nodes[0].engine, EXTENT_BYTES).await.commit(WITHIN).await;
+    pool.disks[7].set_latency_ms(3000..3001);
+    wait_s(15).await;
+    assert_eq!(total(&nodes, "flash_slow"), 1);
+    write(&nodes[0].engine, EXTENT_BYTES).await.commit(Duration::from_millis(5500)).await.map(drop)
+}
+
+#[test]
+fn an_end_call_gives_a_slow_disk_up_although_another_holder_is_full() {
+    World::run(0, async |world| commit_beside_slow_disk(world, 6..7).await.unwrap());
+}
+
+#[test]
+fn an_end_call_that_waits_for_a_slow_disk_since_the_others_are_full_says_no_space() {
+    World::run(0, async |world| {
+        let ended = commit_beside_slow_disk(world, 2..7).await;
+        assert!(matches!(ended, Err(Error::NoSpace(_))), "{ended:?}");
+    });
 }
 
 /// Two versions take 80% of the flash. No put gets through in time, so the disk stays half empty.
