@@ -407,17 +407,25 @@ fn seeds() -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
+async fn episodes(world: World) {
+    let mut run = Run::found(world).await;
+    for _ in 0..EPISODES {
+        run.episode().await;
+        run.check().await;
+    }
+}
+
+/// Twelve nodes are put in three domains, and a thirteenth is added.
+#[test]
+#[should_panic(expected = "a write gave Err(NoSpace")] // Known issue ST30.
+fn a_pool_of_three_domains_that_is_70_percent_full_takes_one_write_after_another() {
+    World::run(39_400_127, episodes);
+}
+
 #[test]
 fn after_any_maintenance_the_pool_heals_rests_takes_writes_and_survives_two_losses() {
     let passes = |seed| {
         println!("seed {seed}");
-        let episodes = async |world| {
-            let mut run = Run::found(world).await;
-            for _ in 0..EPISODES {
-                run.episode().await;
-                run.check().await;
-            }
-        };
         std::panic::catch_unwind(|| World::run(seed, episodes)).is_ok()
     };
     let failed = seeds().filter(|&seed| !passes(seed)).collect_vec();
