@@ -191,6 +191,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CON14](bug-CON14-polls-in-turn.md) | Voters that lagged could hold recovery polls in turn for ever |
 | [CON16](bug-CON16-garbage-before-the-fourth-record.md) | Shards were deleted for a change that was then undone |
 | [CON17](bug-CON17-snapshot-over-a-slow-link.md) | A snapshot never got through a slow link |
+| [CON18](bug-CON18-heartbeats-name-every-pin.md) | Idle views held up everyone's commits |
 | [CON19](bug-CON19-drain-that-may-be-logged.md) | A drain that had failed took effect |
 | [DIR1](bug-DIR1-snapshot-goes-under-a-view.md) | Deleting, purging or closing a snapshot killed a reader that had just begun on it |
 | [DIR4](bug-DIR4-overlay-that-cannot-be-merged.md) | An overlay that could not be merged made its array unwritable |
@@ -204,6 +205,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR13](bug-DIR13-update-beside-an-append.md) | An update in place and an append had no serial order |
 | [DIR14](bug-DIR14-batch-under-an-overlay.md) | An overlay that could not be merged stopped batches and crossing writes |
 | [DIR15](bug-DIR15-compaction-of-staged-bytes.md) | Staged bytes were rewritten for nothing |
+| [DIR17](bug-DIR17-a-part-without-its-batch.md) | A part could see an array without its batch's writes |
+| [DIR18](bug-DIR18-a-late-repeat.md) | A late repeat was told a later version than its own |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -253,6 +256,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS50](bug-DS50-tree-relabels-groups.md) | A tree relabelled the groups that it left out |
 | [DS51](bug-DS51-inherited-labels.md) | A write to a group ignored the labels that it inherits |
 | [DS52](bug-DS52-tile-relabels-its-neighbours.md) | A tile relabelled the tiles beside it |
+| [DS53](bug-DS53-export-killed-for-dirty-pages.md) | An export was killed for its own dirty pages |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -281,6 +285,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC12](bug-REC12-a-copy-that-starts-at-once.md) | A node joined a copy that started as its own pool stopped |
 | [REC13](bug-REC13-a-copy-leaves-its-addresses.md) | A node kept the addresses of a copy that had called it |
 | [REC14](bug-REC14-a-copy-beside-a-stopped-pool.md) | A non-voter of a stopped pool joined a copy |
+| [REC15](bug-REC15-a-copy-that-starts-in-two-steps.md) | A voter joined a copy that started in two steps |
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
 | [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
 | [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |
@@ -309,6 +314,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC27](bug-SEC27-a-dtype-that-lies.md) | A dtype that lied made C and Fortran overrun a view |
 | [SEC28](bug-SEC28-discarded-bytes.md) | `MSG_TRUNC` put old bytes into a view |
 | [SEC35](bug-SEC35-the-port-of-the-metrics.md) | A user who took the port of the metrics kept a node from starting |
+| [SEC38](bug-SEC38-a-quota-released-anothers-bytes.md) | One user's write over their quota killed another's paused program |
+| [SEC40](bug-SEC40-texts-of-a-refused-revision.md) | One revision stalled every commit for two seconds |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
@@ -331,6 +338,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST20](bug-ST20-repair-narrows-for-passing-fullness.md) | A drain that fitted could fill the pool for good |
 | [ST21](bug-ST21-repair-fills-the-nodes-that-are-left.md) | With two nodes out, the others filled up and every write got `NoSpace` |
 | [ST23](bug-ST23-no-room-reported-as-no-time.md) | A write that did not fit was told to run again |
+| [ST24](bug-ST24-slow-disk-beside-a-full-one.md) | Beside a full holder, an end call never gave a slow disk up |
+| [ST25](bug-ST25-compaction-waits-in-the-outbox.md) | Compaction that found no room stalled commits |
 
 The designs and checks that several of them share:
 
