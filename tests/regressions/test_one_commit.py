@@ -367,7 +367,11 @@ def test_operations_are_one_commit_when_their_node_is_killed(start_pool, tmp_pat
             is_done, error = trial.attempt(other.outcome)
         trial.check(new, is_done, error, other)
 
-    plans = [(each, *rehearse(each, files, other)) for each in OPERATIONS.values()]
+    def plan(operation):
+        """A lockfile that had to be made again adds calls, which the runs would never reach."""
+        return min((rehearse(operation, files, other) for _ in range(2)), key=lambda it: it[1])
+
+    plans = [(each, *plan(each)) for each in OPERATIONS.values()]
     with ThreadPoolExecutor(3 * len(plans)) as threads:
         try:
             runs = []
