@@ -12,10 +12,13 @@ use saltpan_proto::directory::{Pin, PinReport};
 pub(super) struct PinReports {
     /// As of the last heartbeat.
     pins: BTreeSet<(Pin, u32)>,
-    /// The last heartbeat that was answered, or that named every pin.
+    /// The last heartbeat whose pins the leader had, or that named them all of its own accord.
     since: Option<u64>,
     /// What has come or gone in any heartbeat after that one.
     changed: BTreeSet<(Pin, u32)>,
+    /// The leader has asked for every pin. That leaves `since` alone: a long heartbeat may be
+    /// overtaken, and the changes must then fit whichever of them arrives.
+    is_asked_for_all: bool,
 }
 
 impl PinReports {
@@ -23,8 +26,11 @@ impl PinReports {
     pub fn next(&mut self, sequence: u64, pins: Vec<(Pin, u32)>) -> PinReport {
         let before = std::mem::replace(&mut self.pins, pins.iter().copied().collect());
         self.changed.extend(before.symmetric_difference(&self.pins));
-        if self.since.is_none() || pins.len() <= self.changed.len() {
-            self.start_from(Some(sequence));
+        let starts_afresh = self.since.is_none() || pins.len() <= self.changed.len();
+        if starts_afresh {
+            self.start_from(sequence);
+        }
+        if std::mem::take(&mut self.is_asked_for_all) || starts_afresh {
             return PinReport { since: None, held: pins, dropped: Vec::new() };
         }
         let (held, dropped) = self.changed.iter().partition(|pin| self.pins.contains(pin));
@@ -33,17 +39,22 @@ impl PinReports {
 
     /// Takes in the answer to the last heartbeat.
     pub fn handle_answer(&mut self, sequence: u64, knows_pins: bool) {
-        self.start_from(knows_pins.then_some(sequence));
+        self.is_asked_for_all = !knows_pins;
+        if knows_pins {
+            self.start_from(sequence);
+        }
     }
 
-    fn start_from(&mut self, since: Option<u64>) {
-        self.since = since;
+    fn start_from(&mut self, sequence: u64) {
+        self.since = Some(sequence);
         self.changed.clear();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
     use saltpan_proto::{ArrayId, Version};
 
     use super::*;
@@ -67,5 +78,29 @@ mod tests {
         assert_eq!(reports.next(4, pins(&[1, 2, 3])), report(Some(3), &[], &[]));
         reports.handle_answer(4, false);
         assert_eq!(reports.next(5, pins(&[1, 2, 3])), report(None, &[1, 2, 3], &[]));
+    }
+
+    proptest! {
+        /// Which heartbeats a leader has had is unknown, whatever the answers were.
+        #[test]
+        fn a_report_gives_every_pin_from_any_heartbeat_that_a_leader_may_start_from(
+            beats in vec((vec(0..12u64, 0..4), any::<Option<bool>>()), 1..60),
+        ) {
+            let mut reports = PinReports::default();
+            let (mut now, mut history) = (BTreeSet::from_iter(pins(&[0, 1, 2, 3, 4])), Vec::new());
+            for (sequence, (flipped, answer)) in (0..).zip(beats) {
+                now = &now ^ &BTreeSet::from_iter(pins(&flipped));
+                history.push(now.clone());
+                let report = reports.next(sequence, Vec::from_iter(now.clone()));
+                let [held, dropped] = [report.held, report.dropped].map(BTreeSet::from_iter);
+                let nothing = [BTreeSet::new()];
+                for start in report.since.map_or(&nothing[..], |it| &history[it as usize..]) {
+                    prop_assert_eq!(&(&(start - &dropped) | &held), &now);
+                }
+                if let Some(knows_pins) = answer {
+                    reports.handle_answer(sequence, knows_pins);
+                }
+            }
+        }
     }
 }

@@ -2,13 +2,44 @@
 
 use std::time::Duration;
 
-use saltpan_engine::BeginRequest;
+use saltpan_engine::{BeginRequest, Engine, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::{ArraySpec, CatalogChange, Declared, Index, Intent};
 use saltpan_runtime::fake::World;
 use tokio::time::{sleep, timeout};
 
 use crate::pool::{Pool, operator, user};
+
+async fn open_many_views(engine: &Engine) -> Vec<Transaction> {
+    let create = async |name: &str| {
+        let spec = ArraySpec::of_bytes(name, &[1]);
+        engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o666 }).await.unwrap();
+        engine.array(name).await.unwrap().id
+    };
+    let (mut ranges, mut views) = (Vec::new(), Vec::new());
+    for number in 0..180 {
+        let array = create(&format!("a{number}")).await;
+        ranges.push(Declared { array, intent: Intent::Read(Index::default()) });
+        let request = BeginRequest {
+            user: user(),
+            owner: LockOwner { pid: 1, thread: 1 },
+            ranges: ranges.clone(),
+            at: None,
+            batch: None,
+            may_defer_lock: false,
+        };
+        views.push(engine.begin(request).await.unwrap());
+    }
+    views
+}
+
+async fn check_answers(engine: &Engine) {
+    for _ in 0..100 {
+        let answer = timeout(Duration::from_secs(2), engine.array("a0")).await;
+        assert!(matches!(answer, Ok(Ok(_))), "bug CON18: the directory does not answer");
+        sleep(Duration::from_millis(300)).await;
+    }
+}
 
 /// The leader's link carries the heartbeats of all nodes. This is one
 /// node's part of that link, and of a user's idle views, each at a twentieth of its real size.
@@ -18,31 +49,25 @@ fn idle_views_hold_up_no_call_to_the_directory() {
         let (pool, nodes) = Pool::found(world, 6, |config| config).await;
         let status = nodes[0].engine.status().await;
         let node = status.nodes.iter().position(|it| !it.report.as_ref().unwrap().voter).unwrap();
-        let engine = &nodes[node].engine;
-        let create = async |name: &str| {
-            let spec = ArraySpec::of_bytes(name, &[1]);
-            engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o666 }).await.unwrap();
-            engine.array(name).await.unwrap().id
-        };
-        let (mut ranges, mut views) = (Vec::new(), Vec::new());
-        for number in 0..180 {
-            let array = create(&format!("a{number}")).await;
-            ranges.push(Declared { array, intent: Intent::Read(Index::default()) });
-            let request = BeginRequest {
-                user: user(),
-                owner: LockOwner { pid: 1, thread: 1 },
-                ranges: ranges.clone(),
-                at: None,
-                batch: None,
-                may_defer_lock: false,
-            };
-            views.push(engine.begin(request).await.unwrap());
-        }
+        let _views = open_many_views(&nodes[node].engine).await;
         pool.limit_bandwidth(100_000);
-        for _ in 0..100 {
-            let answer = timeout(Duration::from_secs(2), engine.array("a0")).await;
-            assert!(matches!(answer, Ok(Ok(_))), "bug CON18: the directory does not answer");
-            sleep(Duration::from_millis(300)).await;
-        }
+        check_answers(&nodes[node].engine).await;
+    });
+}
+
+/// The heartbeat that names them all takes so long that the next overtakes it, through a relay.
+#[test]
+fn a_new_leader_stops_asking_for_pins_that_are_slow_to_arrive() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 6, |config| config).await;
+        let status = nodes[0].engine.status().await;
+        let node = status.nodes.iter().position(|it| !it.report.as_ref().unwrap().voter).unwrap();
+        let leader = status.nodes.iter().position(|it| it.report.as_ref().unwrap().leader).unwrap();
+        let _views = open_many_views(&nodes[node].engine).await;
+        sleep(Duration::from_secs(2)).await;
+        pool.limit_bandwidth(100_000);
+        nodes[leader].host.kill();
+        sleep(Duration::from_secs(10)).await;
+        check_answers(&nodes[node].engine).await;
     });
 }
