@@ -10,6 +10,6 @@ It may be cut off when those calls come. So a voter too [drops an answer](bug-RE
 
 **Cost.** If a third voter moves or dies before the pool has started again with the first two, a node that stays needs a new address in its `seeds`, as it does if all three go at once.
 
-Two voters of a copy that reach a quorum of a stopped pool are still taken for moved. Nothing tells them from two that have.
+Two voters of a copy that reach a quorum of a stopped pool are still taken for moved. Nothing tells them from two that have. They join the original, and their programs write to it: REC16, which is open.
 
 **Test.** `a_voter_does_not_join_a_copy_that_starts_in_two_steps`.

@@ -555,6 +555,22 @@ fn a_voter_does_not_join_a_copy_that_starts_in_two_steps() {
     }
 }
 
+/// They say just what the pool's own two would say if they had moved.
+#[test]
+#[should_panic(expected = "failed on seeds")] // Known issue REC16.
+fn two_voters_of_a_copy_do_not_join_a_stopped_pool_that_lacks_their_originals() {
+    for_seeds(0..1, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.cut_power(&pool.all());
+        let mut copy = pool.copy();
+        copy.ledger = pool.ledger.clone();
+        pool.start_all(vec![0, 1, 2]).await;
+        copy.start_all(vec![3, 4]).await;
+        sleep(seconds(15)).await;
+        assert!(copy.write(3, seconds(2)).await.is_err(), "it writes to the original");
+    });
+}
+
 #[test]
 fn a_clone_finds_its_original_in_a_pool_that_has_stopped() {
     for_seeds(0..4, async |world| {
