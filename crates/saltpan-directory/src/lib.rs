@@ -29,4 +29,4 @@ mod usage;
 pub use budget::{first_allowance, next_allowance};
 pub use directory::{Directory, Effects, Frozen, Topic};
 pub use rules::shares::Shortage;
-pub use scheduler::Scheduler;
+pub use scheduler::{Absences, Scheduler};

@@ -41,8 +41,9 @@ class Errors(Claims):
         return self.excused(None, *span) or self.excused(op["node"], *span, silent)
 
     def is_in_lull(self, op):
-        """An end call may run out of time if the nodes get under a third of the cores they want."""
-        is_late = op["t1"] - op.get("te", math.inf) > 8 and "ranges" in op
+        """A large commit may be late if the nodes get under a third of the cores they want."""
+        is_large = op.get("ranges", 0) >= 1000 and op["result"] != "NoSpace"
+        is_late = is_large and op["t1"] - op.get("te", math.inf) > 8
         lulls = [each for each in self.events["lull"] if not is_late or each["slowed"] < 3]
         return any(e["lull"] < op["t0"] and op["t1"] < e["t"] for e in lulls) and self.is_calm(op)
 

@@ -173,7 +173,8 @@ class Programs(Trials):
         done = subprocess.run(["timeout", "100", *command], env=env, capture_output=True, text=True)
         failure = done.returncode and f"{done.returncode}: {done.stderr[-500:]}"
         is_told = re.search("errors.(Unavailable|Refused|OutcomeUnknown): ", done.stderr)
-        self.claim(op, [42], "an MPI job stopped", failure, 0, needs="calm" if is_told else nodes)
+        needs = "calm" if is_told and done.returncode != 124 else nodes  # 124 is a hang.
+        self.claim(op, [42], "an MPI job stopped", failure, 0, needs=needs)
         for rank in range(3):
             halos = [np.unique(each).tolist() for each in array[rank, 4:]]
             right = [[(rank - 1) % 3 + 1], [(rank + 1) % 3 + 1]]

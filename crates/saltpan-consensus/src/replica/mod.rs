@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raft::prelude::{Entry, Message, MessageType};
-use saltpan_directory::Scheduler;
+use saltpan_directory::{Absences, Scheduler};
 use saltpan_proto::directory::Answer;
 use saltpan_proto::{Incarnation, VOTERS, codec};
 use tokio::sync::mpsc;
@@ -65,6 +65,7 @@ struct Replica {
     queries: Queries,
     snapshots: Snapshots,
     status: StatusPublisher,
+    absences: Absences,
     leadership: Option<Leadership>,
     /// It started on a recovery poll's word, and not a leader's.
     is_resumed: bool,
@@ -91,6 +92,7 @@ pub(crate) async fn run(
         queries: Queries::default(),
         snapshots: Snapshots::new(hard_state.commit),
         status: StatusPublisher::new(&cx),
+        absences: Absences::default(),
         leadership: None,
         is_resumed,
         cx,
@@ -246,6 +248,9 @@ impl Replica {
         self.writer.tick();
         self.review_flash();
         self.status.tick(&self.cx, &self.raft);
+        let elapsed =
+            if self.raft.activity() == Activity::Leaderless { Duration::ZERO } else { TICK };
+        self.absences.advance(elapsed, &self.state.directory);
         let successors = self.raft.successors(&self.state.voter_set);
         let may_stand = self.writer.is_idle() && !self.hand_over.stands_back(&self.cx);
         self.election.tick(&self.cx, &mut self.raft, &self.state, may_stand)?;
@@ -287,9 +292,9 @@ impl Replica {
             self.leadership = led_term.map(Leadership::new);
         }
         if let Some(leader) = self.leadership.as_mut().filter(|_| self.state.applied.term == term) {
-            leader
-                .scheduler
-                .get_or_insert_with(|| Scheduler::new(self.cx.now(), &self.state.directory));
+            leader.scheduler.get_or_insert_with(|| {
+                Scheduler::new(self.cx.now(), &self.state.directory).after(&self.absences)
+            });
         }
     }
 

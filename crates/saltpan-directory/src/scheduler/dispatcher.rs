@@ -6,6 +6,7 @@ use std::time::Duration;
 use saltpan_proto::directory::{NodeState, Task};
 use saltpan_proto::{NodeId, Version};
 
+use super::absences::Absences;
 use super::assignments::{Assignments, Target};
 use super::compaction::{self, Compaction};
 use super::leases::Leases;
@@ -60,6 +61,10 @@ impl Dispatcher {
             membership: directory.membership().changed,
             history: VecDeque::new(),
         }
+    }
+
+    pub fn inherit(&mut self, absences: &Absences) {
+        self.repair.inherit(absences);
     }
 
     pub fn poll(&mut self, now: Duration, directory: &Directory, leases: &Leases) {

@@ -1,6 +1,7 @@
 //! The leader's duties that need a clock or the heartbeats. Nothing here is logged, so a new leader
-//! starts with none of it, and nothing that is safe depends on it.
+//! starts with none of it but the [`Absences`], and nothing that is safe depends on it.
 
+mod absences;
 mod assignments;
 mod compaction;
 mod dispatcher;
@@ -20,6 +21,7 @@ use saltpan_proto::directory::{Heartbeat, HeartbeatReply, Maintenance};
 use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::{ArrayId, NodeId, Version};
 
+pub use self::absences::Absences;
 use self::dispatcher::Dispatcher;
 use self::lapses::Lapses;
 use self::leases::{Leases, Probed};
@@ -85,6 +87,12 @@ impl Scheduler {
             dispatcher: Dispatcher::new(directory),
             slow_disks: SlowDisks::default(),
         }
+    }
+
+    /// Makes a new scheduler count the time for which nodes were away under earlier leaders.
+    pub fn after(mut self, absences: &Absences) -> Self {
+        self.dispatcher.inherit(absences);
+        self
     }
 
     fn clock_at(&self, now: Duration) -> Duration {

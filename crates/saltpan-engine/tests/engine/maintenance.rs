@@ -94,6 +94,34 @@ fn repair_never_gathers_all_copies_in_one_domain() {
 }
 
 #[test]
+fn repair_starts_although_no_leader_lasts_as_long_as_its_wait_for_a_restart() {
+    for seed in 0..2 {
+        World::run(seed, async |world| {
+            let (pool, nodes) = Pool::found(world, 8, |config| config).await;
+            create(&nodes[0].engine, 8 * SLAB_BYTES).await;
+            for (slab, node) in nodes.iter().enumerate() {
+                write(&node.engine, slab).await.commit(WITHIN).await.unwrap();
+            }
+            nodes[7].host.kill();
+            wait_s(3).await;
+            let mut at_risk = Vec::new();
+            for _ in 0..8 {
+                let status = nodes[0].engine.status().await;
+                at_risk.push(status.directory.unwrap().under_protected_bytes);
+                let mut reports = status.nodes.iter().map(|it| it.report.as_ref());
+                let leader = reports.position(|it| it.is_some_and(|it| it.leader)).unwrap();
+                (0..7).filter(|&it| it != leader).for_each(|other| pool.cut(leader, other));
+                wait_s(2).await;
+                pool.heal();
+                wait_s(4).await;
+            }
+            assert!(at_risk[1] == at_risk[0] && at_risk[0] > 0, "it did not wait: {at_risk:?}");
+            assert_eq!(at_risk[7], 0, "{at_risk:?}");
+        });
+    }
+}
+
+#[test]
 fn a_transaction_whose_lease_has_ended_holds_up_no_drain() {
     World::run(0, async |world| {
         let (pool, nodes) = Pool::found(world, 8, |config| config).await;
