@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_revision_that_is_turned_down_builds_none_of_its_texts`, and episode 1 of seed 1 of the fuzzer with `--only raw-forbidden,raw-random,raw-large-changes,raw-queries`.
+**Tests.** `a_revision_that_is_turned_down_builds_none_of_its_texts`, and episode 1 of seed 1 of the fuzzer with `SALTPAN_HOSTILE_REVISIONS=1` and `--only raw-forbidden,raw-random,raw-large-changes,raw-queries`.

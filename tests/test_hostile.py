@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from hostile import plan
 from hostile.record import Record
 
@@ -29,7 +31,10 @@ def test_a_pause_is_a_violation_even_if_the_machine_stalled_too(tmp_path):
     assert (pause["check"], pause["seconds"], pause["control_cpu_late_s"]) == ("pause", 1.0, 0.9)
 
 
-def test_a_hostile_user_harms_no_other(second_user, public_dir):
+@pytest.mark.parametrize("revisions", [False, True], ids=["plain", "revisions"])
+def test_a_hostile_user_harms_no_other(second_user, public_dir, monkeypatch, revisions):
+    if revisions:
+        monkeypatch.setenv("SALTPAN_HOSTILE_REVISIONS", "1")
     dir = public_dir / "run"
     command = [sys.executable, "-m", "hostile", dir, "--seed", "1", "--seconds", "45"]
     done = subprocess.run(command, cwd=Path(__file__).parent)

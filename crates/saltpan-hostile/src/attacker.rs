@@ -1,8 +1,8 @@
 //! What every attack starts from: a node, a seed, and a prefix for the names that it makes.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use saltpan_proto::ArrayId;
@@ -13,6 +13,12 @@ use crate::dice::Dice;
 
 /// Each runs until it is stopped or the process ends.
 pub type Attack = fn(&mut Attacker) -> Attempt;
+
+/// Whether the attacks draw revisions and other later calls too. Without them, old seeds replay as they did.
+pub fn sends_revisions() -> bool {
+    static IS_SET: OnceLock<bool> = OnceLock::new();
+    *IS_SET.get_or_init(|| std::env::var_os("SALTPAN_HOSTILE_REVISIONS").is_some())
+}
 
 pub struct Attacker {
     pub socket: PathBuf,

@@ -51,6 +51,7 @@ struct Run {
     writes: RefCell<Vec<Vec<u64>>>,
     /// The node that takes no writes, from the start of its drain until it is back in service.
     drained: Cell<Option<NodeId>>,
+    bystanders: usize,
 }
 
 fn contents(write: u64) -> Vec<u8> {
@@ -113,7 +114,7 @@ async fn eventually(what: &str, mut look: impl AsyncFnMut() -> Result<(), String
 }
 
 impl Run {
-    async fn found(world: World) -> Self {
+    async fn found(world: World, bystanders: usize) -> Self {
         let rng = world.rng();
         let count = [5, 6, 7, 8, 8, 9, 10, 12][rng.index(8)];
         let domains = Rc::new(RefCell::new(Vec::from_iter(0..count)));
@@ -130,10 +131,12 @@ impl Run {
         let slabs = slabs_that_fit(&domains.borrow(), percent);
         println!("{count} nodes, {percent}% full");
         create(&nodes[0].engine, slabs * SLAB_BYTES).await;
-        create_named(NOTES, &nodes[0].engine, BYSTANDERS * NOTE_BYTES).await;
+        if bystanders > 0 {
+            create_named(NOTES, &nodes[0].engine, bystanders * NOTE_BYTES).await;
+        }
         let nodes = RefCell::new(nodes.into_iter().map(|it| Some(Rc::new(it))).collect());
         let (writes, drained) = (vec![Vec::new(); slabs].into(), Cell::new(None));
-        let run = Self { pool, rng, nodes, domains, writes, drained };
+        let run = Self { pool, rng, nodes, domains, writes, drained, bystanders };
         for slab in 0..slabs {
             let written = run.write(&run.running()[slab % count], slab).await;
             assert!(written.is_ok(), "slab {slab} of {slabs} gave {written:?}, {}", run.fullness());
@@ -236,7 +239,7 @@ impl Run {
             self.drained.set(None);
             is_done.set(true);
         };
-        futures::join!(load, join_all((0..BYSTANDERS).map(bystander)), work);
+        futures::join!(load, join_all((0..self.bystanders).map(bystander)), work);
     }
 
     async fn episode(&mut self) {
@@ -407,8 +410,8 @@ fn seeds() -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-async fn episodes(world: World) {
-    let mut run = Run::found(world).await;
+async fn episodes(world: World, bystanders: usize) {
+    let mut run = Run::found(world, bystanders).await;
     for _ in 0..EPISODES {
         run.episode().await;
         run.check().await;
@@ -419,14 +422,24 @@ async fn episodes(world: World) {
 #[test]
 #[should_panic(expected = "a write gave Err(NoSpace")] // Known issue ST30.
 fn a_pool_of_three_domains_that_is_70_percent_full_takes_one_write_after_another() {
-    World::run(39_400_127, episodes);
+    World::run(39_400_127, |world| episodes(world, BYSTANDERS));
 }
 
 #[test]
 fn after_any_maintenance_the_pool_heals_rests_takes_writes_and_survives_two_losses() {
+    check_seeds(0);
+}
+
+/// The bystanders draw from the seed too, so these are other runs.
+#[test]
+fn other_users_small_writes_go_on_through_any_maintenance() {
+    check_seeds(BYSTANDERS);
+}
+
+fn check_seeds(bystanders: usize) {
     let passes = |seed| {
         println!("seed {seed}");
-        std::panic::catch_unwind(|| World::run(seed, episodes)).is_ok()
+        std::panic::catch_unwind(|| World::run(seed, |world| episodes(world, bystanders))).is_ok()
     };
     let failed = seeds().filter(|&seed| !passes(seed)).collect_vec();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");

@@ -5,7 +5,7 @@ use saltpan_proto::{
     ArrayId, ArraySpec, AttrsEdit, CatalogChange, Expected, Intent, Revision, Version,
 };
 
-use crate::attacker::Attacker;
+use crate::attacker::{Attacker, sends_revisions};
 use crate::calls::{self, at};
 use crate::connection::{Attempt, fresh};
 use crate::report::note;
@@ -44,7 +44,7 @@ pub fn large_changes(attacker: &mut Attacker) -> Attempt {
         for _ in 0..8 {
             let len = attacker.dice.size(1 << 18, MAX_TEXT_BYTES);
             let (text, name, other) = ("x".repeat(len as usize), name.clone(), attacker.name());
-            let kind = attacker.dice.below(15);
+            let kind = attacker.dice.below(if sends_revisions() { 15 } else { 12 });
             note(&format!("{len} bytes, kind {kind}"));
             let many_axes = || saltpan_proto::Index(vec![at(0); len as usize / 2]);
             let change = match kind {
@@ -140,9 +140,13 @@ pub fn costly_questions(attacker: &mut Attacker) -> Attempt<Vec<Call>> {
     }
     let prefix = attacker.prefix.clone();
     drop(node.change(CatalogChange::CreateSnapshot { name: attacker.name(), prefix })?);
-    let unwritten = calls::index(&[calls::every(1, 2)]);
-    let written = Call::Written { array: attacker.victims("pieces")?, index: unwritten };
-    Ok(vec![Call::Status, calls::arrays(""), calls::snapshots(), Call::Array { name }, written])
+    let mut questions =
+        vec![Call::Status, calls::arrays(""), calls::snapshots(), Call::Array { name }];
+    if sends_revisions() {
+        let index = calls::index(&[calls::every(1, 2)]);
+        questions.push(Call::Written { array: attacker.victims("pieces")?, index });
+    }
+    Ok(questions)
 }
 
 /// One question, asked without end.

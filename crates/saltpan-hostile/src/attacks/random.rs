@@ -6,7 +6,7 @@ use saltpan_proto::{
     TxnId, Version,
 };
 
-use crate::attacker::Attacker;
+use crate::attacker::{Attacker, sends_revisions};
 use crate::calls::{self, Begin};
 use crate::connection::{Attempt, fresh};
 use crate::dice::Dice;
@@ -27,7 +27,7 @@ pub fn random(attacker: &mut Attacker) -> Attempt {
         let mut open = vec![fresh()];
         for _ in 0..2000 {
             let (txn, dice) = (attacker.dice.pick(&open), &mut attacker.dice);
-            match dice.below(18) {
+            match dice.below(if sends_revisions() { 18 } else { 16 }) {
                 0 => node.forget(open.swap_remove(0)).map(|()| open.push(fresh()))?,
                 1 => node.tell(&calls::want(dice.extreme(), dice.extreme(), dice.extreme()))?,
                 2 => node.tell(&ToNode::Unpin { slots: vec![dice.below(64) as u32] })?,
@@ -88,7 +88,7 @@ fn begin(dice: &mut Dice, txn: Handle, arrays: &[ArrayId], batch: TxnId) -> Call
         thread: Some(dice.extreme()),
         hints: Hints { sweeps: dice.extreme() as u32, random: dice.one_in(2) },
         batch: dice.one_in(3).then_some(batch),
-        may_defer_lock: dice.one_in(4),
+        may_defer_lock: sends_revisions() && dice.one_in(4),
     };
     begin.call(txn, (0..dice.pick(&[0, 1, 1, 1, 2, 3])).map(|_| range(dice)).collect())
 }

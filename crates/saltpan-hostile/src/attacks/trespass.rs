@@ -10,7 +10,7 @@ use saltpan_proto::{
     Result, Revision, TxnId, Version,
 };
 
-use crate::attacker::Attacker;
+use crate::attacker::{Attacker, sends_revisions};
 use crate::calls::{self, Begin, every, index, range, whole};
 use crate::connection::{Attempt, Connection, Stopped, fresh};
 use crate::report::{note, violation};
@@ -53,7 +53,7 @@ fn locking_transactions(node: &mut Connection) -> Attempt<Vec<TxnId>> {
 /// Calls that only the victim or an operator may make.
 pub fn forbidden(attacker: &mut Attacker) -> Attempt {
     let (rows, secret) = (attacker.victims("node-0/rows")?, attacker.victims("secret")?);
-    let own = attacker.array(&[0]).unwrap_or(rows);
+    let own = if sends_revisions() { attacker.array(&[0]).unwrap_or(rows) } else { rows };
     let read = calls::begin(fresh(), vec![(rows, Intent::Read(whole()))]);
     let version = match attacker.connect()?.call(read)? {
         Ok(Reply::Begun { version, .. }) => version,
@@ -64,7 +64,7 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
         loop {
             let name = attacker.dice.pick(&["victim/secret", "victim/node-0/rows"]).to_owned();
             let intent = [Intent::Write(whole()), Intent::Update(whole()), Intent::Append(1)];
-            let kind = attacker.dice.below(18);
+            let kind = attacker.dice.below(if sends_revisions() { 18 } else { 10 });
             let answer = match kind {
                 0 => node.call(Call::Drain { node: NodeId(0) }),
                 1 => node.call(Call::Undrain { node: NodeId(0) }),
