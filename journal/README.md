@@ -340,6 +340,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST23](bug-ST23-no-room-reported-as-no-time.md) | A write that did not fit was told to run again |
 | [ST24](bug-ST24-slow-disk-beside-a-full-one.md) | Beside a full holder, an end call never gave a slow disk up |
 | [ST25](bug-ST25-compaction-waits-in-the-outbox.md) | Compaction that found no room stalled commits |
+| [ST27](bug-ST27-repair-under-short-leaders.md) | Repair never started while the lead kept changing |
 
 The designs and checks that several of them share:
 
