@@ -144,4 +144,4 @@ non-voter that answers and had the news. In a pool of six that is one. This is a
 
 Seeds from 30,000,000 restore disks from before the pool grew, and rebuild: beside a running pool, needlessly, and after three losses,
 once or twice. The code before this change broke a promise on 40 of the first 90, and on nine of those (30,000,030 is one) by old disks alone. With it the first 1,500 pass:
-`cargo run --release -p saltpan-sim -- 30000000 1500`.
+`cargo run --release -p saltpan-sim -- 30000000 1500`. At `978072b`, 4,000 more from 40,000,000 pass.

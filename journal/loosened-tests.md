@@ -37,6 +37,19 @@ These were checked by reading. Their first forms were not run again.
 | The record checker's judge | Leaps between versions are shortened; saved datasets, appends and deaths have more rules | Stricter. Versions keep their order and their equalities, and only leaps of over 2^24 change. |
 | Its auditor and its mutations | Names that are not read are skipped; only calls that ended are spoiled | As strict: the same arrays are read, and each mutation must still be caught. |
 
+## With the fixes that followed `b8305ec`
+
+Each change was read by someone who did not make it. At `b8305ec` every test also passed once on two cores.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The hostile user's attacks; the maintenance test | New calls and new writers drew from the seed, so the same seeds played other runs | **Restored.** Each now runs in its first form and in its new one. |
+| A stranded extent (CL32) | Replaced, since the new bound refuses its setup | Its read while the flash is full was missing, and is **restored**. |
+| Nodes that a drain has overfilled (ST18) | Counts the directory's bytes, since real use was 90.9% | **Weaker than its first draft, which had found a bug.** That is ST29, whose test asserts real use. |
+| `lack_flash` in the directory's lapses | Lets collection run for 500 ms first | The assertions are the same. A shortage in those first 500 ms is no longer covered. |
+| Operations whose node is killed | Takes the shorter of two rehearsals | As strict. An operation could end before its moment. |
+| The purge test; a batch that frees its flash | Each has a pool of its own | As strict. An earlier test's pin could keep the bytes. |
+
 ## Earlier
 
 | Test | Verdict |
