@@ -176,6 +176,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL39](bug-CL39-counts-past-the-end.md) | A read whose count ran past the end of a view left its tail unfilled |
 | [CL40](bug-CL40-old-values-again.md) | A message that had a buffer's old values was not stored |
 | [CL41](bug-CL41-shared-descriptors.md) | Readers that shared a descriptor got pieces of each other's records |
+| [CL44](bug-CL44-killed-for-a-files-dirty-pages.md) | A program that wrote a large view to a file was killed for its dirty pages |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |

@@ -1397,3 +1397,23 @@ def test_a_large_view_may_be_appended_to_a_file_with_no_room_for_a_copy(
     printed = finish(stand_ins.start(0, code, public_dir / "log", uid=unprivileged))
     assert printed == f"{300 * MIB} True"
     assert (np.memmap(public_dir / "log", "u1", "r") == 7).sum() == 300 * MIB
+
+
+@pytest.mark.parametrize("mode", ["ab", "wb"])
+def test_a_large_view_is_written_back_as_it_goes_to_a_file(stand_ins, pool, public_dir, mode):
+    """Dirty pages beyond the budget's slack can get a program killed under cgroup v1."""
+    pool.create("a", 40 * MIB, "u1")[:] = 7
+    code = """
+        import ctypes
+        os.environ["TMPDIR"] = "/nowhere"
+        with pool.open("a").read() as x, open(sys.argv[1], sys.argv[2]) as file:
+            os.write(file.fileno(), x)
+            whole, pages, cachestat = (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)(), 451
+            failed = ctypes.CDLL(None).syscall(cachestat, file.fileno(), whole, pages, 0)
+            print(-1 if failed else pages[1] * os.sysconf("SC_PAGE_SIZE"))
+    """
+    dirty_bytes = int(finish(stand_ins.start(0, code, public_dir / "log", mode)))
+    if dirty_bytes < 0:
+        pytest.skip("this kernel does not count a file's dirty pages")
+    assert dirty_bytes <= 16 * MIB
+    assert (public_dir / "log").read_bytes() == bytes([7]) * (40 * MIB)

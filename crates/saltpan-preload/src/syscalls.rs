@@ -58,6 +58,15 @@ unsafe fn write_at_once(
         {
             return bounce::send(file, 0, parts, write);
         }
+        let start_writeback = |moved: isize| {
+            // Under a cap of cgroup v1 a program is killed for its dirty pages, but waits for those that
+            // are being written. To wait here would take the file's errors from a later `fsync`.
+            if moved > 0 && total > client::staging_bytes() {
+                libc::sync_file_range(file, 0, 0, libc::SYNC_FILE_RANGE_WRITE);
+            }
+            moved
+        };
+        let mut write = |from, len, done| start_writeback(write(from, len, done));
         if appends(file) || total <= client::staging_bytes() {
             return bounce::write_whole(parts, write);
         }
@@ -68,7 +77,7 @@ unsafe fn write_at_once(
         }
         let start = end - total as off_t;
         let done = bounce::write(parts, |from, len, done| {
-            libc::pwrite(file, from, len, after(start, done))
+            start_writeback(libc::pwrite(file, from, len, after(start, done)))
         });
         if done != total as isize {
             libc::lseek(file, start + done.max(0) as off_t, libc::SEEK_SET);
