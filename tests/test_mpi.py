@@ -17,6 +17,9 @@ import pytest
 from mpi_jobs import DEBIAN_MPICH, HERE, MPICH, OPEN_MPI, PREFIX, SINGLE_COPY, STANDARD_ABI, spy
 from standins import COMMAND
 
+# Runs mpi4py's own suite on every MPI library. It is off to keep CI short; the gain was not
+# measured. Set it, as `make test-mpi` does, after changing MPI's wrappers. See
+# journal/mpi-on-views.md.
 IS_THOROUGH = "SALTPAN_TEST_ALL_MPI" in os.environ
 SPILL_ALL = {"SALTPAN_HEAP": "0"}
 

@@ -27,6 +27,9 @@ from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Error, NoSpace, NotFound, Refused, Unavailable
 from saltpan.transaction import Intent, Range, Transaction, checked_scalar
 
+# "random" is off by default, since a sweep needs blocks fetched ahead and the pager finds most
+# orders by itself. It saves fetching blocks that are never used; the gain was not measured. Use it
+# when `saltpan job` reports many of those. See journal/any-order.md.
 Pattern = Literal["sequential", "random"]
 
 _SMALL_WRITE_BYTES = 256 << 10

@@ -47,6 +47,8 @@ def _parser() -> argparse.ArgumentParser:
     load.add_argument(
         "--along", metavar="DIM", help="join the files, in order, along this dimension"
     )
+    # `import_files`, `export_dataset` and `restore_backup` say what each of these switches gains,
+    # why it is off and when to use it, and name its journal entry.
     load.add_argument("--append", action="store_true", help="add them to the end of NAME")
     load.add_argument(
         "--start", type=int, metavar="STEP", help="with --append, the length that NAME must have"

@@ -142,6 +142,9 @@ def restore_backup(
     prefix: str = "",
     *,
     to: str | None = None,
+    # Off by default, since what was written after the backup is lost. It replaces the arrays all at
+    # once; there is no gain to measure. Use it to go back to a backup under the same names. See
+    # journal/housekeeping.md.
     overwrite: bool = False,
     jobs: int = 4,
 ) -> list[str]:

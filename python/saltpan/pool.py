@@ -82,6 +82,9 @@ class Pool(Client):
         shape: SupportsIndex | Iterable[SupportsIndex],
         dtype: DTypeLike = "f8",
         *,
+        # Off by default: one node's loss loses the array. It writes a quarter less to flash, and
+        # does not sync; the gain in time was not measured by itself. Use it for data that can be
+        # recomputed. No journal entry covers it; see the layouts in docs/design.md.
         scratch: bool = False,
         fill_value: Any = None,
         attrs: Mapping[str, Any] | None = None,

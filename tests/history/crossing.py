@@ -36,6 +36,8 @@ from .record import Log, read_all, read_events
 
 NODES, RANKS = 8, 32
 # From about 20 on, a rank's share is erasure coded instead of copied.
+# That is off by default, as it multiplies the bytes to write and check; the gain was not measured.
+# Set it after a change to coding or repair. See journal/checking-crossing-writes.md.
 WIDTH = int(os.environ.get("SALTPAN_CROSSING_WIDTH", "1"))
 FIELD, SHAPE, FILL = "crossing/field", (650, 1030 * WIDTH), 7
 _PASSING = (saltpan.Unavailable, saltpan.Refused, saltpan.RangeLost, saltpan.OutcomeUnknown)

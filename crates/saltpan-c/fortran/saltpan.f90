@@ -122,6 +122,7 @@ contains
     character(*), intent(in) :: name, dtype
     integer(int64), intent(in) :: extents(:)
     type(saltpan_array), intent(out) :: array
+    ! Both are off by default: see SALTPAN_SCRATCH and SALTPAN_EXIST_OK in saltpan.h.
     logical, intent(in), optional :: scratch, exist_ok
     integer, intent(out), optional :: stat
     class(*), intent(in), optional :: fill_value

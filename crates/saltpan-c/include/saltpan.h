@@ -63,9 +63,14 @@ typedef struct saltpan_array saltpan_array;
 #define SALTPAN_MAX_AXES 32
 
 /* A flag of saltpan_create: keep one copy, for data that can be recomputed. Its loss is loud. */
+/* Off by default: one node's loss loses the array. It writes a quarter less to flash, and does not
+ * sync; the gain in time was not measured by itself. No journal entry covers it; see the layouts in
+ * docs/design.md. */
 #define SALTPAN_SCRATCH 1u
 /* A flag of saltpan_create: if the array exists with this dtype, row shape and number of copies,
  * open it. Lets every rank of a job make the same call. */
+/* Off by default, since it opens a like array whoever owns it. It saves a job a barrier; the gain
+ * was not measured. See journal/security-loose-ends.md. */
 #define SALTPAN_EXIST_OK 2u
 
 /* Makes an array of zeros. `dtype` is NumPy's code for a number: "f4", "f8", "i1" to "i8",

@@ -111,6 +111,9 @@ pub enum Command {
         node: NodeId,
         /// Start the drain if need be, say in one line how far it is, and return
         #[arg(long, conflicts_with = "cancel")]
+        // Off by default, since operators take a return to mean that the node can be switched off.
+        // It spares the caller the whole drain's wait; the gain was not measured. Use it in scripts
+        // that poll, as Slurm's hook does. See journal/slurm.md.
         no_wait: bool,
         /// Put the node back in service instead
         #[arg(long)]

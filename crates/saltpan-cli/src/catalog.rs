@@ -39,6 +39,8 @@ pub enum CatalogCommand {
     Rm {
         /// Also every array under each name
         #[arg(short, long)]
+        // Off by default, so that one name deletes one array. It saves naming each; there is no
+        // gain to measure. Use it to delete a dataset. See journal/bug-DS12-empty-names.md.
         recursive: bool,
         /// The arrays
         #[arg(required = true, value_name = "NAME")]

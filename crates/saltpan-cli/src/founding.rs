@@ -23,6 +23,9 @@ pub struct RebuildArgs {
     config: Option<PathBuf>,
     /// Rebuild, giving up what only the lost voters had. Without it, only show what survives
     #[arg(long)]
+    // Off by default, since a rebuild can give up confirmed commits. It brings back a pool that has
+    // lost its directory's majority; there is no gain to measure. Use it only when those voters are
+    // gone for good, and every node is stopped. See journal/histories.md.
     yes: bool,
 }
 

@@ -28,6 +28,9 @@ enum Step {
     Retire {
         /// Even if some nodes have not shown that they have it, which shuts them out until they do
         #[arg(long)]
+        // Off by default, since it can shut out a node that is only late. It lets a rotation end
+        // without every node; there is no gain to measure. Use it when nodes are down or switched
+        // off, or on a copy of a pool. See journal/key-rotation.md.
         force: bool,
     },
 }

@@ -15,6 +15,8 @@ use crate::dice::Dice;
 pub type Attack = fn(&mut Attacker) -> Attempt;
 
 /// Whether the attacks draw revisions and other later calls too. Without them, old seeds replay as they did.
+// That is why it is off by default. With it the fuzzer found SEC40; no other gain was measured. Set
+// it for a second run of each seed. See journal/bug-SEC40-texts-of-a-refused-revision.md.
 pub fn sends_revisions() -> bool {
     static IS_SET: OnceLock<bool> = OnceLock::new();
     *IS_SET.get_or_init(|| std::env::var_os("SALTPAN_HOSTILE_REVISIONS").is_some())

@@ -54,8 +54,14 @@ pub struct Config {
     /// The part of `flash` that keeps disposable copies of other nodes' blocks.
     pub flash_cache: Option<Size>,
     /// A memory cgroup that the node shares with its programs. It is only ever read.
+    // Off by default: only the site can put the node and its programs in one cgroup. It lets the
+    // node go by the kernel's own count instead of adding up resident sizes; that gain was not
+    // measured. Set it when the kernel enforces a cap on them. See journal/memory-budget.md.
     pub cgroup: Option<PathBuf>,
     /// The `host:port` at which to serve Prometheus metrics.
+    // Off by default: the page is open to anyone who reaches the port. It gives Prometheus what its
+    // alerts need; no gain or cost was measured. Set it wherever the pool is monitored. See
+    // journal/job-reports.md and journal/bug-SEC35-the-port-of-the-metrics.md.
     pub metrics: Option<String>,
     /// Threads that move and code data. By default one for each 64 MiB, from 2 to 64, and no more than the cores.
     pub data_threads: Option<NonZeroUsize>,

@@ -26,6 +26,8 @@ pub fn prepare(log: LogFormat, data_threads: usize) {
 }
 
 fn start_logging(format: LogFormat) {
+    // `SALTPAN_LOG=debug` says more of what the node does. It is off to keep the log short; its
+    // cost was not measured. Set it while you look for a fault. No journal entry covers it.
     let filter = EnvFilter::try_from_env("SALTPAN_LOG").unwrap_or_else(|_| "info,raft=warn".into());
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)

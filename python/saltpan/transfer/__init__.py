@@ -52,14 +52,23 @@ def import_files(
     name: str,
     *,
     along: str,
+    # Off by default, so that a name in use is an error. Use it to add later files to a dataset
+    # without loading it all again; the gain was not measured. See journal/joining-files.md.
     append: bool = False,
     start: int | None = None,
     drop: Collection[str] = (),
     attrs: Mapping[str, Mapping[str, Any]] | None = None,
+    # The next three let an import go on that would be refused; there is no gain to measure. They
+    # are off since `recode` rewrites the dataset, `lossy` changes values, and `allow_repeats` hides
+    # a file that is given twice. Use one when an error names it, and you accept that. See
+    # journal/read-back-rule.md.
     recode: Collection[str] = (),
     lossy: Collection[str] = (),
     allow_repeats: bool = False,
     executor: Executor | None = None,
+    # Off by default, since one process must check and publish. It spreads the copying over
+    # machines; that gain was not measured. Use it in all but one of the processes that make the
+    # same call. See journal/joining-files.md.
     helper: bool = False,
     jobs: int = 4,
     progress: bool = False,
@@ -113,6 +122,9 @@ def export_dataset(
     *,
     snapshot: str | None = None,
     split: tuple[str, int] | None = None,
+    # Off by default, since it deletes the earlier export. It keeps that until the new one is
+    # synced; there is no gain to measure. Use it to renew an export. See
+    # journal/bug-DS10-export-destroys-files.md.
     overwrite: bool = False,
     jobs: int = 4,
     progress: bool = False,

@@ -36,6 +36,9 @@ def write_dataset(
     region: Region | None = None,
     unlimited_dims: Iterable[Hashable] | None = None,
     compute: bool = True,
+    # Off by default, since readers see fill values until the regions are written. It lets many jobs
+    # fill one dataset or append; the gain was not measured. Use it for one that is too large for
+    # one call. See journal/bug-DS25-template-reads-as-zero.md.
     template: bool = False,
     pool: Pool | str | os.PathLike[str] | None = None,
 ) -> Any:

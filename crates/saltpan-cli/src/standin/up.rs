@@ -15,6 +15,9 @@ const MAX_NODES: i64 = 1024;
 const MAX_SEEDS: usize = 16;
 /// A new stand-in's settings, before it has a number and a port. Stand-ins share one disk, so a
 /// copy in a flash cache would be no nearer than the original.
+// So `flash_cache` is off. On separate machines it saves reading a block over the network again:
+// with analyses on other nodes the campaign took 83 s with it and 99 without, in separate sets of
+// runs. No gain was measured on stand-ins; set it there only to test it. See journal/full-wire.md.
 const DEFAULTS: &str = r#"
 id = 0
 address = "127.0.0.1:1"

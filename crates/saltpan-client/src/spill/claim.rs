@@ -18,6 +18,10 @@ use crate::link::Link;
 use crate::{BLOCK_BYTES, Error, Pool, Result, lock, view};
 
 /// A fixed limit on the process's private memory, in place of the node's word: a size, or `all`.
+// Unset by default: a fixed share is too small for one program and too large for four, and made
+// programs that fit take up to 7.7 times as long. A low limit keeps room for what cannot spill,
+// such as forked workers' copies, and `all` spills nothing; neither gain was measured. Set it if a
+// program is killed for memory, or must have ordinary memory. See journal/heap-claims.md.
 const LIMIT_VARIABLE: &str = "SALTPAN_HEAP";
 /// After this long the node is taken to be frozen, and its last word stands.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);

@@ -25,6 +25,11 @@ use crate::{Error, Result, background, interposer, lock, system_error};
 
 /// Picks the mechanism: `userfaultfd`; `user`, which is that without the kernel's own faults; or
 /// `signal`. The default is the first that works.
+// `signal` is off where userfaultfd works, since it needs the preloaded library's help in a program
+// that handles or blocks SIGSEGV. It swept 3.95 GB/s against 2.56, in one run each on a busy
+// machine. Set it to try a program as it will run where userfaultfd is forbidden. `user` is off
+// since the kernel cannot serve system calls on blocks that are not mapped; it lets root test as if
+// without privilege, and has no measured gain. See journal/view-mechanism.md.
 const MECHANISM_VARIABLE: &str = "SALTPAN_FAULTS";
 
 /// A thread that is stopped at an address.
