@@ -1,5 +1,7 @@
 # CL1: a transaction that went over its views again could never commit
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Three passes over two views of 400 MiB, at 1 Gbit/s, ended in `Unavailable` at every attempt.
 
 **Cause.** Each view that was reused kept up to 512 MiB unsent until the end call, however many there were and however slow the network was.

@@ -1,5 +1,7 @@
 # CL10: spilled memory was not ordinary memory
 
+**Found by** the independent review of `817c83f`.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | `aio_read` reported a short file. | The C library's own threads hand the buffer to the kernel. | `preload/aio.rs` submits a substitute request with a copy, and ends the program's when that has ended. |

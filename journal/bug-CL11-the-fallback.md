@@ -1,5 +1,7 @@
 # CL11: the fallback on SIGSEGV killed ordinary programs
 
+**Found by** the independent review of `817c83f`.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | A thread that blocked all signals died at its first fault. | The kernel kills a thread that faults with SIGSEGV blocked. | `preload/signals.rs` takes it out of the masks of threads, of handlers and of waits such as `sigsuspend`. It is unblocked when the program starts, and in a thread that opens a view. |

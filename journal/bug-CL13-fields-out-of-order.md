@@ -1,5 +1,7 @@
 # CL13: Records with their fields out of order were refused
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **Seen.** `pool.create` raised for `records[["y", "x"]].dtype`.
 
 **Cause.** The description of a `.npy` file cannot express them.

@@ -1,5 +1,7 @@
 # CL14: a socket error at the node took the memory from under open views
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** When the node could not write to a program's socket, it freed the workspace and the cache slots that the program still had mapped.
 A view could then read zeros, or another block's bytes.
 

@@ -1,5 +1,7 @@
 # CL15: an end call that was not admitted kept its locks
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** With too many calls in flight, a commit failed with `Unavailable`, or an abort seemed to succeed. The locks stayed for as long as the
 program kept the view.
 

@@ -1,5 +1,7 @@
 # CL16: appending a large view to a file could get the program killed
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** With no room in `$TMPDIR`, a `write` of 300 MiB in append mode was killed for memory on a node of 256 MiB.
 
 **Cause.** An append is copied whole, so that it stays in one piece. With no file for the copy it went to memory. And all of it was copied for each

@@ -1,5 +1,7 @@
 # CL17: a child that could not inherit a view got SIGSEGV from it
 
+**Found by** an independent tester, with the record checker.
+
 **How it showed.** A child was forked after its node had died. Touching a view killed it with SIGSEGV, which says that the program is at fault.
 
 **Cause.** A child's copies of the views' addresses were made inaccessible, and stayed so if it could not take a view over.

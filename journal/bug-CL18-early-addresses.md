@@ -1,5 +1,7 @@
 # CL18: a wait through an address from before connecting left a spilled array's old values
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A program kept the address of `MPI_Wait`, connected, and then looked up `MPI_Irecv`. The message never reached its array.
 `MPI_Start` likewise sent old bytes, and `MPI_Win_fence` lost those of a get.
 

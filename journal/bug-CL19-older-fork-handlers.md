@@ -1,5 +1,7 @@
 # CL19: a fork hung if an older fork handler waited for a thread that allocated
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A library's fork handler waited for a worker, and the worker's large `malloc` waited for the fork. If the worker stored to a spill instead,
 the fork took 5 s and the child lost that array.
 

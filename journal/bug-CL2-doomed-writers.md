@@ -1,5 +1,7 @@
 # CL2: a writer that could not commit died of SIGBUS
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A view beyond memory met full flash, its user's share, or a pool with too few nodes. When the program came back to its own stores, as in `y *= 2`, it was
 killed, and `except NoSpace` never ran. [ST4](bug-ST4-extent-without-a-place.md) is the node's half of this, and [K4](bug-K4-pause-kills-programs.md) the case of a paused node.
 

@@ -1,5 +1,7 @@
 # CL21: where MPI's code could not be changed, an early address moved the wrong bytes
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** In a process that may make no memory executable, a receive into a spilled array was completed through an address of `MPI_Wait` from before
 connecting. The array kept its old values. `MPI_Start` sent old bytes in the same way.
 

@@ -1,5 +1,7 @@
 # CL23: a handler that jumped out of a fault had its thread's stack overwritten
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** With faults by signal, a C program gave a loop over a view a time limit, by `siglongjmp` from a `SIGALRM` handler. In 200 rounds, 171 local variables of the
 function that it called next were changed, with no error.
 

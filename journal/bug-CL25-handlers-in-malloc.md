@@ -1,5 +1,7 @@
 # CL25: a signal handler that touched a view hung if its thread was in `malloc`
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A C program's `SIGALRM` handler read a view while the main loop allocated. Within a hundred ticks it hung for good.
 
 **Cause.** The thread kept its arena's lock while it waited for the page. The threads that serve a fault needed that lock: to allocate if they shared the arena,

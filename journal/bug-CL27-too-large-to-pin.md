@@ -1,5 +1,7 @@
 # CL27: where MPI's code could not be changed, a receive that was too large to pin stopped the program
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** With single copy or RDMA, on AArch64 or where memory may not be made executable, `MPI_Irecv` of a column of a large array stopped the program. A mirror would have served it.
 
 **Cause.** [CL21](bug-CL21-code-that-stays.md) gave MPI the view itself there, since a wait through an early address would never store a mirror.

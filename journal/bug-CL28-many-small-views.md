@@ -1,5 +1,7 @@
 # CL28: a transaction of hundreds of small views could never commit
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** 400 views of 2 MiB, or 3,000 of 256 KiB, ended in `Unavailable` at 1 Gbit/s.
 
 **Cause.** [CL1](bug-CL1-unsent-bytes.md) lets any view keep 2 MiB for the end call, limits the stores under way for each view alone, and does not count views that are private copies.

@@ -1,5 +1,7 @@
 # CL32: a doomed writer that was stopped lost its bytes
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Six ranks on full flash were stopped for 10 s. Once continued, some died of SIGBUS instead of raising `NoSpace`.
 
 **Cause.** A [stranded](bug-CL2-doomed-writers.md) extent for which the memory set aside had no room stayed in the outbox, and was dropped for writers who waited there.

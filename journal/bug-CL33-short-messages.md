@@ -1,5 +1,7 @@
 # CL33: a short message undid what another thread had stored beyond it
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** One thread waited in `MPI_Sendrecv` for a message that was shorter than its buffer, while another set the rest of that array, as at a wall.
 All of those stores were lost, with no error. With `MPI_Irecv`, one was lost now and then, in the page where the message ended.
 

@@ -1,5 +1,7 @@
 # CL34: with `MPI_THREAD_MULTIPLE`, one thread's call lost another's message
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 | How it showed | Cause |
 |---|---|
 | Two threads each called `MPI_Get` and `MPI_Win_flush`. One then read old values, in about half of the rounds. | The first flush took both mirrors off the list. The second found none, and returned before they were stored. |

@@ -1,5 +1,7 @@
 # CL36: a datagram of over 1 MiB was split when sent from a view, and cut when received into one
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** On a local socket whose buffer had been raised, one message arrived as two. A receive dropped all after the first mebibyte.
 
 **Cause.** `preload/bounce.rs` moved a mebibyte at a time, which it took to be more than any datagram.

@@ -1,5 +1,7 @@
 # CL37: a send with `MSG_ZEROCOPY` sent other bytes than the view's
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** The peer got the bytes of the program's next `write`, with no error.
 
 **Cause.** The kernel reads such a buffer after the call has returned. By then the copy had been used again.

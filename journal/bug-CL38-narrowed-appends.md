@@ -1,5 +1,7 @@
 # CL38: C and Fortran ignored the index of an append
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A program narrowed an append to two columns of four, and filled its view with packed values. They were committed in other rows and columns.
 
 **Cause.** An append has whole rows. `saltpan-c/src/range.rs` never looked at its index.

@@ -1,5 +1,7 @@
 # CL39: a read whose count ran past the end of a view left its tail unfilled
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A loop read a file into a view of the same size, 24 MiB at a time, until `read` gave no more. It committed zeros for the last part. So did `fread` and `aio_read`.
 
 **Cause.** Only a buffer that lay wholly in a view was copied. The last one went straight to the kernel, which stopped at the first missing page.

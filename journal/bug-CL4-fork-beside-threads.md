@@ -1,5 +1,7 @@
 # CL4: a child that was forked beside a running thread read old bytes
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A child read zeros in records that the counter beside them said were written. A buffer that another thread had just allocated killed it.
 
 **Cause.** Views and spills were snapshotted in the fork's first handler, and ordinary memory milliseconds later, with other threads running in between.

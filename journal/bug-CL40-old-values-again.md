@@ -1,5 +1,7 @@
 # CL40: a message that had a buffer's old values was not stored
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A program posted a receive, cleared its buffer, and only then told the sender to go on. Wherever the message had the values from before the clearing,
 the buffer stayed cleared, with no error. The standard forbids such stores, but they work in ordinary memory.
 

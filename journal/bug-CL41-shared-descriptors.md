@@ -1,5 +1,7 @@
 # CL41: readers that shared a descriptor got pieces of each other's records
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Four threads each read one record of 8 MiB from one descriptor into a view. Each got a mixture of all four, and that was committed.
 
 **Cause.** One `read` of a regular file takes its bytes in one step. The wrapper made a call for each mebibyte. Writes had been mended, but not reads.

@@ -1,5 +1,7 @@
 # CL44: a program that wrote a large view to a file was killed for its dirty pages
 
+**Found by** the project's own test suite.
+
 **How it showed.** `test_a_large_view_may_be_appended_to_a_file_with_no_room_for_a_copy` failed once beside a busy disk. The kernel's report showed 48 MiB of dirty file pages, and none being written back.
 
 **Cause.** That of [DS53](bug-DS53-export-killed-for-dirty-pages.md): version 1 of cgroups waits for pages that are being written, but not for dirty ones.

@@ -1,5 +1,7 @@
 # CL6: a retry after a failed end call raised `Deadlock`
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A thread whose end call had raised `NoSpace` or `Unavailable` began again, and met its own lock.
 
 **Cause.** The program queued an abort without waiting for it, and the node waited up to 2 s for stores before it began to free the locks. The node did likewise for a commit whose

@@ -1,5 +1,7 @@
 # CL8: a signal handler that touched a view hung if its thread was in a call
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A C program's `SIGALRM` handler read a view while the thread waited in `saltpan_wait_for_change`. It hung, and so did every other fault.
 
 **Cause.** A caller that waits reads the node's socket itself, so the page's answer was never read. Shorter locks that the pager needs had the same flaw.

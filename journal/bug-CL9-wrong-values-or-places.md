@@ -1,5 +1,7 @@
 # CL9: Python committed wrong values, or at the wrong place
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** A `start` of type `np.int32` wrapped at 4 GiB. A NumPy scalar that did not fit, or `np.ma.masked`, was stored as
 garbage. After Ctrl-C in the end call, a transaction that had committed said that it had not.
 

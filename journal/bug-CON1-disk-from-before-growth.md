@@ -1,5 +1,7 @@
 # CON1 (K1): A disk from before the pool grew destroyed the directory
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** The founder's disk, or two disks of a pool of three, went back to an early image and started first. They led their small directory, and the real voters deleted their logs on its word. With no power cut, the founder ran a second pool.
 
 **Cause.** A voter set of under five resumed on nobody's word, and a node obeyed any leader's admission.

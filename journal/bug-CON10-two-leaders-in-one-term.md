@@ -1,5 +1,7 @@
 # CON10: two recovery polls could lead to two leaders in one term
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A voter ended its poll in term 2 + 16, stood in 19, got X's vote, and froze. X's disk went back. X and two others polled, heard of term 2 alone, and elected a leader in 19.
 A late request for a vote then reached the fifth voter, and the first candidate won 19 too. Simulated: 8 of 8 seeds. Raft takes two entries of one term and index to be the same, so the voters' logs could have differed unnoticed.
 

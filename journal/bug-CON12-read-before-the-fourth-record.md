@@ -1,5 +1,7 @@
 # CON12: a commit was read before its fourth record, and then undone
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Three of six nodes were frozen. A commit ended in `OutcomeUnknown`, and a reader saw it. After a power cut, two old disks and a late third voter, it was gone.
 
 **Cause.** [The commit's own answer waited](bug-K7-commit-on-three-nodes.md) for a fourth record. Answers to readers did not.

@@ -1,5 +1,7 @@
 # CON13: a voter whose flash failed passed for one with an empty disk
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A commit was on three voters. After a power cut two of them had old disks, and the third could not read its log, or could not sync it, for half a minute.
 The pool resumed without the commit, and with no error. An error that passes is no loss, so that was two losses. Simulated: every seed, in both forms.
 

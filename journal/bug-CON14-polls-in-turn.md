@@ -1,5 +1,7 @@
 # CON14: voters that lagged could hold recovery polls in turn for ever
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Two voters were out, and the other three had restarted. One had the newest log. The other two each ran for 4 s, gave up, and polled for 3 s, out of step with each other.
 The three were never there together for long enough to elect it. Simulated: 1 of 60 seeds.
 

@@ -1,5 +1,7 @@
 # CON16: shards were deleted for a change that was then undone
 
+**Found by** an independent tester who attacked other fixes.
+
 **How it showed.** Three of six nodes were dead, and deleting an array was not confirmed. After a power cut, two old logs and a late third voter, the array was back, but three of its shards were gone.
 
 **Cause.** [Users' answers waited](bug-CON12-read-before-the-fourth-record.md) for a fourth record. Orders to delete shards did not, in heartbeats or as verdicts. So a change that nobody was

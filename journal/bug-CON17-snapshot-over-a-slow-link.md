@@ -1,5 +1,7 @@
 # CON17: a snapshot never got through a slow link
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A wiped voter behind a link of 1 Mbit/s was sent 12 MB in 100 s, for a directory of 6 MB, and still did not vote. It was sent the first MiB again and again.
 
 **Cause.** Each MiB had 5 s to arrive, and one that was late started the transfer afresh. A faster link that is shared with repair can be as slow.

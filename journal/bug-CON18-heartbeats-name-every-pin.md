@@ -1,5 +1,7 @@
 # CON18: idle views held up everyone's commits
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Five nodes with 270,000 idle ranges each stalled commits for 0.6 s at 250 Mbit/s, and for 9 s at 80.
 
 **Cause.** Every heartbeat named every pin, and all of them cross the leader's link.

@@ -1,5 +1,7 @@
 # CON3: A rebuild that was never used replaced a later one
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** Two survivors were rebuilt, and one was started much later. If its id was the higher, all that had been saved since was gone. A rebuild on a node that was merely cut off did the same.
 
 **Cause.** Epochs were ordered by node id, and any higher one won.

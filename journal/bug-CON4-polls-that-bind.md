@@ -1,5 +1,7 @@
 # CON4: the answer to a recovery poll bound nobody
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** An entry was on the leader and on X. The leader froze, X's disk went back, and X and two others held their poll. The leader woke, gave the entry to the fifth voter,
 counted X's forgotten acknowledgement, and confirmed the commit. The three then elected a leader without it. Simulated: 97 of 100 seeds.
 

@@ -1,5 +1,7 @@
 # CON5: a voter whose flash hung could stop the pool for good
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** One voter was dead, another's flash hung, and a third restarted. Six of eight nodes were sound, and nothing committed. Simulated: 8 of 8 seeds, in each of two forms.
 
 **Cause.** The hung voter answered heartbeats, so the leader kept its quorum, but could commit no admission. Or it reported entries that it had only in memory. They became the others' floor, and it never stood.

@@ -1,5 +1,7 @@
 # CON6: a slow leader kept the lead
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** With 150 ms a call on the leader's disk, a small write behind its user's 64 renames ended in `Unavailable`.
 
 **Cause.** The leader applies nothing before its own sync, but gave way only for writes that lagged by over 200 ms. Each rename goes through the log

@@ -1,5 +1,7 @@
 # CON7: the log of a pool that was often restarted was never compacted
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** With less than 4 MiB of log between restarts, the files grew at each start. After 22 rounds, voters of 256 MiB were killed as they started.
 
 **Cause.** A start carries all entries over into a new generation, and what is carried over did not count towards the next snapshot.

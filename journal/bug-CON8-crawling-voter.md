@@ -1,5 +1,7 @@
 # CON8: a crawling voter took the leader over its memory
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** With one voter on a slow disk and stalling, beside programs that read, the leader went from 30 MiB to over 256.
 
 **Cause.** At each answer to a heartbeat, Raft sends another 256 KiB to a replica that has not answered the last. Every round of reads is a heartbeat, so a

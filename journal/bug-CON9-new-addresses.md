@@ -1,5 +1,7 @@
 # CON9: a pool whose machines all had new addresses did not restart
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** All five nodes ran, with two seeds, and `status` asked for the other three or a rebuild.
 
 **Cause.** Only the seeds heard where the others were, and nobody passed that on. Also, a non-voter that had moved counted as silent until it had joined,

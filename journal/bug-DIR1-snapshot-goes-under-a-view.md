@@ -1,5 +1,7 @@
 # DIR1: deleting, purging or closing a snapshot killed a reader that had just begun on it
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A snapshot went within one heartbeat of a begin on it. The reader stalled for 30 s, and died of SIGBUS.
 
 **Cause.** A low watermark does not cover an old version. So the leader knew of the pin only from the node's next heartbeat, and collected by the reports from before.

@@ -1,5 +1,7 @@
 # DIR10: a snapshot raised `RangeLost` for bytes that it hides
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A snapshot was taken during a sweep, and so has two layers. When bytes of the lower one were lost, the intact bytes on top of them could not be read.
 
 **Cause.** A begin checked each layer alone, and a read fetched both.

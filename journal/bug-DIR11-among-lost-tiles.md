@@ -1,5 +1,7 @@
 # DIR11: bytes among very many lost tiles could not be read
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** With 60,000 columns of an array lost, a read of one that was not lost raised `Unavailable`, every time.
 
 **Cause.** A begin checks that its range has no lost bytes, starting from the damaged series in its span. A column's span holds all the others, so the check ran out of its budget of steps.

@@ -1,5 +1,7 @@
 # DIR12: a range that stepped over very many lost tiles could not be read
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Every other column of an array was lost, 60,000 in all. A read of the others raised `Unavailable`.
 
 **Cause.** A begin looked for lost bytes within the budget of one answer, and such a range has every lost tile in its box. See [DIR11](bug-DIR11-among-lost-tiles.md).

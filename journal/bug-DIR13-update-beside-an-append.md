@@ -1,5 +1,7 @@
 # DIR13: an update in place and an append had no serial order
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** `with a.update() as y: y += 1` is open on `[0]`. An append of 100 returns. A reader sees `[0, 100]`. The update commits, and leaves `[1, 100]`.
 
 **Cause.** The fix of [DIR8](bug-DIR8-update-and-append.md) let this update commit, as if it came before the append. But the reader comes after the append and before the update.

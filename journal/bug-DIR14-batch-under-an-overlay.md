@@ -1,5 +1,7 @@
 # DIR14: an overlay that could not be merged stopped batches and crossing writes
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** After [DIR4](bug-DIR4-overlay-that-cannot-be-merged.md)'s point series, a batch that wrote one day raised `NoSpace`. So did a write or a truncation that cut many of the overlay's tiles.
 
 **Cause.** A record could be staged only once the overlay was merged. And the merge that could not end had taken all the memory that there is for splitting entries.

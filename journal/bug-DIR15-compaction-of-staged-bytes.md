@@ -1,5 +1,7 @@
 # DIR15: staged bytes were rewritten for nothing
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** `compaction_makes_the_room_to_merge_an_overlay` passed without its fix, since something else had the first window of its array compacted. No release had this bug.
 
 **Cause.** Once the directory is a quarter full, the search for [short series](needless-refusals.md) names the first window of every array. If that was fragmented, it was rewritten, even in a batch's

@@ -1,5 +1,7 @@
 # DIR17: a part could see an array without its batch's writes
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A part got its lock, and its node lost its lease before it had asked for its ranges. Other parts went on, and that version of what the batch had staged was collected.
 The part then read the array as it was before the batch. Its commit was refused, so nothing wrong was stored.
 

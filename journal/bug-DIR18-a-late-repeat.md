@@ -1,5 +1,7 @@
 # DIR18: a late repeat was told a later version than its own
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A commit whose answer was lost was sent again after its node had made 3,000 others. Its `committed_version` was then that of the repeat. A read at that version showed later
 writes, a wait for changes since then missed them, and the view's own bytes were not pinned.
 

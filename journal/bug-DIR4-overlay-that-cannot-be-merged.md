@@ -1,5 +1,7 @@
 # DIR4: an overlay that could not be merged made its array unwritable
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** The series of 400 points were written over 730 daily maps, while somebody else held a lock. From then on overwrites raised `NoSpace`, and `truncate` raised `OutcomeUnknown`.
 
 **Cause.** Whatever touched the [overlay](overlays.md) waited for a merge, which needed more entries than the owner's share. Compaction, which would have made room, was off under an overlay. Each

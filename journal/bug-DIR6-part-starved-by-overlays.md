@@ -1,5 +1,7 @@
 # DIR6: a part was refused while others committed tiles to the same array
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Ranks committed columns one by one. A batch that wrote another row was refused after 8.6 s.
 
 **Cause.** A record cannot be staged over an [overlay](overlays.md). It merged that and was sent again, and by then the ranks had started another. Truncations and commits of over 256 pieces did the same.

@@ -1,5 +1,7 @@
 # DIR7: two kinds of lock cycle through a batch waited for ever
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Two batches waited for each other, and one's part had queued behind another waiter. Or the thread that had a batch open waited for a
 lock, and a part was staged afterwards. Nobody got `Deadlock`.
 

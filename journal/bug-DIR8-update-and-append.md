@@ -1,5 +1,7 @@
 # DIR8: `update` was not serializable against an append
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** One transaction declared `update(a[-1:])` and `append(1)`, and wrote the last row plus 1. Another appended 100 meanwhile.
 The result, `[0, 100, 1]`, is that of no serial order. On an empty array `update` locked nothing at all.
 

@@ -1,5 +1,7 @@
 # DIR9: a look for a change missed a commit that had returned
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** About 1% of calls of `wait_for_change(timeout=0)` said that nothing had changed, while batches wrote another row of the array.
 
 **Cause.** While a batch is being published, its entries replace those that tell where the array was written. The directory answered `Pending`,

@@ -1,5 +1,7 @@
 # DS1 (K6): a dataset was listed with variables missing
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Beside a rename, `open_dataset`, exports and backups lacked variables, with no error.
 
 **Cause.** A snapshot was a listing and then a begin, which [stamps](snapshots-and-names.md) mended. Two faults were left. A listing of several pages let its third attempt stand, torn,

@@ -1,5 +1,7 @@
 # DS10: An export destroyed files
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** `--overwrite` deleted any folder, a store with the user's notes in it, a pipe, or a model's own numbered files. Without
 it, a file that was saved under the name while the export ran was replaced.
 

@@ -1,5 +1,7 @@
 # DS11: An export never synced, and deleted the good copy first
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** After a power cut, the new file was empty and the old one gone.
 
 **Cause.** There was no `fsync`.

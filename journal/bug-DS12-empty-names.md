@@ -1,5 +1,7 @@
 # DS12: An empty name destroyed data
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** `truncate "" 1 --along time` cut every dataset. `restore --to ""` replaced the live arrays, and `restore ""` all of
 them.
 

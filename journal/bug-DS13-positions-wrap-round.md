@@ -1,5 +1,7 @@
 # DS13: Positions beyond the end wrapped round
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** `v.isel(x=[4])` on a length of 4 read column 0, and `x=[-5]` read column 3.
 
 **Cause.** The backend took positions modulo the length. xarray's lazy layers check nothing, and each adds the length to a

@@ -1,5 +1,7 @@
 # DS14: A write with other coordinates relabelled stored data
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** Another scalar or curvilinear coordinate replaced the stored one. A region replaced a label of 0. The number 2021,
 appended to dates, read back as a day in 2025.
 

@@ -1,5 +1,7 @@
 # DS15: Dask workers with threads crashed in an import
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** `KilledWorker`, SIGSEGV or SIGBUS.
 
 **Cause.** libnetcdf is not thread-safe, and only reads and writes of values held its lock.

@@ -1,5 +1,7 @@
 # DS16: more delayed writes than Dask has threads hung
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Six delayed appends, or overlapping regions, on four threads never ended.
 
 **Cause.** One task held the lock and waited for its chunks. The others took every thread to wait for the lock.

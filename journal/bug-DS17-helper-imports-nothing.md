@@ -1,5 +1,7 @@
 # DS17: A task with files of its own imported nothing, and succeeded
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** Under `srun`, with one ensemble member for each task, all but the first waited 30 s and reported "helped".
 
 **Cause.** A helper took the lack of a leader for a leader that had finished.

@@ -1,5 +1,7 @@
 # DS18: Imports that were silently wrong or incomplete
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** A resumed import kept the old values of corrected stores. `drop="time_bnds"` dropped `time`. A classic file that lacked
 less than its padding read as zeros. A Zarr variable without its metadata was left out. A variable that stops short of an inner
 unlimited dimension was displaced.

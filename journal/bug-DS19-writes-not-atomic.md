@@ -1,5 +1,7 @@
 # DS19: dataset writes were not atomic, or crossed
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A rewrite that failed had overwritten other variables. Writers lost each other's attributes. A variable that was added during an append had another length.
 
 **Cause.** A write was several commits, and none depended on what it had read.

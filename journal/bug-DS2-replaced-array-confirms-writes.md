@@ -1,5 +1,7 @@
 # DS2: a replaced array went on confirming writes
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** 6 to 9% of the writes beside a rewriting append were confirmed and lost. Also called P3.
 
 **Cause.** The old array was only moved under `.staging/`, and unlocked before it was deleted.

@@ -1,5 +1,7 @@
 # DS20: a Dask task that was given up overwrote later commits
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A frozen worker woke after the write had returned, and stored its chunk again.
 
 **Cause.** A new variable's chunks were plain commits, by the array's id.

@@ -1,5 +1,7 @@
 # DS21: A flipped bit in a backup's manifest restored other values
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** `<f4` became `>f4`, and 20 read as 9e-43.
 
 **Cause.** The checksums covered the bytes, and nothing that says what they mean.

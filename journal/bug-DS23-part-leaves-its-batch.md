@@ -1,5 +1,7 @@
 # DS23: A part of a batch left it when joined with another range
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** `pool.transaction(part, other)` committed at once, and outlived the batch's abort.
 
 **Cause.** Only the ranges and timeouts were taken over.

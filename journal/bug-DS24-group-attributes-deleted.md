@@ -1,5 +1,7 @@
 # DS24: deleting a variable deleted other groups' attributes
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** The root's attributes went with the first variable of an imported tree.
 
 **Cause.** Only that variable carried the groups that have no variables.

@@ -1,5 +1,7 @@
 # DS25: A template of an imported variable read as values
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **Seen.** Rows that `template=True` had appended read as 0 or as `add_offset`, if the file had no `_FillValue`.
 
 **Cause.** The import gave the array no fill value.

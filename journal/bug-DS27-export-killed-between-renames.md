@@ -1,5 +1,7 @@
 # DS27: An export that was killed between its renames hid the old store
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **Seen.** The name was gone, and the old store lay in a hidden folder that looked like rubbish.
 
 **Cause.** A folder was replaced in two renames.

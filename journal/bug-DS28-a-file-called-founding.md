@@ -1,5 +1,7 @@
 # DS28: `up --nodes` deleted things beside a file called `founding`
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **Seen.** It deleted `key`, `conf/` and `node-0/`, also those of a pool with data.
 
 **Cause.** Any file of that name was taken for the marker of an unfinished pool.

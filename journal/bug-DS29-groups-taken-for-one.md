@@ -1,5 +1,7 @@
 # DS29: `open_groups` took two variables for one
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **Seen.** With `chunks=`, `h.v - g.v` was 0.
 
 **Cause.** xarray names Dask's tasks after the call's arguments and the variable, and leaves the group out.

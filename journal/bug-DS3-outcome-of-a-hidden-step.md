@@ -1,5 +1,7 @@
 # DS3: `outcome` said "committed" of a write that was never made
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** The node died during a write, an import or a restore, and the id in `OutcomeUnknown` was committed. Also called P1.
 
 **Cause.** The id was that of a hidden step, such as making the lockfile.

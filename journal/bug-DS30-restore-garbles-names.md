@@ -1,5 +1,7 @@
 # DS30: A restore under another name garbled the names
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **Seen.** `restore --snapshot s /d --to e` made `ea` of `d/a`.
 
 **Cause.** The leading slash was ignored in choosing the arrays, and counted in cutting their names.

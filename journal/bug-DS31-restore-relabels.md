@@ -1,5 +1,7 @@
 # DS31: a restore gave a newer variable the old coordinates
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Take a snapshot of a dataset, replace the dataset by one with another variable at other depths, and restore. The newer variable stayed, as it should, but
 xarray then gave it the old depths. A warning said that it "may no longer fit", whether it did or not.
 

@@ -1,5 +1,7 @@
 # DS32: a delayed write landed on other times
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** The dataset was truncated and grew again between the call and the computation.
 
 **Cause.** Its place was found at the call, and never checked.

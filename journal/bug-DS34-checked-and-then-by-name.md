@@ -1,5 +1,7 @@
 # DS34: changes checked an array, and then acted on its name
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** `chmod`, `chown`, `truncate` and attributes could change another array that had taken the name. `restore --to` deleted one that was made after its check.
 
 **Cause.** The check and the change were two steps.

@@ -1,5 +1,7 @@
 # DS35: `rm`, `chmod` and `chown` stopped halfway, with an error that meant "unchanged"
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A denial or a lost node left some of the named arrays changed.
 
 **Cause.** The command made a change for each array.

@@ -1,5 +1,7 @@
 # DS36: a restore whose node lost its lease raised `NotFound` for a hidden name
 
+**Found by** an independent tester, with the record checker.
+
 **How it showed.** The record checker cut a node off during `restore_snapshot`. The call raised `NotFound` for `.staging/...`, a name that the
 user never gave, and a kind of error that says not to try again. Nothing had changed.
 

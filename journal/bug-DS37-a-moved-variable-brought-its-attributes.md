@@ -1,5 +1,7 @@
 # DS37: a variable that was moved in gave a dataset another's global attributes
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** After `mv e/z d/z`, `d` had the title of `e`.
 
 **Cause.** Every variable carries a copy of its group's attributes, and the last in order decided.

@@ -1,5 +1,7 @@
 # DS38: a broken link in a Zarr store was imported as unwritten
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A store whose chunks were links into an archive that was not mounted came in as fill values. A variable that was such a link was left out. The import succeeded.
 
 **Cause.** Zarr takes a file that it cannot find for a chunk that was never written.

@@ -1,5 +1,7 @@
 # DS39: a colleague's variable left the dataset when that was made read-only
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** After `chmod 444`, the owner got the dataset without the colleague's variable, and other readers got `PermissionDenied`.
 
 **Cause.** The owner [trusted](bug-SEC6-strangers-arrays.md) the colleague only for as long as the colleague could write.

@@ -1,5 +1,7 @@
 # DS4: an append said that nothing had changed, after its rows were committed
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** The advised retry appended the rows twice. Also called P2.
 
 **Cause.** Rows, new variables and each variable's attributes were separate commits.

@@ -1,5 +1,7 @@
 # DS40: a delayed write was made again after a day
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Dask computed it again once its receipt had expired. An append then doubled its rows, and a region or a chunk reverted later commits.
 
 **Cause.** A missing receipt was taken to mean "not made", however old the call.

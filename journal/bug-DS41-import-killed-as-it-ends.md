@@ -1,5 +1,7 @@
 # DS41: an appending import that was killed as it ended appended again
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Killed after it had deleted its [receipt](one-commit.md#doing-it-once) and run again, it appended files without times twice.
 
 **Cause.** The pool cannot tell that process from one that exited, and the same command may be a deliberate second append.

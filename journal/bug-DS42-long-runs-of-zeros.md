@@ -1,5 +1,7 @@
 # DS42: a region relabelled a long run of zeros
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** After an append or a truncation, a region of one variable changed labels of 0 in an integer coordinate, for the other variables too. So it did after a restore.
 
 **Cause.** Such zeros take no flash, so `locate` does not find them. The directory notes where they were written, but the only way to ask was `wait_for_change`, for which any

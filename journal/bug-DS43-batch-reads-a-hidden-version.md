@@ -1,5 +1,7 @@
 # DS43: a batch read an array as it was while it was still being filled
 
+**Found by** an independent tester, with the record checker.
+
 **How it showed.** The record checker, with seed 8402, saw parts of two batches read fill values. A batch could commit what it computed from them. No fault is needed: the batch began during a restore or
 a `write_dataset`, and a part then opened the new array by its name.
 

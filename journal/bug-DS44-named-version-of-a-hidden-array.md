@@ -1,5 +1,7 @@
 # DS44: a read at a named version saw an unfilled array
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A C or Rust program took a version during a restore or a save, opened the new array afterwards, and began at that version. It read the fill value.
 
 **Cause.** The array existed then, under its hidden name. Only the parts of a batch were kept from such versions (DS43).

@@ -1,5 +1,7 @@
 # DS45: an array that a colleague created was left out of a shared dataset
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A colleague made `d/salt` with `create`. The owner opened `d` without it, with a warning.
 
 **Cause.** The array has its maker's primary group, so nothing showed that they are in the group that shares the dataset.

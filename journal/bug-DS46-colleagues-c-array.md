@@ -1,5 +1,7 @@
 # DS46: an array from a colleague's C, Fortran or Rust program was left out of a shared dataset
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** As [DS45](bug-DS45-colleagues-plain-array.md), if the array came from `saltpan_create`.
 
 **Cause.** Only the Python package left the note.

@@ -1,5 +1,7 @@
 # DS48: values landed at labels that another write had changed
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** One job adds a variable at depths `[1, 2]`. Another overwrites all the stored variables, and gives them depths `[3, 4]`. Both succeeded, and the new variable
 lay at `[3, 4]`. In either serial order the second raises. So it went for appends, appending imports and regions. A delayed region needed no race.
 

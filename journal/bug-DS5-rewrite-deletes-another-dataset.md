@@ -1,5 +1,7 @@
 # DS5: a rewriting append deleted another dataset
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A dataset that was moved to the name during a long append was deleted.
 
 **Cause.** Arrays were replaced by name.

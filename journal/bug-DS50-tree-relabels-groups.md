@@ -1,5 +1,7 @@
 # DS50: a tree relabelled the groups that it left out
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A tree's root holds only the depths `[1, 2]`, which its groups inherit. `write_datatree(mode="a")` added a group with depths `[3, 4]`. It succeeded, and every stored group then lay at `[3, 4]`.
 
 **Cause.** Each group was planned alone. The root gave only a coordinate, which is how a user says that they mean to relabel.

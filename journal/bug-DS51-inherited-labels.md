@@ -1,5 +1,7 @@
 # DS51: a write to a group ignored the labels that it inherits
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A group's variables take their depths from the root. A region with `group=` and other depths was stored as if they were the same.
 An append or a new variable gave the group an index of its own, which relabelled its stored values.
 

@@ -1,5 +1,7 @@
 # DS52: a tile relabelled the tiles beside it
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Two regions had the same times and different depths. The second gave other values for `lead`, a coordinate along time that is no index. The first one's values then lay at those.
 
 **Cause.** A region that had all the variables could replace such a coordinate, although it had only part of what that labels.

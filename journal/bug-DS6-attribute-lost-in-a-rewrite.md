@@ -1,5 +1,7 @@
 # DS6: an attribute that was saved during a rewriting append was lost
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A confirmed `scale_factor` was gone afterwards.
 
 **Cause.** The longer copy had the attributes that were read at the start.

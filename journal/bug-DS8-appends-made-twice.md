@@ -1,5 +1,7 @@
 # DS8: appends were made twice
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** By a delayed append that Dask ran again, and by an appending import that was killed after its commit and run again. Repeated times went unnoticed unless their variable had the dimension's name.
 
 **Cause.** Nothing that was committed with the rows said so. The check of times was skipped without a coordinate.

@@ -1,5 +1,7 @@
 # DS9: an append that had lost its lock committed
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Its node froze, another import appended the same times, and the first then did too.
 
 **Cause.** The lock was a transaction of its own, which the commit did not depend on.

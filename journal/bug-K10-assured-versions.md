@@ -1,5 +1,7 @@
 # K10: a reader with a small quota stopped an owner from rewriting
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A reader with a quota of 1 MiB kept four versions of 150 MiB, by two views and two batches. The owner, who stored 20% of the pool, got `NoSpace`.
 
 **Cause.** A user who keeps too much was still assured two versions of each array and two batches, each counted apart, and whatever the free flash.

@@ -1,5 +1,7 @@
 # K11: `NoSpace` in a pool that had the room
 
+**Found by** the independent review of `817c83f`.
+
 Appends and single backward sweeps were [fixed earlier](needless-refusals.md). Two cases were left.
 
 ## A batch on a tight pool

@@ -1,5 +1,7 @@
 # K13: three ways in which a silent node's programs still lost their bytes
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** As [K4](bug-K4-pause-kills-programs.md): SIGBUS after a pause.
 
 | Cause | Fix |

@@ -1,5 +1,7 @@
 # K14: a short pause killed readers while the directory was over half full
 
+**Found by** an independent tester, with the record checker.
+
 **How it showed.** A node was paused for 6 s in a pool whose arrays were in very many pieces. Its readers died of SIGBUS, although no commit had lacked anything.
 
 **Cause.** [K4](bug-K4-pause-kills-programs.md) gave up a silent node's versions on a guess that room might run out: the directory half full, or the flash 7/8 full.

@@ -1,5 +1,7 @@
 # K15: a silent node's bytes were given up for a write that could not fit anyway
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A node was paused, and another program assigned 400 MiB in a pool with room for 100. That raised `NoSpace`, and the paused node's reader died of SIGBUS.
 
 **Cause.** A node told the leader only that a write was short of flash. It did not know how much more was to come, or how well that would compress.

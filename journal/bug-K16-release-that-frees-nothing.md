@@ -1,5 +1,7 @@
 # K16: a silent node's versions were given up although that freed nothing
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** An owner was at their share of flash because of a snapshot, and a node was paused. The commit was refused, and the paused node's readers lost the versions of other arrays.
 
 **Cause.** [K14](bug-K14-half-full-directory.md) reckoned that a release frees all that silent nodes are charged for. A snapshot, a batch or another reader may keep the same bytes, and root's readers

@@ -1,5 +1,7 @@
 # K18: a long column of a tile raised a needless `NoSpace`
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** `y[:, 0] = 1` on the interior of 50,000 rows was refused for the directory's memory. So was a column of a whole array that had been written as a tile.
 
 **Cause.** [K3](bug-K3-long-columns.md) counted each stretch as one run. It takes 320 bytes of the directory as such, but 640 where it splits a tile, 1,100 where it is one, and 2,700 where both hold and the array has three axes.

@@ -1,5 +1,7 @@
 # K2: rewriting in place took flash without bound
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Each pass of an elimination over a view, or over a spilled array, added the array's size to flash. A matrix of 200 MiB died of SIGBUS
 in its sixth pass, on 2 GiB of flash.
 

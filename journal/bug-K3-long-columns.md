@@ -1,5 +1,7 @@
 # K3: setting a long column hung, or failed at its end
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** `y[:, 0] = 1` on 300,000 rows crawled at a page in 8 s, with its lock held. With fewer rows it did all the work, and then raised `NoSpace` or `ValueError`.
 
 **Cause.** Each page was a run of its own, in the node's memory and then in the directory's. Once the runs had filled the user's share, every call waited 2 s for room and failed.

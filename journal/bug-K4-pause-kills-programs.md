@@ -1,5 +1,7 @@
 # K4: a short pause of its own node killed a program
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A node was paused for a few seconds. Half a minute after it came back, its programs died of SIGBUS: readers of a version that had been replaced, and
 writers that came back to their own writes (also CL2's second case).
 

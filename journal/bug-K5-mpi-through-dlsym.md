@@ -1,5 +1,7 @@
 # K5: MPI through `ctypes` committed halos that never arrived
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Without `saltpan exec`, `MPI_Neighbor_alltoall` on MPICH returned success and moved nothing. A library that was loaded under an open
 view went unwrapped too.
 

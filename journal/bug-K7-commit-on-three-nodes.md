@@ -1,5 +1,7 @@
 # K7: a commit that only three nodes had recorded was confirmed
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Three of six nodes were frozen, and a commit returned. After a power cut, two old disks and a late third voter, the pool read the value from before it, with no error.
 
 **Cause.** The leader waited 1 s for a fourth record, and then answered all the same. And a non-voter that was found to be down left the panel at once, so that there was nobody to wait for. But that

@@ -1,5 +1,7 @@
 # K8: a waiting pool named only the rebuild
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** After a power cut with two nodes dead, a pool of five, or of six without its non-voter, waited. It offered only `rebuild-directory`, which warns of lost commits.
 
 **Cause.** The wait is right: nobody can vouch for the disks, and [a dead voter looks like a slow one](audit.md). But all reasons to wait shared one remedy.

@@ -1,5 +1,7 @@
 # K9: one slow disk made a pool that was 40% full refuse a rewrite
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** With one of eight disks at 0.75 s, seven nodes filled up, and the slow one stayed at 39%.
 
 **Cause.** Stripes [wait for a slow disk](short-of-flash.md) when flash is short. But one call or store that took 6 s gave the disk up for as long as it stayed slow. At that latency a shard takes several seconds,

@@ -1,5 +1,7 @@
 # P4: a page of the map from two voters read as the fill value
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** With thousands of tiles in an array, and two followers cut off for under 2 s, a few written bytes read as the fill value.
 
 **Cause.** The first answer for a page came from a voter that had split a tile, and the next from one that had not. Neither sent the later part.

@@ -1,5 +1,7 @@
 # REC1: A rebuilt node that started last undid what was saved meanwhile
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** The lost voters came back, and the pool resumed. When the rebuilt node started, all went back to its copy, and collected the newer shards.
 
 **Cause.** An epoch won merely by being heard.

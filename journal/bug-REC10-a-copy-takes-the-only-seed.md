@@ -1,5 +1,7 @@
 # REC10: a copy that named the original's only seed took that node
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A node that was its own only seed ran without its pool when a copy started, whose `seeds` still named it. It joined the copy, and its programs read and wrote that.
 
 **Cause.** [REC8's fix](bug-REC8-a-node-joins-a-copy.md) made an exception for such a node, so that a pool could move round its only seed. All the disks, configurations and messages are the same in both cases.

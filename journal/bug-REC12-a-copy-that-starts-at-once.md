@@ -1,5 +1,7 @@
 # REC12: a node joined a copy that started as its own pool stopped
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** All nodes but one were stopped, and a copy of them was started within 3 s. The node that was left joined the copy, as in [REC8](bug-REC8-a-node-joins-a-copy.md).
 
 **Cause.** It took a lease, or voters' messages, of the last 3 s as proof that its own pool ran. So it learnt the copy's addresses.

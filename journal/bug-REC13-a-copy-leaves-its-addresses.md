@@ -1,5 +1,7 @@
 # REC13: a node kept the addresses of a copy that had called it
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A copy of a running pool lacked one node, and could reach only that one. When the original stopped, the node joined the copy, and its programs read and wrote that.
 
 **Cause.** A node whose own pool runs [answers any caller](bug-REC8-a-node-joins-a-copy.md), and it also kept the caller's address. The copy's recovery poll so replaced every address

@@ -1,5 +1,7 @@
 # REC14: a non-voter of a stopped pool joined a copy
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Three voters and a non-voter ran, and waited for the rest. A copy that lacked the non-voter could reach only that. The node joined the copy, and its programs read and wrote it. Simulated: 30 of 30 seeds.
 
 **Cause.** It heard three voters, so it took the other two for [moved](bug-REC8-a-node-joins-a-copy.md): those elsewhere seemed too few to be a pool. But the copy had clones of the three as well.

@@ -1,5 +1,7 @@
 # REC15: a voter joined a copy that started in two steps
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Three voters ran, and waited for the rest. A copy could reach only one of them, and lacked that one. It started the other two voters first, and the clones of the two that ran once those had stopped.
 The voter joined the copy, and its programs read and wrote that. Simulated: 20 of 20 seeds.
 

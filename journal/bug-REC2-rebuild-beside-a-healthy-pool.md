@@ -1,5 +1,7 @@
 # REC2: Rebuilding one stopped node took a healthy pool back
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** `rebuild-directory --config --yes` succeeded beside seven running nodes. Within 3 s of that node's start, all that was saved since it went down was gone.
 
 **Cause.** The command asked no other node; then as [REC1](bug-REC1-rebuilt-node-starts-last.md).

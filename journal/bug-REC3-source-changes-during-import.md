@@ -1,5 +1,7 @@
 # REC3: A source that changed during its import came in as zeros, or as a mixture
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** A file was truncated or rewritten, or a store moved away, and the command succeeded.
 
 **Cause.** The source was looked at only when it was opened. The libraries read what is missing as zeros.

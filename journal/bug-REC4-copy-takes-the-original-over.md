@@ -1,5 +1,7 @@
 # REC4: Restarting a copy of a pool took the original over
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** A copy that lacked one node polled that node of the original. The original's nodes then exited, answered from the copy, or could not restart.
 
 **Cause.** News from another history won if its number was higher.

@@ -1,5 +1,7 @@
 # REC5: before Linux 5.9, a view read zeros once the program had closed its descriptors
 
+**Found by** the independent review of `817c83f`.
+
 **Cause.** The library's threads get descriptor tables of their own by `close_range`, whose failure was ignored. The program could then close the
 userfaultfd for good.
 

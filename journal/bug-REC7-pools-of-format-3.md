@@ -1,5 +1,7 @@
 # REC7: a pool of format 3 was refused
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** After the fixes that made format 4, no node would open a directory that commit `817c83f` had written. The only way on was a backup and a restore of everything.
 
 **Cause.** It was refused on purpose. A log is replayed at every start, and the rules that decide an entry had changed. A commit that had been confirmed could be refused on replay,

@@ -1,5 +1,7 @@
 # REC8: a node that a copy lacked joined the copy
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A node ran without the rest of its pool when a copy of the others first started. It joined the copy, and its programs read and wrote that.
 
 **Cause.** A node refused calls from a new address only if they brought a new branch. The copy's recovery poll comes before its branch. So the node learnt the new addresses

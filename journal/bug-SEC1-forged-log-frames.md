@@ -1,5 +1,7 @@
 # SEC1: a user's bytes could pass for frames of the directory's log
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** An unprivileged user put frame headers into fill values. After the next restart every voter took its log for damaged, and
 the pool stayed down. With a forged generation of 2^64-1, `rebuild-directory` reported success and changed nothing. At the level of the store, a forged entry was replayed as committed.
 

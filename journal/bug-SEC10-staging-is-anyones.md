@@ -1,5 +1,7 @@
 # SEC10 (DS22): anyone could stop others' writes through `.staging/`
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A stranger who held `.staging/append-HASH` stopped a dataset's appends for ever. An array called `.staging`, or one with a hostile dtype, broke others' writes.
 
 **Cause.** Locks and resumable imports had names that anyone can work out and take, and each write looked at everybody's lockfiles.

@@ -1,5 +1,7 @@
 # SEC11: forged cache keys and lock owners
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A chosen fill value made the unwritten NaNs of another user's private array read as numbers. And a user with no rights could pose as
 two of another's threads, whose begin then raised `Deadlock`.
 

@@ -1,5 +1,7 @@
 # SEC12: any user could stop the nightly backup
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** One vast unwritten array made `backup /` fail or run for ever. A snapshot called `nightly` made the runbook's lines save nothing, or only what its maker chose.
 
 **Cause.** One array's failure was the backup's, unwritten bytes cost their owner nothing, and the name was fixed.

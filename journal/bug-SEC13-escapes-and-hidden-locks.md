@@ -1,5 +1,7 @@
 # SEC13: `ls` printed a user's terminal escapes, and locks behind the first 1,000 could not be broken
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A dtype with control characters forged rows in an operator's `saltpan ls`. And beside one job of 1,024 ranks, `saltpan locks NAME`
 showed nothing, and `unlock` said that the transaction held no lock.
 

@@ -1,5 +1,7 @@
 # SEC14: answers that a program spliced and kept got the node killed
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A program moved its answers, with `splice`, into sockets that nobody read. A few hundred large ones took the node over its cgroup's cap.
 
 **Cause.** The kernel puts a long write to a Unix socket in pages that are charged to the writer, and `splice` passes on those very pages. They had left the node's

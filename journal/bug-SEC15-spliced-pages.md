@@ -1,5 +1,7 @@
 # SEC15: one user's spliced pages left all others without shared memory
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A user spliced pages of their workspace, or of their cache, into sockets that nobody read. Once freed, those stayed charged to the node. It could not tell
 who had them, so every user got `Unavailable`.
 

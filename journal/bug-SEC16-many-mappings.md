@@ -1,5 +1,7 @@
 # SEC16: many mappings of one user's cache stalled the others
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Beside a user who had mapped their cache 240,000 times, another's read of 0.1 s took 17 s. With 600,000 the node lost its lease.
 
 **Cause.** Freeing a block visits every mapping of it, and was done by whoever needed the room.

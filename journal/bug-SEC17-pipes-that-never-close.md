@@ -1,5 +1,7 @@
 # SEC17: a pipe that never closed stopped all new connections
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Before Linux 6.16 a node cannot refuse descriptors. A user sent pipes whose lock a `splice` held, then flooded the socket, and nobody else was welcomed.
 
 **Cause.** The pipes held all that user's closing threads. Their refused sockets waited for those, each with one of the 256 places for connections that count against nobody.

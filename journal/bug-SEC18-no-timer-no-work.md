@@ -1,5 +1,7 @@
 # SEC18: with no timer, an ended connection's input stayed
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** By reading. A node that had reached its limit of pending signals did not discard what a program had sent before hanging up. Before Linux 6.16 that
 can hold the program's own end open, and with it the user's charge, for ever.
 

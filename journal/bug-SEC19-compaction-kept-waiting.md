@@ -1,5 +1,7 @@
 # SEC19: a user who kept compaction waiting filled the pool
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** As [SEC7](bug-SEC7-dead-bytes.md), with no snapshot: a user who was charged 4 KiB held all the flash, and another got `NoSpace`.
 
 **Cause.** Dead bytes that no old version keeps were free, since compaction would soon remove them. But it waits until an extent has lost no bytes for 2 s, and on a

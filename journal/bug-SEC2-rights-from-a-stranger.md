@@ -1,5 +1,7 @@
 # SEC2 (DS7b): private data took its mode and owner from a stranger's array
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Whoever took a name first was given a restore, an import, or the values of `mode="a"`.
 
 **Cause.** Permissions were copied from whatever had the name. Restores and imports had been [mended](trials-of-0.2.md). But `mode="a"` still wrote into a planted array

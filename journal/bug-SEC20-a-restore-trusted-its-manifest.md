@@ -1,5 +1,7 @@
 # SEC20: an operator's restore trusted a user's manifest
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A user who edited their backup, and had an operator restore it, could replace another user's array, make one in another's name or group, or have any file
 that the operator may read loaded into their own array.
 

@@ -1,5 +1,7 @@
 # SEC22: one user's attributes left no room for a backup's snapshot
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** `saltpan snapshot create nightly /` raised `NoSpace`. A backup without a named snapshot raised `ValueError` beyond 16,384 arrays.
 
 **Cause.** A snapshot copies each array's description, and one user's could fill two thirds of the directory. A nameless snapshot was one transaction, with a range for each array.

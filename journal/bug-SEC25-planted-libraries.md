@@ -1,5 +1,7 @@
 # SEC25: another user's library was loaded
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** With a copy of `libsaltpan.so` or of the command in `/tmp/mine`, anyone could put `/tmp/_preload.abi3.so` or `/tmp/lib/libsaltpan_preload.so`, and it ran as the caller.
 A library that was found by a relative path looked in the working directory.
 

@@ -1,5 +1,7 @@
 # SEC26: a set-user-ID program ran its caller's library
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A set-user-ID or set-group-ID program that used libsaltpan loaded whatever `SALTPAN_PRELOAD` named, with its own rights.
 
 **Cause.** The loader ignores `LD_PRELOAD` in such a program, but the client read its own variables regardless.

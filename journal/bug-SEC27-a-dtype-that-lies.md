@@ -1,5 +1,7 @@
 # SEC27: a dtype that lied made C and Fortran overrun a view
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A user made an array of dtype `<f8` with elements of one byte. `saltpan_dtype` repeated that, and `SALTPAN_EXIST_OK` took it. Fortran's pointer would cover eight times the view.
 
 **Cause.** The pool does not interpret dtypes, and only Python compared the two sizes.

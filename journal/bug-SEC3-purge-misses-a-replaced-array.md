@@ -1,5 +1,7 @@
 # SEC3: `purge` missed an array that had been replaced
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Another user still read it from a snapshot. Also called DS7 and DIR5.
 
 **Cause.** It was deleted under a name in `.staging/`, and `purge` matched the last name.

@@ -1,5 +1,7 @@
 # SEC35: a user who took the port of the metrics kept a node from starting
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A user bound the port of `metrics` while the node was down. The node then exited at every start.
 
 **Cause.** Any failure to bind that port was fatal, although the pool does not need it.

@@ -1,5 +1,7 @@
 # SEC38: one user's write over their quota killed another's paused program
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A node was paused while a program there had a write open. Another user, whose quota was 1 MiB, assigned 400 MiB. That raised `NoSpace`, and the paused program died of SIGBUS.
 
 **Cause.** A holder takes a user who is over their quota for one who lacks flash, if a release of silent nodes' shards would bring them under it. It added up everybody's shards for that, though only the user's own count against the quota.

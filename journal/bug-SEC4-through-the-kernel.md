@@ -1,5 +1,7 @@
 # SEC4: a program stopped its node through the kernel
 
+**Found by** the independent review of `817c83f`.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | A dozen sockets with `SO_LINGER`, sent to the node, took it down. | A read closes the descriptors that came with the bytes, and the last close may sleep. | The listener refuses descriptors (`SO_PASSRIGHTS`, Linux 6.16). On any kernel the node peeks first, hangs up, and closes on threads that serve no calls. |

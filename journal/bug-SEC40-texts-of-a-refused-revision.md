@@ -1,5 +1,7 @@
 # SEC40: one revision stalled every commit for two seconds
 
+**Found by** the hostile-user fuzzer.
+
 **How it showed.** The hostile-user fuzzer's first large revisions. One named the same array 100,000 times, to put 512 KiB into its attributes. It was turned down, but nobody committed for 2 s. Without it, the same episode had no pause over 0.3 s.
 
 **Cause.** To check each place, the directory built its new text and dropped it. The budget allows for a gigabyte of copying, but a node maps each large allocation anew, which costs far more.

@@ -1,5 +1,7 @@
 # SEC5: ordinary calls with steps stopped the node
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** `a[:, ::2]` or `locate`, over bytes that were written as a tile, got the node killed for memory. `a[:, ::8190]` across 4,000 columns, or a write with
 steps to a vast array, took all its threads until its lease ran out.
 

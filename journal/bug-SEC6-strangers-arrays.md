@@ -1,5 +1,7 @@
 # SEC6: a stranger's array changed a dataset's values, or locked its owner out
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A planted coordinate made `sel(depth=0)` give another level, and a planted `bounds` made numbers into dates. One closed array made `open_dataset` and `mode="w"` raise.
 
 **Cause.** A dataset was whatever lay under its name.

@@ -1,5 +1,7 @@
 # SEC7: a user within a quota filled the pool
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A user with a quota of 16 MiB, who was charged 256 bytes, held nearly all the flash. Another user got `NoSpace`, and `status` blamed them.
 
 **Cause.** Users paid for the bytes that are mapped, but one byte keeps its whole extent, and compaction leaves a series alone while a snapshot has an old byte of it.

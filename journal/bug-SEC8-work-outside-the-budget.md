@@ -1,5 +1,7 @@
 # SEC8: one commit or restore stalled every voter for 6 to 19 s
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A user with a quota committed 8,192 rows over 8,192 columns, and nobody could commit for 17 s. A thousand tiles over 131,072 runs did
 the same through the overlay, with no quota, and so did restoring a snapshot that had an overlay.
 

@@ -1,5 +1,7 @@
 # SEC9: Commands trusted shared folders
 
+**Found by** the independent review of `817c83f`.
+
 **Seen.** `up` took a folder that another user had prepared, with their key, and wrote through their links. `export --overwrite`
 copied a stranger's mode 4777 to root's file.
 

@@ -1,5 +1,7 @@
 # ST1: a drained node went back into service after a silence
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Three drained nodes were frozen for 7 s. They came back `up` and took shards, and switching them off lost data.
 
 **Cause.** A process whose lease has ended joins again, and `Join` made any node `Joining`, and then `Up`.

@@ -1,5 +1,7 @@
 # ST10: `drain` misjudged the room, and could wait for ever
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A drain of one of four nodes at 61% was accepted, and filled the others to 98%. With one node too small, `drain` printed "left to move" without end.
 
 **Cause.** The directory compared totals, as if stripes kept their width. The command counted as stuck only what it could explain.

@@ -1,5 +1,7 @@
 # ST11: repair got small nodes killed in a pool of mixed sizes
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** One node of 10 GiB wrote extents of 50 MiB. After a loss, nodes of 64 MiB took the repair in turn, and the kernel killed each.
 
 **Cause.** An extent is repaired whole in memory, and tasks went to whoever asked.

@@ -1,5 +1,7 @@
 # ST12: the only node of a third domain was a single point of failure
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Two racks and one more machine. When that one died every commit was refused, and `drain` would not retire it.
 
 **Cause.** Placement wanted three domains as long as the membership had three, whether or not they were up.

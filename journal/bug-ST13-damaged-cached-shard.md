@@ -1,5 +1,7 @@
 # ST13: a damaged shard in the shard cache left the pool `degraded`
 
+**Found by** the independent review of `817c83f`.
+
 **Cause.** It was quarantined like any other. The directory does not know of cached shards, so nothing replaced it, and nothing deleted it.
 
 **Fix.** It is dropped when it is found, with the other cached shards of its extent.

@@ -1,5 +1,7 @@
 # ST14: without direct I/O, a failed sync could be reported to the wrong write
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** By reading. It takes a file system without direct I/O, so not ext4 or XFS.
 
 **Cause.** There each write is followed by its own `fdatasync`. The kernel reports a failed write-back once, to whichever sync of the file comes first. So one put

@@ -1,5 +1,7 @@
 # ST15: a transaction that was open while the domains changed was acknowledged unspread
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** A job wrote while the [only node of a third domain](bug-ST12-only-node-of-a-third-domain.md) was down. The node returned, and the job
 committed with no copy on it. Until repair had spread the data, the loss of two domains lost it. In a pool of two racks that grows, the loss of one could.
 

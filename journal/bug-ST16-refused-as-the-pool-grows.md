@@ -1,5 +1,7 @@
 # ST16: a write was refused just after the pool had grown
 
+**Found by** the project's own test suite.
+
 **How it showed.** Once in a test, with eight nodes up and no fault, the first write on one of them raised `Refused`: "the pool grew past two nodes while it was open".
 
 **Cause.** A node hears of new members with its next heartbeat. Until then it placed extents with the spares of a pool of one or two. The directory rightly

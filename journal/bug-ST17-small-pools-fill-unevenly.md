@@ -1,5 +1,7 @@
 # ST17: a pool a little larger than a stripe refused writes at under 80% full
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** In the simulated runs of maintenance, nine or ten nodes gave `NoSpace` with no fault: most were 87% full, and one 60%.
 
 **Cause.** On a short ring the [copysets](placement.md) overlap, so some nodes are in nearly every stripe. Once too many of them were full, stripes were cut narrower, which filled the pool faster still.

@@ -1,5 +1,7 @@
 # ST18: an accepted drain left a node 99% full for good
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** One of nine nodes was drained, and one of the others was small. It ended 99% full while the rest were a third full, and took no more writes.
 
 **Cause.** The [estimate](bug-ST10-drain-misjudges-room.md) cuts a stripe narrower once a node would pass 90%, but repair does so only once it is quite full. Rebalancing could not help, since it keeps the layout,

@@ -1,5 +1,7 @@
 # ST19: large extents were not repaired when only small nodes were left
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Large nodes wrote an extent of 40 MiB, and were started again with 64 MiB each. After a loss it stayed under-protected for good.
 
 **Cause.** An extent was repaired whole in memory, so [no small node was given the task](bug-ST11-small-nodes-and-large-extents.md).

@@ -1,5 +1,7 @@
 # ST2: failure domains were never checked after the write
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A pool was given its racks, or grew to a third, after data had been written. It said `healthy`, and the loss of one rack lost data.
 
 **Cause.** Only writers kept shards apart. The directory's record of extents that share a domain was set only when a shard was taken back.

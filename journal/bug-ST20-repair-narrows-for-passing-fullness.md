@@ -1,5 +1,7 @@
 # ST20: a drain that fitted could fill the pool for good
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** One of eight nodes at 72% was drained, which should leave seven at 87%. About one simulated run in twenty left them at 97%, with the drain unfinished and users' writes refused.
 
 **Cause.** Tasks run side by side, and each keeps the old cut until it publishes. So holders are full for moments. A repair that met one cut its extent narrower at once, down to three copies, and that took the room which the rest needed.

@@ -1,5 +1,7 @@
 # ST21: with two nodes out, the others filled up and every write got `NoSpace`
 
+**Found by** an independent tester, with the record checker.
+
 **How it showed.** Five nodes were 44% full, and two stopped. Repair cut the stripes as three copies until the other three were full, and a write of 64 KiB was refused.
 One user could do the same without repair, since the directory counts the flash of the two as free.
 

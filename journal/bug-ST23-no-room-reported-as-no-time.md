@@ -1,5 +1,7 @@
 # ST23: a write that did not fit was told to run again
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** Once the maintenance test judged its writes, two seeds in 240 (39000104 and 39000178) had a write to full nodes end in `Refused`: "it could not be saved in time; run it again".
 
 **Cause.** Each extent waits up to 6 s for flash. If the end call had spent some seconds on an earlier extent, its own limit came first, and that did not know the reason. So it did if the

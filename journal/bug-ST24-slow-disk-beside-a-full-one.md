@@ -1,5 +1,7 @@
 # ST24: beside a full holder, an end call never gave a slow disk up
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** In about one seed of a hundred of the maintenance test (39000413, 39000414 and 39000427), a disk took 3 s a call beside nodes that were full, and a write was `Refused` for time.
 
 **Cause.** A stripe stops waiting once every holder that has not taken its shard has been given up. One that had answered that it was full was never given up, so the stripe waited for the slow disk to the end.

@@ -1,5 +1,7 @@
 # ST25: compaction that found no room stalled commits
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** In seed 39400016 of the maintenance test a write took 10.8 s. Nearly all of that was its store, which waited for the outbox.
 
 **Cause.** A compaction waits 6 s for flash, as a writer does, and keeps its window in the outbox meanwhile. On a small node that is all of the outbox, and a second compaction may be next in line.

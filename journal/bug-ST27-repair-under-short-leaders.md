@@ -1,5 +1,7 @@
 # ST27: repair never started while the lead kept changing
 
+**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+
 **How it showed.** In the record of seed 9315 two of twelve nodes died, and 150 s later the pool was not seen to be protected again. The machine was overloaded, and the lead
 changed 38 times. No leader that was elected in that time lasted 12 s, and only one lasted 10 s.
 

@@ -1,5 +1,7 @@
 # ST3: after a reboot, a small pool refused every write for good
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** One of eight nodes was away for 25 s at 78% full. Afterwards seven were at 90% and one at 18%, and every write raised `NoSpace`.
 
 **Cause.** Repair cut the stripes narrower to fit the survivors. Nothing widened them again, and rebalancing served only a node that had come back empty.

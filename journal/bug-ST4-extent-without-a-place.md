@@ -1,5 +1,7 @@
 # ST4: an extent that could not be placed killed its program
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** On full flash, or with one of three nodes down, `y[:] = ...; y += 1` on a view beyond memory ended in SIGBUS.
 
 **Cause.** The node dropped the extent's bytes, although it had acknowledged their stores.

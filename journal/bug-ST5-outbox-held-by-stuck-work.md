@@ -1,5 +1,7 @@
 # ST5: work that could not get on held the outbox, and its node's commits stalled
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** A write took 16 s beside a repair that could not reach its shards, and 58 s beside the top-up of a transaction that had lost its own.
 With no fault at all, three writers of 1 kB every 20 ms stopped their user's other writes until they ended.
 

@@ -1,5 +1,7 @@
 # ST6: `drain` returned while other nodes' open transactions needed the node
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** Three drains returned in 0.3 s under a job with 960 MiB uncommitted. With the three switched off, its end call failed. Also, an open
 `update` of a scratch array was refused once its holder had been drained and switched off.
 

@@ -1,5 +1,7 @@
 # ST7: `status` said `healthy` while a snapshot's bytes were lost
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** After three losses the ranges were overwritten. `status` said `healthy`, the sign to discard old disks, and the snapshot raised `RangeLost`.
 
 **Cause.** Lost bytes were looked for only in the newest version of arrays that still exist.

@@ -1,5 +1,7 @@
 # ST8: rebalancing never ended once racks were uneven
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** After a node was added to one of four racks, an idle pool of 192 MiB moved 10 GiB in 50 s.
 
 **Cause.** The leader chose shards without regard to domains. The new node could not take them, so they went to the source's neighbour, and back.

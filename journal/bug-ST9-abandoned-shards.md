@@ -1,5 +1,7 @@
 # ST9: shards that a re-cut left stayed on flash until their job ended
 
+**Found by** the independent review of `817c83f`.
+
 **How it showed.** With one full node of eight, a transaction that needed a tenth of the flash filled all of it. Repair at 78% full filled even new, empty nodes with its own attempts.
 
 **Cause.** Cutting an extent anew forgot its holders, and told them nothing. A repair without room kept every attempt while it waited for 6 s, and so took the room that the other tasks waited for.
