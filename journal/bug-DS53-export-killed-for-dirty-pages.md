@@ -1,6 +1,6 @@
 # DS53: an export was killed for its own dirty pages
 
-**Found by** the developers or the testers of their fixes, after the review of `817c83f`; which of them was not recorded.
+**Found by** the project's own test suite.
 
 **How it showed.** On a crowded machine, `test_a_dataset_larger_than_memory_goes_in_and_out_within_the_cap` now and then lost its export to the OOM killer. The kernel's report showed 208 MiB
 for the node, its cache and the program, 46 MiB of dirty file pages, and none being written back.
