@@ -14,4 +14,4 @@ Version 1 of cgroups does not slow a writer whose dirty pages fill that, and may
 
 **Cost.** One more sync for each chunk or tile. A job waits for the disk before it copies its next one.
 
-**What is left.** Any program that writes files faster than its disk under a version 1 cap runs the same risk, unless it syncs as it goes. Eight runs of one that saved 300 MiB saw no kill.
+**What is left.** Any program that writes files faster than its disk under a version 1 cap runs the same risk, unless it syncs as it goes. Eight runs of one that saved 300 MiB saw no kill. That is [CL45](bug-CL45-other-dirty-pages.md).

@@ -165,10 +165,11 @@ unsafe fn substitute(original: *mut Request, operation: c_int, list: Option<Arc<
             // One of this size starts on a page, as direct I/O needs.
             let len = request.len.max(PIECE_BYTES);
             let Some(staging) = Staging::new(len, len) else { return end_with(libc::EAGAIN) };
-            request.buffer = copy.insert(staging).bytes().as_mut_ptr();
+            let staging = copy.insert(staging);
             if operation == LIO_WRITE {
-                request.buffer.copy_from((*original).buffer, request.len);
+                staging.fill(0, (*original).buffer, request.len);
             }
+            request.buffer = staging.bytes().as_mut_ptr();
         }
         ((*original).policy, (*original).result, (*original).error) = (SUBSTITUTED, 0, EINPROGRESS);
         let own = Box::into_raw(Box::new(Substitute {

@@ -86,8 +86,8 @@ unsafe fn write_through(
     let mut rest = Cursor { parts, offset: 0 };
     in_pieces(buffer, parts, may_repeat, |piece, len, done| {
         // SAFETY: the caller's promise, and `piece` has room for `len`.
-        rest.advance(len, |part, at, len| unsafe { piece.add(at).copy_from(part, len) });
-        write(piece.cast(), len, done)
+        rest.advance(len, |part, at, len| unsafe { piece.fill(at, part, len) });
+        write(piece.bytes().as_mut_ptr().cast(), len, done)
     })
 }
 
@@ -131,6 +131,7 @@ unsafe fn read_through(
 ) -> isize {
     let mut rest = Cursor { parts, offset: 0 };
     in_pieces(buffer, parts, may_repeat, |piece, len, done| {
+        let piece = piece.bytes().as_mut_ptr();
         let result = read(piece.cast(), len, done);
         // A datagram's whole length may be reported, though it was cut short.
         let filled = usize::try_from(result).map_or(0, |filled| filled.min(len));
@@ -144,15 +145,15 @@ fn in_pieces(
     buffer: Option<Staging>,
     parts: &[iovec],
     may_repeat: bool,
-    mut transfer: impl FnMut(*mut u8, usize, usize) -> isize,
+    mut transfer: impl FnMut(&mut Staging, usize, usize) -> isize,
 ) -> isize {
     let total = total_bytes(parts);
     let Some(mut buffer) = buffer else { return -1 };
-    let (piece, piece_bytes) = (buffer.bytes().as_mut_ptr(), buffer.bytes().len());
+    let piece_bytes = buffer.bytes().len();
     let mut done = 0;
     loop {
         let len = piece_bytes.min(total - done);
-        match usize::try_from(transfer(piece, len, done)) {
+        match usize::try_from(transfer(&mut buffer, len, done)) {
             Ok(moved) if moved == len && done + len < total && may_repeat => done += moved,
             Ok(moved) => break (done + moved) as isize,
             // As in the kernel, an error after some progress is left for the next call to find.

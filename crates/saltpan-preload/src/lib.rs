@@ -27,6 +27,7 @@ mod support;
 mod syscalls;
 mod timers;
 mod waits;
+mod writeback;
 
 use saltpan_proto::preload::{Client, Interface};
 

@@ -4,7 +4,9 @@ use std::ffi::c_int;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::{client, heap};
+use crate::bounce::PIECE_BYTES;
+use crate::support::keeping_errno;
+use crate::{client, heap, writeback};
 
 /// Smaller ones come from `malloc`, which reuses its pages.
 const MIN_MAPPED_BYTES: usize = 512 << 10;
@@ -47,14 +49,13 @@ impl Staging {
         Some(Self { start: mapping.address as *mut u8, len, mapping: Some(mapping) })
     }
 
-    /// `len` bytes that will all be used, or as many as the process's share if no file has room.
+    /// `len` bytes that will all be used, or one piece if they are too many and no file has room.
     pub fn at_most(len: usize) -> Option<Self> {
         if len <= client::staging_bytes() {
             return Self::new(len, len);
         }
         let Some(start) = map_file(len, true) else {
-            // A round size, as direct I/O needs.
-            return Self::at_most(client::staging_bytes() / MIN_FILE_BYTES * MIN_FILE_BYTES);
+            return Self::new(PIECE_BYTES, PIECE_BYTES);
         };
         let mapping = Mapping { address: start.expose_provenance(), len, anonymous_bytes: 0 };
         Some(Self { start, len, mapping: Some(mapping) })
@@ -69,6 +70,29 @@ impl Staging {
 
     pub fn address(&self) -> usize {
         self.start.expose_provenance()
+    }
+
+    /// Copies bytes in at an offset. A large file is written back as it fills: see [`writeback`].
+    ///
+    /// # Safety
+    /// The bytes must be readable, and must fit.
+    pub unsafe fn fill(&mut self, at: usize, from: *const u8, len: usize) {
+        const STEP: usize = 2 * writeback::STEP_BYTES;
+        let is_large_file = self.len > writeback::MOST_DIRTY_BYTES
+            && self.mapping.as_ref().is_some_and(|it| it.anonymous_bytes == 0);
+        let mut end = at;
+        while end < at + len {
+            let start = end;
+            end = (start + 1).next_multiple_of(STEP).min(at + len);
+            // SAFETY: the caller's promise, and a step that is written back lies within the mapping.
+            unsafe {
+                self.start.add(start).copy_from(from.add(start - at), end - start);
+                if is_large_file && end.is_multiple_of(STEP) {
+                    let step = self.start.add(end - STEP);
+                    keeping_errno(|| libc::syscall(libc::SYS_msync, step, STEP, libc::MS_SYNC));
+                }
+            }
+        }
     }
 
     pub fn bytes(&mut self) -> &mut [u8] {

@@ -42,8 +42,9 @@ unsafe extern "C-unwind" fn write(file: *mut FILE, from: *mut c_void, len: isize
     unsafe {
         let next = std::mem::transmute::<usize, Transfer>(WRITE.load(SeqCst));
         let Some(parts) = in_view(from, len as usize) else { return next(file, from, len) };
+        let descriptor = libc::fileno(file);
         let write = |from, len, _| next(file, from, len as isize);
         // Every byte must pass through `next`, which keeps the stream's own note of its position.
-        write_whole_if(|| appends(libc::fileno(file)), &parts, write).max(0)
+        write_whole_if(descriptor, || appends(descriptor), &parts, write).max(0)
     }
 }

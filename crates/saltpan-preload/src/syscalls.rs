@@ -6,7 +6,7 @@ use libc::{iovec, msghdr, off_t, sockaddr, socklen_t};
 
 use crate::next::interpose;
 use crate::support::socket_option;
-use crate::{bounce, client};
+use crate::{bounce, writeback};
 
 type Buffer = *mut c_void;
 
@@ -39,16 +39,17 @@ pub fn is_seekable(file: c_int) -> bool {
 }
 
 /// Writes at the file's position, or at its end, with no other writer's bytes in between, as one
-/// `write(2)` to a regular file does.
+/// `write(2)` to a regular file does. `write_at` is given a place in the file, or -1 for its position.
 ///
 /// # Safety
 /// The parts must be readable.
 unsafe fn write_at_once(
     file: c_int,
     parts: &[iovec],
-    mut write: impl FnMut(Buffer, usize, usize) -> isize,
+    mut write_at: impl FnMut(Buffer, usize, off_t) -> isize,
 ) -> isize {
     let total = bounce::total_bytes(parts);
+    let write = |from, len, _| write_at(from, len, -1);
     // SAFETY: the caller's promise. The other calls only ask about the file, or move its position.
     unsafe {
         let mut status: libc::stat = std::mem::zeroed();
@@ -56,29 +57,17 @@ unsafe fn write_at_once(
             || libc::fstat(file, &mut status) != 0
             || status.st_mode & libc::S_IFMT != libc::S_IFREG
         {
-            return bounce::send(file, 0, parts, write);
+            return bounce::send(file, 0, parts, writeback::as_it_goes(file, total, write));
         }
-        let start_writeback = |moved: isize| {
-            // Under a cap of cgroup v1 a program is killed for its dirty pages, but waits for those that
-            // are being written. To wait here would take the file's errors from a later `fsync`.
-            if moved > 0 && total > client::staging_bytes() {
-                libc::sync_file_range(file, 0, 0, libc::SYNC_FILE_RANGE_WRITE);
-            }
-            moved
-        };
-        let mut write = |from, len, done| start_writeback(write(from, len, done));
-        if appends(file) || total <= client::staging_bytes() {
-            return bounce::write_whole(parts, write);
-        }
-        // Too much to copy at once, so its place in the file is taken first, in one step.
-        let end = libc::lseek(file, total as off_t, libc::SEEK_CUR);
+        let is_whole = total <= writeback::MOST_DIRTY_BYTES || appends(file);
+        // Too much to write at once, so its place in the file is taken first, in one step.
+        let end = if is_whole { -1 } else { libc::lseek(file, total as off_t, libc::SEEK_CUR) };
         if end < 0 {
-            return bounce::write(parts, &mut write);
+            return write_whole_if(file, || is_whole, parts, write);
         }
         let start = end - total as off_t;
-        let done = bounce::write(parts, |from, len, done| {
-            start_writeback(libc::pwrite(file, from, len, after(start, done)))
-        });
+        let write = |from, len, done| write_at(from, len, after(start, done));
+        let done = write_whole_if(file, || false, parts, write);
         if done != total as isize {
             libc::lseek(file, start + done.max(0) as off_t, libc::SEEK_SET);
         }
@@ -127,18 +116,21 @@ pub fn appends(file: c_int) -> bool {
     flags >= 0 && flags & libc::O_APPEND != 0
 }
 
-/// Writes in one call if that `is_needed`, and otherwise in pieces.
+/// Writes to a file in one call if that `is_needed`, and otherwise in pieces.
 ///
 /// # Safety
 /// The parts must be readable.
 pub unsafe fn write_whole_if(
+    file: c_int,
     is_needed: impl FnOnce() -> bool,
     parts: &[iovec],
     write: impl FnMut(Buffer, usize, usize) -> isize,
 ) -> isize {
+    let total = bounce::total_bytes(parts);
+    let write = writeback::as_it_goes(file, total, write);
     // SAFETY: the caller's promise.
     unsafe {
-        match bounce::total_bytes(parts) > bounce::PIECE_BYTES && is_needed() {
+        match total > bounce::PIECE_BYTES && is_needed() {
             true => bounce::write_whole(parts, write),
             false => bounce::write(parts, write),
         }
@@ -175,7 +167,9 @@ interpose! {
     }
     ["write"] next(file: c_int, from: Buffer, len: usize) -> isize {
         let Some(parts) = in_view(from, len) else { return next(file, from, len) };
-        write_at_once(file, &parts, |from, len, _| next(file, from, len))
+        write_at_once(file, &parts, |from, len, at| {
+            if at < 0 { next(file, from, len) } else { libc::pwrite(file, from, len, at) }
+        })
     }
     ["pread", "pread64"] next(file: c_int, to: Buffer, len: usize, at: off_t) -> isize {
         let Some(parts) = in_view(to, len) else { return next(file, to, len, at) };
@@ -183,7 +177,8 @@ interpose! {
     }
     ["pwrite", "pwrite64"] next(file: c_int, from: Buffer, len: usize, at: off_t) -> isize {
         let Some(parts) = in_view(from, len) else { return next(file, from, len, at) };
-        write_whole_if(|| appends(file), &parts, |from, len, done| next(file, from, len, after(at, done)))
+        let write = |from, len, done| next(file, from, len, after(at, done));
+        write_whole_if(file, || appends(file), &parts, write)
     }
     ["readv"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
@@ -193,7 +188,9 @@ interpose! {
     }
     ["writev"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
-        write_at_once(file, parts, |from, len, _| next(file, &one(from, len), 1))
+        write_at_once(file, parts, |from, len, at| {
+            if at < 0 { next(file, &one(from, len), 1) } else { libc::pwrite(file, from, len, at) }
+        })
     }
     ["preadv", "preadv64"] next(file: c_int, list: *const iovec, count: c_int, at: off_t) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at) };
@@ -202,7 +199,7 @@ interpose! {
     ["pwritev", "pwritev64"] next(file: c_int, list: *const iovec, count: c_int, at: off_t) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at) };
         let write = |from, len, done| next(file, &one(from, len), 1, after(at, done));
-        write_whole_if(|| appends(file), parts, write)
+        write_whole_if(file, || appends(file), parts, write)
     }
     ["preadv2", "preadv64v2"]
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
@@ -216,8 +213,13 @@ interpose! {
     ["pwritev2", "pwritev64v2"]
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at, flags) };
-        let write = |from, len, done| next(file, &one(from, len), 1, after(at, done), flags);
-        write_whole_if(|| at < 0 || flags & libc::RWF_APPEND != 0 || appends(file), parts, write)
+        let write = |from, len, at| next(file, &one(from, len), 1, at, flags);
+        let is_append = flags & libc::RWF_APPEND != 0;
+        if at == -1 && !is_append {
+            return write_at_once(file, parts, write);
+        }
+        let write = |from, len, done| write(from, len, after(at, done));
+        write_whole_if(file, || is_append || appends(file), parts, write)
     }
     ["getrandom"] next(to: Buffer, len: usize, flags: c_int) -> isize {
         let Some(parts) = in_view(to, len) else { return next(to, len, flags) };

@@ -7,7 +7,6 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -129,11 +128,8 @@ fn has_room(file: &File) -> bool {
 
 /// Frees the file's pages. False if the disk did not take them.
 fn write_back(file: &File) -> bool {
-    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-        | libc::SYNC_FILE_RANGE_WRITE
-        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    // SAFETY: the call takes no memory, and the file is open.
-    let is_written = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } == 0;
+    // On overlayfs, `sync_file_range` would write nothing, and report no error.
+    let is_written = file.sync_data().is_ok();
     let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
     is_written
 }
@@ -152,5 +148,33 @@ mod tests {
         let mut bytes = [5; 7];
         overflow.read(start, &mut bytes).unwrap();
         assert_eq!(bytes, [5, 1, 7, 9, 9, 1, 5]);
+    }
+
+    #[test]
+    fn a_file_on_an_overlay_leaves_no_pages_in_memory() {
+        let folder = tempfile::tempdir_in(DEFAULT_FOLDER).unwrap();
+        let run = |script| {
+            let mut shell = std::process::Command::new("sh");
+            shell.args(["-c", script]).current_dir(&folder).output().unwrap().status.success()
+        };
+        if !run("mkdir l u w m && mount -t overlay -o lowerdir=l,upperdir=u,workdir=w none m") {
+            return eprintln!("skipped: this user may not mount an overlay here");
+        }
+        let file = create_in(&folder.path().join("m"));
+        assert!(run("umount --lazy m"));
+        let Some(file) = file else { return eprintln!("skipped: the folder is on no roomy disk") };
+        const LEN: usize = MOST_CACHED_BYTES;
+        file.write_all_at(&vec![7; LEN], 0).unwrap();
+        assert!(write_back(&file));
+        let (mut states, descriptor) = ([0u8; LEN / 4096], std::os::fd::AsRawFd::as_raw_fd(&file));
+        // SAFETY: the mapping is the test's own, and there is a state for each of its pages.
+        unsafe {
+            let (anywhere, rights) = (std::ptr::null_mut(), libc::PROT_READ);
+            let pages = libc::mmap(anywhere, LEN, rights, libc::MAP_SHARED, descriptor, 0);
+            assert_eq!(libc::mincore(pages, LEN, states.as_mut_ptr()), 0);
+            libc::munmap(pages, LEN);
+        }
+        // The kernel may keep a page that is in use for a moment.
+        assert!(states.iter().filter(|&state| state & 1 != 0).count() < states.len() * 3 / 4);
     }
 }
