@@ -15,5 +15,4 @@ A blocking receive needs no twin then. A nonblocking one keeps it, for errors an
 
 **Cost.** Two more calls into MPI for each receive. Files, collectives, gets, partitions and `MPI_Isendrecv` have no length to go by, so the standard's rule still binds there: nothing may store where such a call receives until it is complete.
 
-**Left open: CL42.** A mirror packs all of a buffer before it receives. If the datatype has gaps and the count runs past the end of the array, which the standard forbids, that can raise SIGSEGV. Dense items are cut
-at the view's end. These cannot be, since an item with gaps may rightly reach into other memory.
+**Also.** A generous count with a datatype that has gaps could raise SIGSEGV. That was [CL42](bug-CL42-generous-count-with-gaps.md).

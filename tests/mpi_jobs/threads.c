@@ -233,6 +233,54 @@ static void receive_past_end(void) {
     MPI_Type_free(&row);
 }
 
+/* As that, with a request, and with a message that ends within an item that crosses the end. */
+static void receive_part_past_end(void) {
+    MPI_Datatype pair;
+    MPI_Request request;
+    MPI_Type_vector(2, 1, LONG * 3 / 4, MPI_LONG, &pair);
+    MPI_Type_commit(&pair);
+    long step = LONG * 3 / 4, message[] = {7, 0, 0, 9, 0};
+    fill(x, 2 * LONG, 1);
+    MPI_Irecv(x, 1000, pair, 0, 0, SELF, &request);
+    MPI_Type_free(&pair);
+    MPI_Send(message, 5, MPI_LONG, 0, 0, SELF);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    for (int at = 0; at < 5; at++) expect(x + at / 2 * (step + 1) + at % 2 * step, 1, message[at]);
+    expect(x + 1, step - 1, 1);
+}
+
+/* An item may rightly lie in other memory. It is stored even if no status gives the length. */
+static void receive_into_two_arrays(void) {
+    long *low = x, *high = (long[]){1, 1};
+    MPI_Datatype apart;
+    MPI_Request request;
+    MPI_Type_create_resized(MPI_LONG, 0, (char *)high - (char *)low, &apart);
+    MPI_Type_commit(&apart);
+    for (int count = 1; count <= 2; count++) {
+        *low = *high = 1;
+        MPI_Sendrecv((long[]){7, 0}, count, MPI_LONG, 0, 0, low, 2, apart, 0, 0, SELF, MPI_STATUS_IGNORE);
+        expect(low, 1, 7), expect(high, 1, count == 1);
+    }
+    *high = 5;
+    MPI_Sendrecv_replace(low, 2, apart, 0, 0, 0, 0, SELF, MPI_STATUS_IGNORE);
+    expect(high, 1, 5);
+    MPI_Irecv(low, 2, apart, 0, 0, SELF, &request);
+    MPI_Ssend((long[]){8, 0}, 2, MPI_LONG, 0, 0, SELF);
+    MPI_Request_free(&request);
+    expect(low, 1, 8), expect(high, 1, 0), expect(high + 1, 1, 1);
+    MPI_Type_free(&apart);
+}
+
+/* The very first item runs past the end. */
+static void receive_item_past_end(void) {
+    MPI_Datatype column;
+    MPI_Type_vector(1000, 1, LONG, MPI_LONG, &column);
+    MPI_Type_commit(&column);
+    MPI_Sendrecv((long[]){7, 7}, 2, MPI_LONG, 0, 0, x, 1, column, 0, 0, SELF, MPI_STATUS_IGNORE);
+    expect(x, 1, 7), expect(x + LONG, 1, 7);
+    MPI_Type_free(&column);
+}
+
 int main(int count, char **arguments) {
     int level;
     saltpan_pool *pool;
@@ -251,6 +299,9 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "flush")) flush_together();
     if (!strcmp(arguments[1], "reuse")) reuse_requests();
     if (!strcmp(arguments[1], "past")) receive_past_end();
+    if (!strcmp(arguments[1], "part")) receive_part_past_end();
+    if (!strcmp(arguments[1], "apart")) receive_into_two_arrays();
+    if (!strcmp(arguments[1], "first")) receive_item_past_end();
     printf("%ld wrong\n", (long)wrong);
     MPI_Type_free(&spaced);
     return MPI_Finalize();

@@ -40,9 +40,18 @@ def test_a_message_with_the_old_values_of_a_cleared_buffer_is_stored(run_threads
     assert run_threads("again") == (0, "0 wrong\n")
 
 
-@pytest.mark.open_bug("CL42")
 def test_a_receive_with_gaps_may_have_a_count_that_runs_past_the_end(run_threads):
     assert run_threads("past") == (0, "0 wrong\n")
+
+
+@pytest.mark.parametrize("case", ["part", "apart"])
+def test_items_beyond_the_end_of_a_view_get_what_the_message_has(run_threads, case):
+    assert run_threads(case) == (0, "0 wrong\n")
+
+
+@pytest.mark.open_bug("CL49")
+def test_the_first_item_of_a_receive_may_run_past_the_end(run_threads):
+    assert run_threads("first") == (0, "0 wrong\n")
 
 
 def test_each_thread_has_what_it_got_when_its_flush_returns(run_threads):

@@ -16,6 +16,8 @@ use crate::staging::Staging;
 use crate::support::die;
 
 const PAGE: usize = PAGE_BYTES as usize;
+/// What the image has in place of the items of an overrun, until they are received.
+const UNRECEIVED: u8 = 0xA5;
 
 pub struct Mirror {
     entries: Vec<Entry>,
@@ -27,6 +29,9 @@ pub struct Mirror {
     twin: Option<Staging>,
     pub is_received: bool,
     may_split_item: bool,
+    /// The items with gaps that a receive has beyond the end of its view. They follow the one entry in
+    /// the image. They may lie nowhere, so only those that the message has are ever touched.
+    overrun: Option<Part>,
     /// What MPI was given in place of the program's datatypes and lists.
     types: Vec<OwnType>,
     lists: Vec<Vec<u8>>,
@@ -80,7 +85,13 @@ impl Mirror {
             end = end.max(start + part.bytes());
             Entry { part, in_image: start..start + part.bytes(), is_loaded: false }
         };
-        let entries = parts.into_iter().map(place).collect();
+        let mut entries: Vec<_> = parts.into_iter().map(place).collect();
+        let is_only_received =
+            buffer.is_received && signature.has_length && !signature.is_replacing;
+        let overrun = match (&mut entries[..], &layout) {
+            ([entry], Layout::Packed) if is_only_received => entry.split_at_end_of_view(),
+            _ => None,
+        };
         let may_leave_some = signature.may_fall_short && !signature.has_length
             || arguments.gathers_in_place(signature);
         let has_twin = buffer.is_received && (outlives_call || may_leave_some);
@@ -91,6 +102,7 @@ impl Mirror {
             twin: has_twin.then(|| stage(end, bytes)),
             is_received: buffer.is_received,
             may_split_item: signature.may_split_item,
+            overrun,
             types: Vec::new(),
             lists: Vec::new(),
         };
@@ -153,6 +165,9 @@ impl Mirror {
             part.datatype.handle =
                 kept.entry(given).or_insert_with(|| OwnType::contiguous(1, given)).0;
         }
+        if let Some(overrun) = &mut self.overrun {
+            overrun.datatype = self.entries[0].part.datatype;
+        }
         self.types.extend(kept.into_values());
     }
 
@@ -173,6 +188,9 @@ impl Mirror {
             }
             if let Some(twin) = &mut self.twin {
                 twin.bytes()[in_image.clone()].copy_from_slice(image);
+            }
+            if let Some(overrun) = &self.overrun {
+                self.image.bytes()[in_image.end..][..overrun.bytes()].fill(UNRECEIVED);
             }
             entry.is_loaded = true;
         }
@@ -195,19 +213,37 @@ impl Mirror {
             } else {
                 merge_items(part, image, twin, self.may_split_item);
             }
+            if let Some(overrun) = &self.overrun {
+                let items = &mut self.image.bytes()[in_image.end..][..overrun.bytes()];
+                if let Some(last) = items.iter().rposition(|&byte| byte != UNRECEIVED) {
+                    let len = end_of_element(&overrun.datatype, last + 1);
+                    overrun.datatype.unpack_prefix(&mut items[..len], overrun.address);
+                }
+            }
         }
     }
 
     /// Copies out all of a message of this length, and no more. The twin cannot tell where one ends
     /// that has the buffer's old values, which the program may have overwritten in the meantime.
-    pub fn store_message(&mut self, bytes: usize) {
+    pub fn store_message(&mut self, mut bytes: usize) {
         let [Entry { part, in_image, is_loaded }] = &mut self.entries[..] else { return };
         if !(*is_loaded && self.is_received) {
             return;
         }
-        let image = &mut self.image.bytes()[in_image.clone()];
+        let (image, beyond) = self.image.bytes()[in_image.start..].split_at_mut(in_image.len());
         if let Some(in_shadow) = self.layout.shadow_of(part) {
             part.datatype.pack(in_shadow, image);
+        }
+        if let Some(overrun) = &self.overrun {
+            let len = bytes.saturating_sub(image.len());
+            let Some((message, rest)) = beyond[..overrun.bytes()].split_at_mut_checked(len) else {
+                return;
+            };
+            if rest.first().is_some_and(|&byte| byte != UNRECEIVED) {
+                return; // The status is wrong.
+            }
+            overrun.datatype.unpack_prefix(message, overrun.address);
+            bytes -= len;
         }
         let Some((message, rest)) = image.split_at_mut_checked(bytes) else { return };
         let twin = self.twin.as_mut().map(|twin| &twin.bytes()[in_image.clone()]);
@@ -226,13 +262,30 @@ impl Mirror {
 
     /// Whether it may have bytes that have yet to be stored at some of these addresses.
     pub fn is_receiving(&self, addresses: &Range<usize>) -> bool {
-        let mut due = self.entries.iter().filter(|it| it.is_loaded).map(|it| it.part.bounds());
+        let loaded = self.entries.iter().filter(|it| it.is_loaded);
+        let mut due =
+            loaded.flat_map(|it| [Some(it.part), self.overrun]).flatten().map(|it| it.bounds());
         self.is_received && due.any(|it| it.start < addresses.end && addresses.start < it.end)
     }
 
     /// Whether MPI may be using some of it.
     pub fn is_active(&self) -> bool {
         self.entries.iter().any(|entry| entry.is_loaded)
+    }
+}
+
+impl Entry {
+    /// Keeps the items that lie in the same view as the first, and returns the rest.
+    fn split_at_end_of_view(&mut self) -> Option<Part> {
+        let Part { address, count, datatype, .. } = self.part;
+        let first = datatype.bounds(address, 1);
+        let room = spans::end_of(first.start)?.checked_sub(first.end)?;
+        let kept = room.checked_div(usize::try_from(datatype.extent).ok()?)? + 1;
+        let rest = count.checked_sub(kept).filter(|&rest| rest > 0)?;
+        self.part.count = kept;
+        self.in_image.end = self.in_image.start + self.part.bytes();
+        let address = address.wrapping_add(kept * datatype.extent as usize);
+        Some(Part { address, count: rest, ..self.part })
     }
 }
 

@@ -87,6 +87,8 @@ pub struct Signature {
     /// It receives one message, whose length the status gives. That of a file may count bytes past
     /// the end, and MPICH leaves that of `MPI_Isendrecv` unset.
     pub has_length: bool,
+    /// It sends what was in the buffer that receives.
+    pub is_replacing: bool,
     pub status: Option<usize>,
     pub source: Option<usize>,
     pub comm: Option<usize>,
@@ -183,6 +185,7 @@ impl Signature {
             may_fall_short: ["recv", "read", "neighbor", "exscan"].iter().any(|it| call.is(it)),
             may_split_item: call.is("recv") && !call.is("precv") || call.is("read"),
             has_length: call.is("recv") && !call.is("precv") && !call.is("isendrecv"),
+            is_replacing: call.is("replace"),
             status: call.find(&["status"]),
             source: call.find(&["source"]),
             comm: call.find(&["comm"]),
