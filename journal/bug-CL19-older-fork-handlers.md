@@ -15,6 +15,6 @@ the fork took 5 s and the child lost that array.
 
 **Tests.** `test_an_older_fork_handler_may_wait_for_a_thread_that_allocates` and `test_a_fork_that_cannot_make_stores_wait_gives_no_wrong_values`, each in both ways.
 
-**Cost.** None under `saltpan exec`. In the second case such a fork takes 5 s, and its child lacks the views that were opened or changed meanwhile. That is CL26.
+**Cost.** None under `saltpan exec`. In the second case such a fork takes 5 s, and its child lacks the views that were opened or changed meanwhile. That is [CL26](bug-CL26-child-lacks-a-late-spill.md).
 A view must stand still from its snapshot to the fork, and the older handler lets the fork happen only once the view has changed. Putting such an allocation on the heap would
 save the child, but the node has just refused it that memory, so the parent could be killed instead.
