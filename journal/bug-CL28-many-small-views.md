@@ -18,6 +18,6 @@ and 16,000 had not been written after five minutes.
 A system call on such a view needs `saltpan exec`, as on a large one.
 
 **What is left.** Each program may keep 9 MiB uncounted, and 96 MiB in small views. If so many end at one moment that their node cannot send that in 8 s, their end calls raise, and nothing is saved:
-eight were enough at 1 Gbit/s. That is CL43, shown by `test_ranks_that_end_transactions_of_tiny_views_together_commit`.
+eight were enough at 1 Gbit/s. That was [CL43](bug-CL43-tiny-views-together.md).
 
 **Tests.** `test_a_transaction_of_hundreds_of_small_views_commits`, `test_a_transaction_of_thousands_of_tiny_views_commits`.

@@ -115,12 +115,30 @@ def test_a_transaction_of_thousands_of_tiny_views_commits(at_one_gigabit, second
     ends_within(at_one_gigabit.start(0, code, uid=second_user), 200)
 
 
-@pytest.mark.open_bug("CL43")
 def test_ranks_that_end_transactions_of_tiny_views_together_commit(at_one_gigabit, second_user):  # noqa: F811
-    """Each may keep 96 MiB of private copies, whatever the node's other programs keep."""
+    """Each kept 96 MiB of private copies, whatever the node's other programs kept."""
     code = """
         a = pool.create(sys.argv[1], (360, 1 << 15), "f8")
         with pool.transaction(*[a.write(at) for at in range(360)]) as views:
+            for view in views:
+                view[:] = np.random.random(len(view))
+            input("written\\n")
+    """
+    ranks = [at_one_gigabit.start(0, code, rank, uid=second_user) for rank in range(16)]
+    for rank in ranks:
+        rank.hear()
+    for rank in ranks:
+        rank.tell()
+    for rank in ranks:
+        ends_within(rank, 120)
+
+
+@pytest.mark.open_bug("CL50")
+def test_ranks_that_end_thousands_of_views_of_a_few_pages_commit(at_one_gigabit, second_user):  # noqa: F811
+    """Views of up to 16 KiB are always private copies."""
+    code = """
+        a = pool.create(sys.argv[1], (4000, 2048), "f8")
+        with pool.transaction(*[a.write(at) for at in range(4000)]) as views:
             for view in views:
                 view[:] = np.random.random(len(view))
             input("written\\n")

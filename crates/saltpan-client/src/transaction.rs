@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 
 use rangemap::RangeSet;
-use saltpan_proto::local::{BlockGrid, Call, Reply};
+use saltpan_proto::local::{BlockGrid, Call, Reply, ToNode};
 
 use crate::fork::ProcessOwned;
 use crate::interrupt::{WaitLimit, running_time};
@@ -32,6 +32,8 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(300);
 const ABORT_FLUSH_LIMIT: Duration = Duration::from_secs(2);
 /// So much of a transaction's small writable views is in memory from the start, however slow the node.
 const LEAST_RESIDENT_BYTES: u64 = 96 << 20;
+/// A transaction may have this much in writable private copies without asking, and asks for as much more.
+const COPIES_STEP_BYTES: u64 = 4 << 20;
 
 /// Some ranges, seen at one version and changed together or not at all.
 ///
@@ -53,8 +55,19 @@ struct Open {
     read_early: Mutex<(usize, BTreeMap<usize, Vec<u8>>)>,
     /// The size of its writable views that were in memory from the start.
     resident_bytes: AtomicU64,
+    copies: Mutex<Copies>,
     remote: Arc<Remote>,
     session: Arc<Session>,
+}
+
+/// A transaction's writable views that are private copies.
+#[derive(Default)]
+struct Copies {
+    bytes: u64,
+    /// What the node has granted for them, beyond the first step.
+    reserved_bytes: u64,
+    /// It is not asked again, since each view would wait for the answer.
+    is_declined: bool,
 }
 
 struct OpenRange {
@@ -115,6 +128,7 @@ impl Transaction {
             is_batch: false,
             read_early: Mutex::default(),
             resident_bytes: AtomicU64::new(0),
+            copies: Mutex::default(),
             remote,
             session,
         });
@@ -131,6 +145,7 @@ impl Transaction {
             is_batch: true,
             read_early: Mutex::default(),
             resident_bytes: AtomicU64::new(0),
+            copies: Mutex::default(),
             remote,
             session,
         });
@@ -251,7 +266,7 @@ impl Transaction {
             hints: range.hints,
             bytes,
         };
-        let view = View::open(&open.session, spec, !open.may_be_resident(range))?;
+        let view = View::open(&open.session, spec, !open.may_be_resident(range)?)?;
         if range.has_hidden_bytes {
             open.remote.write_behind(Call::Clear { range: range.remote.name() }, ());
         }
@@ -365,17 +380,39 @@ impl Open {
 
     /// Counts a small view that is about to be opened, unless such have half of what an end call can
     /// send. Stores to a private copy cannot be sent any sooner.
-    fn may_be_resident(&self, range: &OpenRange) -> bool {
+    fn may_be_resident(&self, range: &OpenRange) -> Result<bool> {
         let grid = range.remote.grid;
         if !range.intent.writes() || !View::is_small(grid) {
-            return true;
+            return Ok(true);
         }
         let most_bytes = match self.session.link.memory.most_unsent_bytes.load(Ordering::Relaxed) {
             u64::MAX => LEAST_RESIDENT_BYTES,
             known_bytes => LEAST_RESIDENT_BYTES.max(known_bytes / 2),
         };
         let add = |bytes| Some(bytes + grid.len).filter(|&sum| sum <= most_bytes);
-        self.resident_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok()
+        let fits = self.resident_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add);
+        Ok(fits.is_ok() && (!View::is_tiny(grid) || self.reserve_copy(grid.len)?))
+    }
+
+    /// Counts a private copy, if the node could send it beside those of its other transactions.
+    fn reserve_copy(&self, bytes: u64) -> Result<bool> {
+        let (link, mut copies) = (&self.session.link, lock(&self.copies));
+        if copies.is_declined {
+            return Ok(false);
+        }
+        if copies.bytes + bytes > COPIES_STEP_BYTES + copies.reserved_bytes {
+            let (_, answer) = link.ask(Call::ReserveCopies { bytes: COPIES_STEP_BYTES });
+            // A call that is interrupted may yet be granted, and must then be given back.
+            copies.reserved_bytes += COPIES_STEP_BYTES;
+            if link.wait(&answer, WaitLimit::interruptible(None))? != Ok(Reply::Done) {
+                copies.reserved_bytes -= COPIES_STEP_BYTES;
+                copies.is_declined = true;
+                link.memory.crowded_copies_bytes.fetch_add(copies.bytes, Ordering::Relaxed);
+                return Ok(false);
+            }
+        }
+        copies.bytes += bytes;
+        Ok(true)
     }
 
     /// MPI receives into a copy, which reaches a view only when a wrapper sees the request complete.
@@ -432,6 +469,18 @@ impl Open {
             outcome = outcome.and_then(|()| self.remote.catch_up(WaitLimit::until(deadline)));
         }
         flushes.into_iter().try_for_each(|flush| flush?.wait(deadline)).and(outcome)
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        let (link, copies) = (&self.session.link, lock(&self.copies));
+        if copies.reserved_bytes > 0 {
+            link.tell(&ToNode::ReleaseCopies { bytes: copies.reserved_bytes });
+        }
+        if copies.is_declined {
+            link.memory.crowded_copies_bytes.fetch_sub(copies.bytes, Ordering::Relaxed);
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The programs that are connected, and their allowances.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -17,6 +17,8 @@ use crate::slots::MappingLimit;
 
 /// How many programs a node lists in its status.
 const LISTED_PROGRAMS: usize = 16;
+/// Programs together may reserve this much for private copies, however slow the network.
+const LEAST_COPIES_BYTES: u64 = 96 << 20;
 
 /// One connection, as the budget sees it.
 #[derive(Clone)]
@@ -48,6 +50,8 @@ struct Registered {
     program: Program,
     want: Want,
     is_writing: bool,
+    /// What it has reserved for private copies.
+    copies_bytes: u64,
     /// What a memory limit of the program's own leaves for its slots.
     most_slots: u32,
     allowance: watch::Sender<Allowance>,
@@ -94,6 +98,7 @@ impl Programs {
                 program,
                 want: Want::default(),
                 is_writing: false,
+                copies_bytes: 0,
                 most_slots: u32::MAX,
                 allowance: sender,
             },
@@ -246,6 +251,30 @@ impl Attachment {
             registered.is_writing = is_writing;
         }
         register.share_out();
+    }
+
+    /// Says whether it may keep so much more in private copies. Users share half of what end calls can
+    /// send. Since a copy cannot be taken back, each gets a share whatever earlier ones have.
+    pub fn reserve_copies(&self, bytes: u64) -> bool {
+        let mut register = self.programs.register.lock();
+        let all_bytes = LEAST_COPIES_BYTES.max(register.unsent_bytes / 2);
+        let programs = &mut register.programs_by_number;
+        let Some(uid) = programs.get(&self.number).map(|it| it.program.uid) else { return false };
+        let holders = || programs.values().filter(|it| it.copies_bytes > 0);
+        let users: BTreeSet<_> = holders().map(|it| it.program.uid).chain([uid]).collect();
+        let own: u64 = holders().filter(|it| it.program.uid == uid).map(|it| it.copies_bytes).sum();
+        let fits = own.saturating_add(bytes) <= all_bytes / users.len() as u64;
+        if let Some(registered) = programs.get_mut(&self.number).filter(|_| fits) {
+            registered.copies_bytes += bytes;
+        }
+        fits
+    }
+
+    pub fn release_copies(&self, bytes: u64) {
+        let mut register = self.programs.register.lock();
+        if let Some(registered) = register.programs_by_number.get_mut(&self.number) {
+            registered.copies_bytes = registered.copies_bytes.saturating_sub(bytes);
+        }
     }
 
     /// Revises what the program wants. It is told its allowance even if that stays the same.

@@ -317,7 +317,7 @@ impl Policy {
         if is_full {
             self.full_at = Some(self.now);
             victim = victim.or_else(|| self.views.victim(may_go));
-        } else if victim.is_none() && self.views.keep_too_much(self.room.unsent_bytes) {
+        } else if victim.is_none() && self.views.keep_too_much(self.room) {
             self.full_at = Some(self.now);
             victim = self.views.oldest(|view| view.awaits_commit(), may_go).map(|(_, it)| it);
         }

@@ -11,7 +11,7 @@ use crate::credit::Credit;
 use crate::residency::{Batch, BatchId, Runs, State};
 use crate::view::{View, ViewId, ViewKind};
 
-/// Views keep at least this much between them, so that a loop over a dozen goes by whole blocks.
+/// A node's views keep at least this much between them, so that a loop over a dozen goes by whole blocks.
 const LEAST_KEPT_UNSENT_BYTES: u64 = 32 * BLOCK_BYTES;
 
 /// What the pager is to do.
@@ -147,13 +147,13 @@ impl Views {
     }
 
     /// Whether so many views keep the least that any does, that their end calls could not send it all.
-    pub fn keep_too_much(&self, unsent_bytes: u64) -> bool {
+    pub fn keep_too_much(&self, room: Room) -> bool {
         let kept_bytes = |view: &View| {
             let Range { start, end } = view.info.offsets;
             let bytes = view.held.passed_bytes.min(view.unsent_share_bytes).min(end - start);
             if view.awaits_commit() { bytes } else { 0 }
         };
-        self.sum(kept_bytes) > unsent_bytes.max(LEAST_KEPT_UNSENT_BYTES)
+        self.sum(kept_bytes) > room.unsent_bytes.max(LEAST_KEPT_UNSENT_BYTES / room.programs)
     }
 
     /// Marks the views that keep all that they come back to, and returns the memory that it would take

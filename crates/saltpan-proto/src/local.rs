@@ -132,6 +132,8 @@ pub enum ToNode {
     LowerHeapClaim { private_bytes: u64 },
     /// Whether it has large views whose stores an end call will have to send.
     Writing { is_writing: bool },
+    /// Gives back some of what [`Call::ReserveCopies`] was granted.
+    ReleaseCopies { bytes: u64 },
 }
 
 impl ToNode {
@@ -234,6 +236,9 @@ pub enum Call {
     /// The stores that follow will take at least this much once compressed. Answers `Done`, or `Declined`
     /// if no node is down: it only decides whether what is kept for one is worth giving up.
     Foresee { txn: Handle, stored_bytes: u64 },
+    /// Asks to keep so much more in private copies, whose stores only an end call can send. Answers
+    /// `Done`, or `Declined` if the user's programs have their share.
+    ReserveCopies { bytes: u64 },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.

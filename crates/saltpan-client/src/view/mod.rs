@@ -80,6 +80,11 @@ impl View {
         grid.blocks() <= RESIDENT_BLOCKS
     }
 
+    /// Whether it is a private copy, unless it is opened on demand.
+    pub(crate) fn is_tiny(grid: BlockGrid) -> bool {
+        grid.len <= TINY_BYTES
+    }
+
     /// One that is `on_demand` is served by faults like a large one, unless it is very short.
     pub(crate) fn open(session: &Arc<Session>, spec: ViewSpec, on_demand: bool) -> Result<Self> {
         let (grid, writable) = (spec.range.grid, AtomicBool::new(spec.writable));

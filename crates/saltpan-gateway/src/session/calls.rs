@@ -71,6 +71,10 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
             Ok(wait_for_change(shared, array, index, since, timeout_ms))
         }
         Call::ClaimHeap(claim) => Ok(claim_heap(shared, claim).boxed()),
+        Call::ReserveCopies { bytes } => {
+            let is_granted = session.attachment.reserve_copies(bytes);
+            Ok(future::ready(Ok(if is_granted { Reply::Done } else { Reply::Declined })).boxed())
+        }
         call => Ok(ask_engine(shared, call).boxed()),
     };
     let mut work = started.unwrap_or_else(|error| future::ready(Err(error)).boxed());

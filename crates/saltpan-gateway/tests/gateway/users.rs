@@ -161,6 +161,27 @@ fn a_claim_that_is_never_used_leaves_other_users_a_heap() {
 }
 
 #[test]
+fn a_users_programs_share_the_room_for_private_copies_and_leave_others_some() {
+    let reserves = |program: &mut Program, bytes| {
+        program.call(Call::ReserveCopies { bytes }) == Ok(Reply::Done)
+    };
+    let pool = Pool::start(1);
+    let (mut first, mut second) = (pool.connect(0), pool.connect(0));
+    assert!(!reserves(&mut first, u64::MAX));
+    assert!(reserves(&mut first, 96 * MIB));
+    assert!(!reserves(&mut second, 4 * MIB));
+    first.tell(&ToNode::ReleaseCopies { bytes: u64::MAX });
+    assert!(reserves(&mut first, 92 * MIB) && reserves(&mut second, 4 * MIB));
+    as_second_user(2000, || assert!(reserves(&mut pool.connect(0), 48 * MIB)));
+    drop(first);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !reserves(&mut second, 92 * MIB) {
+        assert!(Instant::now() < deadline, "a program that has gone still has its share");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
 fn a_chosen_fill_value_cannot_stand_in_for_another_arrays_bytes() {
     // When keys were made by XXH3, a block of this element had the key of a block of NaN.
     let chosen = "7c01812ca439a605ded46de9dab98fd77240a4a47e45acd2cb79e64e159a5dde825ad07d9b7435d2\
