@@ -12,7 +12,7 @@ A task for a larger extent, from before a small node joined, is passed on to a n
 If no such node is up, the extent is [repaired in parts](bug-ST19-large-extents-on-small-nodes.md).
 
 At first a small node could still be killed as a holder: in a pool that had shrunk to three, it was sent a copy of 60 MiB. A node now turns down a shard of over half its memory, as if it were full.
-If it is the only node that could take that shard, the extent stays short of a copy, and a drain fails. That is part of known issue ST22.
+If it was the only node that could take that shard, the extent stayed short of a copy, until repair came to [send it in parts](bug-ST22-copies-in-parts.md).
 
 **Tests.** `engine::a_small_node_takes_no_copy_that_would_get_it_killed`, `test_storage.py::repair_does_not_kill_small_nodes_with_the_extents_of_a_large_one`, `engine::a_large_node_writes_no_extent_that_the_small_ones_could_not_repair`,
 `engine::small_nodes_are_given_no_task_for_large_extents_from_before_they_joined`.

@@ -9,8 +9,7 @@
 **Fix.** A node that cannot hold an extent makes its shards one at a time, each from strips that it reads from the old holders. Copies become a stripe that way. Where the extent can only be copies,
 as with three failure domains or a scratch array, each copy would be too large for its holder. The leader then has its bytes rewritten as small extents, as compaction does.
 
-A rewrite reaches only an array's newest version. So what a snapshot or a batch keeps of such an extent is still not repaired where it can only be copies. Nor is an extent rewritten while some node is large enough to repair it,
-though too few are large enough to hold it. That is known issue ST22. It would take shards that are sent and stored in parts.
+A rewrite reaches only an array's newest version, so what a snapshot or a batch kept was still not repaired. [Copies in parts](bug-ST22-copies-in-parts.md) have since taken its place.
 
 **Tests.** `engine::large_extents_are_repaired_when_only_small_nodes_are_left`, `engine::what_small_nodes_have_repaired_of_a_large_extent_is_right_after_two_more_losses`.
 

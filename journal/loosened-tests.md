@@ -50,6 +50,11 @@ Each change was read by someone who did not make it. At `b8305ec` every test als
 | Operations whose node is killed | Takes the shorter of two rehearsals | As strict. An operation could end before its moment. |
 | The purge test; a batch that frees its flash | Each has a pool of its own | As strict. An earlier test's pin could keep the bytes. |
 
+## With the fix to ST22
+
+`a_small_node_takes_no_copy_that_would_get_it_killed` asserted that the small node did not get a copy of 40 MiB at all, which left the extent unrepaired: that was part of [ST22](bug-ST22-copies-in-parts.md).
+It now asserts that the node gets the copy, and that no request to it carries over 1 MiB. Its pool, workload, timing and seed are the same. Its author made the change, and nobody else has checked it yet.
+
 ## Earlier
 
 | Test | Verdict |

@@ -34,6 +34,7 @@ use crate::shards::cache_policy::CachePolicy;
 use crate::shards::flash_shares::FlashShares;
 use crate::shards::inbox::Inbox;
 use crate::shards::index_cache::IndexCache;
+use crate::shards::partial_puts::PartialPuts;
 use crate::shards::referrals::Referrals;
 use crate::shards::series_cache::SeriesCache;
 use crate::stranded::Stranded;
@@ -68,6 +69,7 @@ pub(crate) struct Node {
     pub frame_indexes: IndexCache,
     /// Shards that others are sending here.
     pub inbox: Inbox,
+    pub partial_puts: PartialPuts,
     pub cache: ShardCache,
     pub cache_policy: Mutex<CachePolicy>,
     /// Series that have arrived, and that the directory has not yet listed or called garbage.
@@ -125,6 +127,7 @@ impl Node {
             referrals: Mutex::new(Referrals::new(config.memory_bytes)),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
+            partial_puts: PartialPuts::default(),
             cache_policy: Mutex::new(CachePolicy::new(config.memory_bytes)),
             cache: ShardCache::new(store.clone(), &config, host.metrics()),
             garbage_candidates: GarbageCandidates::default(),

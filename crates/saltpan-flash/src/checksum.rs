@@ -44,7 +44,8 @@ impl Summer {
         self.sums(first_block, blocks).all(|sum| expected.next() == Some(&sum))
     }
 
-    fn sums(self, first_block: usize, blocks: &[u8]) -> impl Iterator<Item = [u8; SUM_BYTES]> {
+    /// The checksums of `blocks`, which start at `first_block`.
+    pub fn sums(self, first_block: usize, blocks: &[u8]) -> impl Iterator<Item = [u8; SUM_BYTES]> {
         (first_block as u64..).zip(blocks.chunks(self.block_bytes)).map(move |(place, block)| {
             (crc_fast::crc64_nvme(block) ^ self.seed.wrapping_add(place)).to_le_bytes()
         })

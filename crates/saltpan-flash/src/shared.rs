@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use saltpan_runtime::{Disk, File, Host};
+use tokio::sync::oneshot;
 
 use crate::catalog::Catalog;
 use crate::config::StoreConfig;
+use crate::error::StoreError;
 use crate::queue::Queue;
 use crate::slab::Class;
 
@@ -28,6 +30,16 @@ pub(crate) struct ClassState {
 }
 
 impl Shared {
+    /// A write cannot be called back, so a put must reach its end whatever its caller does.
+    pub async fn run_to_end<T: Send + 'static>(
+        &self,
+        put: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let (done, result) = oneshot::channel();
+        self.host.spawn(async move { drop(done.send(put.await)) });
+        result.await.unwrap_or_else(|_| Err(StoreError::stopping()))
+    }
+
     pub async fn open(&self, name: &str) -> std::io::Result<Arc<dyn File>> {
         Ok(self.queue.attach(self.disk.open(name).await?))
     }

@@ -8,13 +8,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_proto::{ExtentId, ShardKey, ShardName};
 use saltpan_runtime::{Disk, Host};
-use tokio::sync::oneshot;
 
 use crate::catalog::Catalog;
 use crate::config::{Durability, StoreConfig};
 use crate::error::{Result, StoreError};
+use crate::partial::PartialPut;
 use crate::queue::Queue;
 use crate::shared::Shared;
+use crate::slab::Class;
 use crate::{monitor, reader, reclaimer, recover, writer};
 
 /// The largest shard.
@@ -45,12 +46,16 @@ impl ShardStore {
         if !(1..=MAX_SHARD_BYTES).contains(&shard.len()) {
             return Err(StoreError::Io(format!("a shard cannot have {} bytes", shard.len())));
         }
-        // A write cannot be called back, so the put must reach its end whatever the caller does.
-        let (shared, (done, result)) = (self.0.clone(), oneshot::channel());
-        self.0.host.spawn(async move {
-            drop(done.send(writer::put(&shared, key, shard, durability).await))
-        });
-        result.await.unwrap_or_else(|_| Err(StoreError::stopping()))
+        let shared = self.0.clone();
+        self.0.run_to_end(async move { writer::put(&shared, key, shard, durability).await }).await
+    }
+
+    /// Sets room aside for a shard of `len` bytes, over 64 KiB, that is to come in parts.
+    pub async fn put_in_parts(&self, key: ShardKey, len: usize) -> Result<PartialPut> {
+        if len > MAX_SHARD_BYTES || Class::of(len) != Class::Bulk {
+            return Err(StoreError::Io(format!("a shard of {len} bytes cannot come in parts")));
+        }
+        self.0.run_to_end(PartialPut::start(self.0.clone(), key, len)).await
     }
 
     /// Reads and checks some bytes of any placement of `name`, even one in quarantine.

@@ -46,7 +46,7 @@ pub async fn rewrite(shared: &Arc<Shared>, key: ShardKey, shard: Bytes) -> Resul
 }
 
 /// Charges for a shard of `len` bytes, and says whether `key` is listed already.
-fn admit(shared: &Shared, key: ShardKey, len: usize) -> Result<bool> {
+pub fn admit(shared: &Shared, key: ShardKey, len: usize) -> Result<bool> {
     let (mut catalog, pages) = (shared.catalog.lock(), Record::pages_for(len));
     let is_listed = catalog.find(key).is_some();
     let fits = u64::from(pages) * PAGE_BYTES <= catalog.free_bytes(shared.config.capacity_bytes)
@@ -124,7 +124,7 @@ async fn write(
     Ok(())
 }
 
-async fn find_room(shared: &Arc<Shared>, class: Class, pages: u32) -> Result<Room> {
+pub async fn find_room(shared: &Arc<Shared>, class: Class, pages: u32) -> Result<Room> {
     let state = shared.class(class);
     let reserve = || {
         let mut catalog = shared.catalog.lock();

@@ -190,7 +190,7 @@ impl Dispatcher {
 
     /// Gives a task to the least busy of the nodes that have the memory for it. If there is none, one
     /// with half as much will do: that squeezes its programs, but does not get it killed. Failing that,
-    /// any node can make a stripe, shard by shard. What must be copies is rewritten as smaller extents.
+    /// any node can do it in parts, though that is not worth it for the sake of balance.
     fn pass_on(
         &mut self,
         now: Duration,
@@ -206,12 +206,10 @@ impl Dispatcher {
         };
         let bytes = task.extent_bytes();
         let squeezed_bytes = if bytes <= ALWAYS_FITS_BYTES { 0 } else { bytes / 2 };
-        let work = match least_busy(bytes).or_else(|| least_busy(squeezed_bytes)) {
-            Some(node) => Some((node, (target, task))),
-            None => least_busy(0).zip(self.for_small_node(directory, target, task)),
-        };
-        match work {
-            Some((node, (target, task)))
+        let is_for_balance = matches!(task, Task::Reprotect { prefer: Some(_), .. });
+        let in_parts = || least_busy(0).filter(|_| !is_for_balance);
+        match least_busy(bytes).or_else(|| least_busy(squeezed_bytes)).or_else(in_parts) {
+            Some(node)
                 if self.assignments.out_on(node) < MAX_UNURGENT_PER_NODE
                     && self.assignments.is_open(now, target) =>
             {
@@ -221,28 +219,6 @@ impl Dispatcher {
             // It is found again.
             Some(_) => {}
             None => self.assignments.back_off(now, target),
-        }
-    }
-
-    /// The work that takes the place of a task whose extents no node can hold whole.
-    fn for_small_node(
-        &self,
-        directory: &Directory,
-        target: Target,
-        task: Task,
-    ) -> Option<(Target, Task)> {
-        let Target::Move(id) = target else { return None };
-        match task {
-            Task::Reprotect { prefer: Some(_), .. } => None,
-            Task::Reprotect { scratch: false, .. } | Task::Recut { .. }
-                if self.recutting.allows_stripes() =>
-            {
-                Some((target, task))
-            }
-            _ => {
-                let task = compaction::evacuate(directory, id, &StepBudget::full(ANSWERING))?;
-                Some((Target::Evacuate(id), task))
-            }
         }
     }
 

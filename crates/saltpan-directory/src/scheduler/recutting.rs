@@ -110,11 +110,6 @@ impl Recutting {
         self.is_steady = now >= self.domains.1 + STEADY_FOR;
     }
 
-    /// Whether the nodes that are up could hold a stripe, and not only copies.
-    pub fn allows_stripes(&self) -> bool {
-        self.domains.0 > FULL_COPIES && self.coding.is_some_and(|it| it.most_data_shards > 1)
-    }
-
     /// Looks through the next few series for extents to widen or relieve. None was written to after `settled`.
     pub fn find_narrow(&mut self, directory: &Directory, settled: Version) {
         let is_short_of_flash =

@@ -66,6 +66,7 @@ pub(super) async fn reconcile_for_ever(node: Arc<Node>) {
     loop {
         sleep(RECONCILE_EVERY).await;
         let (damaged, now) = (node.store.take_damaged(), node.host.now());
+        node.partial_puts.expire(now);
         if !damaged.is_empty() {
             warn!(
                 shards = damaged.len(),

@@ -71,9 +71,7 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
     };
 
     let mut placed = Placed::listed(extent);
-    // No further copy can be made of it, so it must become a stripe.
-    let must_recut = !fits && placed.extent.layout.data == 1;
-    placed.vacate(|id| must_recut || goal.vacate.contains(&id) || !node.roster.is_up(id));
+    placed.vacate(|id| goal.vacate.contains(&id) || !node.roster.is_up(id));
     let near = goal
         .prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use futures::future::BoxFuture;
-use saltpan_flash::Durability;
+use saltpan_flash::{Durability, PartialPut, StoreError};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{NodeId, ShardKey};
 use saltpan_runtime::{Buffer, Handler, Message};
 
 use super::inbox::Offered;
-use super::peer::{self, Failure, Reply, Request, SMALL_BYTES, ShardPart};
+use super::peer::{self, Failure, PART_BYTES, Reply, Request, SMALL_BYTES, ShardPart};
 use super::placement::RINGS;
 use super::referrals::Sharing;
 use super::{ShardUse, admit, check_room};
@@ -42,6 +42,11 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             let _room = credit.and_then(|credit| node.inbox.redeem(credit));
             put(node, key, body, synced, payer).await?
         }
+        Request::OfferPart => grant_credit(node, PART_BYTES).await?,
+        Request::PutPart { key, len, offset, credit } => {
+            let _room = node.inbox.redeem(credit);
+            put_part(node, (key, len), offset, body).await?
+        }
         Request::Confirm { key } => acknowledge(node, key, Duration::ZERO)?,
         Request::Read { parts, sharing } => match refer(node, &parts, sharing) {
             Some(source) => Reply::Referred(source),
@@ -64,9 +69,14 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
 
 async fn offer(node: &Node, bytes: u64, payer: Payer) -> Result<Reply, Failure> {
     if bytes > LARGEST_SHARD_BYTES.min(node.config.most_shard_bytes()) {
-        return Err(Failure::Full);
+        // Writers keep to what every node can hold, once they have heard of this one.
+        return if payer == Payer::Repair { Ok(Reply::InParts) } else { Err(Failure::Full) };
     }
     check_room(node, payer, bytes)?;
+    grant_credit(node, bytes).await
+}
+
+async fn grant_credit(node: &Node, bytes: u64) -> Result<Reply, Failure> {
     match node.inbox.offer(bytes, || node.host.now()).await {
         Offered::Credit(credit) => Ok(Reply::Credit(credit)),
         Offered::Busy => Ok(Reply::Busy),
@@ -99,6 +109,40 @@ async fn put(
     }
     node.count("shards_received_bytes", bytes);
     acknowledge(node, key, flash_time)
+}
+
+async fn put_part(
+    node: &Node,
+    (key, len): (ShardKey, u64),
+    offset: u64,
+    part: Bytes,
+) -> Result<Reply, Failure> {
+    let so_far = node.partial_puts.take(key).filter(|it| it.written_bytes() == offset);
+    let so_far = match so_far {
+        None if offset == 0 => start_partial_put(node, key, len).await?,
+        so_far => so_far.ok_or(Failure::Absent)?,
+    };
+    node.count("shard_parts_received", 1);
+    if let Some(so_far) = so_far.append(part).await? {
+        node.partial_puts.keep(key, so_far, node.host.now());
+        return Ok(Reply::PartWritten);
+    }
+    node.garbage_candidates.add([key], node.host.now());
+    node.count("shards_received_bytes", len);
+    acknowledge(node, key, Duration::ZERO)
+}
+
+async fn start_partial_put(node: &Node, key: ShardKey, len: u64) -> Result<PartialPut, Failure> {
+    if len > LARGEST_SHARD_BYTES {
+        return Err(Failure::Full);
+    }
+    admit(node, (Payer::Repair, ShardUse::Commit), key, len)?.keep();
+    let start = || node.store.put_in_parts(key, len as usize);
+    match start().await {
+        // The disk may be shared, and so be full before the store is.
+        Err(StoreError::Full) if node.cache.clear() => Ok(start().await?),
+        started => Ok(started?),
+    }
 }
 
 /// The incarnation is read first: a shard that is here afterwards is here in that incarnation.

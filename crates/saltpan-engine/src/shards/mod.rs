@@ -16,6 +16,7 @@ mod holder;
 pub(crate) mod inbox;
 pub(crate) mod index_cache;
 pub(crate) mod location;
+pub(crate) mod partial_puts;
 pub(crate) mod peer;
 mod piecewise;
 mod placed;

@@ -9,7 +9,7 @@ use saltpan_flash::StoreError;
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::NodeReport;
-use saltpan_proto::{Incarnation, NodeId, ShardKey, ShardName, TxnId};
+use saltpan_proto::{BLOCK_BYTES, Incarnation, NodeId, ShardKey, ShardName, TxnId};
 use saltpan_runtime::{Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -21,6 +21,8 @@ use crate::node::Node;
 
 /// The network notices a silent peer sooner. This catches a live peer whose disk hangs.
 pub(super) const DISK_WITHIN: Duration = Duration::from_secs(6);
+/// How much is sent at a time of a shard that its sender or its holder cannot have in memory whole.
+pub(super) const PART_BYTES: u64 = BLOCK_BYTES;
 
 /// Whether a program is waiting for a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +44,7 @@ pub(super) enum ReadReply {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
-    /// Asks for credit to send a shard. Answered by `Credit`, `Busy` or `Failed`.
+    /// Asks for credit to send a shard. Answered by `Credit`, `Busy`, `InParts` or `Failed`.
     Offer { bytes: u64, payer: Payer },
     /// The body is the shard. Answered by `Stored` or `Failed`.
     Put { key: ShardKey, synced: bool, credit: Option<u64>, payer: Payer },
@@ -58,6 +60,11 @@ pub(super) enum Request {
     Jobs(JobQuery),
     /// Answered by `Issued`.
     Whose { txn: TxnId },
+    /// Asks for credit to send one part of a shard. Answered by `Credit`, `Busy` or `Failed`.
+    OfferPart,
+    /// From a repair. The body is the part from `offset` on of a shard of `len` bytes; they come in order.
+    /// Answered by `PartWritten` or `Failed`, and the last as `Put` is.
+    PutPart { key: ShardKey, len: u64, offset: u64, credit: u64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -81,6 +88,9 @@ pub(super) enum Reply {
     Failed(Failure),
     Issued(Issued),
     Discarded,
+    /// The shard is too large to come whole.
+    InParts,
+    PartWritten,
 }
 
 /// Why a holder is of no use just now.
@@ -130,13 +140,11 @@ pub(super) async fn put(
     let (lane, credit) = if bytes <= SMALL_BYTES {
         (Lane::Urgent, None)
     } else {
-        (
-            Lane::Write,
-            Some(
-                node.timed("shard_credit_wait_us", wait_for_credit(node, holder, bytes, payer))
-                    .await?,
-            ),
-        )
+        let offer = Request::Offer { bytes, payer };
+        match node.timed("shard_credit_wait_us", wait_for_credit(node, holder, &offer)).await? {
+            Some(credit) => (Lane::Write, Some(credit)),
+            None => return Box::pin(put_in_parts(node, holder, key, shard)).await,
+        }
     };
     let put = Message::with_body(&Request::Put { key, synced, credit, payer }, shard);
     node.count("shards_sent", 1);
@@ -153,16 +161,52 @@ pub(super) async fn put(
     acknowledgement(node, holder, reply)
 }
 
+async fn put_in_parts(
+    node: &Node,
+    holder: NodeId,
+    key: ShardKey,
+    mut rest: Bytes,
+) -> Result<Incarnation, Failure> {
+    let len = rest.len() as u64;
+    loop {
+        let offset = len - rest.len() as u64;
+        let part = rest.split_to(rest.len().min(PART_BYTES as usize));
+        if let Some(incarnation) = put_part(node, holder, (key, len), offset, part).await? {
+            return Ok(incarnation);
+        }
+    }
+}
+
+/// Sends the next part of a repair's shard of `len` bytes. The last is acknowledged as a [`put`] is.
+pub(super) async fn put_part(
+    node: &Node,
+    holder: NodeId,
+    (key, len): (ShardKey, u64),
+    offset: u64,
+    part: Bytes,
+) -> Result<Option<Incarnation>, Failure> {
+    let is_last = offset + part.len() as u64 == len;
+    let credit = wait_for_credit(node, holder, &Request::OfferPart).await?;
+    let credit = credit.ok_or(Failure::Unresponsive)?;
+    node.count("shards_sent", u64::from(offset == 0));
+    let put = Message::with_body(&Request::PutPart { key, len, offset, credit }, part);
+    match call(node, holder, Lane::Write, put).await?.0 {
+        reply if is_last => acknowledgement(node, holder, reply).map(Some),
+        Reply::PartWritten => Ok(None),
+        _ => Err(Failure::Unresponsive),
+    }
+}
+
+/// Gives `None` if the holder takes a shard of that size only in parts.
 async fn wait_for_credit(
     node: &Node,
     holder: NodeId,
-    bytes: u64,
-    payer: Payer,
-) -> Result<u64, Failure> {
+    offer: &Request,
+) -> Result<Option<u64>, Failure> {
     loop {
-        let offer = Message::new(&Request::Offer { bytes, payer });
-        match call(node, holder, Lane::Urgent, offer).await?.0 {
-            Reply::Credit(credit) => return Ok(credit),
+        match call(node, holder, Lane::Urgent, Message::new(offer)).await?.0 {
+            Reply::Credit(credit) => return Ok(Some(credit)),
+            Reply::InParts => return Ok(None),
             Reply::Busy => {}
             _ => return Err(Failure::Unresponsive),
         }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use saltpan_proto::share::Payer;
-use saltpan_proto::{BLOCK_BYTES, Error, Layout, Result};
+use saltpan_proto::{BLOCK_BYTES, Error, Incarnation, Layout, NodeId, Result, ShardKey};
 use saltpan_runtime::Buffer;
 
+use super::peer::{self, Failure, PART_BYTES};
 use super::reader::Reader;
 use super::{Location, Route, Urgency, coding};
 use crate::budget::Reservation;
@@ -16,7 +17,7 @@ use crate::node::Node;
 /// How much of the shard is made at a time.
 const STRIP_BYTES: u64 = BLOCK_BYTES / 2;
 
-/// What [`coding::cut`] gives at `position`, and the room in the outbox to place it. One attempt.
+/// What [`coding::cut`] gives at a stripe's `position`, and the room in the outbox to place it. One attempt.
 pub(super) async fn make_shard(
     node: &Arc<Node>,
     location: &Arc<Location>,
@@ -26,7 +27,7 @@ pub(super) async fn make_shard(
     let (extent, route) = (&*location.extent(), &Route::direct(Urgency::Ahead));
     let (reader, data) = (Reader { node, location, extent, route }, usize::from(layout.data));
     let shard_bytes = layout.shard_bytes(extent.stored_len());
-    if data == 1 || shard_bytes > node.config.most_shard_bytes() {
+    if shard_bytes > node.config.most_shard_bytes() {
         return Err(Error::Unavailable("this node has too little memory for the shard".into()));
     }
     let room = node.outbox.reserve(Payer::Repair, shard_bytes).await;
@@ -48,6 +49,26 @@ pub(super) async fn make_shard(
         out.copy_from_slice(&coding::parity(&strips, layout.spare.into())[position - data]);
     }
     Ok((shard.freeze(), room))
+}
+
+/// Gives `holder` a copy of the extent, part by part, and says how it answered. Fails if a read does.
+pub(super) async fn send_copy(
+    node: &Arc<Node>,
+    location: &Arc<Location>,
+    holder: NodeId,
+    key: ShardKey,
+) -> Result<Result<Incarnation, Failure>> {
+    let (extent, route) = (&*location.extent(), &Route::direct(Urgency::Ahead));
+    let (reader, len) = (Reader { node, location, extent, route }, extent.stored_len());
+    let mut offset = 0;
+    loop {
+        let _room = node.outbox.reserve(Payer::Repair, PART_BYTES).await;
+        let part = read_padded(&reader, offset..len.min(offset + PART_BYTES)).await?;
+        match peer::put_part(node, holder, (key, len), offset, part).await.transpose() {
+            Some(answer) => return Ok(answer),
+            None => offset += PART_BYTES,
+        }
+    }
 }
 
 /// Some stored bytes, with zeros past the end.

@@ -278,7 +278,8 @@ fn a_small_node_takes_no_copy_that_would_get_it_killed() {
         wait_s(5).await;
         nodes[2].host.kill();
         wait_s(15).await;
-        assert_eq!(small.store.shard_count(), 1, "it takes the small copy alone");
+        assert!(pool.largest_body_to(number) <= 1 << 20, "the large copy came whole");
+        assert_eq!(small.store.shard_count(), 2, "not repaired");
         assert_intact(&small.engine, 40 << 20).await;
     });
 }
@@ -631,7 +632,7 @@ async fn shrink(world: World, counts: [usize; 3], bytes: usize, has_snapshot: bo
     nodes
 }
 
-/// A stripe is filled up, cut narrower, made from copies, and rewritten as copies.
+/// A stripe is filled up, cut narrower and made into copies, and a copy is made from copies.
 #[test]
 fn what_small_nodes_have_repaired_of_a_large_extent_is_right_after_two_more_losses() {
     const BYTES: usize = (34 << 20) + 12_345;
@@ -646,14 +647,58 @@ fn what_small_nodes_have_repaired_of_a_large_extent_is_right_after_two_more_loss
     }
 }
 
-/// Three nodes can hold only copies, and a rewrite does not reach what a snapshot keeps.
+/// Three nodes can hold only copies, and each is too large for their memory.
 #[test]
-#[should_panic(expected = "not repaired")] // Known issue ST22.
 fn a_snapshots_large_extent_is_repaired_when_only_three_small_nodes_are_left() {
     World::run(0, async |world| {
         let nodes = shrink(world, [4, 3, 0], 34 << 20, true).await;
         assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0, "not repaired");
     });
+}
+
+/// Three large nodes keep copies of one extent. All four then have 64 MiB, and one of the three is lost.
+/// Comes back once the fourth has some of the parts of its copy.
+async fn start_copy_in_parts(world: World, bytes: usize) -> (Pool, Vec<Node>) {
+    let memory_bytes = Rc::new(Cell::new(10 << 30));
+    let memory = memory_bytes.clone();
+    let configure = move |it: Config| Config {
+        compress: false,
+        ..Config::new(it.node, it.address, memory.get())
+    };
+    let (mut pool, nodes) = Pool::found(world, 3, configure).await;
+    fill(&nodes[0].engine, bytes).await;
+    memory_bytes.set(64 << 20);
+    nodes.iter().for_each(|node| node.host.kill());
+    pool.add_machine();
+    let nodes = join_all((0..4).map(|number| pool.start(number))).await;
+    wait_s(20).await;
+    nodes[0].host.kill();
+    for _ in 0..20_000 {
+        if total(&nodes[3..], "shard_parts_received") >= 10 {
+            return (pool, nodes);
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+    panic!("no copy is sent");
+}
+
+#[test]
+fn a_copy_in_parts_that_is_cut_short_leaves_nothing_and_is_made_again() {
+    const BYTES: usize = (34 << 20) + 12_345;
+    for restarted in 1..4 {
+        World::run(0, async |world| {
+            let (pool, mut nodes) = start_copy_in_parts(world, BYTES).await;
+            nodes[restarted].host.kill();
+            pool.disks[restarted].cut_power();
+            nodes[restarted] = pool.start(restarted).await;
+            wait_s(60).await;
+            assert_eq!(status(&nodes[3]).await.under_protected_bytes, 0);
+            assert_eq!(nodes[3].store.used_bytes(), nodes[1].store.used_bytes());
+            assert!(pool.largest_body_to(3) <= 1 << 20);
+            let name = nodes[3].store.keys()[0].name;
+            assert!(nodes[3].store.read(name, 0..BYTES as u64).await.unwrap() == contents(BYTES));
+        });
+    }
 }
 
 /// An extent waits 6 s for room, and the end call may have spent some of its time on others.

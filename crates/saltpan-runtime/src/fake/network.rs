@@ -56,6 +56,7 @@ struct Wires {
     conditions: Conditions,
     conditions_at: BTreeMap<String, Conditions>,
     bytes_per_s_to: BTreeMap<String, u64>,
+    largest_body_to: BTreeMap<String, usize>,
 }
 
 /// Where one host listens.
@@ -139,6 +140,17 @@ impl FakeNetwork {
         self.wires.lock().bytes_per_s_to.insert(address.into(), bytes_per_s);
     }
 
+    /// The size of the largest body that a request or notice to `address` has had.
+    pub fn largest_body_to(&self, address: &str) -> usize {
+        self.wires.lock().largest_body_to.get(address).copied().unwrap_or(0)
+    }
+
+    fn note_body(&self, to: &str, bytes: usize) {
+        if bytes > self.largest_body_to(to) {
+            self.wires.lock().largest_body_to.insert(to.into(), bytes);
+        }
+    }
+
     fn time_on_wire(&self, to: &str, message: &Message) -> Option<Duration> {
         let bytes_per_s = *self.wires.lock().bytes_per_s_to.get(to)?;
         let bytes = message.head.len() + message.body.len();
@@ -205,6 +217,7 @@ impl Parcel {
         behind: oneshot::Sender<()>,
     ) {
         let sent = Instant::now();
+        network.note_body(&self.to.address, self.message.body.len());
         let transit = network.draw_transit(&self.from.address, &self.to.address);
         if let Some(ahead) = ahead {
             let _ = ahead.await;
