@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use saltpan_proto::directory::Coding;
 use saltpan_proto::{SeriesId, TOLERATED_LOSSES, User, Version};
 
@@ -33,9 +34,11 @@ impl Directory {
     /// `None` while the pool has ample flash.
     pub(crate) fn bloat(&self, coding: Coding) -> Option<Bloat<'_>> {
         self.shares().is_flash_filling().then(|| {
-            let most = self.nodes.up().take(256).count().saturating_sub(TOLERATED_LOSSES.into());
-            let data_shards =
-                u64::from(coding.data_shards_for(WINDOW_BYTES)).min(most as u64).max(1);
+            // A stripe has one shard in each failure domain, however many nodes that has.
+            let domains = self.nodes.up().map(|(node, _)| self.series.liveness().domain_of(node));
+            let (most, spare) = (coding.data_shards_for(WINDOW_BYTES), TOLERATED_LOSSES);
+            let width = domains.unique().take(usize::from(most) + usize::from(spare)).count();
+            let data_shards = (width as u64).saturating_sub(spare.into()).max(1);
             Bloat { directory: self, data_shards }
         })
     }

@@ -420,7 +420,6 @@ async fn episodes(world: World, bystanders: usize) {
 
 /// Twelve nodes are put in three domains, and a thirteenth is added.
 #[test]
-#[should_panic(expected = "a write gave Err(NoSpace")] // Known issue ST30.
 fn a_pool_of_three_domains_that_is_70_percent_full_takes_one_write_after_another() {
     World::run(39_400_127, |world| episodes(world, BYSTANDERS));
 }

@@ -361,6 +361,35 @@ fn a_node_is_drained_onto_a_new_one_although_its_stripes_share_domains() {
     });
 }
 
+/// Three racks hold only copies, however many nodes they have. Joining the slabs would free nothing, and
+/// each slab that was written again would then leave its old bytes in a large extent.
+#[test]
+fn slabs_in_three_racks_that_are_70_percent_full_are_left_alone_and_can_be_written_again() {
+    const SLAB_BYTES: usize = 720 << 10;
+    const SLABS: usize = 96;
+    World::run(0, async |world| {
+        let configure = |it: Config| Config { domain: (it.node.0 % 3).to_string(), ..small(it) };
+        let (_pool, nodes) = Pool::with_flash(world, 6, 48 << 20, configure).await;
+        create(&nodes[0].engine, SLABS * SLAB_BYTES).await;
+        let write_slab = async |nth: usize| {
+            let bytes = nth * SLAB_BYTES..(nth + 1) * SLAB_BYTES;
+            let txn = begin_as(user(), &nodes[nth % 6].engine, Intent::Write, bytes).await?;
+            txn.write(0, &[(0, &contents(SLAB_BYTES))]).await?;
+            txn.commit(WITHIN).await
+        };
+        for nth in 0..SLABS {
+            write_slab(nth).await.unwrap();
+        }
+        wait_s(120).await;
+        let compacted_bytes = total(&nodes, "compacted_bytes");
+        for nth in (0..SLABS).step_by(4) {
+            let written = write_slab(nth).await;
+            assert!(written.is_ok(), "{written:?} after {compacted_bytes} bytes were compacted");
+        }
+        assert_eq!(compacted_bytes, 0);
+    });
+}
+
 /// Writes the `nth` 64 KiB of the array `notes`.
 async fn write_note(engine: &Engine, uid: u32, nth: usize) -> Result<()> {
     let (user, bytes) = (User { uid, ..user() }, nth << 16..(nth + 1) << 16);
