@@ -11,8 +11,7 @@
 Each node keeps its own note of the holder. So at first the wait could start again on every node that got the task, and one extent on nine nodes stayed under-protected for 133 s. Now a node that has no other task
 keeps the repair, and tries it again every 1.5 s until the wait is over. Each attempt is a job of its own, and nothing is held between them.
 
-That does not bound the wait where several holders are full. In one of some 190 simulated pools, with three of eight nodes at 95% or more, one extent was still short of a shard after 12 minutes.
-The cause was not found.
+That did not bound the wait where several holders were full, which was [ST31](bug-ST31-wait-for-holders-starts-again.md).
 
 **Tests.** `engine::repair_cuts_nothing_narrower_for_a_holder_that_is_full_only_for_a_moment`, `engine::repair_waits_only_once_for_a_holder_that_stays_full`.
 

@@ -72,6 +72,7 @@ pub(super) async fn compact(
         foreseen_bytes: 0,
         near,
         shun: &[],
+        waits_for_holders: true,
         discards,
         is_needed,
         on_no_room: &drop,

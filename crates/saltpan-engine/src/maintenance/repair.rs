@@ -28,6 +28,8 @@ pub(super) struct Goal {
     /// The nodes that must get no new shard.
     pub shun: Vec<NodeId>,
     pub prefer: Option<NodeId>,
+    /// Whether to fail, and not cut narrower, while a full holder may yet get room.
+    pub waits_for_holders: bool,
 }
 
 pub(super) async fn reprotect(
@@ -85,6 +87,7 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
         foreseen_bytes: 0,
         near,
         shun,
+        waits_for_holders: goal.waits_for_holders,
         discards,
         is_needed: &|_, _| false,
         on_no_room: &drop,

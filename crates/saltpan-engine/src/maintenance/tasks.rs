@@ -20,7 +20,7 @@ const AT_ONCE: u32 = 2;
 const SMALL_AT_ONCE: u32 = 32;
 const SMALL_BYTES: u64 = 64 << 10;
 /// A repair whose holder may yet get room is tried again this often, and this far apart.
-const RETRIES: u32 = 4;
+const RETRIES: u32 = 6;
 const RETRY_AFTER: Duration = Duration::from_millis(1500);
 
 /// The tasks of one incarnation.
@@ -100,21 +100,23 @@ impl TaskRunner {
 }
 
 /// Only this node knows how long it has waited for a full holder. So a repair that keeps no other task
-/// waiting stays here meanwhile, or the wait could start again on each node in turn.
+/// waiting stays here meanwhile, or the wait could start again on each node in turn. Each narrower cut may
+/// meet another full holder, so the last attempt waits for none.
 async fn run_patiently(node: &Arc<Node>, task: Task, state: &Mutex<State>) -> Result<()> {
     if matches!(task, Task::Reprotect { prefer: None, .. }) {
         let may_wait = || state.lock().running == 1 && node.roster.expects_room(node.host.now());
         for _ in 0..RETRIES {
-            match run(node, task.clone()).await {
+            match run(node, task.clone(), true).await {
                 Err(Error::NoSpace(_)) if may_wait() => sleep(RETRY_AFTER).await,
                 result => return result,
             }
         }
+        return run(node, task, false).await;
     }
-    run(node, task).await
+    run(node, task, true).await
 }
 
-async fn run(node: &Arc<Node>, task: Task) -> Result<()> {
+async fn run(node: &Arc<Node>, task: Task, waits_for_holders: bool) -> Result<()> {
     match task {
         Task::Reprotect { extents, scratch, vacate, prefer: Some(taker) } => {
             // A shard that went elsewhere, or was cut narrower, would only have to move again.
@@ -122,17 +124,19 @@ async fn run(node: &Arc<Node>, task: Task) -> Result<()> {
             let shun = members.members.keys().copied().filter(|&id| id != taker).collect();
             let (protection, vacate) = (Protection::of(scratch), Vec::from_iter(vacate));
             let layout = extents.first().map(|extent| extent.layout);
-            let goal = Goal { protection, layout, vacate, shun, prefer: Some(taker) };
+            let goal =
+                Goal { protection, layout, vacate, shun, prefer: Some(taker), waits_for_holders };
             repair::reprotect(node, extents, goal).await
         }
         Task::Reprotect { extents, scratch, vacate, prefer } => {
             let (protection, vacate) = (Protection::of(scratch), Vec::from_iter(vacate));
-            let goal = Goal { protection, layout: None, shun: vacate.clone(), vacate, prefer };
+            let (layout, shun) = (None, vacate.clone());
+            let goal = Goal { protection, layout, vacate, shun, prefer, waits_for_holders };
             repair::reprotect(node, extents, goal).await
         }
         Task::Recut { extents, layout, vacate, shun } => {
             let (protection, layout) = (Protection::Saved, Some(layout));
-            let goal = Goal { protection, layout, vacate, shun, prefer: None };
+            let goal = Goal { protection, layout, vacate, shun, prefer: None, waits_for_holders };
             repair::reprotect(node, extents, goal).await
         }
         Task::Compact { array, scratch, bytes, rewrite } => {

@@ -38,9 +38,15 @@ pub(crate) struct Roster {
 struct Peer {
     suspect_until: Duration,
     unreachable_until: Duration,
-    /// Until when writers wait for it to get room.
-    room_expected_by: Option<Duration>,
+    room_expected: Option<RoomExpected>,
     load: Load,
+}
+
+/// Writers wait for a holder to get room for a shard of `bytes`, `until` a time.
+#[derive(Clone, Copy)]
+struct RoomExpected {
+    bytes: u64,
+    until: Duration,
 }
 
 impl Roster {
@@ -186,25 +192,28 @@ impl Roster {
         self.has_peer_as_full_as(SHORT_OF_FLASH_PERCENT)
     }
 
-    /// Notes that a holder has taken a shard.
-    pub fn note_stored(&self, node: NodeId, full_percent: u8, now: Duration) {
+    /// Notes that a holder has taken a shard of `bytes`. That it takes a smaller one than it has turned
+    /// down is no news, and must not make the wait for it start again.
+    pub fn note_stored(&self, node: NodeId, bytes: u64, full_percent: u8, now: Duration) {
         let mut peers = self.peers.lock();
         let peer = peers.entry(node).or_default();
         peer.load.full_percent = full_percent;
-        peer.room_expected_by.take_if(|by| now < *by);
+        peer.room_expected.take_if(|it| now < it.until && bytes >= it.bytes);
     }
 
-    /// Notes that a holder has no room, and says whether it is still worth waiting for.
-    pub fn note_full(&self, node: NodeId, now: Duration, wait: Duration) -> bool {
+    /// Notes that a holder has no room for `bytes`, and says whether it is still worth waiting for.
+    pub fn note_full(&self, node: NodeId, bytes: u64, now: Duration, wait: Duration) -> bool {
         let mut peers = self.peers.lock();
-        let expected_by = &mut peers.entry(node).or_default().room_expected_by;
-        expected_by.take_if(|by| now > *by + FULL_FOR);
-        now < *expected_by.get_or_insert(now + wait)
+        let expected = &mut peers.entry(node).or_default().room_expected;
+        expected.take_if(|it| now > it.until + FULL_FOR);
+        let expected = expected.get_or_insert(RoomExpected { bytes, until: now + wait });
+        expected.bytes = expected.bytes.min(bytes);
+        now < expected.until
     }
 
     /// Whether any holder that had no room is still worth waiting for.
     pub fn expects_room(&self, now: Duration) -> bool {
-        self.peers.lock().values().any(|peer| peer.room_expected_by.is_some_and(|by| now < by))
+        self.peers.lock().values().any(|peer| peer.room_expected.is_some_and(|it| now < it.until))
     }
 
     /// Counts a large shard as being on their way to `node`, for as long as the result lives.
@@ -226,6 +235,22 @@ impl Drop for Sending<'_> {
         if let Some(Peer { load, .. }) = self.roster.peers.lock().get_mut(&self.node) {
             load.backlog = load.backlog.saturating_sub(1);
             load.latency = self.started.elapsed();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_wait_for_a_full_holder_starts_again_only_once_it_has_taken_as_large_a_shard() {
+        let s = Duration::from_secs;
+        for (stored_bytes, starts_again) in [(99, false), (100, true)] {
+            let (roster, holder) = (Roster::new(Membership::default()), NodeId(1));
+            assert!(roster.note_full(holder, 100, s(0), s(4)));
+            roster.note_stored(holder, stored_bytes, 95, s(3));
+            assert_eq!(roster.note_full(holder, 100, s(5), s(4)), starts_again);
         }
     }
 }

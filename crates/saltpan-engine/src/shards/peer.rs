@@ -158,7 +158,7 @@ pub(super) async fn put(
     {
         node.cache_policy.lock().handle_transfer(took.saturating_sub(flash_time));
     }
-    acknowledgement(node, holder, reply)
+    acknowledgement(node, holder, bytes, reply)
 }
 
 async fn put_in_parts(
@@ -191,7 +191,7 @@ pub(super) async fn put_part(
     node.count("shards_sent", u64::from(offset == 0));
     let put = Message::with_body(&Request::PutPart { key, len, offset, credit }, part);
     match call(node, holder, Lane::Write, put).await?.0 {
-        reply if is_last => acknowledgement(node, holder, reply).map(Some),
+        reply if is_last => acknowledgement(node, holder, len, reply).map(Some),
         Reply::PartWritten => Ok(None),
         _ => Err(Failure::Unresponsive),
     }
@@ -221,14 +221,20 @@ pub(super) async fn confirm(
 ) -> Result<Incarnation, Failure> {
     let (reply, _) =
         call(node, holder, Lane::Urgent, Message::new(&Request::Confirm { key })).await?;
-    acknowledgement(node, holder, reply)
+    acknowledgement(node, holder, 0, reply)
 }
 
-fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Incarnation, Failure> {
+/// `bytes` is how much the holder has newly taken.
+fn acknowledgement(
+    node: &Node,
+    holder: NodeId,
+    bytes: u64,
+    reply: Reply,
+) -> Result<Incarnation, Failure> {
     let Reply::Stored { incarnation, full_percent, .. } = reply else {
         return Err(Failure::Unresponsive);
     };
-    node.roster.note_stored(holder, full_percent, node.host.now());
+    node.roster.note_stored(holder, bytes, full_percent, node.host.now());
     Ok(incarnation)
 }
 

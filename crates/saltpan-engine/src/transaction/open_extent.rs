@@ -241,6 +241,7 @@ impl OpenExtent {
             foreseen_bytes,
             near,
             shun,
+            waits_for_holders: true,
             discards,
             is_needed,
             on_no_room,

@@ -312,6 +312,30 @@ fn repair_waits_only_once_for_a_holder_that_stays_full() {
     }
 }
 
+/// One holder is full. Each of the next has room for a shard of one cut, but not of the next narrower.
+#[test]
+fn repair_ends_although_each_narrower_cut_meets_another_full_holder() {
+    const ROOM_KIB: [u64; 4] = [0, 180, 230, 330];
+    for (seed, tight) in (0..6).zip((2..=4).cycle()) {
+        World::run(seed, async |world| {
+            let (mut pool, mut nodes) = Pool::with_flash(world, 8, 16 << 20, small).await;
+            fill(&nodes[0].engine, EXTENT_BYTES).await;
+            let used_bytes = nodes[0].store.used_bytes();
+            nodes[7].host.kill();
+            for (number, room_kib) in ROOM_KIB.into_iter().enumerate().take(tight) {
+                pool.flash_bytes = used_bytes + (room_kib << 10);
+                nodes[number].host.kill();
+                nodes[number] = pool.start(number).await;
+                wait_s(1).await;
+            }
+            wait_s(30).await;
+            assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0, "seed {seed}");
+            nodes[5..7].iter().for_each(|node| node.host.kill());
+            assert_intact(&nodes[2].engine, EXTENT_BYTES).await;
+        });
+    }
+}
+
 /// Two holders are lost, and repair has made one of their shards anew when a third goes. No other
 /// cut fits, so the repair gives up.
 #[test]
