@@ -8,7 +8,7 @@
 
 **Fix.** A task that finds no room gives up at once if its node has an open writer and anyone waits for the outbox. The leader hands it out again.
 
-It does so for as long as the window does not fit, and each attempt sends shards to the holders that have room, and discards them. So such a pool does not come to rest. That is known issue ST26.
+It did so for as long as the window did not fit, so such a pool never came to rest. That was [ST26](bug-ST26-compaction-tried-for-ever.md).
 
 **Test.** `engine::compaction_that_finds_no_room_keeps_no_writer_waiting`.
 

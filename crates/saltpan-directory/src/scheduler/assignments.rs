@@ -53,6 +53,11 @@ impl Assignments {
             && self.failures.get(&target).is_none_or(|&(_, until)| now >= until)
     }
 
+    /// Whether a target has failed so often that its wait has stopped growing.
+    pub fn keeps_failing(&self, target: Target) -> bool {
+        self.failures.get(&target).is_some_and(|&(wait, _)| wait == MAX_BACK_OFF)
+    }
+
     pub fn is_out(&self, target: Target) -> bool {
         self.workers.contains_key(&target)
     }

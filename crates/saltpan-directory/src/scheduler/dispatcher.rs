@@ -15,13 +15,17 @@ use super::recutting::Recutting;
 use super::repacking::Repacking;
 use super::repair::Repair;
 use crate::Directory;
-use crate::arrays::Array;
+use crate::arrays::{Array, WINDOW_BYTES};
 use crate::budget::{ANSWERING, StepBudget};
+use crate::index::spans::length;
 
 /// Data is compacted once it has been left alone for this long, or sooner if flash is nearly full,
 const QUIET: Duration = Duration::from_secs(2);
 /// and moved for the sake of balance after this long.
 const SETTLED: Duration = Duration::from_secs(10);
+/// A pool is idle once nothing has been locked, stored or freed for this long. By then, a task that keeps
+/// failing has had two more attempts.
+const IDLE_AFTER: Duration = Duration::from_secs(90);
 const SURVEY_EVERY: Duration = Duration::from_millis(250);
 /// Compaction and rebalancing go only to a node with fewer tasks than this.
 const MAX_UNURGENT_PER_NODE: usize = 2;
@@ -46,6 +50,9 @@ pub(super) struct Dispatcher {
     membership: Version,
     /// The newest version at each recent survey: how versions are given an age.
     history: VecDeque<(Duration, Version)>,
+    /// The shard bytes on all nodes at the last survey, and when the pool was last seen in use.
+    held_bytes: u64,
+    last_used: Duration,
 }
 
 impl Dispatcher {
@@ -60,6 +67,8 @@ impl Dispatcher {
             passed_on: BTreeMap::new(),
             membership: directory.membership().changed,
             history: VecDeque::new(),
+            held_bytes: 0,
+            last_used: Duration::ZERO,
         }
     }
 
@@ -74,6 +83,10 @@ impl Dispatcher {
             self.history.push_back((now, directory.version()));
             while self.history.get(1).is_some_and(|&(then, _)| now >= then + SETTLED) {
                 self.history.pop_front();
+            }
+            let held_bytes = directory.series.all_held_bytes();
+            if held_bytes != self.held_bytes || directory.locks.all().next().is_some() {
+                (self.held_bytes, self.last_used) = (held_bytes, now);
             }
             self.assignments.reclaim(now, directory);
             self.passed_on.retain(|&task, _| self.assignments.is_assigned(task));
@@ -233,13 +246,26 @@ impl Dispatcher {
             return repair;
         }
         let repacking = self.repacking.next(now, directory, &self.assignments);
-        let compaction = repacking.or_else(|| self.next_compaction(now, directory));
+        let mut compaction = repacking.or_else(|| self.next_compaction(now, directory));
+        if let Some((target, _)) = compaction.take_if(|it| self.is_in_vain(now, directory, it)) {
+            self.assignments.back_off(now, target);
+        }
         let task =
             compaction.or_else(|| self.recutting.next_widening(now, directory, &self.assignments));
         task.or_else(|| {
             let settled = self.version_aged(now, SETTLED);
             self.rebalancing.next(now, directory, &self.assignments, node, settled)
         })
+    }
+
+    /// Whether a compaction would only fail again for want of room. Its size is an estimate, which leaves
+    /// out gaps and compression, so only an idle pool goes by it, and only after many attempts.
+    fn is_in_vain(&self, now: Duration, directory: &Directory, work: &(Target, Task)) -> bool {
+        let (target, Task::Compact { bytes, scratch, .. }) = work else { return false };
+        let (liveness, bytes) = (directory.series.liveness(), length(bytes).min(WINDOW_BYTES));
+        now >= self.last_used + IDLE_AFTER
+            && self.assignments.keeps_failing(*target)
+            && !self.recutting.has_room_for(liveness, bytes, *scratch)
     }
 
     fn next_compaction(&mut self, now: Duration, directory: &Directory) -> Option<(Target, Task)> {

@@ -110,6 +110,16 @@ impl Recutting {
         self.is_steady = now >= self.domains.1 + STEADY_FOR;
     }
 
+    /// Whether compaction could place an extent of `bytes`, in any layout.
+    pub fn has_room_for(&self, liveness: &Liveness, bytes: u64, scratch: bool) -> bool {
+        let rooms = self.flash.iter().map(|(&id, it)| (id, it.room_bytes(OPERATOR_FLASH_PERCENT)));
+        let (rooms, spare) = (by_domain(liveness, rooms), liveness.wanted_spares(scratch) as u8);
+        let most = self.coding.filter(|_| !scratch).map_or(1, |it| it.data_shards_for(bytes));
+        (1..=most).map(|data| Layout { data, spare }).any(|layout| {
+            rooms.get(layout.width() - 1).is_some_and(|it| it.1 >= layout.shard_bytes(bytes))
+        })
+    }
+
     /// Looks through the next few series for extents to widen or relieve. None was written to after `settled`.
     pub fn find_narrow(&mut self, directory: &Directory, settled: Version) {
         let is_short_of_flash =

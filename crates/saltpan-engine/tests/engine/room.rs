@@ -520,7 +520,6 @@ fn compaction_that_finds_no_room_keeps_no_writer_waiting() {
 }
 
 #[test]
-#[should_panic(expected = "shards are still sent")] // Known issue ST26.
 fn an_idle_pool_rests_although_compaction_does_not_fit() {
     World::run(0, async |world| {
         let (_pool, nodes) = with_compaction_that_does_not_fit(world).await;
@@ -528,6 +527,34 @@ fn an_idle_pool_rests_although_compaction_does_not_fit() {
         let sent = total(&nodes, "shards_sent");
         wait_s(60).await;
         assert_eq!(total(&nodes, "shards_sent"), sent, "shards are still sent");
+    });
+}
+
+#[test]
+fn compaction_that_has_come_to_rest_goes_on_once_there_is_room() {
+    World::run(0, async |world| {
+        let (mut pool, mut nodes) = with_compaction_that_does_not_fit(world).await;
+        wait_s(300).await;
+        assert_eq!(total(&nodes, "compacted_bytes"), 0);
+        pool.flash_bytes = 64 << 20;
+        nodes[2].host.kill();
+        nodes[2] = pool.start(2).await;
+        wait_s(40).await;
+        assert!(total(&nodes, "compacted_bytes") > 0);
+    });
+}
+
+/// The leader's estimate may be wrong, so it holds nothing back from a pool that is in use.
+#[test]
+fn compaction_that_has_come_to_rest_is_tried_again_for_a_writer() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = with_compaction_that_does_not_fit(world).await;
+        create(&nodes[0].engine, 1).await;
+        wait_s(300).await;
+        let failed = total(&nodes, "tasks_failed");
+        let _writer = begin(&nodes[0].engine, Intent::Update, 0..1).await.unwrap();
+        wait_s(45).await;
+        assert!(total(&nodes, "tasks_failed") > failed);
     });
 }
 
