@@ -14,7 +14,7 @@ Stopping the drain itself at 90% was the other choice. But a drain that is a lit
 
 Nothing is relieved in a pool that is over 80% full as a whole, where narrower stripes would not fit, and widening would undo the work. Rebalancing evens out such a pool.
 
-The directory's count leaves out up to a page for each shard. So a node with small shards can stay a few points over 90%, which is known issue ST29.
+The directory's count left out each shard's padding and checksums. So a node with small shards could stay over 90%, which was [ST29](bug-ST29-checksums-not-counted.md).
 
 **Tests.** `engine::a_drain_that_is_accepted_leaves_no_node_over_90_percent_full`, `engine::nodes_that_a_drain_has_overfilled_are_relieved_and_the_pool_then_rests`.
 

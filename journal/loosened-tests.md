@@ -45,7 +45,7 @@ Each change was read by someone who did not make it. At `b8305ec` every test als
 |---|---|---|
 | The hostile user's attacks; the maintenance test | New calls and new writers drew from the seed, so the same seeds played other runs | **Restored.** Each now runs in its first form and in its new one. |
 | A stranded extent (CL32) | Replaced, since the new bound refuses its setup | Its read while the flash is full was missing, and is **restored**. |
-| Nodes that a drain has overfilled (ST18) | Counts the directory's bytes, since real use was 90.9% | **Weaker than its first draft, which had found a bug.** That is ST29, whose test asserts real use. |
+| Nodes that a drain has overfilled (ST18) | Counts the directory's bytes, since real use was 90.9% | **Weaker than its first draft, which had found a bug.** That was [ST29](bug-ST29-checksums-not-counted.md). Since its fix, this test counts real use again. |
 | `lack_flash` in the directory's lapses | Lets collection run for 500 ms first | The assertions are the same. A shortage in those first 500 ms is no longer covered. |
 | Operations whose node is killed | Takes the shorter of two rehearsals | As strict. An operation could end before its moment. |
 | The purge test; a batch that frees its flash | Each has a pool of its own | As strict. An earlier test's pin could keep the bytes. |

@@ -7,6 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ExtentId, FRAME_BYTES, NodeId, PAGE_BYTES, SeriesId, TxnId};
 
+/// What a shard of `bytes` takes of its holder's flash: whole pages and, beyond four of them, more for a
+/// checksum of each.
+pub fn shard_bytes_on_flash(bytes: u64) -> u64 {
+    let pages = bytes.div_ceil(PAGE_BYTES);
+    let sum_bytes = if pages > 4 { pages * size_of::<u64>() as u64 } else { 0 };
+    (pages + sum_bytes.div_ceil(PAGE_BYTES)) * PAGE_BYTES
+}
+
 /// How an extent is cut into shards, one for each holder. Any `data` of them give all its bytes.
 ///
 /// With one data shard, every shard is a full copy. Otherwise shard `i < data` is the `i`th slice

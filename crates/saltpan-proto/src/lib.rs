@@ -27,7 +27,9 @@ pub use array::{
     check_name, check_name_length,
 };
 pub use error::{Error, Result};
-pub use extent::{Extent, Holder, Layout, Piece, ShardKey, ShardName, Source};
+pub use extent::{
+    Extent, Holder, Layout, Piece, ShardKey, ShardName, Source, shard_bytes_on_flash,
+};
 pub use ids::{ArrayId, ExtentId, Incarnation, NodeId, PoolId, SeriesId, TxnId, Version};
 pub use index::{Axis, Index};
 pub use listing::{ArrayListing, Page, SnapshotSummary};

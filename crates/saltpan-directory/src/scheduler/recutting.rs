@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use saltpan_proto::directory::{Coding, Task};
 use saltpan_proto::share::OPERATOR_FLASH_PERCENT;
-use saltpan_proto::{ExtentId, ExtentRef, HolderSet, Layout, NodeId, SeriesId, Version};
+use saltpan_proto::{
+    ExtentId, ExtentRef, HolderSet, Layout, NodeId, SeriesId, Version, shard_bytes_on_flash,
+};
 
 use super::assignments::{Assignments, Target};
 use crate::Directory;
@@ -88,7 +90,7 @@ impl Recutting {
         coding: Option<Coding>,
     ) {
         let flash = directory.nodes.up().map(|(node, member)| {
-            let held_bytes = directory.series.held_bytes(node);
+            let held_bytes = directory.series.held_bytes_on_flash(node);
             (node, Flash { held_bytes, capacity_bytes: member.capacity_bytes })
         });
         (self.flash, self.coding) = (flash.collect(), coding);
@@ -116,7 +118,7 @@ impl Recutting {
         let (rooms, spare) = (by_domain(liveness, rooms), liveness.wanted_spares(scratch) as u8);
         let most = self.coding.filter(|_| !scratch).map_or(1, |it| it.data_shards_for(bytes));
         (1..=most).map(|data| Layout { data, spare }).any(|layout| {
-            rooms.get(layout.width() - 1).is_some_and(|it| it.1 >= layout.shard_bytes(bytes))
+            rooms.get(layout.width() - 1).is_some_and(|it| it.1 >= on_flash(layout, bytes))
         })
     }
 
@@ -195,8 +197,7 @@ impl Recutting {
             return None;
         }
         let mut layouts = (least..=most).rev().map(|data| Layout { data, spare });
-        layouts
-            .find(|&it| self.room_bytes(liveness, set, it) >= it.shard_bytes(extent.stored_len()))
+        layouts.find(|&it| self.room_bytes(liveness, set, it) >= on_flash(it, extent.stored_len()))
     }
 
     /// How much each of as many domains as `layout` needs could take.
@@ -257,7 +258,7 @@ impl Recutting {
         let (mut extents, mut bytes) = (Vec::new(), 0);
         for extent in record.step_from(id.number()) {
             let worth = self.coding.map_or(1, |it| it.data_shards_for(extent.stored_len()));
-            let more = bytes + layout.shard_bytes(extent.stored_len());
+            let more = bytes + on_flash(layout, extent.stored_len());
             if others_bytes + more > room_bytes || others_bytes + bytes >= enough_bytes {
                 break;
             } else if layout.data <= worth.max(set.layout.data) {
@@ -272,6 +273,11 @@ impl Recutting {
         let vacate = liveness.sharing_holders(set).chain(relieved).collect();
         Some(Task::Recut { extents, layout, vacate, shun })
     }
+}
+
+/// What each holder's shard of an extent takes of its flash.
+fn on_flash(layout: Layout, extent_bytes: u64) -> u64 {
+    shard_bytes_on_flash(layout.shard_bytes(extent_bytes))
 }
 
 /// Each domain with the most room that any of these nodes in it has, the roomiest first.

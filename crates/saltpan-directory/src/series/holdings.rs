@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use saltpan_proto::{NodeId, Series, SeriesId};
+use saltpan_proto::{NodeId, Series, SeriesId, shard_bytes_on_flash};
 use smallvec::{SmallVec, smallvec};
 
 use crate::index::sets::set_member;
@@ -18,6 +18,8 @@ type Copyset = SmallVec<[NodeId; 8]>;
 struct Held {
     copysets: BTreeSet<Copyset>,
     bytes: u64,
+    /// With their padding and checksums.
+    bytes_on_flash: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,11 +32,15 @@ pub(crate) struct Holdings {
 impl Holdings {
     /// Adds or removes a series.
     pub fn count(&mut self, series: &Series, add: bool) {
-        let mut bytes_by_set: SmallVec<[i64; 4]> = smallvec![0; series.sets().len()];
-        series.extents().for_each(|it| bytes_by_set[it.set_number] += it.shard_bytes() as i64);
-        for (set, bytes) in series.sets().iter().zip(bytes_by_set) {
-            let (mut copyset, bytes) =
-                (Copyset::from_iter(set.nodes()), if add { bytes } else { -bytes });
+        let mut bytes_by_set: SmallVec<[(i64, i64); 4]> = smallvec![(0, 0); series.sets().len()];
+        let sign = if add { 1 } else { -1 };
+        for extent in series.extents() {
+            let (sums, bytes) = (&mut bytes_by_set[extent.set_number], extent.shard_bytes());
+            sums.0 += sign * bytes as i64;
+            sums.1 += sign * shard_bytes_on_flash(bytes) as i64;
+        }
+        for (set, (bytes, bytes_on_flash)) in series.sets().iter().zip(bytes_by_set) {
+            let mut copyset = Copyset::from_iter(set.nodes());
             copyset.sort_unstable();
             let ids = self.series.entry(copyset.clone()).or_default();
             set_member(ids, series.id, add);
@@ -45,6 +51,7 @@ impl Holdings {
             for &node in &*copyset {
                 let held = self.nodes.entry(node).or_default();
                 held.bytes = held.bytes.wrapping_add_signed(bytes);
+                held.bytes_on_flash = held.bytes_on_flash.wrapping_add_signed(bytes_on_flash);
                 self.all_bytes = self.all_bytes.wrapping_add_signed(bytes);
                 if comes_or_goes {
                     set_member(&mut held.copysets, copyset.clone(), add);
@@ -66,6 +73,10 @@ impl Holdings {
 
     pub fn bytes(&self, node: NodeId) -> u64 {
         self.nodes.get(&node).map_or(0, |held| held.bytes)
+    }
+
+    pub fn bytes_on_flash(&self, node: NodeId) -> u64 {
+        self.nodes.get(&node).map_or(0, |held| held.bytes_on_flash)
     }
 
     /// The series of which `node` holds a shard, in order, from `first` on.

@@ -191,6 +191,11 @@ impl SeriesTable {
         self.indexes.holdings.bytes(node)
     }
 
+    /// What a node's shards take of its flash, with their padding and checksums.
+    pub fn held_bytes_on_flash(&self, node: NodeId) -> u64 {
+        self.indexes.holdings.bytes_on_flash(node)
+    }
+
     /// The shard bytes on all nodes together.
     pub fn all_held_bytes(&self) -> u64 {
         self.indexes.holdings.all_bytes()

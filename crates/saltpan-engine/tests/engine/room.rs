@@ -594,8 +594,7 @@ fn nodes_that_a_drain_has_overfilled_are_relieved_and_the_pool_then_rests() {
             engine.drain(&operator(), NodeId(count as u32 - 1)).await.unwrap();
             wait_s(150).await;
             assert_eq!(engine.status().await.nodes[count - 1].state, NodeState::Drained);
-            let held = status(&nodes[2]).await.held_bytes;
-            let used = Vec::from_iter(held.into_values().take(small_ones));
+            let used = Vec::from_iter(nodes[..small_ones].iter().map(|it| it.store.used_bytes()));
             assert!(used.iter().all(|&it| it <= pool.flash_bytes / 10 * 9), "{count}: {used:?}");
             let sent = total(&nodes, "shards_sent");
             wait_s(60).await;
@@ -607,9 +606,8 @@ fn nodes_that_a_drain_has_overfilled_are_relieved_and_the_pool_then_rests() {
     }
 }
 
-/// The directory counts 89% for it, since it leaves out the page that each shard takes beyond its length.
+/// Its shards' own bytes are 89%. The rest is the page of checksums that each has.
 #[test]
-#[should_panic(expected = "over 90% full")] // Known issue ST29.
 fn a_node_whose_flash_is_92_percent_full_is_relieved() {
     World::run(0, async |world| {
         let (mut pool, mut nodes) = Pool::with_flash(world, 8, 16 << 20, small).await;

@@ -224,3 +224,15 @@ fn another_pools_flash_is_refused_and_left_alone() {
         assert_eq!(check(&rig.store, 1, 100).await, Ok(()));
     });
 }
+
+#[test]
+fn a_shard_takes_as_much_flash_as_the_directory_reckons() {
+    on_rig(async |rig| {
+        for (number, len) in (0..).zip(SIZES) {
+            let before = rig.store.used_bytes();
+            put(&rig.store, number, len).await.unwrap();
+            let reckoned = saltpan_proto::shard_bytes_on_flash(len as u64);
+            assert_eq!(rig.store.used_bytes() - before, reckoned, "{len}");
+        }
+    });
+}
