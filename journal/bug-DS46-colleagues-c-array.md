@@ -25,7 +25,4 @@ And a note goes with the array that holds it. Such an array was left out with a 
   to its owner (`a_listed_colleagues_private_*`). It costs one lookup for each owner who would be a stranger, and the client depends on `nix`. As with any colleague's array, the owner
   can then no longer move the dataset, replace it, or restore all of it in place. Taking the group's right to write away ends that.
 
-**What is left of DS47** is a colleague who has no note, and whom the reader's machine does not list in the group, or who has an array there that not all may read. The pool cannot mend all of that.
-It could record each user's groups, which would serve those who make a call once the dataset is shared. But take a user who made
-an array while in the group, and made no call since. The pool sees the same calls whether or not they had left the group before the dataset was shared. In one case they are a colleague, and in the other a stranger
-who could never write it, and who [must have no say](bug-SEC6-strangers-arrays.md). `chown` to the shared group tells the two apart.
+That left a colleague whom the reader's machine does not list, or who has a private array there. [The pool's own record of groups](bug-DS47-colleague-with-no-note.md) now serves both.

@@ -93,3 +93,8 @@ its assertions stay. The other order is a case of its own, `flipped late`.
 `a_cold_block_takes_one_request…` and `a_strip_of_every_block…` each failed once, on a machine with a load of several hundred. Neither was changed. They passed 72 runs with six copies on two cores,
 and with calls delayed by up to 2.5 s. Both fail in the same assertions if a holder's call takes over 6 s: the node then rightly works round that holder, with more requests.
 So the likely cause is a stall of the disk that the tests' nodes share, and they need one that answers within 6 s.
+
+## The end of an old snapshot
+
+`a_snapshot_of_format_4_ends_before_the_merge_waiters` cut one empty table off a snapshot. Format 6 has [more after it](bug-DS47-colleague-with-no-note.md), which a new `create` fills. So the test now makes its array
+by format 4's rules, and cuts the snapshot both where format 4 ends and where format 5 does. Its assertion is the same.

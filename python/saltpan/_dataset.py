@@ -211,9 +211,8 @@ def from_arrays(
     """
     variables: list[Variable] = []
     name, arrays = name.strip("/"), list(arrays)
-    if owners is None:
-        owners = _owners.of_dataset(arrays)
-    for array in (each for each in arrays if each.owner in owners):
+    taken = _owners.of_dataset(arrays) if owners is None else arrays
+    for array in (each for each in taken if owners is None or each.owner in owners):
         attrs = array.attrs.copy()
         attrs.pop(DIMENSIONS_KEY, None)
         if "_FillValue" in attrs and array.dtype.kind in "iuf":

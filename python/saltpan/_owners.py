@@ -2,7 +2,8 @@
 
 An owner *trusts* the operators, whoever may write one of their arrays there, and the colleagues
 whose dataset they have added to, or who have added to theirs. Their own arrays record those under
-"joins". Trust passes on, but not from a user whom only the system's database shows in a group.
+"joins". Trust passes on, but not from a user who is known to be in a group only by the pool's
+record or the system's database. Such a user's arrays are taken one by one.
 Only what is trusted already is asked, so nothing that a stranger says or sets can let them in.
 
 A user with arrays under the name takes those that they trust; the others are *strangers*. Any other
@@ -64,14 +65,13 @@ def strangers(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
     owners = {it.owner for it in infos}
     if len(owners) == 1 or os.geteuid() not in owners:
         return []
-    trusted = _trusted_by(pool, os.geteuid(), infos)
-    return [it for it in infos if it.owner not in trusted]
+    return _doubted_by(pool, os.geteuid(), infos)
 
 
 def without_strangers(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
     """The others."""
-    owners = {it.owner for it in strangers(pool, infos)}
-    return [it for it in infos if it.owner not in owners]
+    left_out = {it.id for it in strangers(pool, infos)}
+    return [it for it in infos if it.id not in left_out]
 
 
 def members(pool: Any, name: str) -> list[_native.ArrayInfo]:
@@ -94,25 +94,25 @@ def warn_of(left_out: Infos) -> None:
         )
 
 
-def of_dataset(arrays: Sequence[Array], whole: Infos = ()) -> set[int]:
-    """The owners whose arrays make up a dataset, or a group of the dataset `whole`.
+def of_dataset(arrays: Sequence[Array], whole: Infos = ()) -> list[Array]:
+    """Those of the arrays that make up a dataset, or a group of the dataset `whole`.
 
     Raises `PermissionDenied` if that cannot be told.
     """
     if not arrays:
-        return set()
+        return []
     pool, infos = arrays[0].pool, [each._describe() for each in arrays]
     owners = {it.owner for it in infos}
     if any(it.owner == os.geteuid() for it in (*infos, *whole)):
-        left_out = {it.owner for it in strangers(pool, [*infos, *whole])}
-        warn_of([it for it in infos if it.owner in left_out])
-        return owners - left_out
+        left_out = {it.id for it in strangers(pool, [*infos, *whole])}
+        warn_of([it for it in infos if it.id in left_out])
+        return [each for each in arrays if each._id not in left_out]
     if doubt := _doubt(pool, infos, owners):
         raise PermissionDenied(
             f"{doubt}; ask an operator to move what does not belong, or say whose arrays to open "
             "with `owners=[UID]`"
         )
-    return owners
+    return [*arrays]
 
 
 def to_restore(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
@@ -137,7 +137,7 @@ def colleagues(pool: Client, dataset: Infos, *, is_replaced: bool) -> list[int]:
 
     An operator needs no group, and gives what they add to the owner if there is only one. A
     newcomer cannot tell colleagues from strangers, and so joins only those who trust each other.
-    Trust would pass on from whoever is joined, so the system's database is not asked.
+    Trust would pass on from whoever is joined, so only what the arrays show counts.
     """
     owners = {it.owner for it in dataset}
     is_newcomer = os.geteuid() not in owners
@@ -222,10 +222,9 @@ def check_heir(pool: Client, dataset: Infos) -> None:
 def _doubt(pool: Client, infos: Infos, owners: set[int]) -> str | None:
     """Why these owners' arrays are not one dataset, unless they all trust each other."""
     for owner in owners if len(owners) > 1 else ():
-        if doubted := owners - _trusted_by(pool, owner, infos):
-            one, other = (
-                next(it for it in infos if it.owner == uid) for uid in (owner, min(doubted))
-            )
+        if doubted := _doubted_by(pool, owner, infos):
+            one = next(it for it in infos if it.owner == owner)
+            other = min(doubted, key=lambda it: it.owner)
             return (
                 f"uid {other.owner}, who has {other.name!r}, may not write {one.name!r} of uid "
                 f"{owner}, so they are not one dataset"
@@ -233,16 +232,24 @@ def _doubt(pool: Client, infos: Infos, owners: set[int]) -> str | None:
     return None
 
 
-def _trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:
-    """Those whom only the database shows have not said that they add to the dataset.
+def _doubted_by(pool: Client, owner: int, infos: Infos) -> list[_native.ArrayInfo]:
+    """Members of a group whom the arrays do not show have not said that they add to the dataset.
 
     So an open array of theirs lets nobody in, and a private one does not close the dataset.
     """
     trusted = _shown_trusted_by(pool, owner, infos)
     shared = {it.group for it in infos if it.owner in trusted and it.mode >> 3 & WRITE}
-    closed = {it.owner for it in infos if not it.mode & it.mode >> 3 & READ}
-    others = {it.owner for it in infos} - trusted - closed if shared else ()
-    return trusted | {uid for uid in others if shared & _listed_groups(uid)}
+    others = [it for it in infos if it.owner not in trusted]
+    groups = {os.getegid(), *os.getgroups()}
+    readable = [it for it in others if it.mode >> (3 if it.group in groups else 0) & READ]
+    listed = {
+        uid for uid in {it.owner for it in readable} if shared and shared & _listed_groups(uid)
+    }
+    taken = {it.id for it in readable if it.owner in listed}
+    for group in shared:
+        unknown = [(it.id, it.owner) for it in readable if it.id not in taken]
+        taken.update(pool._connection().of_members(group, unknown))
+    return [it for it in others if it.id not in taken]
 
 
 def _shown_trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:

@@ -159,7 +159,7 @@ def restore_backup(
     entries = [each for each in manifest["arrays"] if f"{each['name']}/".startswith(start)]
     if manifest["format"] not in (1, 2) or not entries:
         raise NotFound(f"{os.fspath(path)} is no backup of this release that has {prefix!r}")
-    infos: Any = [SimpleNamespace(**each, scratch=False) for each in entries]
+    infos: Any = [SimpleNamespace(**each, id=n, scratch=False) for n, each in enumerate(entries)]
     infos = _owners.to_restore(pool, infos)
     if lacking := [name for name in manifest.get("left_out", ()) if f"{name}/".startswith(start)]:
         warnings.warn(f"this backup lacks {lacking[0]!r} ({len(lacking)} in all)", stacklevel=2)

@@ -707,7 +707,6 @@ def test_a_new_variable_does_not_pass_trust_on_through_a_listed_colleague(be, li
         assert sorted(opened(pool)) == ["salt", "temp", "u"]
 
 
-@pytest.mark.open_bug("DS47", strict=True)
 def test_an_array_that_a_colleague_made_before_the_dataset_was_shared_is_a_variable(be):
     with be(OWNER) as pool:
         write_dataset(OCEAN, "d", pool=pool)
@@ -715,4 +714,88 @@ def test_an_array_that_a_colleague_made_before_the_dataset_was_shared_is_a_varia
         pool.create("d/salt", 2, dims=["depth"])
     with be(OWNER) as pool:
         pool.chown("d/temp", group=PROJECT), pool.chmod("d/temp", 0o664)
+        assert sorted(opened(pool)) == ["salt", "temp"]
+
+
+def made_before_it_is_shared(be, **modes):
+    with be(COLLEAGUE) as pool:
+        for name, mode in modes.items():
+            pool.create(f"d/{name}", 2, dims=["depth"], mode=mode)
+    with be(OWNER) as pool:
+        pool.create("d/temp", 2, dims=["depth"], mode=0o664).chown(group=PROJECT)
+
+
+def test_a_colleagues_private_array_takes_none_of_their_others_out(be, public_dir):
+    made_before_it_is_shared(be, salt=0o644, scratch=0o600, wind=0o640)
+    with be(STRANGER, also_in=[PROJECT + 1]) as pool:
+        pool.create("d/z", 2, dims=["depth"], mode=0o666)
+    (out := public_dir / "out").mkdir()
+    os.chown(out, OWNER, OWNER)
+    with be(OWNER) as pool:
+        assert sorted(opened(pool)) == ["salt", "temp"]
+        assert export_dataset(pool, "d", out / "d.nc") == ["d/salt", "d/temp"]
+        with pytest.raises(saltpan.PermissionDenied):
+            pool.move("d", "e")
+    with be(OWNER, also_in=[COLLEAGUE]) as pool:
+        assert sorted(opened(pool)) == ["salt", "temp", "wind"]
+
+
+@pytest.mark.parametrize("how", ["create", "move", "write_dataset"])
+def test_one_who_has_left_the_group_keeps_their_variable_and_adds_no_other(be, stand_ins, how):
+    with be(COLLEAGUE) as pool:
+        write_dataset(OCEAN.rename(temp="z"), "theirs", pool=pool)
+    made_before_it_is_shared(be, salt=0o644)
+    with be(COLLEAGUE):
+        os.seteuid(0), os.setgroups([]), os.seteuid(COLLEAGUE)
+        pool = stand_ins.connect(1)
+        if how == "create":
+            pool.create("d/z", 2, dims=["depth"])
+        elif how == "move":
+            pool.rename({"theirs/z": "d/z"})
+        else:
+            write_dataset(OCEAN.rename(temp="z"), "d", mode="a", pool=pool)
+    with be(OWNER) as pool, pytest.warns(match="d/z"):
+        assert sorted(opened(pool)) == ["salt", "temp"]
+
+
+def test_a_colleague_with_no_note_stays_in_a_snapshot_and_in_what_an_operator_restores(be):
+    made_before_it_is_shared(be, salt=0o644)
+    with be(0) as pool:
+        pool.create_snapshot("s", "d")
+        pool.delete("d/salt")
+        housekeeping.restore_snapshot(pool, "s", "d", to="e")
+    with be(OWNER) as pool:
+        assert sorted(opened(pool, snapshot="s")) == sorted(opened(pool, "e")) == ["salt", "temp"]
+
+
+def test_a_colleague_with_no_note_stays_in_a_backup_that_the_owner_restores(be, public_dir):
+    made_before_it_is_shared(be, salt=0o644)
+    with be(STRANGER) as pool:
+        pool.create("d/z", 2, dims=["depth"])
+    with be(OWNER) as pool:
+        housekeeping.back_up(pool, "d", public_dir / "backup")
+        restored = housekeeping.restore_backup(pool, public_dir / "backup", "d", to="e")
+        assert restored == ["e/salt", "e/temp"]
+
+
+def joins_the_group_later(be):
+    with be(READER) as pool:
+        pool.create("d/salt", 2, dims=["depth"])
+    with be(OWNER) as pool:
+        pool.create("d/temp", 2, dims=["depth"], mode=0o664).chown(group=PROJECT)
+
+
+def test_a_new_member_is_a_colleague_from_their_first_change(be):
+    joins_the_group_later(be)
+    with be(READER, also_in=[PROJECT]) as pool:
+        pool.create("elsewhere", 1)
+    with be(OWNER) as pool:
+        assert sorted(opened(pool)) == ["salt", "temp"]
+
+
+@pytest.mark.open_bug("DS47", strict=True)
+def test_a_new_member_of_whom_nothing_tells_is_a_colleague(be):
+    """They are now in the group, but only on a machine where they have since run nothing."""
+    joins_the_group_later(be)
+    with be(OWNER) as pool:
         assert sorted(opened(pool)) == ["salt", "temp"]

@@ -2,6 +2,7 @@
 //!
 //! A new array has its maker's own group, which does not show that they are in the one that shares
 //! a dataset. So they first note their uid in a shared array, as only a user who may write it can.
+//! Without a note, it takes the pool's record of their groups, or the system's database.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CString;
@@ -10,9 +11,11 @@ use std::sync::Mutex;
 use nix::unistd;
 use rustix::process::{getegid, geteuid, getgroups};
 use saltpan_proto::AttrsEdit;
+use saltpan_proto::local::{Call, MAX_MEMBER_ARRAYS, Reply};
 use serde_json::value::RawValue;
 
-use crate::{ArrayInfo, CatalogChange, Error, Expected, Pool, Result, Revision};
+use crate::wire::unpack;
+use crate::{ArrayId, ArrayInfo, CatalogChange, Error, Expected, Pool, Result, Revision};
 
 const LAYOUT_KEY: &str = "_SALTPAN";
 const PLAIN_LAYOUT: &str = r#"{"format": 1, "group": "", "groups": {}}"#;
@@ -43,9 +46,7 @@ impl LastMade {
 impl Pool {
     /// Before the caller's first array under a prefix, leaves the note for each owner who shares one there.
     pub(crate) fn join_beside(&self, name: &str, last_made: &LastMade) -> Result<()> {
-        let (uid, own_group) = (geteuid().as_raw(), getegid().as_raw());
-        let groups = getgroups().unwrap_or_default().into_iter().map(|gid| gid.as_raw());
-        let groups: BTreeSet<_> = groups.chain([own_group]).collect();
+        let (uid, groups) = (geteuid().as_raw(), own_groups());
         let Some(prefix) = prefix_of(name).filter(|_| groups.len() > 1 && !self.is_operator(uid))
         else {
             return Ok(());
@@ -70,6 +71,42 @@ impl Pool {
         let noted = of_owners.values().flat_map(|arrays| arrays.iter().take(MOST_NOTES));
         noted.for_each(|array| self.join(array, uid));
         Ok(())
+    }
+
+    /// Those of some arrays, each given with its owner, whose owners the pool has seen in `group`
+    /// since the array last got its name, attributes or permissions.
+    #[doc(hidden)]
+    pub fn of_members(&self, group: u32, arrays: &[(ArrayId, u32)]) -> Result<Vec<ArrayId>> {
+        let mut found = Vec::new();
+        for some in arrays.chunks(MAX_MEMBER_ARRAYS) {
+            let reply = self.call(Call::OfMembers { group, arrays: some.into() })?;
+            found.extend(unpack!(reply, Reply::OfMembers(ids) => ids)?);
+        }
+        Ok(found)
+    }
+
+    /// Whether the caller may read one of `others` whose owner is in a group that may write one of `own`.
+    pub(crate) fn has_members_array(
+        &self,
+        own: &[ArrayInfo],
+        others: &[ArrayInfo],
+    ) -> Result<bool> {
+        let groups = own_groups();
+        let is_readable = |it: &&ArrayInfo| {
+            it.access.mode & if groups.contains(&it.access.group) { 0o040 } else { 0o004 } != 0
+        };
+        let readable = others.iter().filter(is_readable);
+        let readable = Vec::from_iter(readable.map(|it| (it.id, it.access.owner)));
+        let shared = own.iter().filter(|it| it.access.mode & 0o020 != 0);
+        let shared = BTreeSet::from_iter(shared.map(|it| it.access.group));
+        for &group in &shared {
+            if !self.of_members(group, &readable)?.is_empty() {
+                return Ok(true);
+            }
+        }
+        let owners = BTreeSet::from_iter(readable.iter().map(|&(_, owner)| owner));
+        let is_listed = |uid| listed_groups(uid).iter().any(|gid| shared.contains(gid));
+        Ok(!shared.is_empty() && owners.into_iter().any(is_listed))
     }
 
     fn is_operator(&self, uid: u32) -> bool {
@@ -104,8 +141,13 @@ impl Pool {
     }
 }
 
+fn own_groups() -> BTreeSet<u32> {
+    let groups = getgroups().unwrap_or_default().into_iter().chain([getegid()]);
+    groups.map(|gid| gid.as_raw()).collect()
+}
+
 /// The groups that the system's database gives a user. None, if it does not know them.
-pub(crate) fn listed_groups(uid: u32) -> Vec<u32> {
+fn listed_groups(uid: u32) -> Vec<u32> {
     let Ok(Some(user)) = unistd::User::from_uid(uid.into()) else { return Vec::new() };
     let name = CString::new(user.name).unwrap_or_default();
     unistd::getgrouplist(&name, user.gid).into_iter().flatten().map(u32::from).collect()

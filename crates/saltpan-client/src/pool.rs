@@ -1,6 +1,5 @@
 //! The pool, as a program sees it through its own node.
 
-use std::cell::LazyCell;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -8,7 +7,7 @@ use std::time::{Duration, Instant};
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::status::{LockCursor, LockStatus};
 
-use crate::colleagues::{LastMade, listed_groups};
+use crate::colleagues::LastMade;
 use crate::fork::ProcessOwned;
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
@@ -145,7 +144,10 @@ impl Pool {
                 let uid = rustix::process::geteuid().as_raw();
                 let (own, others): (Vec<_>, Vec<_>) =
                     self.list_with_attrs(from)?.into_iter().partition(|it| it.access.owner == uid);
-                if own.is_empty() || !others.iter().all(|other| is_stranger(other, &own)) {
+                if own.is_empty()
+                    || !others.iter().all(|other| is_stranger(other, &own))
+                    || self.has_members_array(&own, &others)?
+                {
                     return Err(denied);
                 }
                 self.move_listed(own, from, to)?;
@@ -363,14 +365,11 @@ pub fn default_mode() -> u16 {
     0o666 & !umask.and_then(|octal| u16::from_str_radix(octal.trim(), 8).ok()).unwrap_or(0o077)
 }
 
-/// Whether `other` is surely no part of the dataset that `own` are in: see python/saltpan/_owners.py.
+/// Whether the arrays show `other` to be no part of the dataset of `own`: see python/saltpan/_owners.py.
 fn is_stranger(other: &ArrayInfo, own: &[ArrayInfo]) -> bool {
-    let is_open = other.access.mode & 0o044 == 0o044;
-    let listed = LazyCell::new(|| listed_groups(other.access.owner));
     let is_shared = |it: &ArrayInfo| {
         let write_bit = if it.access.group == other.access.group { 0o020 } else { 0o002 };
-        let is_listed = is_open && it.access.mode & 0o020 != 0 && listed.contains(&it.access.group);
-        it.access.mode & write_bit != 0 || is_listed || joins(it, other.access.owner)
+        it.access.mode & write_bit != 0 || joins(it, other.access.owner)
     };
     other.access.owner != 0 && !own.iter().any(is_shared)
 }

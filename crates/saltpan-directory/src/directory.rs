@@ -10,6 +10,7 @@ use crate::arrays::Arrays;
 use crate::batches::Batches;
 use crate::budget::{LOCKING, PUBLISHING, StepBudget};
 use crate::catalog::Catalog;
+use crate::groups::Groups;
 use crate::locks::Locks;
 use crate::nodes::Nodes;
 use crate::outcomes::{Attempt, Outcomes};
@@ -37,6 +38,9 @@ pub struct Directory {
     /// A snapshot of format 4 lacks this.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) merge_waiters: BTreeMap<ArrayId, TxnId>,
+    /// A snapshot of format 5 lacks this.
+    #[serde(deserialize_with = "empty_if_absent")]
+    pub(crate) groups: Groups,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
@@ -156,6 +160,7 @@ impl Directory {
             batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
             merge_waiters: self.merge_waiters.clone(),
+            groups: self.groups.clone(),
             replays_format_4: false,
             replays_format_5: false,
             shortages: Vec::new(),

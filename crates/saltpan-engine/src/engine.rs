@@ -7,6 +7,7 @@ use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
+use saltpan_proto::local::MAX_MEMBER_ARRAYS;
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
@@ -200,6 +201,18 @@ impl Engine {
         let names = [&listing.snapshot, &listing.after].into_iter().flatten();
         names.chain([&listing.prefix]).try_for_each(|name| check_name_length(name))?;
         unpack!(self.0.ask(Query::Arrays(listing)).await?, Answer::Arrays(arrays) => arrays)
+    }
+
+    /// See [`Query::OfMembers`].
+    pub async fn of_members(
+        &self,
+        group: u32,
+        arrays: Vec<(ArrayId, u32)>,
+    ) -> Result<Vec<ArrayId>> {
+        if arrays.len() > MAX_MEMBER_ARRAYS {
+            return Err(Error::BadValue(format!("ask about at most {MAX_MEMBER_ARRAYS} arrays")));
+        }
+        unpack!(self.0.ask(Query::OfMembers { group, arrays }).await?, Answer::OfMembers(it) => it)
     }
 
     /// A page of the named snapshots, from after this name.

@@ -29,6 +29,8 @@ use crate::{
 
 /// The version of this protocol.
 pub const PROTOCOL: u32 = 5;
+/// The most arrays in one [`Call::OfMembers`].
+pub const MAX_MEMBER_ARRAYS: usize = 1024;
 
 /// Where a real machine's node listens, unless it is told otherwise.
 pub const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
@@ -239,6 +241,9 @@ pub enum Call {
     /// Asks to keep so much more in private copies, whose stores only an end call can send. Answers
     /// `Done`, or `Declined` if the user's programs have their share.
     ReserveCopies { bytes: u64 },
+    /// See [`Query::OfMembers`](crate::directory::Query::OfMembers). It takes at most
+    /// [`MAX_MEMBER_ARRAYS`]. Answers `OfMembers`.
+    OfMembers { group: u32, arrays: Vec<(ArrayId, u32)> },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -318,4 +323,5 @@ pub enum Reply {
     Salvaged {
         packed: Range<u64>,
     },
+    OfMembers(Vec<ArrayId>),
 }

@@ -84,6 +84,16 @@ impl Connection {
         Ok(waiting(py, || self.pool.stamp(prefix))?.0)
     }
 
+    fn of_members(
+        &self,
+        py: Python<'_>,
+        group: u32,
+        arrays: Vec<(u64, u32)>,
+    ) -> PyResult<Vec<u64>> {
+        let arrays = Vec::from_iter(arrays.into_iter().map(|(id, owner)| (ArrayId(id), owner)));
+        Ok(waiting(py, || self.pool.of_members(group, &arrays))?.iter().map(|id| id.0).collect())
+    }
+
     fn snapshot_names(&self, py: Python<'_>) -> PyResult<Vec<String>> {
         Ok(waiting(py, || self.pool.snapshots())?.into_iter().map(|it| it.name).collect())
     }

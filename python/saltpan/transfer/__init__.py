@@ -141,8 +141,8 @@ def export_dataset(
     if not os.access(path.parent, os.W_OK):
         raise PermissionError(f"you cannot write in {str(path.parent)!r}; pick another directory")
     with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
-        arrays = fixed.under(name)
-        whole = _dataset.from_arrays(name, arrays, owners := _owners.of_dataset(arrays))
+        arrays = _owners.of_dataset(fixed.under(name))
+        whole = _dataset.from_arrays(name, arrays, {each.owner for each in arrays})
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
         find_old = partial(_find_old, path, files, is_split=bool(split), overwrite=overwrite)
         with _replacing.replacing(path, find_old) as folder:
@@ -152,7 +152,7 @@ def export_dataset(
                     copy_variables(pool, dataset.variables, targets, jobs, progress)
                 if split:
                     _splitting.mark_as_part(built)
-    return [array.name for array in arrays if array.owner in owners]
+    return [array.name for array in arrays]
 
 
 def _names(given: Collection[str]) -> tuple[str, ...]:

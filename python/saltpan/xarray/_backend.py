@@ -179,7 +179,11 @@ def _open(
         )
     arrays, start = snapshot.under(name), f"{group_name(name, group)}/"
     if owners is None and (inside := [each for each in arrays if each.name.startswith(start)]):
-        owners = _owners.of_dataset(inside if group else arrays)
+        judged = inside if group else arrays
+        taken = _owners.of_dataset(judged)
+        left_out = {each._id for each in judged} - {each._id for each in taken}
+        arrays = [each for each in arrays if each._id not in left_out]
+        owners = {each.owner for each in taken}
     dataset = _dataset.from_arrays(name, arrays, owners)
     if path := group_name("", group).lstrip("/"):
         dataset = dataset.subtree(path)

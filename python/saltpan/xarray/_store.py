@@ -144,8 +144,8 @@ class SaltpanStore(WritableCFDataStore):
     def _read_layout(self) -> None:
         arrays = list(self.pool.snapshot(self.name).values())
         whole = [] if self._root == self.name else self.pool._arrays(self._root, with_attrs=False)
-        owners = _owners.of_dataset(arrays, whole)
-        self._layout = _dataset.from_arrays(self.name, arrays, owners)
+        taken = _owners.of_dataset(arrays, whole)
+        self._layout = _dataset.from_arrays(self.name, taken, {each.owner for each in taken})
         self._shapes, self._whole = {each._id: each.shape for each in arrays}, whole
         self._stored, self._is_outdated = flat_variables(self._layout), False
         for each in self._layout.variables:

@@ -23,6 +23,23 @@ impl Directory {
         fresh_id: ArrayId,
         budget: &StepBudget,
     ) -> Result<()> {
+        self.apply_change(user, change, fresh_id, budget).map(|()| self.note_groups(user))
+    }
+
+    /// Must come with every change by which a user can give an array a name.
+    pub(crate) fn note_groups(&mut self, user: &User) {
+        if !self.replays_format_5 {
+            self.groups.note(user, self.version);
+        }
+    }
+
+    fn apply_change(
+        &mut self,
+        user: &User,
+        change: CatalogChange,
+        fresh_id: ArrayId,
+        budget: &StepBudget,
+    ) -> Result<()> {
         match change {
             CatalogChange::Truncate { lengths } => self.truncate(user, &lengths, budget),
             CatalogChange::Reflink { source, version, name, bytes } => {

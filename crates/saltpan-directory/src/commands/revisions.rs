@@ -113,6 +113,7 @@ impl Directory {
 
     pub(crate) fn apply_revision(&mut self, user: &User, checked: Checked) {
         let Checked { revision, fresh_id, attrs, access, targets } = checked;
+        self.note_groups(user);
         for (id, attrs) in attrs {
             self.catalog.touch(&self.arrays.name(id), self.version);
             self.edit_entry(id, |array| array.attrs = attrs);

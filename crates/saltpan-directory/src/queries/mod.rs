@@ -63,6 +63,9 @@ impl Directory {
             Query::Bloated { user, coding } => {
                 Answer::Bloated(self.bloat(*coding).map_or(0, |it| it.left_for(user)))
             }
+            Query::OfMembers { group, arrays } => {
+                Answer::OfMembers(self.of_members(*group, arrays))
+            }
             Query::Status => Answer::Status(self.status()),
         })
     }
@@ -81,6 +84,15 @@ impl Directory {
             extents += u64::from(count) + 4;
             before < most
         })
+    }
+
+    fn of_members(&self, group: u32, arrays: &[(ArrayId, u32)]) -> Vec<ArrayId> {
+        let of_member = |&(id, owner): &(ArrayId, u32)| {
+            let array = self.arrays.get(id).filter(|it| it.access.owner == owner);
+            let changed = array.map_or(self.version, |it| it.last_catalog_change);
+            self.groups.was_in(owner, group, changed).then_some(id)
+        };
+        arrays.iter().filter_map(of_member).collect()
     }
 
     fn written(&self, user: &User, id: ArrayId, index: &Index) -> Result<Answer> {

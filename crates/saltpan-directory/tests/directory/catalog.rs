@@ -233,3 +233,27 @@ fn shared_bytes_last_until_their_last_array_goes_and_their_loss_is_loud_in_each(
     assert_eq!(pool.begin(copy, index(0..100), None).unwrap().ranges[0].shape, [10]);
     assert_ne!(pool.verdict(shard), kept);
 }
+
+#[test]
+fn a_users_groups_are_recorded_with_their_changes_but_not_by_an_old_log() {
+    let mut pool = Pool::new(3);
+    let create = |pool: &mut Pool, name, gids, id| {
+        let (user, fresh_id) = (User { gids, ..user(1) }, ArrayId(id));
+        let change = CatalogChange::Create { spec: spec(name, &[1]), mode: 0o644 };
+        Command::Catalog { txn: pool.txn(0), user, change, fresh_id }
+    };
+    let arrays = vec![(ArrayId(1), 1), (ArrayId(1), 2), (ArrayId(2), 1), (ArrayId(3), 1)];
+    let question = Query::OfMembers { group: 50, arrays };
+    let answer = |ids: &[u64]| Ok(Answer::OfMembers(ids.iter().map(|&id| ArrayId(id)).collect()));
+
+    let as_member = create(&mut pool, "a", vec![1, 50], 1);
+    let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
+    old.replay_format_5(version, as_member.clone(), u64::MAX).0.unwrap();
+    assert_eq!(old.query(&question), answer(&[]), "voters replay from different entries");
+    pool.must(as_member);
+    assert_eq!(pool.directory.query(&question), answer(&[1, 2, 3]));
+    let after_leaving = create(&mut pool, "b", vec![1], 2);
+    pool.must(after_leaving);
+    pool.restore();
+    assert_eq!(pool.directory.query(&question), answer(&[1]));
+}

@@ -459,10 +459,16 @@ fn nobody_adds_to_an_overlay_while_a_part_waits_for_its_merge() {
 #[test]
 fn a_snapshot_of_format_4_ends_before_the_merge_waiters() {
     let mut pool = Pool::new(3);
-    pool.create(spec("a", &[10]));
+    let change = CatalogChange::Create { spec: spec("a", &[10]), mode: 0o644 };
+    let create = Command::Catalog { txn: pool.txn(0), user: user(1), change, fresh_id: ArrayId(1) };
+    let version = Version(pool.version().0 + 1);
+    pool.directory.replay_format_4(version, create, u64::MAX).0.unwrap();
     let encoded = codec::encode(&pool.directory);
-    let old = codec::decode(encoded.strip_suffix(&[0]).expect("there are none"));
-    assert!(old == Ok(pool.directory));
+    // Format 5 ends after them, and before the groups.
+    for lacking in [&[0, 0][..], &[0]] {
+        let old = codec::decode(encoded.strip_suffix(lacking).expect("there are none"));
+        assert!(old.as_ref() == Ok(&pool.directory));
+    }
 }
 
 /// An open batch, which writes five days of its own.

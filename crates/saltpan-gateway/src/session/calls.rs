@@ -30,6 +30,7 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Status
             | Call::Locks { .. }
             | Call::Jobs { .. }
+            | Call::OfMembers { .. }
     )
 }
 
@@ -154,6 +155,9 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Locks { from } => engine.locks(from).await.map(Reply::Locks),
         Call::Written { array, index } => {
             engine.is_written(user, array, index).await.map(Reply::Written)
+        }
+        Call::OfMembers { group, arrays } => {
+            engine.of_members(group, arrays).await.map(Reply::OfMembers)
         }
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;

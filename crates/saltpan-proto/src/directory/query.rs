@@ -60,6 +60,10 @@ pub enum Query {
     /// Zero unless an array that `user` may write is to be rewritten because flash is short. The figure
     /// changes as that gets on.
     Bloated { user: User, coding: Coding },
+    /// Those of some arrays, each given with its owner, whose owners were in `group` when the array last
+    /// got its name, attributes or permissions, or at a later change of theirs to the catalog. For one that
+    /// the pool does not have, as in a backup, their last change counts.
+    OfMembers { group: u32, arrays: Vec<(ArrayId, u32)> },
 }
 
 /// The answer to a [`Query`].
@@ -91,6 +95,7 @@ pub enum Answer {
     /// From where to go on, unless all of the range has been checked.
     Losses(Option<LossCursor>),
     Bloated(u64),
+    OfMembers(Vec<ArrayId>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
