@@ -14,7 +14,7 @@
 | A page that is cached between two looks makes a node ask for no bytes | Gone: `gap_around` now always has the bytes that are wanted. |
 | A collected version of a staging array is taken for nothing staged | [DIR17](bug-DIR17-a-part-without-its-batch.md) |
 | A late repeat is given the present version | [DIR18](bug-DIR18-a-late-repeat.md) |
-| A batch's tiles are outlined in one entry | Real, and open: SEC39. 20,000 tiles took 18 ms, and 200,000 took 320 ms, on a busy machine. An outline that is half made would have to be saved, which is a new format. To refuse such batches would refuse ordinary work. |
+| A batch's tiles are outlined in one entry | [SEC39](bug-SEC39-outline-in-one-entry.md) |
 
 ## The preloaded library and the C interface
 

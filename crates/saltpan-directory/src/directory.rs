@@ -10,6 +10,7 @@ use crate::arrays::Arrays;
 use crate::batches::Batches;
 use crate::budget::{LOCKING, PUBLISHING, StepBudget};
 use crate::catalog::Catalog;
+use crate::commands::outliner::Outliner;
 use crate::groups::Groups;
 use crate::locks::Locks;
 use crate::nodes::Nodes;
@@ -41,6 +42,9 @@ pub struct Directory {
     /// A snapshot of format 5 lacks this.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) groups: Groups,
+    /// For the staging arrays whose outlines are half made. A snapshot of format 5 lacks this too.
+    #[serde(deserialize_with = "empty_if_absent")]
+    pub(crate) outliners: BTreeMap<ArrayId, Outliner>,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
@@ -161,6 +165,7 @@ impl Directory {
             outcomes: self.outcomes.clone(),
             merge_waiters: self.merge_waiters.clone(),
             groups: self.groups.clone(),
+            outliners: self.outliners.clone(),
             replays_format_4: false,
             replays_format_5: false,
             shortages: Vec::new(),

@@ -8,9 +8,10 @@
 //! epoch of every array at once, and that is the batch's version.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use saltpan_proto::directory::{Applied, Revised};
-use saltpan_proto::{Committed, Error, Piece, Result, TxnId, User};
+use saltpan_proto::{ArrayId, Committed, Error, Piece, Result, Tile, TxnId, User};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, Split};
@@ -23,6 +24,8 @@ use crate::series::Reference;
 
 /// To take a piece out of a staging array, and to collect it there later.
 const MOVE_STEPS: u64 = PIECE_STEPS + 2 * RETIRE_STEPS;
+/// An outline that takes no more than this is made at once, whatever is left of the budget.
+const SMALL_OUTLINE_STEPS: u64 = 64 << 10;
 
 impl Directory {
     /// The users who have batches that only [`Maintenance::FinishBatches`] will get on with.
@@ -212,15 +215,16 @@ impl Directory {
                 split = Some(Split::OutOfSteps);
                 break;
             }
-            let Outline { cutters, split: done } =
-                outlines.entry(staging.id).or_insert_with(|| {
-                    let tiles: Vec<_> = staged.tiles().iter().map(|it| it.tile.clone()).collect();
-                    budget.try_spend(
-                        staged.entries() as u64 + steps_to_outline(staged.grid(), tiles.len()),
-                    );
-                    let runs = staged.within(0..u64::MAX).map(|segment| segment.piece());
-                    Outline { cutters: outline(staged.grid(), runs, tiles), split: 0 }
-                });
+            let Outline { cutters, split: done } = match outlines.entry(staging.id) {
+                Entry::Occupied(made) => made.into_mut(),
+                Entry::Vacant(place) => {
+                    let Some(cutters) = self.outline_staged(staging.id, budget) else {
+                        split = Some(Split::OutOfSteps);
+                        break;
+                    };
+                    place.insert(Outline { cutters, split: 0 })
+                }
+            };
             let (more, end) =
                 self.split_along(staging.target, &cutters[*done..], is_operator, budget);
             *done += more;
@@ -234,6 +238,21 @@ impl Directory {
             .into_iter()
             .for_each(|it| it.outlines = std::mem::take(&mut outlines));
         split.unwrap_or(Split::Done { steps_to_unmap: 0 })
+    }
+
+    /// The outline of a staging array. `None` if the budget runs out, and then the next call goes on.
+    fn outline_staged(&mut self, id: ArrayId, budget: &StepBudget) -> Option<Vec<Tile>> {
+        let staged = &self.arrays.get(id)?.map.live;
+        let steps = staged.entries() as u64 + steps_to_outline(staged.grid(), staged.tiles().len());
+        let cutters = if self.replays_format_5 || steps <= budget.left().max(SMALL_OUTLINE_STEPS) {
+            budget.try_spend(steps);
+            let tiles = staged.tiles().iter().map(|it| it.tile.clone()).collect();
+            outline(staged.grid(), staged.within(0..u64::MAX).map(|it| it.piece()), tiles)
+        } else {
+            self.outliners.entry(id).or_default().advance(staged, budget)?
+        };
+        self.outliners.remove(&id);
+        Some(cutters)
     }
 
     /// Works on a user's batches that are no longer open, while the budget lasts.
@@ -394,6 +413,7 @@ impl Directory {
                 return true;
             };
             budget.try_spend(SERIES_STEPS);
+            self.outliners.remove(&staging.id);
             self.arrays.update(staging.id, |array| {
                 array.map.clear(version);
                 array.close_epoch(version);

@@ -108,6 +108,8 @@ impl Directory {
         {
             return Ok(unprotected);
         }
+        // Their entries may be split from here on, even if the record is not staged.
+        writes.iter().for_each(|it| drop(self.outliners.remove(&it.staging)));
         let cuts = self.prepare_cuts(writes.iter().map(|it| &it.write), &commit.user, budget)?;
         let Some(cuts) =
             cuts.filter(|_| self.shares().has_room_to_stage(&commit.user, memory_bytes))

@@ -178,12 +178,9 @@ fn a_batch_is_never_told_a_later_version_than_its_own() {
     assert_eq!(pool.apply(publish), Err(Error::OutcomeUnknown(batch)));
 }
 
-/// What an entry adds to the saved state stands for its work. Its allowance is for about 25 tiles.
-#[test]
-#[should_panic(expected = "in one entry")] // Known issue SEC39.
-fn the_tiles_of_a_batch_are_outlined_over_many_entries() {
-    let mut pool = Pool::new(3);
-    let (array, batch) = (pool.create(spec("a", &[2000, 400])), pool.open_batch(0));
+/// It has 20,000 tiles, of which no two can be joined.
+fn batch_of_many_tiles(pool: &mut Pool, array: ArrayId) -> TxnId {
+    let batch = pool.open_batch(0);
     for column in (0..400).step_by(2) {
         let of_rows = |rows| Index(vec![rows, Axis::range(column, column + 1)]);
         let intent = Intent::Write(of_rows(Axis::ALL));
@@ -197,8 +194,49 @@ fn the_tiles_of_a_batch_are_outlined_over_many_entries() {
         commit.writes[0].tiles.iter_mut().for_each(|tile| tile.source = source);
         pool.must(stage_command(batch, commit));
     }
+    batch
+}
+
+/// What an entry adds to the saved state stands for its work. Its allowance is for about 25 tiles.
+#[test]
+fn the_tiles_of_a_batch_are_outlined_over_many_entries() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[2000, 400]));
+    let batch = batch_of_many_tiles(&mut pool, array);
     let before = codec::encode(&pool.directory).len();
     assert_eq!(pool.log(Command::Publish { txn: batch }), Ok(Applied::Busy));
     let added = codec::encode(&pool.directory).len().saturating_sub(before);
     assert!(added < 64 << 10, "{added} bytes of outlines in one entry");
+}
+
+#[test]
+fn a_batch_whose_outline_is_half_made_survives_snapshots_and_can_be_refused() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[2000, 400]));
+    let txn = pool.lock(0, &[Declared { array, intent: Intent::Write(Index::default()) }]);
+    let commit = pool.tile_record(txn, array, &Index::default(), 0..800_000, false);
+    pool.must(Command::Commit(commit));
+    let batch = batch_of_many_tiles(&mut pool, array);
+    let all = |pool: &Pool| crate::tiles::read(pool, array, pool.version(), 0..800_000).unwrap();
+    let (before, publish) = (all(&pool), Command::Publish { txn: batch });
+    let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
+    old.replay_format_5(version, publish.clone(), 4096).0.unwrap();
+    let grown = codec::encode(&old).len() - codec::encode(&pool.directory).len();
+    assert!(grown > 64 << 10, "an old log must mean what it did");
+
+    assert_eq!(pool.log(publish.clone()), Ok(Applied::Busy));
+    for _ in 0..3 {
+        pool.log(FINISH).unwrap();
+        pool.restore();
+    }
+    let half_made = pool.directory.clone();
+    pool.must(Command::Refuse { txn: batch });
+    assert!(codec::encode(&pool.directory).ends_with(&[0]), "its outliner is left behind");
+    assert!(all(&pool) == before);
+
+    pool.directory = half_made;
+    assert!(matches!(pool.must(publish), Applied::Committed(_)));
+    for (at, (now, then)) in all(&pool).into_iter().zip(before).enumerate() {
+        assert_eq!(now != then, at % 2 == 0 && at / 400 % 20 < 10, "at {at}");
+    }
 }
