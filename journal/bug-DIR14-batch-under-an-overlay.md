@@ -10,7 +10,7 @@
 A part's update reads the array with its overlay if the batch has staged nothing in its range, and what is staged if the overlay does not show there. Writes to an array with an overlay may split entries in a sixteenth more of the directory
 than a merge may.
 
-**Left.** An update whose range has both staged bytes and visible bytes of such an overlay would need three layers. Its begin waits for the merge for up to 20 s, and then raises `NoSpace`. That is DIR16, which is open.
+**Left.** An update whose range has both staged bytes and visible bytes of such an overlay needed three layers, and raised `NoSpace` until [DIR16](bug-DIR16-three-layers.md) gave every part's update all three.
 Writes that go on cutting such an array can still use up their owner's share of the directory, as on any array.
 
 **Cost.** The same entries now have other results, so the format is 6. Format 5's entries keep their tag and are replayed by the old rules, and an older release refuses the directory after the first start.

@@ -98,3 +98,8 @@ So the likely cause is a stall of the disk that the tests' nodes share, and they
 
 `a_snapshot_of_format_4_ends_before_the_merge_waiters` cut one empty table off a snapshot. Format 6 has [more after it](bug-DS47-colleague-with-no-note.md), which a new `create` fills. So the test now makes its array
 by format 4's rules, and cuts the snapshot both where format 4 ends and where format 5 does. Its assertion is the same.
+
+## An update that no longer needs a merge
+
+`test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted` took a successful update as the sign of a merge. Since [DIR16](bug-DIR16-three-layers.md) the update succeeds without one. The test is unchanged, but it
+now checks only the bytes. No program can see a merge any more; the directory's `compaction_makes_the_room_to_merge_an_overlay` checks it.

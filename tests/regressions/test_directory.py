@@ -108,7 +108,7 @@ def test_an_array_can_be_emptied_or_overwritten_whatever_was_committed(
 
 
 def test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted(start_pool):
-    """An update of both staged and overlaid bytes is the one write that needs the merge."""
+    """An update of both staged and overlaid bytes works while compaction and the merge go on."""
     pool = start_pool(3, memory="64MiB").connect(0)
     a = _stations_over_days(pool, 100)
     expected = a[:]
@@ -138,6 +138,19 @@ def test_a_batch_commits_under_an_overlay_that_cannot_be_merged(start_pool):
             expected[day] += 1
     assert np.array_equal(a[:], expected)
     assert np.array_equal(pool.open_snapshot("s")["a"][:], before)
+
+
+def test_a_part_updates_staged_bytes_together_with_an_overlay_that_cannot_be_merged(start_pool):
+    pool, draw = start_pool(3, memory="64MiB").connect(0), np.random.default_rng(0)
+    a = _stations_over_days(pool, 100)
+    pool.create_snapshot("s", "a")
+    expected = a[:]
+    with pool.batch() as batch:
+        for index in np.s_[5, 5:7, (slice(4, 9), slice(10, 90)), 3:10:2, (8, slice(50, 200)), 2:12]:
+            with pool.transaction(a.update(index), batch=batch) as (y,):
+                assert np.array_equal(y, expected[index])
+                y[:] = expected[index] = draw.integers(2, size=y.shape) * draw.integers(100)
+    assert np.array_equal(a[:], expected)
 
 
 @pytest.mark.parametrize("rows_are_tiles", [False, True], ids=["over_runs", "over_tiles"])

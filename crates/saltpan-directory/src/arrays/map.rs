@@ -378,25 +378,6 @@ impl VersionedMap {
         all.filter(|(it, _)| it.is_seen_by(version)).map(|(_, part)| part).collect()
     }
 
-    /// The runs and the tiles that a kept version has in a range. Too few if the budget runs out.
-    pub fn selected(
-        &self,
-        version: Version,
-        selection: &Selection,
-        budget: &StepBudget,
-    ) -> Vec<Tile> {
-        let (grid, span) = (self.live.grid(), selection.span());
-        if selection.is_empty() || (self.live.entries() == 0 && version >= self.last_death) {
-            return Vec::new();
-        }
-        let all = grid.tile_of_run(&Piece { bytes: span.clone(), source: Source::Hole });
-        let around = grid.restrict(&all, &grid.bounds_around(selection), &span);
-        let mut found = self.tiles_under(version, around.as_ref().unwrap_or(&all), budget);
-        found.extend(self.pieces(version, span, budget).map(|it| grid.tile_of_run(&it)));
-        found.retain(|it| budget.try_spend(TILE_STEPS) && !grid.selected(it, selection).is_empty());
-        found
-    }
-
     /// The start of `bytes`, which is not empty, at a version that is kept: how far the answer
     /// reaches, and its pieces, without the tiles. Neighbours are joined, so later splits do not show.
     pub fn page(&self, version: Version, mut bytes: Range<u64>) -> (Range<u64>, Vec<Piece>) {

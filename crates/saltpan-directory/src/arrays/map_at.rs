@@ -1,4 +1,4 @@
-//! What a reader sees of an array: its map, under its overlay or under what a batch has staged for it.
+//! What a reader sees of an array: its map, under its overlay, under what a batch has staged for it.
 
 use std::ops::Range;
 
@@ -21,31 +21,41 @@ impl MapAt<'_> {
         (top.id, from.max(self.array.1))
     }
 
-    /// The lower one first, each with its array and version.
-    pub fn layers(&self) -> [((ArrayId, &VersionedMap), Version); 2] {
+    /// The lowest first, each with its array and version.
+    pub fn layers(&self) -> impl Iterator<Item = ((ArrayId, &VersionedMap), Version)> {
         let (array, from) = self.array;
         let staged = self.staged.map(|(staging, from)| ((staging.id, &staging.map), from));
-        [((array.id, &array.map), from), staged.unwrap_or(((array.id, &array.overlay), from))]
+        array.layers().map(|map| ((array.id, map), from)).into_iter().chain(staged)
     }
 
     /// The start of `bytes`, which is not empty, without the descriptors of its series.
     pub fn page(&self, mut covers: Range<u64>, tiles_from: Option<u64>, as_of: Version) -> MapPage {
-        let [below, above] = self.layers().map(|((_, map), from)| {
-            let pieces;
-            (covers, pieces) = map.page(from, covers.clone());
-            pieces
-        });
-        let [(tiles, more), (mut overlay, more_above)] = self
-            .layers()
-            .map(|((_, map), from)| map.tiles(from, &mut covers, tiles_from.unwrap_or(0)));
-        let more_tiles = more.into_iter().chain(more_above).min().filter(|&it| it < covers.end);
-        let mut above: Vec<_> = above.iter().filter_map(|piece| piece.clip(&covers)).collect();
-        let grid = self.array.0.map.live.grid().clone();
-        if !tiles.is_empty() || more_tiles.or(tiles_from).is_some() {
-            overlay.extend(above.drain(..).map(|piece| grid.tile_of_run(&piece)));
+        let (mut runs, mut tiles): ([Vec<_>; 3], [Vec<_>; 3]) = Default::default();
+        for (((_, map), from), runs) in self.layers().zip(&mut runs) {
+            (covers, *runs) = map.page(from, covers);
         }
-        let pieces = lay_over(&below, above, &covers);
-        MapPage { covers, pieces, tiles, overlay, more_tiles, as_of, grid, series: Vec::new() }
+        let mut more_tiles = None;
+        for (((_, map), from), tiles) in self.layers().zip(&mut tiles) {
+            let more;
+            (*tiles, more) = map.tiles(from, &mut covers, tiles_from.unwrap_or(0));
+            more_tiles = more_tiles.into_iter().chain(more).min();
+        }
+        let more_tiles = more_tiles.filter(|&it| it < covers.end);
+        let grid = self.array.0.map.live.grid().clone();
+        let clipped =
+            |runs: &[Piece]| Vec::from_iter(runs.iter().filter_map(|it| it.clip(&covers)));
+        let mut pieces = clipped(&runs[0]);
+        let mut may_hide_tiles = more_tiles.or(tiles_from).is_some();
+        for layer in 1..runs.len() {
+            may_hide_tiles |= !tiles[layer - 1].is_empty();
+            if may_hide_tiles {
+                tiles[layer].extend(clipped(&runs[layer]).iter().map(|it| grid.tile_of_run(it)));
+            } else if !runs[layer].is_empty() {
+                pieces = lay_over(&pieces, clipped(&runs[layer]), &covers);
+            }
+        }
+        let ([tiles, overlay, staged], series) = (tiles, Vec::new());
+        MapPage { covers, pieces, tiles, overlay, staged, more_tiles, as_of, grid, series }
     }
 }
 

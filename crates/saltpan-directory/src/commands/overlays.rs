@@ -5,8 +5,8 @@
 //! readers see on top of its map. A *merge* later cuts the map once, along the outline of them all.
 //!
 //! Whatever would lie over the overlay waits for a merge. But there may be no memory for that, so none
-//! depends on it: a write then cuts both layers, and so does a batch when it is published. No reader
-//! sees more than two layers. A part's update gets the overlay or what its batch has staged.
+//! depends on it: a write then cuts both layers, and so does a batch when it is published. A part's
+//! update sees what its batch has staged on top of both.
 
 use std::collections::BTreeMap;
 

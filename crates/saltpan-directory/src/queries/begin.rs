@@ -4,15 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use saltpan_proto::directory::{BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources};
-use saltpan_proto::share::Limit;
 use saltpan_proto::{
-    ArrayId, ArrayInfo, Error, Index, Intent, Opened, Result, Selection, Source, Tile, Version,
+    ArrayId, ArrayInfo, Error, Index, Intent, Opened, Result, Selection, Source, Version,
 };
 
 use crate::Directory;
 use crate::arrays::{Array, Epoch, MapAt, PAGE_PIECES};
 use crate::budget::{ANSWERING, RANGE_STEPS, StepBudget};
-use crate::rules::losses::shown_of;
 
 /// The search for lost bytes leaves this much of the budget.
 const STEPS_FOR_OTHER_RANGES: u64 = 256 << 10;
@@ -114,7 +112,6 @@ impl Directory {
                 array: (array, epoch.from),
                 staged: staged.map(|(it, epoch)| (it, epoch.from)),
             };
-            let map = in_two_layers(map, &opened.selection, query.user.uid, budget)?;
             let (id, map_version) = map.name();
             let reads = declared.intent.reads() && !opened.selection.is_empty();
             if reads && !self.is_checked(&map, &opened.selection, budget)? {
@@ -140,12 +137,13 @@ impl Directory {
                 || (has_changes && !is_short && !declared.intent.writes());
             let needs_map = reads && !is_cached && pages.wants(id, map_version, span.start);
             let page = needs_map.then(|| self.page(&map, span.clone(), None));
-            if let Some(MapPage { covers, pieces, tiles, overlay, more_tiles, .. }) = &page {
+            if let Some(MapPage { covers, pieces, tiles, overlay, staged, more_tiles, .. }) = &page
+            {
                 pages.given.push((id, map_version, covers.clone()));
                 pages.pieces += if covers.end < span.end || more_tiles.is_some() {
                     PAGE_PIECES
                 } else {
-                    pieces.len() + tiles.len() + overlay.len()
+                    pieces.len() + tiles.len() + overlay.len() + staged.len()
                 };
             }
             begun.first_pages.push(page);
@@ -248,7 +246,7 @@ impl Directory {
 
     fn page(&self, map: &MapAt, bytes: Range<u64>, tiles_from: Option<u64>) -> MapPage {
         let page = map.page(bytes, tiles_from, self.version);
-        let tiles = page.tiles.iter().chain(&page.overlay).map(|it| it.source);
+        let tiles = page.tiles.iter().chain(&page.overlay).chain(&page.staged).map(|it| it.source);
         let sources = page.pieces.iter().map(|it| it.source).chain(tiles);
         let ids: BTreeSet<_> = sources.filter_map(Source::series).collect();
         let all = ids.into_iter().filter_map(|id| Some(&self.series.get(id)?.series));
@@ -259,34 +257,6 @@ impl Directory {
         });
         MapPage { series: short.cloned().collect(), ..page }
     }
-}
-
-/// What a batch has staged takes the place of the array's overlay. If that shows in a range, the range
-/// is read without what is staged, and so must have none of it.
-fn in_two_layers<'a>(
-    map: MapAt<'a>,
-    range: &Selection,
-    uid: u32,
-    budget: &StepBudget,
-) -> Result<MapAt<'a>> {
-    let (Some((staging, staged_from)), (array, from)) = (map.staged, map.array) else {
-        return Ok(map);
-    };
-    let (grid, overlaid) = (array.map.live.grid(), array.overlay.selected(from, range, budget));
-    let shows = |tile: &Tile| {
-        let shown = shown_of(&map, tile.clone(), budget);
-        shown.iter().any(|it| !grid.selected(it, range).is_empty())
-    };
-    let chosen = if overlaid.is_empty() {
-        Ok(map)
-    } else if staging.map.selected(staged_from, range, budget).is_empty() {
-        Ok(MapAt { staged: None, ..map })
-    } else if overlaid.iter().any(shows) {
-        Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(uid)))
-    } else {
-        Ok(map)
-    };
-    budget.check().and(chosen)
 }
 
 fn open(array: &Array, epoch: Epoch, intent: &Intent) -> Result<Opened> {

@@ -56,12 +56,15 @@ fn first_selected(
     selection.runs_of(packed).next()
 }
 
-/// What the upper layer does not hide of a tile of the lower one. Too little if the budget runs out.
-pub(crate) fn shown_of(map: &MapAt, tile: Tile, budget: &StepBudget) -> Vec<Tile> {
-    let [_, ((_, upper), version)] = map.layers();
-    let grid = upper.live.grid();
-    let mut above = upper.tiles_under(version, &tile, budget);
-    above.extend(upper.pieces(version, tile.span.clone(), budget).map(|it| grid.tile_of_run(&it)));
+/// What the layers above it do not hide of a tile of one layer. Too little if the budget runs out.
+fn shown_of(map: &MapAt, layer: usize, tile: Tile, budget: &StepBudget) -> Vec<Tile> {
+    let (grid, mut above) = (map.array.0.map.live.grid(), Vec::new());
+    for ((_, upper), version) in map.layers().skip(layer + 1) {
+        above.extend(upper.tiles_under(version, &tile, budget));
+        above.extend(
+            upper.pieces(version, tile.span.clone(), budget).map(|it| grid.tile_of_run(&it)),
+        );
+    }
     above.sort_unstable_by_key(|it| (it.corners(), it.span.start));
     let (mut shown, mut left) = (Vec::new(), vec![(tile, Vec::from_iter(&above))]);
     while let Some((tile, mut cutters)) = left.pop().filter(|_| !budget.is_spent()) {
@@ -107,7 +110,7 @@ impl<'a> Losses<'a> {
         selection: &Selection,
         budget: &StepBudget,
     ) -> Result<()> {
-        for (place, (layer, version)) in map.layers().into_iter().enumerate() {
+        for (place, (layer, version)) in map.layers().enumerate() {
             self.judge(map, place, selection, budget, |counts| {
                 let reachable = move |node| self.nodes.state(node).is_some_and(counts);
                 match self.unreadable_in_box(layer, version, selection, reachable, budget) {
@@ -132,7 +135,7 @@ impl<'a> Losses<'a> {
         budget: &StepBudget,
     ) -> Result<Option<LossCursor>> {
         let Range { start, end } = selection.span();
-        for (place, ((_, layer), version)) in map.layers().into_iter().enumerate() {
+        for (place, ((_, layer), version)) in map.layers().enumerate() {
             let ([runs_from, tiles_from], grid) = (&mut cursor[place], layer.live.grid());
             let (mut pieces, mut covers) = (Vec::new(), start.max(*runs_from)..end);
             if !covers.is_empty() {
@@ -146,7 +149,8 @@ impl<'a> Losses<'a> {
             let stop = self.check_entries(map, place, &tiles, selection, budget)?;
             *tiles_from = stop.or(more).unwrap_or(covers.end);
         }
-        Ok(cursor.as_flattened().iter().any(|&from| from < end).then_some(cursor))
+        let offsets = cursor[..map.layers().count()].as_flattened();
+        Ok(offsets.iter().any(|&from| from < end).then_some(cursor))
     }
 
     /// Checks some entries of a layer, which ascend. Says where the first starts that the budget did not
@@ -187,8 +191,8 @@ impl<'a> Losses<'a> {
         find: impl Fn(fn(NodeState) -> bool) -> (R, Vec<Tile>),
     ) -> Result<()> {
         let (array, grid) = (map.array.0, map.array.0.map.live.grid());
-        let [_, ((_, upper), _)] = map.layers();
-        let may_be_hidden = layer == 0 && upper.live.entries() + upper.retired.entries() > 0;
+        let mut upper = map.layers().skip(layer + 1);
+        let may_be_hidden = upper.any(|((_, it), _)| it.live.entries() + it.retired.entries() > 0);
         let first_lost = |counts| {
             let (runs, tiles) = find(counts);
             if !may_be_hidden {
@@ -198,7 +202,7 @@ impl<'a> Losses<'a> {
             let is_selected = |it: &Tile| !grid.selected(it, selection).is_empty();
             let lost = runs.map(run).chain(tiles).take_while(|_| budget.try_spend(TILE_STEPS));
             let lost = lost.filter_map(|it| near(grid, &it, selection)).filter(is_selected);
-            let shown = lost.flat_map(|it| shown_of(map, it, budget)).filter(is_selected);
+            let shown = lost.flat_map(|it| shown_of(map, layer, it, budget)).filter(is_selected);
             first_selected(std::iter::empty(), &Vec::from_iter(shown), grid, selection, budget)
         };
         if first_lost(NodeState::serves).is_none() {

@@ -332,9 +332,7 @@ fn no_merge_shows_a_batch_that_is_half_published() {
     assert!(read(&pool, array, pool.version(), 0..SMALL_BYTES) == before);
 }
 
-/// That would take a third layer.
 #[test]
-#[should_panic(expected = "NoSpace")] // Known issue DIR16.
 fn a_part_can_update_both_staged_bytes_and_those_of_an_overlay_that_cannot_be_merged() {
     let (mut pool, array) = small_and_stuck();
     let batch = pool.open_batch(0);
@@ -376,13 +374,8 @@ proptest! {
                 let rows = if kind < 2 { Axis::ALL } else { Axis::range(y, y + 3) };
                 let index = Index(vec![Axis::range(day, day + days), rows]);
                 let places = Vec::from_iter(index.resolve(&[200, 16, 16], 1).unwrap().0.runs().flatten());
-                let is_staged = |&at: &u64| now[at as usize] != before[at as usize];
-                let is_mixed = places.iter().any(is_staged) && !places.iter().all(is_staged);
-                match seen_by_part(&pool, batch, array, &index) {
-                    Ok(seen) => for (seen, &at) in seen.iter().zip(&places) {
-                        prop_assert_eq!(seen.filter(|it| it.0 != SeriesId::ZEROS), now[at as usize]);
-                    },
-                    Err(error) => prop_assert!(matches!(error, Error::NoSpace(_)) && (is_mixed || now.contains(&None))),
+                for (seen, &at) in seen_by_part(&pool, batch, array, &index).unwrap().iter().zip(&places) {
+                    prop_assert_eq!(seen.filter(|it| it.0 != SeriesId::ZEROS), now[at as usize]);
                 }
                 let part = pool.lock_part(batch, 1, &[Declared { array, intent: Intent::Write(index.clone()) }]);
                 let commit = pool.tile_record(part, array, &index, 0..places.len() as u64, kind == 3);
@@ -561,10 +554,8 @@ impl Origins {
         let batch = self.batches[slot].as_ref().expect("it is open");
         let places = Vec::from_iter(selection.runs().flatten());
         let expected = |at: &u64| *batch.staged.get(at).unwrap_or(&self.now[*at as usize]);
-        match seen_by_part(&self.pool, batch.txn, self.array, index) {
-            Ok(seen) => assert!(self.of(seen) == Vec::from_iter(places.iter().map(expected))),
-            Err(error) => assert!(matches!(error, Error::NoSpace(_)), "{error}"),
-        }
+        let seen = seen_by_part(&self.pool, batch.txn, self.array, index).expect("it is readable");
+        assert!(self.of(seen) == Vec::from_iter(places.iter().map(expected)));
     }
 
     /// Takes in the batches that have become visible, each of which must show whole or not at all.

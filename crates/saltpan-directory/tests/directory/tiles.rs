@@ -74,7 +74,7 @@ fn paint(page: MapPage, first: u64, places: &mut Places) {
             assert_eq!(places[(at - first) as usize].replace((id, offset)), None);
         }
     }
-    let on_top = page.overlay.iter().flat_map(|tile| page.grid.runs(tile));
+    let on_top = page.overlay.iter().chain(&page.staged).flat_map(|tile| page.grid.runs(tile));
     for Piece { bytes: run, source } in on_top.filter_map(|run| run.clip(&page.covers)) {
         let Source::Series { id, offset } = source else { continue };
         for (offset, at) in (offset..).zip(run) {

@@ -21,6 +21,7 @@ use crate::shards::{
     Compressor, Discards, ExtentBuffer, FetchError, Limits, Location, Placed, Protection,
     Protector, Route, Urgency, fetch_for, finish, incarnations_of,
 };
+use crate::transaction::Layer;
 use crate::transaction::TilePart;
 
 const FETCHED_AT_ONCE: usize = 16;
@@ -154,12 +155,12 @@ async fn entries(
         let takes_runs = !matches!(rewrite, Rewrite::TilesIn(_));
         let entries: Vec<_> = page.entries_in(next..window.end).filter(|_| takes_runs).collect();
         // Only the map is rewritten, with the bytes of it that an overlay hides.
-        let is_wanted = |(tile, is_on_top): &(Tile, bool)| match rewrite {
+        let is_wanted = |(tile, layer): &(Tile, Layer)| match rewrite {
             Rewrite::TilesIn(extent) => tile.source.series() == Some(extent.series()),
-            rewrite => rewrite == Rewrite::All && !is_on_top,
+            rewrite => rewrite == Rewrite::All && *layer == Layer::Map,
         };
         let tiles: Vec<_> = page.tiles_in(next..window.end, None).filter(is_wanted).collect();
-        if tiles.iter().any(|&(_, is_on_top)| is_on_top) {
+        if tiles.iter().any(|&(_, layer)| layer > Layer::Map) {
             // These are about to be merged into the map, which would make a rewrite void.
             return Ok(Entries::default());
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use saltpan_proto::{Error, ExtentId, Grid, Result, SeriesId, Source, Tile};
 
+use super::Layer;
 use super::tile_parts::TilePart;
 use crate::calls::{COLLECTED, unexpected};
 use crate::shards::location::Location;
@@ -35,25 +36,25 @@ impl Locator {
     pub fn split_tile(
         &mut self,
         grid: &Grid,
-        (mut tile, is_on_top): (Tile, bool),
+        (mut tile, layer): (Tile, Layer),
         parts: &mut Vec<TilePart>,
     ) -> Result<()> {
         while let Source::Series { id, offset } = tile.source {
             if id == SeriesId::ZEROS {
-                parts.push(TilePart { tile, location: None, offset: 0, is_on_top });
+                parts.push(TilePart { tile, location: None, offset: 0, layer });
                 break;
             }
             let (location, extent) = self.extent_at(id, offset)?;
             let (location, len, offset) =
                 (Some(location), extent.end - offset, offset - extent.start);
             if grid.source_len(&tile) <= len {
-                parts.push(TilePart { tile, location, offset, is_on_top });
+                parts.push(TilePart { tile, location, offset, layer });
                 break;
             }
             let halves =
                 grid.clip_in_source(&tile, 0..len).zip(grid.clip_in_source(&tile, len..u64::MAX));
             let (first, rest) = halves.ok_or_else(|| unexpected("a tile that is out of shape"))?;
-            parts.push(TilePart { tile: first, location, offset, is_on_top });
+            parts.push(TilePart { tile: first, location, offset, layer });
             tile = rest;
         }
         Ok(())

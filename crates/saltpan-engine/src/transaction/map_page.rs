@@ -18,8 +18,8 @@ pub(super) struct Listing {
     entries: Vec<Entry>,
     /// Zeros that were written to an array with another fill value, ascending.
     zeros: Vec<Range<u64>>,
-    /// By start, each with whether it is in an upper layer. Two may have some of the same bytes.
-    tiles: Vec<(Tile, bool)>,
+    /// By start, each with its layer. Two may have some of the same bytes.
+    tiles: Vec<(Tile, Layer)>,
     /// For each of `tiles`, the furthest that it or an earlier one reaches.
     tiles_reach: Vec<u64>,
     grid: Grid,
@@ -30,6 +30,19 @@ impl Listing {
     pub fn weight(&self) -> usize {
         self.entries.len() + self.zeros.len() + self.tiles.len() + 2
     }
+}
+
+/// Where a tile lies. Each hides those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Layer {
+    Map,
+    Overlay,
+    /// What the reader's batch has staged.
+    Staged,
+}
+
+impl Layer {
+    pub const ALL: [Self; 3] = [Self::Map, Self::Overlay, Self::Staged];
 }
 
 /// A run of an array's bytes that lies in a series.
@@ -50,9 +63,10 @@ impl Page {
                 Source::Series { id, offset } => entries.push(Entry { bytes, series: id, offset }),
             }
         }
-        let tiles = page.tiles.into_iter().map(|tile| (tile, false));
-        let mut tiles: Vec<_> =
-            tiles.chain(page.overlay.into_iter().map(|tile| (tile, true))).collect();
+        let mut tiles = Vec::new();
+        for (some, layer) in [page.tiles, page.overlay, page.staged].into_iter().zip(Layer::ALL) {
+            tiles.extend(some.into_iter().map(|tile| (tile, layer)));
+        }
         tiles.sort_by_key(|(tile, _)| tile.span.start);
         let further = |reach: &mut u64, (tile, _): &(Tile, _)| {
             *reach = tile.span.end.max(*reach);
@@ -76,7 +90,7 @@ impl Page {
         &self,
         bytes: Range<u64>,
         bounds: Option<&[Range<u64>]>,
-    ) -> impl Iterator<Item = (Tile, bool)> + Send {
+    ) -> impl Iterator<Item = (Tile, Layer)> + Send {
         let Listing { tiles, tiles_reach, grid, .. } = &*self.listing;
         let Range { start, end } = self.clip(bytes);
         let near = &tiles[tiles_reach.partition_point(|&reach| reach <= start)..];
@@ -89,13 +103,13 @@ impl Page {
             tile.span.end > start
                 && around.as_ref().is_some_and(|around| grid.may_meet(tile.corners(), around))
         };
-        near.filter(may_meet).filter_map(move |(tile, is_on_top)| {
+        near.filter(may_meet).filter_map(move |(tile, layer)| {
             let part = match bounds {
                 Some(bounds) if !grid.may_meet(tile.corners(), bounds) => None,
                 Some(bounds) => grid.restrict(tile, bounds, &(start..end)),
                 None => grid.clip(tile, &(start..end)),
             };
-            Some((part?, *is_on_top))
+            Some((part?, *layer))
         })
     }
 

@@ -138,8 +138,18 @@ mod tests {
             source: Source::Series { id: SeriesId([written[at as usize]; 3]), offset: 0 },
         };
         let pieces = covers.clone().map(piece).collect();
-        let (tiles, overlay, series, grid, as_of) = Default::default();
-        Page::of(MapPage { covers, pieces, tiles, overlay, series, grid, as_of, more_tiles: None })
+        let (tiles, overlay, staged, series, grid, as_of, more_tiles) = Default::default();
+        Page::of(MapPage {
+            covers,
+            pieces,
+            tiles,
+            overlay,
+            staged,
+            series,
+            grid,
+            as_of,
+            more_tiles,
+        })
     }
 
     proptest! {

@@ -16,7 +16,7 @@ use super::map_page::{Entry, Page};
 use super::open_extent::OpenExtent;
 use super::pacer::Pacer;
 use super::write_set::Written;
-use super::{ArrayMap, Locator, TilePart};
+use super::{ArrayMap, Layer, Locator, TilePart};
 use crate::node::Node;
 use crate::shards::Location;
 
@@ -126,7 +126,7 @@ impl Plan {
         let spec = &self.range.array.spec;
         if !self.tiles.is_empty() {
             (Grid::of(spec), &self.range.selection, self.packed.start).hash(&mut hasher);
-            self.tiles.iter().for_each(|part| (&part.tile, part.is_on_top).hash(&mut hasher));
+            self.tiles.iter().for_each(|part| (&part.tile, part.layer).hash(&mut hasher));
         }
         if self.has_unwritten() {
             (&spec.fill, spec.item_bytes, self.packed.start % spec.item_bytes).hash(&mut hasher);
@@ -279,13 +279,13 @@ impl Plan {
         page: &Page,
         span: &Range<u64>,
         pacer: &mut Pacer,
-    ) -> Vec<(Tile, bool)> {
+    ) -> Vec<(Tile, Layer)> {
         let (grid, selection, mut tiles) = (page.grid(), &self.range.selection, Vec::new());
         if page.has_tiles() {
             let (bounds, has_steps) = (grid.bounds_around(selection), self.has_steps());
-            for (tile, is_on_top) in page.tiles_in(span.clone(), Some(&bounds)) {
+            for (tile, layer) in page.tiles_in(span.clone(), Some(&bounds)) {
                 if !has_steps || !grid.selected(&tile, selection).is_empty() {
-                    tiles.push((tile, is_on_top));
+                    tiles.push((tile, layer));
                 }
                 pacer.count_tile().await;
             }
@@ -319,10 +319,10 @@ impl Plan {
         Ok(())
     }
 
-    /// The same bytes, from a plan that names none that its upper layer hides.
+    /// The same bytes, from a plan that names none that an upper layer hides.
     pub(super) async fn without_hidden(&self) -> Self {
         let (grid, mut pacer) = (Grid::of(&self.range.array.spec), Pacer::default());
-        let (above, below): (Vec<_>, Vec<_>) = self.tiles.iter().partition(|it| it.is_on_top);
+        let above = Vec::from_iter(self.tiles.iter().filter(|it| it.layer > Layer::Map));
         let (mut hidden, mut tiles) = (RangeSet::new(), Vec::new());
         for &part in &above {
             for crossing in part.crossings(&grid, &self.range.selection) {
@@ -331,13 +331,19 @@ impl Plan {
                     pacer.count_group(runs.count()).await;
                 }
             }
-            tiles.push(part.clone());
         }
-        for part in below {
+        let top = above.iter().map(|it| it.layer).max();
+        for part in &self.tiles {
+            if Some(part.layer) == top {
+                tiles.push(part.clone());
+                continue;
+            }
             let (mut shown, distance) =
                 (vec![part.tile.clone()], grid.distance_in_source(&part.tile));
             for cutter in &above {
-                shown = grid.without(shown, &cutter.tile);
+                if cutter.layer > part.layer {
+                    shown = grid.without(shown, &cutter.tile);
+                }
                 pacer.count_tile().await;
             }
             tiles.extend(shown.into_iter().map(|tile| TilePart {

@@ -10,6 +10,7 @@ use saltpan_proto::planted::Bug;
 use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Grid, Result, Selection};
 use saltpan_runtime::Buffer;
 
+use super::Layer;
 use super::pacer::Pacer;
 use super::plan::{Origin, Part, Plan};
 use super::tile_parts::{BRIDGED_GAP_BYTES, Crossing, Runs, TilePart, TileWindow};
@@ -53,8 +54,8 @@ pub(super) fn working_bytes(plan: &Plan) -> Option<u64> {
 /// A plan's bytes: as they are stored if its parts are few and contiguous, and otherwise verbatim.
 pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result<Encoded> {
     match read_layers(node, plan, route).await {
-        // What is lost may lie under the upper layer.
-        Err(Error::RangeLost { .. }) if plan.tiles.iter().any(|part| part.is_on_top) => {
+        // What is lost may lie under an upper layer.
+        Err(Error::RangeLost { .. }) if plan.tiles.iter().any(|part| part.layer > Layer::Map) => {
             Box::pin(async { read_layers(node, &plan.without_hidden().await, route).await }).await
         }
         read => read,
@@ -65,8 +66,8 @@ async fn read_layers(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result
     if is_scattered(plan) || plan.has_unwritten() {
         let mut plain = Buffer::new(plan.len() as usize);
         assemble(node, plan, &mut plain, route).await?;
-        for is_on_top in [false, true] {
-            let tiles = plan.tiles.iter().filter(|part| part.is_on_top == is_on_top).collect();
+        for layer in Layer::ALL {
+            let tiles = plan.tiles.iter().filter(|part| part.layer == layer).collect();
             add_tiles(node, plan, tiles, &mut plain, route).await?;
         }
         return Ok(Encoded::verbatim(plain.freeze()));

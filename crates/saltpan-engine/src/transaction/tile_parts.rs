@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use saltpan_proto::{BLOCK_BYTES, Grid, Selection, Tile};
 
+use super::Layer;
 use crate::shards::location::Location;
 
 /// Runs that lie closer than this are cheaper to fetch together, gap and all.
@@ -23,8 +24,8 @@ pub(crate) struct TilePart {
     pub location: Option<Arc<Location>>,
     /// Where its first byte lies in the extent.
     pub offset: u64,
-    /// It is in an upper layer, and hides whatever else the map has for its bytes.
-    pub is_on_top: bool,
+    /// It hides whatever lower layers have for its bytes.
+    pub layer: Layer,
 }
 
 /// Equal runs that go from an extent to a range, at equal distances in each.
@@ -183,7 +184,7 @@ mod tests {
         let Source::Series { offset, .. } = tile.source else { unreachable!("it is not a hole") };
         let expected = listed(grid, &tile, range);
         let (part, mut found) =
-            (TilePart { tile, location: None, offset, is_on_top: false }, vec![]);
+            (TilePart { tile, location: None, offset, layer: Layer::Map }, vec![]);
         for window in part.crossings(grid, range).into_iter().flat_map(Crossing::windows) {
             assert!(window.wanted.runs().count() <= MOST_GROUPS_IN_WINDOW);
             for (offset, packed) in window.wanted.runs().flat_map(Runs::each) {

@@ -115,7 +115,7 @@ pub struct BeginQuery {
 }
 
 /// For each layer of a map, the offsets from which its runs and its tiles have yet to be looked at.
-pub type LossCursor = [[u64; 2]; 2];
+pub type LossCursor = [[u64; 2]; 3];
 
 /// A transaction's view of the directory. The lists have one entry for each declared range.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,9 +166,11 @@ pub struct MapPage {
     /// The tiles that may have bytes within `covers`, whole and in no order. Those that come with
     /// `tiles_from` may repeat bytes of earlier ones.
     pub tiles: Vec<Tile>,
-    /// An upper layer, where it hides `tiles` or is in tiles itself: what a batch has staged, or commits
-    /// that have yet to cut the map. It lies over the rest.
+    /// Commits that have yet to cut the map, where they may hide `tiles` or are in tiles themselves.
+    /// They lie over `pieces` and `tiles`.
     pub overlay: Vec<Tile>,
+    /// Likewise what a batch has staged, which lies over all the rest.
+    pub staged: Vec<Tile>,
     /// Present if there are too many tiles for one answer.
     pub more_tiles: Option<u64>,
     /// The directory's own version when it answered. Later writes split entries in place.
@@ -205,6 +207,7 @@ impl MapPage {
         (self.covers, self.more_tiles, self.pieces) = (more.covers, more.more_tiles, pieces);
         self.tiles.extend(more.tiles);
         self.overlay.extend(more.overlay);
+        self.staged.extend(more.staged);
         self.series.extend(more.series);
         Ok(())
     }
