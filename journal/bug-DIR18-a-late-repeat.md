@@ -8,7 +8,7 @@ writes, a wait for changes since then missed them, and the view's own bytes were
 **Cause.** The directory keeps a node's last 2,048 answers, and made up any older one from its present version. Only appends got `OutcomeUnknown`.
 
 **Fix.** Every such commit gets `OutcomeUnknown`, and `outcome` says that it committed. A batch hears of its end from a repeat even without a fault, so each voter also keeps the versions of the pool's last 4,096 batches, in memory alone.
-A part's `staged_version` can still be that of such a repeat. No array can be read at that version as the part left it.
+A part's `staged_version` could still be that of such a repeat: [DIR20](bug-DIR20-a-parts-late-repeat.md).
 
 **Cost.** 128 KiB on each voter. A caller whose answer is lost for that long must ask for the outcome. Nothing that is saved has changed.
 

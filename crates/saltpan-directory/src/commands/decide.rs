@@ -29,6 +29,15 @@ impl Directory {
             Err(_) if budget.is_spent() => Ok(Attempt::TooCostly),
             attempt => directory.awaiting_release(shortages, attempt),
         };
+        self.decide_exactly(txn, attempt)
+    }
+
+    /// As [`Self::decide`], for a caller who is told the version.
+    pub(crate) fn decide_exactly(
+        &mut self,
+        txn: TxnId,
+        attempt: impl FnOnce(&mut Self) -> Result<Attempt>,
+    ) -> Result<Applied> {
         match self.decide(txn, attempt)? {
             // A repeat so late that its version and the places of its appends have been forgotten.
             Applied::Committed(_) if self.outcomes.answer(txn).is_none() => {

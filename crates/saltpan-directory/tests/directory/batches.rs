@@ -178,6 +178,24 @@ fn a_batch_is_never_told_a_later_version_than_its_own() {
     assert_eq!(pool.apply(publish), Err(Error::OutcomeUnknown(batch)));
 }
 
+/// It would then seem to have won over a part that overwrote it.
+#[test]
+fn a_part_is_never_told_a_later_version_than_its_own() {
+    let mut pool = Pool::new(3);
+    let [array, other] = ["a", "b"].map(|name| pool.create(spec(name, &[7])));
+    let batch = pool.open_batch(0);
+    let txn = pool.lock_part(batch, 0, &[update(array, 0..7)]);
+    let extent = pool.extent(txn, 7, 1, &[0, 1, 2]);
+    let commit = pool.record(txn, array, 0, &extent);
+    let stage = stage_command(batch, commit);
+    let first = pool.must(stage.clone());
+    pool.stage(batch, array, 0, 7, 1);
+    assert_eq!(pool.must(stage.clone()), first);
+    (0..3000).for_each(|_| _ = pool.write(other, 0..1));
+    assert_eq!(pool.apply(stage), Err(Error::OutcomeUnknown(txn)));
+    assert_eq!(pool.must(Command::Refuse { txn }), Applied::Outcome(Outcome::Committed));
+}
+
 /// It has 20,000 tiles, of which no two can be joined.
 fn batch_of_many_tiles(pool: &mut Pool, array: ArrayId) -> TxnId {
     let batch = pool.open_batch(0);
