@@ -9,6 +9,7 @@
 **Fix.** A begin on an old version takes its pin, has a heartbeat sent at once, and waits for the answer. It then logs a `Barrier`, behind any collection that the leader
 had proposed by then, and only then asks whether the version is there (`engine/transaction/old_version.rs`). So it raises `Unavailable`, or its view stays readable.
 The directory also keeps what a deleted or purged snapshot held until every node has reported since, as it does for batches.
+A report from before the pin could still reach a later leader: [DIR19](bug-DIR19-a-late-heartbeat.md).
 
 **Cost.** Such a begin takes a heartbeat and a log entry more. The heartbeat may wait 0.4 ms for each node of the pool, or 0.2 s on 512. The pin then lingers for 0.5 s,
 in which begins on the same arrays and version on that node do not wait. A snapshot's flash is freed a round of heartbeats later. None of this was measured.

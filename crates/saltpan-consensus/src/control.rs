@@ -12,7 +12,7 @@ use saltpan_proto::{Error, Incarnation, Result, Version};
 use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::client::{NoAnswer, Readers, call_leader, discovery};
+use crate::client::{NoAnswer, Readers, call_leader, call_leader_of_term, discovery};
 use crate::shared::Shared;
 use crate::store::StoreError;
 use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
@@ -128,9 +128,10 @@ impl Control {
 
     /// Renews the node's lease with the leader.
     pub async fn heartbeat(&self, beat: Heartbeat, within: Duration) -> Result<HeartbeatReply> {
-        let (request, sent_at) = (self.shared.request(Call::Heartbeat(beat)), Instant::now());
-        let Reply::Heartbeat(mut reply) = self.ask_leader(request, Duration::ZERO, within).await?
-        else {
+        let sent_at = Instant::now();
+        let request = |term| self.shared.request(Call::Heartbeat { beat: beat.clone(), term });
+        let reply = call_leader_of_term(&self.shared, request, Duration::ZERO, within).await;
+        let Reply::Heartbeat(mut reply) = reply.map_err(|it| Error::Unavailable(it.why))? else {
             return Err(mismatch());
         };
         if reply.alive {

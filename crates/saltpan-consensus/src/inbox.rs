@@ -45,7 +45,7 @@ impl Inbox {
     /// Queues a call, or declines it if the queue is full.
     pub fn deliver(&self, call: Call, responder: Responder) {
         let queue = match call {
-            Call::Raft(_) | Call::Heartbeat(_) => &self.urgent,
+            Call::Raft(_) | Call::Heartbeat { .. } => &self.urgent,
             _ => &self.calls,
         };
         match queue.try_reserve() {

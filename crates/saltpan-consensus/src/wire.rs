@@ -63,7 +63,11 @@ pub(crate) enum Call {
         freshness: Freshness,
         hold_ms: u32,
     },
-    Heartbeat(Heartbeat),
+    Heartbeat {
+        beat: Heartbeat,
+        /// That of the leader to which it was sent. No other takes its report.
+        term: u64,
+    },
     /// A node asks the leader whether, and from where, it may take part in Raft.
     Admit {
         sender: Sender,

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::discovery;
 use crate::Position;
 use crate::shared::Shared;
-use crate::wire::{Admission, Call, Reply};
+use crate::wire::{Admission, Call, Leader, Reply};
 
 /// A leader that takes longer may be frozen. It is still waited for, unless another turns up.
 const SUSPECT_AFTER: Duration = Duration::from_millis(300);
@@ -41,6 +41,16 @@ pub(crate) async fn call_leader(
     hold: Duration,
     within: Duration,
 ) -> Result<Reply, NoAnswer> {
+    call_leader_of_term(shared, |_| request.clone(), hold, within).await
+}
+
+/// Likewise, with a request that is made for the term of each leader. That term never falls.
+pub(crate) async fn call_leader_of_term(
+    shared: &Shared,
+    request: impl Fn(u64) -> Message,
+    hold: Duration,
+    within: Duration,
+) -> Result<Reply, NoAnswer> {
     let mut maybe_logged = false;
     let reply = call_until_answered(shared, request, Route::AnyWay, hold, &mut maybe_logged);
     let reply = timeout(within, reply).await;
@@ -56,6 +66,7 @@ pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission
     loop {
         let known = shared.view.lock().committed.index;
         let request = shared.request(Call::Admit { sender: shared.sender(), committed });
+        let request = |_| request.clone();
         match call_until_answered(shared, request, Route::Direct, Duration::ZERO, &mut false).await
         {
             Reply::Admission(admission) if admission.entry.index > known => return admission,
@@ -67,21 +78,23 @@ pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission
 /// Sends until some leader answers. Sets `logged` while any attempt may have reached its log.
 async fn call_until_answered(
     shared: &Shared,
-    request: Message,
+    request_for: impl Fn(u64) -> Message,
     route: Route,
     hold: Duration,
     logged: &mut bool,
 ) -> Reply {
-    let mut pause = FIRST_PAUSE;
+    let (mut pause, mut made) = (FIRST_PAUSE, None);
     loop {
         let mut changed = pin!(shared.leader_changed.notified());
-        let address = shared.leader.lock().as_ref().map(|leader| leader.address.clone());
-        if let Some(address) = address {
+        let leader = shared.leader.lock().clone();
+        if let Some(Leader { address, term, .. }) = leader {
+            made.take_if(|(made_for, _)| *made_for != term);
+            let (_, request) = made.get_or_insert_with(|| (term, request_for(term)));
             // Set first, since the caller may give up while the request is under way.
             let logged_before = std::mem::replace(logged, true);
             let outcome = tokio::select! {
                 biased;
-                outcome = send(shared, &address, &request, route) => outcome,
+                outcome = send(shared, &address, request, route) => outcome,
                 () = &mut changed => continue,
                 outcome = leader_suspected(shared, hold) => outcome,
             };

@@ -202,8 +202,8 @@ impl Replica {
             (Call::Admit { sender, committed }, Some(leader)) => {
                 leader.handle_admit(state, &sender, committed, responder);
             }
-            (Call::Heartbeat(heartbeat), Some(leader)) => {
-                leader.handle_heartbeat(cx, raft, state, heartbeat, responder);
+            (Call::Heartbeat { beat, term }, Some(leader)) => {
+                leader.handle_heartbeat(cx, raft, state, beat, term, responder);
             }
             _ => decline(responder),
         }

@@ -1,4 +1,4 @@
-//! What a node's heartbeats cost when its programs hold many views.
+//! What a node's heartbeats cost when its programs hold many views, and what late ones do.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use saltpan_proto::{ArraySpec, CatalogChange, Declared, Index, Intent};
 use saltpan_runtime::fake::World;
 use tokio::time::{sleep, timeout};
 
-use crate::pool::{Pool, operator, user};
+use crate::pool::{Pool, begin, create, operator, read, user};
 
 async fn open_many_views(engine: &Engine) -> Vec<Transaction> {
     let create = async |name: &str| {
@@ -69,5 +69,66 @@ fn a_new_leader_stops_asking_for_pins_that_are_slow_to_arrive() {
         nodes[leader].host.kill();
         sleep(Duration::from_secs(10)).await;
         check_answers(&nodes[node].engine).await;
+    });
+}
+
+const BYTES: usize = 1 << 20;
+
+async fn fill(engine: &Engine, byte: u8) {
+    let txn = begin(engine, Intent::Write, 0..BYTES).await.unwrap();
+    txn.write(0, &[(0, &vec![byte; BYTES])]).await.unwrap();
+    txn.commit(Duration::from_secs(9)).await.unwrap();
+}
+
+/// The heartbeat was made before the begin. It arrives when its leader has been elected anew, and
+/// has forgotten the later ones.
+#[test]
+fn a_late_heartbeat_takes_no_old_version_from_under_a_view() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 6, |config| config).await;
+        let node = nodes.iter().position(|it| !it.control.role().voter).unwrap();
+        let leader = nodes.iter().position(|it| it.control.role().leader).unwrap();
+        let writer = &nodes[leader].engine;
+        create(writer, BYTES).await;
+        fill(writer, 1).await;
+        let keeper = begin(writer, Intent::Read, 0..BYTES).await.unwrap();
+        fill(writer, 2).await;
+        sleep(Duration::from_secs(2)).await;
+
+        let deliver = pool.hold_back(node, Duration::from_millis(450)).await;
+        let array = writer.array("field").await.unwrap().id;
+        let request = BeginRequest {
+            user: user(),
+            owner: LockOwner { pid: 1, thread: 1 },
+            ranges: vec![Declared { array, intent: Intent::Read(Index::default()) }],
+            at: Some(keeper.version()),
+            batch: None,
+            may_defer_lock: false,
+        };
+        let view = nodes[node].engine.begin(request).await.unwrap();
+
+        // Only the same leader can win, and the node is slow to reach it.
+        let cut = |is_cut: &dyn Fn(usize, usize) -> bool| {
+            pool.heal();
+            let pairs = (0..6).flat_map(|one| (0..6).map(move |other| (one, other)));
+            pairs.filter(|it| is_cut(it.0, it.1)).for_each(|it| pool.cut(it.0, it.1));
+        };
+        let await_lead = async |leads| {
+            while nodes[leader].control.role().leader != leads {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        cut(&|_, _| true);
+        drop(keeper);
+        timeout(Duration::from_secs(10), await_lead(false)).await.unwrap();
+        cut(&|one, other| one == node || (one != leader && other != leader));
+        timeout(Duration::from_secs(10), await_lead(true)).await.unwrap();
+        sleep(Duration::from_millis(200)).await;
+        deliver();
+        sleep(Duration::from_secs(2)).await;
+        pool.heal();
+        sleep(Duration::from_secs(10)).await;
+        let bytes = timeout(Duration::from_secs(60), read(&view)).await;
+        assert_eq!(bytes.map(|it| it.map(|it| it == [1; BYTES])), Ok(Ok(true)));
     });
 }

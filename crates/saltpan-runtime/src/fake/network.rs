@@ -57,6 +57,8 @@ struct Wires {
     conditions_at: BTreeMap<String, Conditions>,
     bytes_per_s_to: BTreeMap<String, u64>,
     largest_body_to: BTreeMap<String, usize>,
+    /// By sender. See [`FakeNetwork::hold_back`].
+    held: BTreeMap<String, Vec<Parcel>>,
 }
 
 /// Where one host listens.
@@ -149,6 +151,15 @@ impl FakeNetwork {
         if bytes > self.largest_body_to(to) {
             self.wires.lock().largest_body_to.insert(to.into(), bytes);
         }
+    }
+
+    /// Holds back the requests that `from` sends during `time`. They are lost to it, and arrive when
+    /// the result is called.
+    pub async fn hold_back(&self, from: &str, time: Duration) -> impl FnOnce() + use<> {
+        self.wires.lock().held.insert(from.into(), Vec::new());
+        sleep(time).await;
+        let held = self.wires.lock().held.remove(from);
+        || held.into_iter().flatten().for_each(|parcel| parcel.deliver(None))
     }
 
     fn time_on_wire(&self, to: &str, message: &Message) -> Option<Duration> {
@@ -272,6 +283,11 @@ impl Endpoint {
     }
 
     fn post(&self, lane: Lane, parcel: Parcel) {
+        if parcel.reply.is_some()
+            && let Some(held) = self.network.wires.lock().held.get_mut(&self.port.address)
+        {
+            return held.push(Parcel { reply: None, ..parcel });
+        }
         let (behind, next_ahead) = oneshot::channel();
         let ahead = self.last_sent.lock().insert((parcel.to.address.clone(), lane), next_ahead);
         self.network.world.spawn(parcel.travel(self.network.clone(), ahead, behind));

@@ -105,15 +105,22 @@ impl Leadership {
         self.unconfirmed.questions.push(question);
     }
 
+    /// A heartbeat that was sent to the leader of another `term` only renews the lease. That leader
+    /// may have answered a later one, with more pins.
     pub fn handle_heartbeat(
         &mut self,
         cx: &Context,
         raft: &RaftNode,
         state: &StateMachine,
-        heartbeat: Heartbeat,
+        mut heartbeat: Heartbeat,
+        term: u64,
         responder: Responder,
     ) {
         let Some(scheduler) = &mut self.scheduler else { return decline(responder) };
+        if term != self.term {
+            // No leader has the pins that these changes start from, so it asks for them all.
+            heartbeat.pins.since = Some(u64::MAX);
+        }
         let recorded = Version(raft.recorded);
         let reply = scheduler.handle_heartbeat(cx.now(), &state.directory, recorded, heartbeat);
         let _ = responder.send(Reply::Heartbeat(reply));
