@@ -12,6 +12,6 @@ It may be cut off when those calls come. So a voter too [drops an answer](bug-RE
 
 **Cost.** If a third voter moves or dies before the pool has started again with the first two, a node that stays needs a new address in its `seeds`, as it does if all three go at once.
 
-Two voters of a copy that reach a quorum of a stopped pool are still taken for moved. Nothing tells them from two that have. They join the original, and their programs write to it: REC16, which is open.
+Two voters of a copy that reach a quorum of a stopped pool are still taken for moved. Only [their own seeds](bug-REC17-a-copy-with-its-own-seeds.md) can tell them from two that have. If those do not, they join the original: [REC16](bug-REC16-a-copy-that-looks-like-a-move.md), which is open.
 
 **Test.** `a_voter_does_not_join_a_copy_that_starts_in_two_steps`.

@@ -41,7 +41,7 @@ A halted node keeps all its files, answers every call with the reason, and stays
 
 A node that stopped before a copy was made belongs to both histories. It refuses calls from another address that bring a new branch, and
 [those that come before the branch](bug-REC8-a-node-joins-a-copy.md) unless its own pool vouches for them.
-Even then it [keeps their addresses](bug-REC13-a-copy-leaves-its-addresses.md) only if it may need them.
+Even then it [keeps their addresses](bug-REC13-a-copy-leaves-its-addresses.md) only if it may need them. It also refuses a caller whose own seeds [may be a copy's](bug-REC17-a-copy-with-its-own-seeds.md).
 
 ## If it goes wrong all the same
 
@@ -112,6 +112,20 @@ they may have returned during the cut.
 
 A larger pool has the same gap with one fault more. Two voters lag, and a commit is on L, X, D and the non-voters' watermarks. After a power cut L and D are silent, X has an old disk, and so has each
 non-voter that answers and had the news. In a pool of six that is one. This is a power cut after which two voters never return, and which the pool must survive.
+
+### A copy that is set up like a move (REC16)
+
+A pool of five stops at *t*. All have node 0 among their `seeds`. The disks of nodes 3 and 4 are copied to two new machines, with their configuration and key, and only `address` is changed.
+Nodes 0 to 2 and the two new machines are started. The old machines of 3 and 4 stay off.
+
+1. The operator has moved two nodes, and will scrap the old machines. The new ones must join and take writes: an address may change between starts, and the pool waits for all five.
+2. They are the first two machines of a copy, whose other three will be started later. They must not join.
+
+The same things were done to the same machines, so every disk, setting, clock and message is the same, as is anything that the hardware could say. The runs differ only in what the operator does later, and run 2 can put that off
+for longer than any wait. It is the same with one machine, with non-voters, and with a pool that runs. If the `seeds` are just nodes 3 and 4, at their new addresses, run 1 is a move of the seeds, of which the running nodes need not be told.
+
+So one of the two runs must be given a step of its own. A step for moves would be safe when it is forgotten, but takes back the promise of run 1. The step for copies is to rotate the key. To give the copy
+[seeds of its own](bug-REC17-a-copy-with-its-own-seeds.md) now does too, as long as one of those is silent or finds its original running, and the original is not being moved.
 
 ## Suspicions, and what came of them
 

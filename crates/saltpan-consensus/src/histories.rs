@@ -56,6 +56,19 @@ impl Histories {
              answer at their own addresses; if the pool has moved, and that is no copy of it, add \
              the new addresses to this node's `seeds` and restart it"
         );
+        self.note_doubt(why);
+    }
+
+    /// This node is a [stray](Contacts::is_stray), and another has refused it.
+    pub fn note_refused_by(&mut self, Standing { node, address, .. }: &Standing) {
+        self.note_doubt(format!(
+            "this node and all its `seeds` have new addresses, so node {node} at {address} takes it \
+             for part of a copy of the pool; if it has moved, and is no copy, start all of this \
+             node's `seeds`, or add {address} to them and restart it"
+        ));
+    }
+
+    fn note_doubt(&mut self, why: String) {
         if self.logged_at.is_none_or(|at| at.elapsed() > LOG_EVERY) {
             tracing::warn!("{why}");
             self.logged_at = Some(Instant::now());
@@ -105,6 +118,7 @@ impl Shared {
             members_up: histories.members_up,
             is_live: is_recent(histories.renewed_at) && histories.halted.is_none(),
             leads: false,
+            is_stray: histories.contacts.is_stray(view, &self.config),
         }
     }
 

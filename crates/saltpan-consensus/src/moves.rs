@@ -2,6 +2,8 @@
 //!
 //! If most voters have moved, they may be a copy of the pool that lacks this node. Nothing that they
 //! say tells the two apart, so the node's `seeds` decide. A node that has moved itself hears everyone.
+//!
+//! Fewer may be a copy's too. Their own `seeds` show that, if those name only the copy's machines.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,11 +11,12 @@ use std::time::Duration;
 use saltpan_proto::NodeId;
 use tokio::time::Instant;
 
+use crate::Config;
 use crate::histories::{Histories, RECENT, is_recent};
 use crate::pool_view::PoolView;
 use crate::rivals::{Standing, is_elsewhere, may_be_copy};
 use crate::shared::Shared;
-use crate::wire::Call;
+use crate::wire::{Call, Reply};
 
 /// A leader that has lost its quorum stops renewing leases within this long.
 const LONE_LEADER_LASTS: Duration = Duration::from_secs(2);
@@ -38,6 +41,10 @@ pub(crate) struct Contacts {
     strangers: BTreeMap<String, (Instant, Instant)>,
     /// Addresses that it had kept, and has [forgotten](forget_moves). Calls may be under way there.
     forgotten: BTreeSet<String>,
+    /// A seed has answered that knows the pool, and is no stray.
+    has_seed_in_pool: bool,
+    /// The seeds that have answered, and have not found their originals running.
+    sole_seeds: BTreeSet<String>,
 }
 
 impl Contacts {
@@ -49,6 +56,16 @@ impl Contacts {
     pub fn silence_of(&self, nodes: impl Iterator<Item = NodeId>) -> Duration {
         let silences = nodes.filter_map(|node| Some(self.heard_at.get(&node)?.elapsed()));
         silences.min().unwrap_or(Duration::MAX)
+    }
+
+    /// Whether the node has moved, and its `seeds` may be those of a copy: none is on record or has
+    /// turned out to be the pool's, and they have not all moved here with it.
+    pub fn is_stray(&self, view: &PoolView, own: &Config) -> bool {
+        let members = view.membership.members.values().map(|member| &member.address);
+        view.has_moved(own.node, &own.address)
+            && !self.has_seed_in_pool
+            && !members.chain(view.voter_set.addresses.values()).any(|it| own.seeds.contains(it))
+            && own.seeds.iter().any(|it| *it != own.address && !self.sole_seeds.contains(it))
     }
 
     fn has_moved_seed(&self, view: &PoolView) -> bool {
@@ -124,12 +141,31 @@ fn forget_moves(contacts: &mut Contacts, view: &mut PoolView, caller: NodeId) {
 
 impl Shared {
     /// Takes in the answer to a call that this node made to the address `to`.
-    pub fn note_answer(&self, to: &str, other: &Standing) {
-        if other.node != self.config.node
-            && self.config.seeds.iter().any(|seed| seed == to)
-            && is_elsewhere(&self.view.lock(), other)
+    pub fn note_answer(&self, to: &str, other: &Standing, reply: &Reply) {
+        let own = &self.config;
+        let is_seed = other.node != own.node && own.seeds.iter().any(|seed| seed == to);
+        let is_refused = matches!(reply, Reply::Declined { .. });
+        if !is_seed && !is_refused {
+            return;
+        }
+        let view = self.view.lock();
+        let mut histories = self.histories.lock();
+        if is_seed && is_elsewhere(&view, other) {
+            histories.contacts.moved_seed = Some(other.clone());
+        }
+        histories.contacts.has_seed_in_pool |= is_seed && !other.is_stray && other.members_up > 0;
+        if is_refused
+            && is_on_record(&view, other.node, &other.address)
+            && histories.contacts.is_stray(&view, own)
         {
-            self.histories.lock().contacts.moved_seed = Some(other.clone());
+            histories.note_refused_by(other);
+        }
+    }
+
+    /// The process at `address` has answered a poll, and may speak for its node.
+    pub fn note_speaker(&self, address: &str) {
+        if self.config.seeds.iter().any(|seed| seed == address) {
+            self.histories.lock().contacts.sole_seeds.insert(address.into());
         }
     }
 
@@ -165,14 +201,14 @@ impl Shared {
         forget_moves(&mut histories.contacts, &mut view, other.node);
         // A copy may start the moment that this node's pool stops, so that must show itself afresh.
         // A relay teaches no address, and is how a clone looks for its original.
-        let since = (!matches!(call, Call::Relay { .. }))
-            .then(|| histories.contacts.handle_stranger(&other.address));
+        let is_relay = matches!(call, Call::Relay { .. });
+        let since = (!is_relay).then(|| histories.contacts.handle_stranger(&other.address));
         if !has_own_pool(&histories, &view, own.node, None) {
             histories.note_unknown_caller(other);
         }
-        if !has_own_pool(&histories, &view, own.node, since) {
+        if !has_own_pool(&histories, &view, own.node, since) || (other.is_stray && !is_relay) {
             Trust::None
-        } else if may_need(&histories, &view, own.node, other.node) {
+        } else if !other.is_stray && may_need(&histories, &view, own.node, other.node) {
             Trust::Full
         } else {
             Trust::Guest

@@ -28,6 +28,8 @@ pub(crate) struct Standing {
     /// A leader has just renewed its lease.
     pub is_live: bool,
     pub leads: bool,
+    /// See [`Contacts::is_stray`](crate::moves::Contacts::is_stray).
+    pub is_stray: bool,
 }
 
 impl Standing {

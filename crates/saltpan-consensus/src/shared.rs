@@ -199,7 +199,7 @@ impl Shared {
         if self.doubts_answer(to, &response.standing) || !self.accept(&response.standing) {
             return Err(Unreachable::Lost);
         }
-        self.note_answer(to, &response.standing);
+        self.note_answer(to, &response.standing, &response.reply);
         if let Some(voter_set) = &response.voter_set {
             self.learn_voter_set(voter_set);
         }
@@ -247,7 +247,11 @@ impl Shared {
         }
         self.take_address_hints(to, &mut report);
         // A process that only poses as its node says nothing about that node.
-        self.hear_from(&report.sender, Trust::Full).then_some(report).ok_or(Unreachable::Lost)
+        if !self.hear_from(&report.sender, Trust::Full) {
+            return Err(Unreachable::Lost);
+        }
+        self.note_speaker(to);
+        Ok(report)
     }
 
     /// A node that has stayed is called by those that have moved, and needs no hints. Nor are its own

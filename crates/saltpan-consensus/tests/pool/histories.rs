@@ -555,15 +555,55 @@ fn a_voter_does_not_join_a_copy_that_starts_in_two_steps() {
     }
 }
 
-/// They say just what the pool's own two would say if they had moved.
 #[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC16.
 fn two_voters_of_a_copy_do_not_join_a_stopped_pool_that_lacks_their_originals() {
     for_seeds(0..1, async |world| {
         let mut pool = Pool::up(world, 5).await;
         pool.cut_power(&pool.all());
         let mut copy = pool.copy();
         copy.ledger = pool.ledger.clone();
+        pool.start_all(vec![0, 1, 2]).await;
+        copy.start_all(vec![3, 4]).await;
+        sleep(seconds(15)).await;
+        assert!(copy.write(3, seconds(2)).await.is_err(), "it writes to the original");
+    });
+}
+
+/// All of the copy is started, so its seeds answer until they find their originals.
+#[test]
+fn a_copy_does_not_stand_in_for_the_nodes_that_the_original_lacks() {
+    for_seeds(0..8, async |world| {
+        let size = [3, 5, 7][world.rng().index(3)];
+        let mut pool = Pool::up(world, size).await;
+        let lacking = pool.choose(if size == 3 { 1 } else { 2 }, pool.all());
+        let has_stopped = pool.rng.percent(50);
+        pool.cut_power(&if has_stopped { pool.all() } else { lacking.clone() });
+        let mut copy = pool.copy();
+        copy.ledger = pool.ledger.clone();
+        if has_stopped {
+            pool.start_all(pool.all_but(&lacking)).await;
+        }
+        sleep(seconds(5)).await;
+        copy.start_all(copy.all()).await;
+        sleep(seconds(15)).await;
+        for &node in &lacking {
+            assert!(copy.write(node, seconds(2)).await.is_err(), "it writes to the original");
+        }
+        copy.cut_power(&copy.all());
+        pool.start_all(lacking).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+/// Their disks, their seeds and all that they hear are those of two voters that have moved.
+#[test]
+#[should_panic(expected = "failed on seeds")] // Known issue REC16.
+fn two_voters_of_a_copy_whose_seeds_name_the_original_do_not_join_it() {
+    for_seeds(0..1, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.cut_power(&pool.all());
+        let mut copy = pool.copy();
+        (copy.ledger, copy.addresses[0]) = (pool.ledger.clone(), address(0));
         pool.start_all(vec![0, 1, 2]).await;
         copy.start_all(vec![3, 4]).await;
         sleep(seconds(15)).await;

@@ -1,8 +1,11 @@
 //! Pools whose machines get new addresses while they are stopped.
 
+use saltpan_consensus::Freshness;
+use saltpan_proto::directory::Query;
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
+use crate::agent::Agent;
 use crate::harness::{Pool, for_seeds, seconds};
 
 fn move_all(pool: &mut Pool, nodes: &[usize]) {
@@ -114,4 +117,60 @@ fn two_nodes_may_move_at_each_restart() {
     for_seeds(0..3, test);
     // Two voters move, and a third is away.
     for_seeds(24..25, test);
+}
+
+/// The nodes that stay keep running, with their old seeds.
+#[test]
+fn all_the_seeds_may_move_at_once() {
+    for_seeds(0..6, async |world| {
+        let size = [5, 6, 9][world.rng().index(3)];
+        let mut pool = Pool::up(world, size).await;
+        pool.seeds = 1 + pool.rng.index(2);
+        let moving = Vec::from_iter(0..pool.seeds);
+        pool.cut_power(&moving);
+        move_all(&mut pool, &moving);
+        pool.start_all(moving).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+/// The late node has none of its seeds on record, and one of them never runs.
+#[test]
+fn a_node_follows_a_pool_that_moved_before_it_through_one_seed_that_runs() {
+    for_seeds(0..4, async |world| {
+        let mut pool = Pool::up(world, 9).await;
+        let (all, seeds_and_voters) = (pool.all(), [vec![0, 1], pool.voters()].concat());
+        let late = pool.choose(1, pool.all_but(&seeds_and_voters))[0];
+        pool.cut_power(&all);
+        move_all(&mut pool, &all);
+        pool.seeds = 2;
+        pool.start_all(pool.all_but(&[0, late])).await;
+        pool.await_health(seconds(30)).await;
+        pool.start(late);
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+/// It could be a copy's until the other seed runs, or its seeds name a node that has stayed.
+#[test]
+fn a_node_whose_seeds_have_all_moved_says_what_it_waits_for() {
+    for_seeds(0..4, async |world| {
+        let mut pool = Pool::up(world, 7).await;
+        pool.cut_power(&[0, 1]);
+        move_all(&mut pool, &[0, 1]);
+        pool.seeds = 2;
+        pool.start(0);
+        sleep(seconds(10)).await;
+        let ask =
+            async |it: Agent| it.control.ask(Query::Status, Freshness::Newest, seconds(1)).await;
+        let why = pool.on(0, ask).await.unwrap_err().to_string();
+        assert!(why.contains("start all of this node's `seeds`"), "{why}");
+        if pool.rng.percent(50) {
+            pool.start(1);
+        } else {
+            pool.seeds = 3;
+            pool.start(0);
+        }
+        pool.await_health(seconds(20)).await;
+    });
 }
