@@ -59,7 +59,7 @@ impl Session {
     pub(crate) fn is_usable(&self) -> bool {
         self.link.check().is_ok()
             && self.link.descriptors().iter().all(|descriptor| descriptor.get().is_ok())
-            && lock(&self.pager).as_ref().is_none_or(|pager| pager.trap.is_open())
+            && lock(&self.pager).as_ref().is_none_or(|pager| pager.is_open())
     }
 
     /// Has the pager serve a view: at new addresses, or at those of an inherited one.

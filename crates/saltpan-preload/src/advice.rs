@@ -1,4 +1,4 @@
-//! `madvise`, by which the kernel would take a view's pages with the pager unaware.
+//! `madvise` and `mprotect`, by which the kernel would change a view's pages with the pager unaware.
 
 use std::ffi::{c_int, c_long, c_void};
 use std::sync::Once;
@@ -11,6 +11,8 @@ use crate::{client, mpi, next, signals, spans};
 const PAGE: usize = PAGE_BYTES as usize;
 // From linux/mman.h.
 const MADV_DONTNEED_LOCKED: c_int = 24;
+/// With this, `pkey_mprotect` is `mprotect`.
+const NO_KEY: c_int = -1;
 
 /// Leads the program's calls to the wrappers, although this library was loaded late.
 ///
@@ -19,7 +21,9 @@ const MADV_DONTNEED_LOCKED: c_int = 24;
 pub extern "C" fn wrap() {
     static WRAPPED: Once = Once::new();
     if !client::is_preloaded() && !mpi::has_remote_access() {
-        WRAPPED.call_once(|| next::wrap_late(&[c"madvise", c"syscall"]));
+        WRAPPED.call_once(|| {
+            next::wrap_late(&[c"madvise", c"mprotect", c"pkey_mprotect", c"syscall"])
+        });
     }
 }
 
@@ -40,24 +44,51 @@ unsafe fn follow(start: *mut c_void, len: usize, advice: c_int) -> Option<c_int>
         // The kernel need never act on this.
         libc::MADV_FREE => Some(0),
         // The first is not for private memory, and the second is not for mapped files.
-        libc::MADV_REMOVE | libc::MADV_WIPEONFORK => {
-            // SAFETY: it is this thread's own.
-            unsafe { *libc::__errno_location() = libc::EINVAL };
-            Some(-1)
-        }
+        libc::MADV_REMOVE | libc::MADV_WIPEONFORK => Some(fail(libc::EINVAL)),
         _ => None,
     }
+}
+
+/// Likewise for `mprotect`. With faults by signal, a span's rights are how the pager sees accesses, so
+/// they stay as they are. A program that asks for any but those of ordinary memory is told so.
+fn keep_rights(start: usize, len: usize, rights: c_int, key: c_int) -> Option<c_int> {
+    let is_ours = start.is_multiple_of(PAGE)
+        && spans::overlap(&(start..start.saturating_add(len)))
+        && signals::serve_views();
+    let is_ordinary = rights == libc::PROT_READ | libc::PROT_WRITE && key == NO_KEY;
+    is_ours.then(|| match is_ordinary && spans::contain(start as *const c_void, len) {
+        true => 0,
+        false => fail(libc::EACCES),
+    })
+}
+
+fn fail(errno: c_int) -> c_int {
+    // SAFETY: it is this thread's own.
+    unsafe { *libc::__errno_location() = errno };
+    -1
 }
 
 interpose! {
     ["madvise"] next(start: *mut c_void, len: usize, advice: c_int) -> c_int {
         follow(start, len, advice).unwrap_or_else(|| next(start, len, advice))
     }
+    ["mprotect"] next(start: usize, len: usize, rights: c_int) -> c_int {
+        keep_rights(start, len, rights, NO_KEY).unwrap_or_else(|| next(start, len, rights))
+    }
+    ["pkey_mprotect"] next(start: usize, len: usize, rights: c_int, key: c_int) -> c_int {
+        keep_rights(start, len, rights, key).unwrap_or_else(|| next(start, len, rights, key))
+    }
     // UCX and Open MPI also replace `madvise` with a function that calls this.
     ["syscall"]
     next(number: c_long, a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> c_long {
-        match (number == libc::SYS_madvise).then(|| follow(a as *mut c_void, b, c as c_int)) {
-            Some(Some(result)) => result.into(),
+        let followed = match number {
+            libc::SYS_madvise => follow(a as *mut c_void, b, c as c_int),
+            libc::SYS_mprotect => keep_rights(a, b, c as c_int, NO_KEY),
+            libc::SYS_pkey_mprotect => keep_rights(a, b, c as c_int, d as c_int),
+            _ => None,
+        };
+        match followed {
+            Some(result) => result.into(),
             // The mask is not read here, since some callers use this to test an address.
             _ if number == libc::SYS_rt_sigprocmask && a as c_int != libc::SIG_UNBLOCK && b != 0 => {
                 let result = next(number, a, b, c, d, e, f);

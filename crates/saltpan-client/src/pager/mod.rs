@@ -29,6 +29,7 @@ use saltpan_paging::Forecast;
 
 use self::event::Event;
 pub(crate) use self::stalls::Stalls;
+use crate::descriptor::PrivateFd;
 use crate::link::Link;
 use crate::mapping::Rights;
 use crate::remote::Remote;
@@ -39,7 +40,8 @@ use crate::{Result, TxnId};
 /// A connection's pager. Dropping this hangs up, once the last view is unmapped.
 pub(crate) struct Pager {
     link: Arc<Link>,
-    pub(crate) trap: &'static Trap,
+    trap: &'static Trap,
+    empty: Option<Arc<PrivateFd>>,
     events: Sender<Event>,
 }
 
@@ -48,8 +50,9 @@ impl Pager {
         let (events, inbox) = mpsc::channel();
         let server = server::Server::new(Arc::clone(link), Arc::clone(stalls), events.clone());
         let trap = Trap::get()?;
-        let descriptors: Vec<_> =
-            link.descriptors().into_iter().chain(trap.descriptors()).collect();
+        let empty = trap.open_empty_file()?;
+        let descriptors = link.descriptors().into_iter().chain(trap.descriptors());
+        let descriptors: Vec<_> = descriptors.chain(empty.as_deref()).collect();
         crate::descriptor::spawn_with("saltpan-pager", &descriptors, move || {
             parallel::prepare();
             server.run(&inbox);
@@ -60,7 +63,12 @@ impl Pager {
         let tell = events.clone();
         let salvage = move |txn, error| drop(tell.send(Event::Stranded { txn, error }));
         link.on_stranded.get_or_init(|| Box::new(salvage));
-        Ok(Self { link: Arc::clone(link), trap, events })
+        Ok(Self { link: Arc::clone(link), trap, empty, events })
+    }
+
+    /// Whether this thread has the descriptors that a new view needs.
+    pub(crate) fn is_open(&self) -> bool {
+        self.trap.is_open() && self.empty.as_ref().is_none_or(|it| it.get().is_ok())
     }
 
     /// Reserves the addresses of a view that is not empty, and starts to serve it.
@@ -74,7 +82,7 @@ impl Pager {
         let reserve = || {
             let faults = self.events.clone();
             let route = move |fault| drop(faults.send(Event::Fault { view, fault }));
-            Span::reserve(self.trap, is_temporary, bytes, fenced, rights, route)
+            Span::reserve(self.trap, self.empty.clone(), is_temporary, bytes, fenced, rights, route)
         };
         // A vast view that was dropped a moment ago may not have given up its addresses yet.
         let span = reserve().or_else(|error| {

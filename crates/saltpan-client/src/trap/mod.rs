@@ -11,7 +11,7 @@ mod userfault;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use self::drops::Drops;
@@ -105,6 +105,14 @@ impl Trap {
         all.push(userfault.descriptor());
         all.extend(self.drops.iter().map(|drops| drops.watcher.descriptor()));
         all
+    }
+
+    /// With faults by signal, the file that spans map, with no rights, where they show nothing. The
+    /// program's `mprotect` would open anonymous memory as zeros; here it gets SIGBUS.
+    pub(crate) fn open_empty_file(&self) -> Result<Option<Arc<PrivateFd>>> {
+        let Mechanism::Signal(_) = self.mechanism else { return Ok(None) };
+        let file = PrivateFd::open(crate::mapping::empty_file);
+        Ok(Some(Arc::new(file.map_err(|error| system_error("catch page faults", error))?)))
     }
 
     /// Whether this thread can use it.

@@ -1,6 +1,7 @@
 //! The addresses of one view.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use rustix::io::Result as SystemResult;
 
@@ -16,6 +17,8 @@ pub(crate) type Shown<'a> = (Range<usize>, Option<(&'a PrivateFd, u64)>);
 /// Reserved addresses. At every instant each of them either shows the right bytes or traps.
 pub(crate) struct Span {
     trap: &'static Trap,
+    /// See [`Trap::open_empty_file`].
+    empty: Option<Arc<PrivateFd>>,
     mapping: Mapping,
     rights: Rights,
     locking: Locking,
@@ -26,6 +29,7 @@ impl Span {
     /// they may be the `fenced` addresses of a view of its parent's.
     pub(crate) fn reserve(
         trap: &'static Trap,
+        empty: Option<Arc<PrivateFd>>,
         is_temporary: bool,
         bytes: usize,
         fenced: Option<usize>,
@@ -33,7 +37,7 @@ impl Span {
         route: impl Fn(Fault) + Send + 'static,
     ) -> Result<Self> {
         let trap = if is_temporary { trap.for_temporaries() } else { trap };
-        if !trap.is_open() {
+        if !trap.is_open() || empty.as_ref().is_some_and(|it| it.get().is_err()) {
             let problem = "the program has closed the library's descriptors; begin again";
             return Err(Error::Unavailable(problem.into()));
         }
@@ -48,11 +52,16 @@ impl Span {
         let mapping = match fenced {
             // SAFETY: their old owner is the parent's, and is never dropped here.
             Some(start) => unsafe {
-                mapping::forbid(start..start + bytes, locking)
+                mapping::forbid(start..start + bytes, Locking::Off)
                     .map(|()| Mapping::adopt(start..start + bytes))
             },
-            None => Mapping::anonymous_with(bytes, Rights::None, locking),
+            None => Mapping::anonymous(bytes, Rights::None),
         };
+        let mapping = mapping.and_then(|mapping| match &empty {
+            // SAFETY: the addresses are the new mapping's.
+            Some(empty) => unsafe { cover(mapping.addresses(), empty, locking) }.map(|()| mapping),
+            None => Ok(mapping),
+        });
         let mapping = mapping.and_then(|mapping| trap.arm(mapping, rights)).map_err(|error| {
             Error::Unavailable(format!(
                 "cannot reserve {bytes} bytes of address space for a view: {error}; a process has \
@@ -62,7 +71,7 @@ impl Span {
         fork::register_span(mapping.addresses(), InChild::Forbidden);
         interposer::add_span(mapping.addresses());
         trap.add_route(mapping.addresses(), Box::new(route));
-        Ok(Self { trap, mapping, rights, locking })
+        Ok(Self { trap, empty, mapping, rights, locking })
     }
 
     pub(crate) fn addresses(&self) -> Range<usize> {
@@ -103,17 +112,17 @@ impl Span {
     /// what was there.
     pub(crate) fn hide(&self, part: Range<usize>) -> SystemResult<()> {
         let part = self.own(part);
-        match self.trap.mechanism {
+        match &self.empty {
             // A mapping made in place would read as zeros until it was registered. So it is made
             // and registered elsewhere, and moved here in one step.
-            Mechanism::Userfault(_) => {
+            None => {
                 let armed = self.trap.arm(Mapping::apart(part.len())?, self.rights)?;
                 // SAFETY: the part is this span's.
                 unsafe { armed.move_to(part.start) }?;
             }
-            Mechanism::Signal(_) => {
+            Some(empty) => {
                 // SAFETY: the part is this span's.
-                unsafe { mapping::forbid(part.clone(), self.locking) }?;
+                unsafe { cover(part.clone(), empty, self.locking) }?;
                 mapping::hide_from_children(part.clone())?;
             }
         }
@@ -225,6 +234,18 @@ impl Span {
         assert!(all.start <= part.start && part.end <= all.end, "{part:x?} is outside {all:x?}");
         part
     }
+}
+
+/// Maps the empty file with no rights. Each address is its own offset, so that neighbours merge into one
+/// entry in the kernel's list of mappings.
+///
+/// # Safety
+/// The caller must own the addresses.
+unsafe fn cover(part: Range<usize>, empty: &PrivateFd, locking: Locking) -> SystemResult<()> {
+    // Where threads cannot have descriptors of their own, the program may have closed it.
+    let source = empty.get().ok().map(|file| (file, part.start as u64));
+    // SAFETY: the caller's promise.
+    unsafe { mapping::place(part, source, Rights::None, locking) }
 }
 
 impl Drop for Span {

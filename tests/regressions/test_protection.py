@@ -1,0 +1,94 @@
+"""`mprotect` on a view or a spill neither shows zeros nor loses stores."""
+
+# ruff: noqa: F811
+
+import signal
+
+import pytest
+
+from regressions.test_programs import run_c  # noqa: F401 (a fixture)
+
+_PROGRAM = """
+import ctypes
+def protect(x, rights):  # It may refuse.
+    assert x.ctypes.data % 4096 == 0
+    ctypes.CDLL(None).mprotect(ctypes.c_void_p(x.ctypes.data), ctypes.c_size_t(x.nbytes), rights)
+array = pool.create("a", 300 << 17, "f8")
+if sys.argv[1] == "spill":
+    x = np.ones(300 << 17)
+    protect(x, 1)  # A table is made read-only once it is built.
+    print(int(x.size - x.sum()))
+elif sys.argv[1] == "read":
+    array[: 64 << 17] = 1
+    with array.read() as x:
+        protect(x, 1)
+        print(int((64 << 17) - x[: 64 << 17].sum()))
+else:
+    with array.write(np.s_[: 64 << 17]) as x:
+        protect(x, 3)
+        x[:] = 1
+    with array.read(np.s_[: 64 << 17]) as x:
+        print(int(x.size - x.sum()))
+"""
+
+
+@pytest.mark.parametrize(
+    ("what", "preload", "faults"),
+    [
+        ("spill", True, "signal"),
+        ("read", True, "signal"),
+        ("write", True, "signal"),
+        ("write", False, "signal"),
+        pytest.param("write", True, "user", id="control"),
+    ],
+)
+@pytest.mark.usefixtures("all_spilled")
+def test_mprotect_changes_no_value(stand_ins, unprivileged, monkeypatch, what, preload, faults):
+    monkeypatch.setenv("SALTPAN_FAULTS", faults)
+    assert stand_ins.start(0, _PROGRAM, what, uid=unprivileged, preload=preload).finish() == "0"
+
+
+def test_mprotect_says_if_it_has_not_protected_a_spill(run_c):
+    source = r"""
+        #include <sys/syscall.h>
+        static int by_syscall(void *start, size_t bytes, int rights) {
+            return syscall(SYS_mprotect, start, bytes, rights);
+        }
+        static int without_key(void *start, size_t bytes, int rights) {
+            return pkey_mprotect(start, bytes, rights, -1);
+        }
+        int main(void) {
+            int (*calls[])(void *, size_t, int) = {mprotect, by_syscall, without_key};
+            long bytes = 8 << 20, wrong = 0;
+            connect_without_privilege();
+            char *spill = aligned_alloc(4096, bytes), *plain = aligned_alloc(4096, 4096);
+            for (int nth = 0; nth < 3; nth++) {
+                wrong += calls[nth](spill, bytes, PROT_READ | PROT_WRITE) != 0;
+                wrong += calls[nth](spill, bytes, PROT_READ) != -1 || errno != EACCES;
+                wrong += calls[nth](spill, 1, PROT_NONE) != -1 || errno != EACCES;
+                wrong += calls[nth](spill + 1, 1, PROT_READ) != -1 || errno != EINVAL;
+                wrong += calls[nth](plain, 4096, PROT_READ) != 0 || getcwd(plain, 4096);
+                wrong += calls[nth](plain, 4096, PROT_READ | PROT_WRITE) != 0 || !getcwd(plain, 4096);
+                memset(spill, nth, bytes);
+            }
+            printf("%ld\n", wrong);
+        }
+    """
+    assert run_c(source, SALTPAN_HEAP="0", SALTPAN_FAULTS="signal") == "0"
+
+
+@pytest.mark.parametrize("written_mib", [0, 400], ids=["untouched", "evicted"])
+def test_mprotect_behind_the_librarys_back_opens_no_zeros(
+    stand_ins, unprivileged, monkeypatch, written_mib
+):
+    code = f"""
+        import ctypes
+        mprotect = ctypes.CDLL("libc.so.6").mprotect  # This is not the wrapper.
+        x = np.zeros(400 << 20, "u1")
+        x[: {written_mib} << 20] = 1
+        assert mprotect(ctypes.c_void_p(x.ctypes.data), ctypes.c_size_t(x.size), 3) == 0
+        print(x[::4096].min())
+    """
+    monkeypatch.setenv("SALTPAN_FAULTS", "signal")
+    program = stand_ins.start(0, code, uid=unprivileged)
+    assert (program.wait(60), program.stdout.read()) == (-signal.SIGBUS, "")
