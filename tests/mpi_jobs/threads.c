@@ -223,6 +223,43 @@ static void reuse_requests(void) {
     pthread_join(other, NULL);
 }
 
+/* Items with no gaps whose elements are out of order: matrices, column by column, behind a header. */
+static void receive_transposed(long sent, int call) {
+    enum { ROWS = 512, COLUMNS = 256, ALL = 2 * ROWS * COLUMNS + 3 };
+    static long plain[ALL], message[ALL];
+    MPI_Datatype column, columns, matrix;
+    MPI_Request request;
+    MPI_Message matched;
+    for (long at = 0; at < ALL; at++) message[at] = at % 5 ? at : 1;
+    for (long *to = plain, turn = 0; turn < 2; to = x, turn++) {
+        MPI_Type_vector(ROWS, 1, COLUMNS, MPI_LONG, &column);
+        MPI_Type_create_hvector(COLUMNS, 1, sizeof(long), column, &columns);
+        MPI_Type_create_hindexed_block(1, 1, (MPI_Aint[]){3 * sizeof(long)}, columns, &matrix);
+        MPI_Type_commit(&matrix);
+        fill(to, ALL, 1);
+        MPI_Request sending;
+        MPI_Isend(message, sent, MPI_LONG, 0, 0, SELF, &sending);
+        if (call == 0) MPI_Recv(to, 2, matrix, 0, 0, SELF, MPI_STATUS_IGNORE);
+        if (call == 1) {
+            MPI_Mprobe(0, 0, SELF, &matched, MPI_STATUS_IGNORE);
+            MPI_Mrecv(to, 2, matrix, &matched, MPI_STATUS_IGNORE);
+        }
+        if (call == 2) MPI_Irecv(to, 2, matrix, 0, 0, SELF, &request);
+        if (call == 3) MPI_Recv_init(to, 2, matrix, 0, 0, SELF, &request), MPI_Start(&request);
+        MPI_Type_free(&column), MPI_Type_free(&columns), MPI_Type_free(&matrix);
+        if (call >= 2) {
+            /* One element is not in the message, and the other gets its old value again. */
+            if (to == x && sent < ROWS * COLUMNS) x[3 + ROWS * COLUMNS - 1] = 6;
+            if (to == x) x[3 + 5 * COLUMNS] = 6;
+            MPI_Wait(&request, MPI_STATUS_IGNORE);
+            if (to == plain && sent < ROWS * COLUMNS) plain[3 + ROWS * COLUMNS - 1] = 6;
+        }
+        if (call == 3) MPI_Request_free(&request);
+        MPI_Wait(&sending, MPI_STATUS_IGNORE);
+    }
+    for (long at = 0; at < ALL; at++) wrong += x[at] != plain[at];
+}
+
 /* The message fills a column of the array, whose count runs far past its end. */
 static void receive_past_end(void) {
     MPI_Datatype row;
@@ -298,6 +335,8 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "again")) receive_again(MPI_LONG), receive_again(spaced);
     if (!strcmp(arguments[1], "flush")) flush_together();
     if (!strcmp(arguments[1], "reuse")) reuse_requests();
+    for (int call = 0; call < 4 && !strcmp(arguments[1], "transposed"); call++)
+        receive_transposed(7, call), receive_transposed(5120, call), receive_transposed(140001, call);
     if (!strcmp(arguments[1], "past")) receive_past_end();
     if (!strcmp(arguments[1], "part")) receive_part_past_end();
     if (!strcmp(arguments[1], "apart")) receive_into_two_arrays();

@@ -82,3 +82,53 @@ def test_the_copy_of_a_small_halo_does_not_spill(stand_ins, public_dir):
     program = ["sh", "-c", spied, "-", sys.executable, "-c", _SMALL_HALO]
     job = MPICH.run(stand_ins, public_dir, *program, ranks=1, settings={"SALTPAN_HEAP": "0"})
     assert (job.returncode, job.stdout) == (0, "")
+
+
+_TRANSPOSING = """
+import os, sys
+import numpy as np
+import saltpan
+from mpi4py import MPI
+world, (call, columns) = MPI.COMM_WORLD, (sys.argv[1], int(sys.argv[2]))
+pool = saltpan.connect(os.environ["SALTPAN_POOL"], node=world.rank)
+message = np.arange(1.0, 512 * columns + 1)
+# The textbook transposition: a matrix, column by column.
+by_columns = MPI.DOUBLE.Create_vector(512, 1, 256).Create_hvector(256, 1, 8).Commit()
+def receive(x):
+    if call == "Recv":
+        world.Recv([x, 1, by_columns], 0)
+    else:
+        world.Sendrecv(message, MPI.PROC_NULL, recvbuf=[x, 1, by_columns], source=0)
+if world.rank == 0:
+    world.Send(message, 1)
+    world.Send(message, 1)
+else:
+    receive(plain := np.zeros((512, 256)))
+    assert (plain.T.ravel()[: message.size] == message).all()
+    array = pool.create("matrix", (512, 256), "f8")
+    with array.write() as x:
+        receive(x)
+    print((array[:] != plain).sum(), "wrong")
+"""
+
+
+@pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)
+@pytest.mark.parametrize(
+    ("call", "columns"),
+    [
+        ("Recv", 10),
+        ("Sendrecv", 255),
+        pytest.param("Recv", 256, id="control-whole"),
+    ],
+)
+def test_a_short_message_is_stored_by_a_type_that_transposes(
+    stand_ins, public_dir, library, call, columns
+):
+    job = library.run(
+        stand_ins, public_dir, sys.executable, "-c", _TRANSPOSING, call, columns, ranks=2
+    )
+    assert (job.returncode, job.stdout) == (0, "0 wrong\n")
+
+
+def test_each_receive_stores_just_its_message_by_a_type_that_transposes(run_threads):
+    assert run_threads("transposed") == (0, "0 wrong\n")

@@ -183,6 +183,15 @@ impl Datatype {
         self.size > c_int::MAX as usize
     }
 
+    /// Whether [`Self::pack`] and [`Self::unpack`] would work.
+    pub fn can_pack(&self) -> bool {
+        !self.is_too_large_to_pack() && has_comm_self()
+    }
+
+    fn is_too_large_to_pack(&self) -> bool {
+        self.is_huge() && crate::loaded::find(c"PMPI_Pack_c").is_none()
+    }
+
     fn in_steps(
         &self,
         address: usize,
@@ -190,12 +199,11 @@ impl Datatype {
         step: impl Fn([usize; 3], *mut u8, usize, *mut usize) -> bool,
     ) {
         const STEP_BYTES: usize = 1 << 30;
-        if self.is_huge() && crate::loaded::find(c"PMPI_Pack_c").is_none() {
+        if self.is_too_large_to_pack() {
             die("MPI was given a view with a datatype that has gaps and 2 GiB or more of data, \
                  which this library cannot pack; use several items of a smaller type");
         }
-        let mut is_initialized: c_int = 0;
-        if mpi!(Initialized(&raw mut is_initialized)) && is_initialized == 0 {
+        if !has_comm_self() {
             die("a datatype with gaps on a view needs MPI_COMM_SELF, which a session lacks; call \
                  MPI_Init too");
         }
@@ -213,6 +221,12 @@ impl Datatype {
             }
         }
     }
+}
+
+/// False in a program that uses only sessions.
+fn has_comm_self() -> bool {
+    let mut is_initialized: c_int = 0;
+    !mpi!(Initialized(&raw mut is_initialized)) || is_initialized != 0
 }
 
 /// A datatype that this library made, and frees.

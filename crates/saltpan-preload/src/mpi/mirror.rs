@@ -117,7 +117,7 @@ impl Mirror {
                 mirror.image.address().wrapping_add_signed(-first_item * size)
             }
         };
-        if outlives_call && !matches!(mirror.layout, Layout::Dense) {
+        if outlives_call && (signature.has_length || !matches!(mirror.layout, Layout::Dense)) {
             mirror.keep_datatypes();
         }
         mirror
@@ -245,17 +245,13 @@ impl Mirror {
             overrun.datatype.unpack_prefix(message, overrun.address);
             bytes -= len;
         }
-        let Some((message, rest)) = image.split_at_mut_checked(bytes) else { return };
+        let Some((message, rest)) = image.split_at_checked(bytes) else { return };
         let twin = self.twin.as_mut().map(|twin| &twin.bytes()[in_image.clone()]);
-        if twin.is_some_and(|twin| twin[bytes..] != *rest) {
-            return; // The status is wrong, so the twin must tell.
-        }
-        *is_loaded = false;
+        // If the status is wrong, the twin must tell.
         if let Layout::Dense = self.layout {
-            let original = dense_bytes(part);
-            let len = bytes.min(original.len());
-            merge(&mut original[..len], message, None);
-        } else {
+            *is_loaded = !merge_dense_message(part, image, bytes, twin);
+        } else if twin.is_none_or(|twin| twin[bytes..] == *rest) {
+            *is_loaded = false;
             merge_prefix(part, message, None);
         }
     }
@@ -315,6 +311,42 @@ fn dense_bytes<'a>(part: &Part) -> &'a mut [u8] {
     let end = spans::end_of(bounds.start).map_or(bounds.end, |end| end.min(bounds.end));
     // SAFETY: the program has handed these bytes to MPI. They are changed only if it receives there.
     unsafe { std::slice::from_raw_parts_mut(bounds.start as *mut u8, end - bounds.start) }
+}
+
+/// Stores a message that MPI has put in an image with the program's own datatype. Returns false, with
+/// nothing stored, if that cannot be unpacked or the twin shows a change outside the message.
+fn merge_dense_message(part: &Part, image: &[u8], bytes: usize, twin: Option<&[u8]>) -> bool {
+    let (datatype, in_last) = (&part.datatype, bytes % part.datatype.size);
+    if in_last > 0 && !datatype.can_pack() {
+        return false;
+    }
+    // An item with no gaps may still be out of order, so only MPI can say which bytes its start has.
+    let mut marks = (in_last > 0).then(|| {
+        let [mut packed, marks] = [(); 2].map(|()| stage(datatype.size, datatype.size));
+        packed.bytes()[..in_last].fill(1);
+        packed.bytes()[in_last..].fill(0);
+        datatype.unpack(packed.bytes(), marks.address().wrapping_sub(datatype.bounds(0, 1).start));
+        marks
+    });
+    let marks = marks.as_mut().map_or(&[][..], |it| it.bytes());
+    let whole = bytes - in_last;
+    // Each run of the image, and whether the message has it.
+    let runs = || {
+        let of_last = marks.chunk_by(|a, b| a == b).scan(whole, |end, run| {
+            *end += run.len();
+            Some((*end - run.len()..*end, run[0] == 1))
+        });
+        [(0..whole, true), (whole + marks.len()..image.len(), false)].into_iter().chain(of_last)
+    };
+    if twin.is_some_and(|twin| runs().any(|(run, has)| !has && twin[run.clone()] != image[run])) {
+        return false;
+    }
+    let original = dense_bytes(part);
+    for (run, _) in runs().filter(|(_, has)| *has) {
+        let run = run.start.min(original.len())..run.end.min(original.len());
+        merge(&mut original[run.clone()], &image[run], None);
+    }
+    true
 }
 
 /// From the first byte that differs to the last.
