@@ -308,6 +308,33 @@ static void receive_into_two_arrays(void) {
     MPI_Type_free(&apart);
 }
 
+/* The message ends in what the copy had in place of the item in other memory. */
+static void receive_filler(int is_truncated) {
+    long *low = x, *high = (long[]){1}, filler;
+    MPI_Datatype apart;
+    MPI_Request request;
+    memset(&filler, 0xA5, sizeof filler);
+    MPI_Type_create_resized(MPI_LONG, 0, (char *)high - (char *)low, &apart);
+    MPI_Type_commit(&apart);
+    MPI_Comm_set_errhandler(SELF, MPI_ERRORS_RETURN);
+    /* These receive nothing, and need no status to tell. */
+    *low = 1;
+    MPI_Irecv(low, 2, apart, MPI_PROC_NULL, 0, SELF, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    wrong += MPI_Irecv(low, 2, apart, 99, 0, SELF, &request) == MPI_SUCCESS;
+    MPI_Recv_init(low, 2, apart, 0, 0, SELF, &request);
+    MPI_Start(&request);
+    MPI_Cancel(&request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    MPI_Request_free(&request);
+    expect(low, 1, 1), expect(high, 1, 1);
+    MPI_Irecv(low, 2, apart, 0, 0, SELF, &request);
+    MPI_Ssend((long[]){8, filler, 9}, 2 + is_truncated, MPI_LONG, 0, 0, SELF);
+    is_truncated ? MPI_Wait(&request, MPI_STATUS_IGNORE) : MPI_Request_free(&request);
+    expect(low, 1, 8), expect(high, 1, filler);
+    MPI_Type_free(&apart);
+}
+
 /* The very first item runs past the end. */
 static void receive_item_past_end(void) {
     MPI_Datatype column;
@@ -340,6 +367,8 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "past")) receive_past_end();
     if (!strcmp(arguments[1], "part")) receive_part_past_end();
     if (!strcmp(arguments[1], "apart")) receive_into_two_arrays();
+    if (!strcmp(arguments[1], "filler")) receive_filler(0);
+    if (!strcmp(arguments[1], "truncated")) receive_filler(1);
     if (!strcmp(arguments[1], "first")) receive_item_past_end();
     printf("%ld wrong\n", (long)wrong);
     MPI_Type_free(&spaced);

@@ -49,6 +49,15 @@ def test_items_beyond_the_end_of_a_view_get_what_the_message_has(run_threads, ca
     assert run_threads(case) == (0, "0 wrong\n")
 
 
+def test_items_beyond_the_end_of_a_view_are_stored_whatever_their_bytes(run_threads):
+    assert run_threads("filler") == (0, "0 wrong\n")
+
+
+def test_a_failed_receive_with_items_beyond_the_end_of_a_view_stops_the_program(run_threads):
+    status, printed = run_threads("truncated")
+    assert status != 0 and "MPI gave no length" in printed
+
+
 @pytest.mark.open_bug("CL49")
 def test_the_first_item_of_a_receive_may_run_past_the_end(run_threads):
     assert run_threads("first") == (0, "0 wrong\n")

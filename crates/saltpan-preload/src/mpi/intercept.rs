@@ -15,7 +15,7 @@ use super::mirror::{Mirror, hull};
 use super::pending::{self, Key, Operation};
 use super::proxies;
 use super::signature::{Action, Buffer, Report, Requests, Signature};
-use super::status::Statuses;
+use super::status::{self, Statuses};
 use super::windows::{self, Exposed};
 use crate::next::Next;
 use crate::spans;
@@ -114,11 +114,16 @@ impl Call {
         // A receive from nobody may share its request, and so its status, with other operations.
         let has_peer = signature.source.is_none_or(|at| arguments.int(at) != abi().proc_null);
         let operation = Operation::new(mirrors, loans, signature, signature.has_length && has_peer);
+        if !has_peer {
+            operation.each(Mirror::forget_overrun);
+        }
         operation.each(|mirror| mirror.load(|_| true));
         let status = signature.status.filter(|_| signature.has_length);
         let status = status.map(|at| Statuses::ask_for(&mut arguments, at, 1));
         let result = self.forward(&arguments);
         operation.store_message(status.filter(|_| result == 0).and_then(|it| it.message_bytes(0)));
+        let is_not_started = outlives_call && result != 0 || signature.is_persistent;
+        operation.store_message((operation.has_length && is_not_started).then_some(0));
         // MPICH 4 does a persistent collective's local copies already when it is set up.
         if result != 0 || !outlives_call || signature.is_persistent {
             operation.finish();
@@ -308,7 +313,12 @@ impl Call {
         let operations = pending::take_unawaited(request);
         let may_be_active = |it: &Operation| it.any(Mirror::is_active) || it.has_loans();
         if !operations.iter().any(|it| may_be_active(it)) || is_complete(request) {
-            operations.iter().for_each(|operation| operation.finish());
+            for operation in operations {
+                if operation.has_length && operation.any(Mirror::is_active) {
+                    operation.store_message(status::message_bytes_of(request));
+                }
+                operation.finish();
+            }
             return self.forward(arguments);
         }
         if operations.iter().any(|it| it.any(|mirror| mirror.is_received)) {

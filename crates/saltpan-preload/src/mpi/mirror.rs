@@ -16,7 +16,8 @@ use crate::staging::Staging;
 use crate::support::die;
 
 const PAGE: usize = PAGE_BYTES as usize;
-/// What the image has in place of the items of an overrun, until they are received.
+/// What the image has in place of the items of an overrun, until they are received. It only serves to
+/// check a status, since a message may have the same bytes.
 const UNRECEIVED: u8 = 0xA5;
 
 pub struct Mirror {
@@ -202,6 +203,10 @@ impl Mirror {
             if !(std::mem::take(&mut entry.is_loaded) && self.is_received) {
                 continue;
             }
+            if self.overrun.is_some() {
+                die("MPI gave no length for a receive that reaches past the end of a view or a \
+                     spilled array, as after an error; give it a count that ends within the array");
+            }
             let Entry { part, in_image, .. } = entry;
             let image = &mut self.image.bytes()[in_image.clone()];
             let twin = self.twin.as_mut().map(|twin| &twin.bytes()[in_image.clone()]);
@@ -212,13 +217,6 @@ impl Mirror {
                 merge(dense_bytes(part), image, twin);
             } else {
                 merge_items(part, image, twin, self.may_split_item);
-            }
-            if let Some(overrun) = &self.overrun {
-                let items = &mut self.image.bytes()[in_image.end..][..overrun.bytes()];
-                if let Some(last) = items.iter().rposition(|&byte| byte != UNRECEIVED) {
-                    let len = end_of_element(&overrun.datatype, last + 1);
-                    overrun.datatype.unpack_prefix(&mut items[..len], overrun.address);
-                }
             }
         }
     }
@@ -254,6 +252,11 @@ impl Mirror {
             *is_loaded = false;
             merge_prefix(part, message, None);
         }
+    }
+
+    /// For a receive from nobody, which will have no status of its own.
+    pub fn forget_overrun(&mut self) {
+        self.overrun = None;
     }
 
     /// Whether it may have bytes that have yet to be stored at some of these addresses.

@@ -36,6 +36,14 @@ impl Statuses {
     }
 }
 
+/// The length of what a request has received, if it is complete.
+pub fn message_bytes_of(request: usize) -> Option<usize> {
+    let (mut room, mut flag): (_, c_int) = (room_for(1), 0);
+    let status = Statuses { address: room.as_mut_ptr().expose_provenance(), _own: room };
+    let is_known = mpi!(Request_get_status(request, &raw mut flag, status.address)) && flag != 0;
+    is_known.then(|| status.message_bytes(0))?
+}
+
 fn room_for(statuses: usize) -> Vec<u64> {
     vec![0; (statuses * abi().status_bytes).div_ceil(size_of::<u64>())]
 }
