@@ -10,7 +10,7 @@ from typing import Any, BinaryIO
 
 from saltpan import _owners
 from saltpan.array import Array
-from saltpan.errors import NotFound, PermissionDenied, RangeLost
+from saltpan.errors import NotFound, PermissionDenied, RangeLost, Unavailable
 from saltpan.pool import Pool
 
 # Unwritten bytes cost their owner nothing, and cost a backup as much time as any others.
@@ -47,6 +47,13 @@ def save_all(
         except (NoFileError, NotFound, PermissionDenied, RangeLost, ValueError) as error:
             if is_needed and not isinstance(error, NoFileError):
                 raise
+            file.unlink(missing_ok=True)
+            left_out[info.name] = str(error)
+        except Unavailable as error:
+            # Its owner may have purged that version. If the pool is down, asking again raises.
+            if is_needed:
+                raise
+            arrays[number].pool.list(info.name)
             file.unlink(missing_ok=True)
             left_out[info.name] = str(error)
     if left_out and not entries:

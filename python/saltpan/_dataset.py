@@ -236,9 +236,9 @@ def from_arrays(
         groups |= carried
         own_groups |= {at: carried[at] for at in carried.keys() & {variable.group}}
     return Dataset(
-        [each for each in variables if each.name != _MARKER],
+        [each for each in variables if not _is_marker(each)],
         groups | own_groups,
-        [each for each in variables if each.name == _MARKER],
+        [each for each in variables if _is_marker(each)],
     )
 
 
@@ -279,6 +279,10 @@ def reopen(array: Array, root: str) -> Array:
 def marker(group: str) -> Variable:
     """What stands for a group that has no variables."""
     return Variable(_join(group, _MARKER), None, (0,), np.dtype("u1"), {}, None)
+
+
+def _is_marker(variable: Variable) -> bool:
+    return variable.name == _MARKER and not variable.dims and variable.shape == (0,)
 
 
 def same_group(one: Group, other: Group) -> bool:

@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,9 @@ from saltpan.pool import Pool
 
 _MEANING = ("units", "calendar", "scale_factor", "add_offset")
 _COORDINATES = re.compile(r'"coordinates": ("(?:[^"\\]|\\.)*")')
+
+OldLabels = Mapping[str, Callable[[str], bool]]
+"""For each array of a snapshot or a backup, whether the live one of some name differs from it."""
 
 
 def write_zeros(infos: Sequence[Any], copies: Sequence[Array]) -> None:
@@ -44,26 +47,55 @@ def check(pool: Pool, restored: Mapping[str, Array]) -> None:
         names = {info.name for info in listed}
         for info in (info for info in listed if info.name not in restored):
             newer, home = Array(pool, info), info.name.rpartition("/")[0]
-            labels = {*(newer.dims or ()), *str(newer.attrs.get("coordinates", "")).split()}
-            for name in sorted({resolve(each, home, names) for each in labels} & names):
-                if name in restored and _differs(pool, name, restored[name]):
+            for name in sorted({resolve(each, home, names) for each in _labels(newer)} & names):
+                if name in restored and differs(pool, name, restored[name]):
                     raise ValueError(
                         f"{info.name!r} is newer, and restoring {name!r} would relabel it; "
                         "move it or delete it first, or restore under a new name with `--to`"
                     )
 
 
-def _differs(pool: Pool, name: str, restored: Array) -> bool:
+def check_restored(
+    pool: Pool, infos: Sequence[Any], names: Sequence[str], copies: Sequence[Array], old: OldLabels
+) -> None:
+    """Raise if one of these would get a coordinate that stays, and is not the one that it had."""
+    restored, compared = {*names}, set()
+    groups = {name.rpartition("/")[0] for name in names} - {""}
+    beside = {info.name for group in groups for info in _owners.members(pool, group)}
+    if not (staying := beside - restored):
+        return
+    for info, name, copy in zip(infos, names, copies, strict=True):
+        for label in sorted(_labels(copy)):
+            now = resolve(label, name.rpartition("/")[0], beside | restored)
+            then = resolve(label, info.name.rpartition("/")[0], old)
+            if now in staying and then in old and then != info.name and (now, then) not in compared:
+                compared.add((now, then))
+                if old[then](now):
+                    raise ValueError(
+                        f"{now!r} has other labels than {info.name!r} had; restore the whole "
+                        "dataset, or restore under a name outside it with `--to`"
+                    )
+
+
+def _labels(array: Array) -> set[str]:
+    return {*(array.dims or ()), *str(array.attrs.get("coordinates", "")).split()}
+
+
+def differs_in_meaning(old: Mapping[str, Any], new: Mapping[str, Any]) -> bool:
+    """Whether the same bytes are other labels under these two sets of attributes."""
+    return any(not np.array_equal(old.get(key, ""), new.get(key, "")) for key in _MEANING)
+
+
+def differs(pool: Pool, name: str, restored: Array) -> bool:
     """One of another shape relabels nothing, since the dataset cannot then be opened."""
     try:
         present = pool.open(name)
         if present.shape != restored.shape:
             return False
-        old, new = present.attrs, restored.attrs
         parts = slabs(present.shape, present.dtype.itemsize, _memory.SLAB_BYTES)
         return (
             present.dtype != restored.dtype
-            or any(not np.array_equal(old.get(key, ""), new.get(key, "")) for key in _MEANING)
+            or differs_in_meaning(present.attrs, restored.attrs)
             or any(present[part].tobytes() != restored[part].tobytes() for part in parts)
         )
     except (NotFound, PermissionDenied, RangeLost):

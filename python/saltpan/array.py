@@ -127,8 +127,10 @@ class Array:
     @attrs.setter
     def attrs(self, values: Mapping[str, Any]) -> None:
         def replace(old: dict[str, Any]) -> None:
+            # These are its axes' names, and what it carries for its dataset.
+            kept = {key: old[key] for key in (DIMENSIONS_KEY, LAYOUT_KEY) if key in old}
             old.clear()
-            old.update(values)
+            old.update({**kept, **values})
 
         self._edit_attrs(replace)
 

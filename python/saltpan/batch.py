@@ -10,6 +10,8 @@ from saltpan._client import Client
 from saltpan.errors import Unavailable
 from saltpan.transaction import CommitResult
 
+_OPENED_ONCE = "a batch is opened only once; use pool.batch() for another"
+
 
 class Batch(_native.Scope):
     """Transactions of many processes that appear together or not at all, from `Pool.batch`.
@@ -63,10 +65,13 @@ class Batch(_native.Scope):
 
     def __enter__(self) -> Self:
         if self._begun is not None:
-            raise ValueError("a batch is opened only once; use pool.batch() for another")
+            raise ValueError(_OPENED_ONCE)
         native = self._pool._connection().batch()
         try:
-            self._begun, self._open = (native.id, native.version), (native, os.getpid())
+            begun, opened = (native.id, native.version), (native, os.getpid())
+            if self._begun is not None:  # Another thread has entered it meanwhile.
+                raise ValueError(_OPENED_ONCE)
+            self._begun, self._open = begun, opened
         except BaseException:
             native.abort()  # Dropping it would, but the traceback keeps it.
             raise

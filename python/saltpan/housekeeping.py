@@ -8,7 +8,7 @@ import os
 import shutil
 import warnings
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import islice, pairwise
@@ -19,12 +19,12 @@ from typing import Any
 import numpy as np
 from numpy.lib import format as npy
 
-from saltpan import _backups, _owners, _relabelling, _staging
-from saltpan._encoding import has_descr
+from saltpan import _backups, _dataset, _owners, _relabelling, _staging
+from saltpan._encoding import decode_attrs, has_descr
 from saltpan._indexing import slabs
 from saltpan._revision import Revision
 from saltpan.array import Array
-from saltpan.errors import AlreadyExists, NotFound, PermissionDenied
+from saltpan.errors import AlreadyExists, NotFound, PermissionDenied, RangeLost
 from saltpan.pool import Pool
 
 __all__ = ["back_up", "restore_backup", "restore_snapshot", "truncate"]
@@ -60,13 +60,26 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
             raise NotFound(f"no array under {name!r} has the dimension {along!r}")
         for each in (each for each in names if along in dims[each][1:]):
             raise ValueError(f"{along!r} is not the first axis of {each!r}; write a selection anew")
-        if len({arrays[each].shape for each in names if each.endswith(f"/{along}")}) > 1:
+        indexes = {arrays[each].shape for each in names if each.endswith(f"/{along}")}
+        if len(indexes) > 1 or len(_lengths_of(name, [arrays[each] for each in names], along)) > 1:
             raise ValueError(f"a group under {name!r} has a {along!r} of its own; cut each array")
         for array in arrays.values():
             revision.expect(array._id, array.name)
         revision.expect_no_others(name.rstrip("/"), lock.version)
         revision.commit(dict.fromkeys(names, length))
     return names
+
+
+def _lengths_of(name: str, arrays: Sequence[Array], dim: str) -> set[int]:
+    """Of each group's own dimension of that name. Its arrays may have been appended to unevenly."""
+    dataset = _dataset.from_arrays(name, arrays, {each.owner for each in arrays})
+    own = {f"{at}/{dim}" for at, group in dataset.groups.items() if dim in group.dims}
+    own |= {each.path for each in dataset.variables if each.name == dim}
+    lengths: dict[str, int] = {}
+    for each in dataset.variables:
+        home = _dataset.resolve(dim, each.group, own)
+        lengths[home] = max(lengths.get(home, 0), each.shape[0])
+    return {*lengths.values()}
 
 
 def restore_snapshot(
@@ -91,9 +104,12 @@ def restore_snapshot(
     infos = _owners.to_restore(pool, [old._describe() for old in fixed.under(prefix.rstrip("/"))])
     olds = [fixed[info.name] for info in infos]
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
-    with _restoring(pool, infos, names, overwrite=not to) as arrays:
-        for old, new in zip(olds, arrays, strict=True):
+    labels = {name: partial(_relabelling.differs, pool, restored=it) for name, it in fixed.items()}
+    with _restoring(pool, infos, names, labels, overwrite=not to, is_snapshot=True) as arrays:
+        for old, new, name in zip(olds, arrays, names, strict=True):
             _reflink(old, new, range(old.size))
+            if name in pool:
+                _check_not_lost(new, name)
     return names
 
 
@@ -165,7 +181,8 @@ def restore_backup(
         warnings.warn(f"this backup lacks {lacking[0]!r} ({len(lacking)} in all)", stacklevel=2)
     names = _new_names(pool, infos, prefix, to, overwrite=overwrite)
     _backups.check_author(pool, author, infos, names)
-    with _restoring(pool, infos, names, overwrite=overwrite) as arrays:
+    labels = {it["name"]: partial(_differs_from_backup, pool, it) for it in manifest["arrays"]}
+    with _restoring(pool, infos, names, labels, overwrite=overwrite) as arrays:
         for info, array in zip(infos, arrays, strict=True):
             with _backups.open_file(Path(path), info.file, author) as file:
                 load = partial(_load_slab, array, file, info.offset)
@@ -204,7 +221,13 @@ def _new_names(
 
 @contextlib.contextmanager
 def _restoring(
-    pool: Pool, infos: Sequence[Any], names: Sequence[str], *, overwrite: bool
+    pool: Pool,
+    infos: Sequence[Any],
+    names: Sequence[str],
+    labels: _relabelling.OldLabels,
+    *,
+    overwrite: bool,
+    is_snapshot: bool = False,
 ) -> Iterator[list[Array]]:
     """Give an empty array like each of `infos`. If the block succeeds, they take these names."""
     with _staging.stage(pool, "restore") as stage:
@@ -222,10 +245,12 @@ def _restoring(
         with pool.open(stage.lockfile).read().copying() as look:
             checked_at = look.version
         _relabelling.check(pool, dict(zip(names, arrays, strict=True)))
+        _relabelling.check_restored(pool, infos, names, arrays, labels)
         present = {
             name: pool._connection().open(name) for name in names if overwrite and name in pool
         }
-        for array, name, info in zip(arrays, names, infos, strict=True):
+        sources = _as_closed_as_now(pool, infos, present) if is_snapshot else infos
+        for array, name, info in zip(arrays, names, sources, strict=True):
             # Anyone can take the name of an array that was deleted.
             model = present.get(name, info)
             is_trusted = model.owner in (info.owner, os.geteuid())
@@ -241,6 +266,54 @@ def _restoring(
     if newer:
         advice = "they may no longer fit the restored coordinates"
         warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)
+
+
+def _as_closed_as_now(pool: Pool, infos: Sequence[Any], present: Mapping[str, Any]) -> list[Any]:
+    """Closing an array closes its snapshots, so a copy of one must not be more open than it is."""
+    now = {each.id: each for each in present.values()}
+    if any(info.id not in now for info in infos):
+        now = {each.id: each for each in pool._arrays("", with_attrs=False)}
+
+    def narrowed(info: Any, live: Any) -> Any:
+        anyone = live.mode & live.mode >> 3 & 0o7
+        allowed = live.mode if live.group == info.group else anyone << 3 | anyone
+        return SimpleNamespace(
+            owner=info.owner, group=info.group, mode=info.mode & (allowed | 0o700)
+        )
+
+    return [narrowed(info, now.get(info.id, info)) for info in infos]
+
+
+def _check_not_lost(copy: Array, name: str) -> None:
+    """A reflink shares its source's losses, and must not take the place of sound bytes."""
+    try:
+        with copy.read().copying():
+            pass
+    except RangeLost as error:
+        raise RangeLost(
+            f"the snapshot has lost bytes of {name!r}, so nothing was changed; "
+            "to save the rest, restore under a new name with `--to`",
+            name,
+            error.bytes.start,
+            error.bytes.stop,
+        ) from error
+
+
+def _differs_from_backup(pool: Pool, entry: Mapping[str, Any], name: str) -> bool:
+    """As `_relabelling.differs`, by a manifest's entry."""
+
+    def checksum(slab: Slab, _start: int) -> int:
+        return zlib.crc32(present[(*slab, ...)].tobytes())
+
+    try:
+        present = pool.open(name)
+        return list(present.shape) == entry["shape"] and (
+            present._describe().dtype != entry["dtype"]
+            or _relabelling.differs_in_meaning(present.attrs, decode_attrs(entry["attrs"]))
+            or _checksum_slabs(present, checksum, 1) != entry["checksum"]
+        )
+    except (NotFound, PermissionDenied, RangeLost):
+        return False
 
 
 def _reflink(old: Array, new: Array, elements: range, depth: int = 0) -> None:

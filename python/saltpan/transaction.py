@@ -5,6 +5,7 @@ from __future__ import annotations
 import operator
 import os
 import random
+import threading
 import weakref
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager
@@ -66,6 +67,7 @@ class _Open:
     native: _native.Transaction
     connection: _native.Connection
     pid: int = field(default_factory=os.getpid)
+    thread: int = field(default_factory=threading.get_ident)
     views: list[weakref.ref[NDArray[Any]]] = field(default_factory=list)
 
     def __post_init__(self) -> None:
@@ -79,6 +81,7 @@ class _Open:
 
 
 _OPEN: weakref.WeakSet[_Open] = weakref.WeakSet()
+_ALREADY_OPEN = "this transaction is already open; declare another one"
 
 
 def _protect_inherited_views() -> None:
@@ -181,7 +184,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
             arrays = tuple(self._view(opened, *numbered) for numbered in enumerate(self.shapes))
             return cast(Views_co, arrays[0] if self._single else arrays)
         except BaseException:
-            self._abandon()
+            self._abandon_own()
             raise
 
     def copying(self) -> AbstractContextManager[Transaction[Views_co], None]:
@@ -241,7 +244,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
 
     def _check_closed(self) -> None:
         if self._open is not None:
-            raise ValueError("this transaction is already open; declare another one")
+            raise ValueError(_ALREADY_OPEN)
 
     def _begin(self) -> _Open:
         versions = {declared.array.version for declared in self._ranges}
@@ -250,7 +253,9 @@ class Transaction(_native.Scope, Generic[Views_co]):
                 "a transaction is at one version, so it cannot mix arrays of a snapshot with "
                 "others; nest two transactions instead"
             )
-        self._begun, self._result = None, CommitResult()
+        result = CommitResult()
+        if self._open is None:
+            self._begun, self._result = None, result
         connection = self._pool._connection()
         at = next(iter(versions), None)
 
@@ -260,12 +265,16 @@ class Transaction(_native.Scope, Generic[Views_co]):
         locks = any(each.intent in ("write", "update") for each in self._ranges)
         native = without_holding_a_thread(begin, self._timeout) if locks else begin(self._timeout)
         try:
-            self._begun = native.id, native.version, native.shapes
-            self._open = _Open(native, connection)
+            begun, opened = (native.id, native.version, native.shapes), _Open(native, connection)
+            # Another thread may have entered it meanwhile. Python switches threads only at calls
+            # and loops, so there must be none between this test and the assignment.
+            if self._open is not None:
+                raise ValueError(_ALREADY_OPEN)
+            self._begun, self._open = begun, opened
         except BaseException:
             native.abort()  # Dropping it would, but the traceback keeps it.
             raise
-        return self._open
+        return opened
 
     def _opened(self) -> _Open:
         if self._open is None:
@@ -294,6 +303,11 @@ class Transaction(_native.Scope, Generic[Views_co]):
         if self._open is not None:
             self._end(commit=False)
 
+    def _abandon_own(self) -> None:
+        """After a failed entry. What is open may be another thread's."""
+        if getattr(self._open, "thread", None) == threading.get_ident():
+            self._abandon()
+
     def _finish(self, opened: _Open, *, commit: bool) -> None:
         if opened.pid != os.getpid():
             if commit and any(declared.intent != "read" for declared in self._ranges):
@@ -316,7 +330,7 @@ class _Copying(_native.Scope, Generic[Views_co]):
         try:
             self._transaction._begin()
         except BaseException:
-            self._abandon()
+            self._transaction._abandon_own()
             raise
         return self._transaction
 

@@ -7,19 +7,14 @@ use std::process::Command;
 use anyhow::{Result, bail};
 use saltpan_client::trust::is_installed_with;
 
-use crate::target::Target;
+use crate::target::{Target, set_environment};
 
 /// Becomes the Python package's command, under the interpreter that this binary was installed with.
 pub fn to_python(target: &Target, verb: &str, args: &[OsString]) -> Result<()> {
     let mut python = installed("python3")?;
     // A directory named saltpan in the working directory must not hide the package.
     python.env("PYTHONSAFEPATH", "1").args(["-m", "saltpan.cli", verb]).args(args);
-    if let Ok(dir) = target.dir() {
-        python.env("SALTPAN_POOL", dir);
-        if std::env::var_os("SALTPAN_POOL").is_none_or(|inherited| inherited != dir) {
-            python.env_remove("SALTPAN_SOCKET").env_remove("SALTPAN_NODE");
-        }
-    }
+    set_environment(&mut python, &target.environment());
     bail!("cannot run Python for `{verb}`: {}; install saltpan with pip", python.exec())
 }
 

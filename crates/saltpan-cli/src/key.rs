@@ -15,9 +15,9 @@ use crate::words::list;
 pub struct KeyArgs {
     #[command(subcommand)]
     step: Step,
-    /// On real machines: this node's configuration
-    #[arg(long, global = true, value_name = "FILE", default_value = "/etc/saltpan/node.toml")]
-    config: PathBuf,
+    /// On real machines: this node's configuration [default: /etc/saltpan/node.toml]
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -36,11 +36,12 @@ enum Step {
 }
 
 pub fn run(target: &Target, args: &KeyArgs) -> Result<()> {
-    let mut stand_ins = target.stand_ins()?;
+    // A file that is named wins over a pool that the environment may be left pointing to.
+    let mut stand_ins = if args.config.is_some() { None } else { target.stand_ins()? };
     let _lock = stand_ins.as_mut().map(|pool| pool.lock()).transpose()?;
     let config = match &stand_ins {
         Some(pool) => pool.nodes[0].clone(),
-        None => Config::load(&args.config)?,
+        None => Config::load(args.config.as_deref().unwrap_or("/etc/saltpan/node.toml".as_ref()))?,
     };
     let (key, path) = (config.load_key()?, config.key.display());
     let (new, done, next) = match args.step {

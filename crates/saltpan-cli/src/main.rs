@@ -44,7 +44,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Up(args) => standin::up(target.dir()?, &args),
         Command::Down => standin::down(target.dir()?),
         Command::Exec { node: Some(node), command } => standin::exec(target.dir()?, node, &command),
-        Command::Exec { node: None, command } => preload::exec(&command, &[]),
+        Command::Exec { node: None, command } => preload::exec(&command, &target.environment()),
         Command::Flags { fortran, cflags, libs } => package::print_flags(fortran, cflags, libs),
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),

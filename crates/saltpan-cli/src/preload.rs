@@ -36,7 +36,7 @@ fn installed() -> Option<PathBuf> {
 pub fn exec(command: &[OsString], environment: &[(&str, OsString)]) -> Result<()> {
     let (program, args) = command.split_first().context("name a program to run")?;
     let mut command = Command::new(program);
-    command.args(args).envs(environment.iter().cloned());
+    crate::target::set_environment(command.args(args), environment);
     if let Some(library) = library() {
         // The loader has no way to quote these.
         if library.to_string_lossy().contains([' ', ':']) {

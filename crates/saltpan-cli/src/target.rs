@@ -1,5 +1,6 @@
 //! Which pool a command is for, and how to reach a node of it when some are dead or frozen.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -28,12 +29,41 @@ impl Target {
         self.dir.as_deref().context("no pool is named; pass --pool DIR, or set SALTPAN_POOL")
     }
 
+    /// What leads a program to this pool, whatever it inherits. An empty value is to be unset.
+    pub fn environment(&self) -> Vec<(&'static str, OsString)> {
+        let Some(dir) = &self.dir else { return Vec::new() };
+        let inherited = |name| std::env::var_os(name).map(PathBuf::from);
+        let is_same = |one: &Path, other: &Path| {
+            one.canonicalize().is_ok_and(|one| other.canonicalize().is_ok_and(|it| it == one))
+        };
+        let mut environment = vec![("SALTPAN_POOL", dir.into())];
+        let socket = inherited("SALTPAN_SOCKET");
+        if !socket.as_deref().and_then(Path::parent).is_some_and(|it| is_same(it, &dir.join("run")))
+        {
+            environment.push(("SALTPAN_SOCKET", OsString::new()));
+        }
+        if !inherited("SALTPAN_POOL").is_some_and(|it| is_same(&it, dir)) {
+            environment.push(("SALTPAN_NODE", OsString::new()));
+        }
+        environment
+    }
+
     pub fn stand_ins(&self) -> Result<Option<StandIns>> {
         self.dir.as_deref().map(StandIns::open).transpose()
     }
 
     pub fn connect(&self) -> Result<Pool> {
         connect(self.stand_ins()?.as_ref())
+    }
+}
+
+/// Gives a program these variables, and unsets those that are empty.
+pub fn set_environment(program: &mut std::process::Command, environment: &[(&str, OsString)]) {
+    for (name, value) in environment {
+        match value.is_empty() {
+            true => program.env_remove(name),
+            false => program.env(name, value),
+        };
     }
 }
 

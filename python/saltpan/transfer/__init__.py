@@ -143,6 +143,7 @@ def export_dataset(
     with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
         arrays = _owners.of_dataset(fixed.under(name))
         whole = _dataset.from_arrays(name, arrays, {each.owner for each in arrays})
+        _formats.drop_misfit_fills(whole)
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
         find_old = partial(_find_old, path, files, is_split=bool(split), overwrite=overwrite)
         with _replacing.replacing(path, find_old) as folder:

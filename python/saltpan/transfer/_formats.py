@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import re
+import warnings
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from importlib import import_module
@@ -13,8 +14,8 @@ from typing import Any
 
 import numpy as np
 
-from saltpan._dataset import Dataset
-from saltpan._encoding import missing_element
+from saltpan._dataset import Dataset, Variable
+from saltpan._encoding import encode_element, missing_element
 from saltpan.transfer._coding import RAW_ATTRS
 
 ZARR_METADATA = ("zarr.json", ".zgroup", ".zarray", ".zattrs", ".zmetadata")
@@ -45,13 +46,43 @@ class Reader:
                 for key, value in changes.items():
                     variables[name].attrs.pop(key, None)
                     if value is not None:
-                        dtype = variables[name].dtype
                         is_raw = key in (*RAW_ATTRS, "flag_values", "flag_masks")
-                        variables[name].attrs[key] = np.array(value, dtype)[()] if is_raw else value
+                        variables[name].attrs[key] = (
+                            _raw(value, variables[name]) if is_raw else value
+                        )
             for each in dataset.variables:
                 each.fill_value = missing_element(each.dtype, each.attrs)
             yield dataset
         check_unchanged(path, before)
+
+
+def _raw(value: Any, variable: Variable) -> Any:
+    raw = np.array(value, variable.dtype)[()]
+    if variable.dtype.kind in "iu" and np.asarray(value).dtype.kind == "f" and np.any(raw != value):
+        raise ValueError(f"{variable.path!r} holds {variable.dtype}, which cannot be {value!r}")
+    return raw
+
+
+def drop_misfit_fills(dataset: Dataset) -> None:
+    """A `_FillValue` that no element can equal masks nothing. Cast for a file, it would."""
+    for each in dataset.variables:
+        if "_FillValue" not in each.attrs or each.dtype.kind not in "iuf":
+            continue
+        fill, dtypes = each.attrs["_FillValue"], [each.dtype]
+        if "_Unsigned" in each.attrs and each.dtype.kind in "iu":
+            dtypes = [np.dtype(f"{kind}{each.dtype.itemsize}") for kind in "iu"]
+        if fill is not None and not any(_holds(dtype, fill) for dtype in dtypes):
+            del each.attrs["_FillValue"]
+            problem = f"{each.path!r} holds {each.dtype}, so its `_FillValue` of {fill} is left out"
+            warnings.warn(problem, stacklevel=3)
+
+
+def _holds(dtype: np.dtype[Any], value: Any) -> bool:
+    try:
+        encode_element(value, dtype)
+    except (TypeError, ValueError):
+        return False
+    return True
 
 
 def check_unchanged(path: Path, before: str) -> None:

@@ -1,6 +1,7 @@
 """Reading and writing netCDF files."""
 
 import contextlib
+import fcntl
 import json
 import math
 import mmap
@@ -131,13 +132,16 @@ def _open(path: Path) -> Any:
     try:
         with contextlib.suppress(OSError, ValueError), open(path, "rb") as raw:
             if raw.read(4) == b"\x89HDF" and path.stat().st_size <= _MOST_MAPPED_BYTES:
+                # The library takes no lock on memory. If a writer has one, it judges by the path.
+                fcntl.flock(raw, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                fcntl.flock(raw, fcntl.LOCK_UN)
                 mapped = mmap.mmap(raw.fileno(), 0, prot=mmap.PROT_READ)
                 return netCDF4.Dataset(path.name, memory=mapped)
         return netCDF4.Dataset(path)
     except OSError as error:
         raise OSError(
             f"cannot open {str(path)!r} as netCDF ({error.strerror}); check that it is a whole "
-            "netCDF file, or give a Zarr store's directory"
+            "netCDF file that no program is writing, or give a Zarr store's directory"
         ) from None
 
 
@@ -237,7 +241,8 @@ def _create_dimensions(file: Any, dataset: Dataset, dims: dict[str, tuple[str, .
 def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     group, name = _group_at(file, variable.group), variable.path.rpartition("/")[2]
     datatype, attrs = _storable_type(variable)
-    attrs |= variable.attrs
+    # Times are written in the units of their type, whatever the array's attributes say.
+    attrs = variable.attrs | attrs if variable.dtype.kind in "mM" else attrs | variable.attrs
     if variable.dtype.kind == "b":
         attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
     # These types' fills can only be given at creation, which puts them before the other attributes.
@@ -301,8 +306,10 @@ def _storable_type(variable: Variable) -> tuple[Any, dict[str, Any]]:
     if dtype.kind in "mM":
         unit, count = np.datetime_data(dtype)
         if count == 1 and unit in _TIME_UNITS:
-            since = " since 1970-01-01" * (dtype.kind == "M")
-            return "i8", {"units": _TIME_UNITS[unit] + since}
+            if dtype.kind == "m":
+                return "i8", {"units": _TIME_UNITS[unit]}
+            units = f"{_TIME_UNITS[unit]} since 1970-01-01"
+            return "i8", {"units": units, "calendar": "proleptic_gregorian"}
     elif dtype.names or dtype.kind == "c" or (dtype.kind in "iuf" and dtype.itemsize <= 8):
         return dtype, {}
     raise ValueError(f"netCDF has no type for {variable.path!r} ({dtype}); export to *.zarr")

@@ -85,6 +85,8 @@ class Summary:
                 problem = f"has dimensions {self.forms[path]}, not {first.forms[path]}"
             elif len({each.dtype.kind.strip("iuf") for each in (ours, theirs)}) > 1:
                 problem = f"has type {ours.dtype}, not {theirs.dtype}"
+            elif _field_names(ours.dtype) != _field_names(theirs.dtype):
+                problem = f"has the fields {ours.dtype}, not {theirs.dtype}"
             elif self.enums[path] != first.enums[path]:
                 problem = f"has the labels {self.enums[path]}, not {first.enums[path]}"
             elif ours != theirs and (key := ours.conflict(theirs)):
@@ -216,3 +218,8 @@ def _checksum(variable: Variable) -> bytes:
     for slab in slabs(variable.shape, variable.dtype.itemsize, 1 << 20):
         checksum.update(variable.read(slab).tobytes())
     return checksum.digest()
+
+
+def _field_names(dtype: np.dtype[Any]) -> list[Any]:
+    """In order, since a cast matches fields by their positions."""
+    return [(name, _field_names(dtype[name].base)) for name in dtype.names or ()]

@@ -235,6 +235,9 @@ def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
         elif missing is not None and dtype.kind != "S":
             attrs["_FillValue"] = _encode_fill(missing, dtype)
         options = {"fill_value": storage.get("fill_value", missing), "dimension_names": dims}
+    # With no fill value a missing chunk is undefined. And Zarr compares some types loosely.
+    if (root.metadata.zarr_format == 2 and missing is None) or dtype.kind in "cV":
+        options["config"] = {"write_empty_chunks": True}
     chunks: Any = storage.get("chunks")
     if "zarr_format" not in storage:  # netCDF's may be one step each, and here each is a file.
         chunks = tile_shape(variable.shape, dtype.itemsize, chunks, _CHUNK_BYTES)

@@ -7,10 +7,11 @@ saltpan.xarray.write_dataset(ds - ds.mean("time"), "anomaly")
 from __future__ import annotations
 
 import contextlib
+import copy
 import os
 from collections.abc import Hashable, Iterable, Mapping
 from functools import partial
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import xarray as xr
 
@@ -18,9 +19,11 @@ from saltpan import _staging
 from saltpan._revision import Revision
 from saltpan.pool import Pool
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
-from saltpan.xarray._receipt import Receipt
 from saltpan.xarray._store import Mode, Region, SaltpanStore
 from saltpan.xarray._writer import Writer
+
+if TYPE_CHECKING:
+    from saltpan.xarray._turns import Turn
 
 __all__ = ["SaltpanBackendEntrypoint", "SaltpanStore", "write_dataset", "write_datatree"]
 
@@ -66,8 +69,10 @@ def write_dataset(
         unlimited_dims: The dimensions that an export to netCDF is to make unlimited.
         compute: If false, Dask arrays are left to the result, and read as their fill value until
             then. An append is left to it whole, so that a task that fails leaves no rows behind.
+            Such appends land in the order of their calls, and one that is overtaken raises.
         template: Never write the Dask arrays, and only make room for them, in an append too. They
-            read as their fill value until regions of them are written.
+            read as their fill value until regions of them are written. With either, values that are
+            stored already stay, at their old labels, until they are overwritten.
         pool: A `Pool`, or a stand-in pool's directory.
 
     Returns:
@@ -81,25 +86,28 @@ def write_dataset(
         store.add(dataset, encoding, writer, unlimited_dims)
         return writer
 
-    def write(*, compute: bool, receipt: str | None = None) -> Any:
+    def write(*, compute: bool, turn: Turn | None = None) -> Any:
         with Revision(connection) as revision, contextlib.ExitStack() as stack:
             if append_dim is not None:
                 stack.enter_context(_staging.append_lock(connection, name))
-            if receipt is not None:
-                revision.leave_receipt(receipt)
-            return plan().commit(revision, compute=compute)
+            if turn is not None:
+                turn.take()
+                revision.leave_receipt(turn.receipt.name)
+            return plan().commit(revision, compute=compute, template=template)
 
-    def append_once(receipt: Receipt, lengths: Mapping[int, int]) -> None:
-        receipt.once(
-            lambda: write(compute=True, receipt=receipt.name), lambda: plan().lengths() == lengths
+    def append_once(turn: Turn, lengths: Mapping[int, int], *_earlier: object) -> None:
+        turn.receipt.once(
+            lambda: write(compute=True, turn=turn), lambda: plan().lengths() == lengths
         )
 
     is_chunked = any(each.chunks for each in dataset.variables.values())
     if append_dim is not None and is_chunked and not (compute or template):
-        from dask.delayed import delayed
+        from saltpan.xarray import _turns
 
+        dataset, encoding = _detached(dataset), copy.deepcopy(encoding)
         lengths = plan().lengths()  # Raises now what can be known now.
-        return delayed(partial(append_once, Receipt(connection), lengths), pure=False)()
+        turn = _turns.Turn(connection, name)
+        return turn.delay(partial(append_once, turn, lengths))
     rest = write(compute=compute and not template)
     return None if template else rest
 
@@ -122,6 +130,15 @@ def write_datatree(
         own, below = node.to_dataset(inherit=node is tree), _variables_below(node)
         store.add(own, (encoding or {}).get(node.path), writer, below=below)
     return writer.commit(Revision(writer.pool), compute=compute)
+
+
+def _detached(dataset: xr.Dataset) -> xr.Dataset:
+    """A copy that stays as it is when the caller reuses the dataset, its buffers or its file."""
+    dataset = dataset.copy(deep=False)
+    for variable in dataset.variables.values():
+        if variable.chunks is None:
+            variable.load()
+    return dataset.copy(deep=True)
 
 
 def _variables_below(node: xr.DataTree) -> dict[Hashable, xr.Variable]:

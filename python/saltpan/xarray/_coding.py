@@ -19,6 +19,7 @@ from xarray.coders import CFDatetimeCoder
 from xarray.core.common import contains_cftime_datetimes
 
 _PACKING = ("scale_factor", "add_offset")
+_NO_PACKING = {"scale_factor": 1, "add_offset": 0}
 _MISSING = ("_FillValue", "missing_value")
 _TIMES = ("units", "calendar")
 _CODING_ATTRS = (*_PACKING, *_MISSING, *_TIMES, "_Unsigned", "_Encoding", "dtype")
@@ -39,6 +40,9 @@ class Codec:
     """The length of the last axis, if the stored variable spells strings out along it."""
     may_round: bool = False
     """Whether values may be rounded to the stored type, because an encoding asks for that."""
+    marks: tuple[Any, ...] = ()
+    """The given values that stand for missing ones, and so must not be packed."""
+    is_given_packed: bool = False
 
     @classmethod
     def between(
@@ -54,8 +58,18 @@ class Codec:
                 raise ValueError(f"{path!r} is encoded with another {key}; decode it first")
         if not is_time(given):
             attrs = {key: value for key, value in attrs.items() if key not in _TIMES}
+        is_given_packed, marks = any(key in given.attrs for key in _PACKING), []
+        if packing := [key for key in _PACKING if key in attrs]:
+            # Packing is one step, and comes before the others.
+            has_effect = any(np.any(attrs[key] != _NO_PACKING[key]) for key in packing)
+            if has_effect and (is_given_packed or "_Unsigned" in given.attrs):
+                raise ValueError(f"{path!r} is encoded with another {packing[0]}; decode it first")
+            for key in (key for key in _MISSING if key in given.attrs):
+                attrs[key] = stored.attrs[key]
+                marks += list(np.ravel(given.attrs[key]))
         is_spelled = stored.dtype == "S1" and stored.ndim == given.ndim + 1
-        return cls(path, stored.dtype, attrs, stored.shape[-1] if is_spelled else None, may_round)
+        characters = stored.shape[-1] if is_spelled else None
+        return cls(path, stored.dtype, attrs, characters, may_round, tuple(marks), is_given_packed)
 
     def encode(self, values: NDArray[Any]) -> NDArray[Any]:
         """The raw values. Raises `ValueError` if they would not read back as `values`."""
@@ -63,7 +77,7 @@ class Codec:
             return values
         if values.size == 0:
             return np.empty(values.shape + self._character_axis(), self.dtype)
-        flat = values.reshape(-1)
+        flat = self._masked(values).reshape(-1)
         try:
             with np.errstate(all="ignore"):
                 raw = self._convert(flat)
@@ -79,10 +93,18 @@ class Codec:
         if raw.shape != values.shape + self._character_axis():
             return False
         try:
-            flat = values.reshape(-1), raw.reshape(values.size, *self._character_axis())
+            flat = (
+                self._masked(values).reshape(-1),
+                raw.reshape(values.size, *self._character_axis()),
+            )
             return values.size == 0 or bool(self._agree(*flat).all())
         except _CODING_ERRORS:
             return False
+
+    def _masked(self, values: NDArray[Any]) -> NDArray[Any]:
+        if not self.marks or values.dtype.kind not in "iuf":
+            return values
+        return np.where(np.isin(values, self.marks), np.nan, values)
 
     def _is_verbatim(self) -> bool:
         return self.characters is None and all(
@@ -96,7 +118,8 @@ class Codec:
         how = "".join(f", {key}={value!s}" for key, value in self.attrs.items())
         return ValueError(
             f"{self.path!r} is stored as {self.dtype}{how}, which cannot hold {what}; "
-            "change the values, or write the variable anew with another encoding"
+            "change the values, or write the variable anew with another `encoding=`, or after "
+            "`drop_encoding()`"
         )
 
     def _convert(self, values: NDArray[Any]) -> NDArray[Any]:
@@ -132,7 +155,8 @@ class Codec:
         agree: NDArray[np.bool_] = missing & lost
         both = ~(missing | lost)
         agree[both] = self._are_close(values[both], read[both], raw[both])
-        if values.dtype.kind in "iuf" and not (self._is_packed() or "_Unsigned" in self.attrs):
+        is_packed = self._is_packed() or self.is_given_packed
+        if values.dtype.kind in "iuf" and not (is_packed or "_Unsigned" in self.attrs):
             # Whoever writes the fill value itself means a missing value.
             agree |= lost & (values.astype(raw.dtype) == raw) & np.isclose(values, raw)
         return agree
@@ -166,6 +190,9 @@ class Codec:
     def _are_close(self, values: NDArray[Any], read: NDArray[Any], raw: NDArray[Any]) -> Any:
         """Equal, but for the rounding that the stored type implies."""
         equal = values == read
+        if values.dtype.kind in "iu" and self.dtype.kind == read.dtype.kind == "f":
+            with np.errstate(invalid="ignore"):  # They were compared as doubles, which round.
+                equal &= values == read.astype(values.dtype)
         if equal.all():
             return equal
         step = abs(np.ravel(self.attrs.get("scale_factor", 1.0))[0])

@@ -15,8 +15,8 @@ _KEPT_S = 23 * 3600
 class Receipt:
     """The array that says that a delayed write has been made."""
 
-    def __init__(self, pool: Pool) -> None:
-        self.name = RESUMABLE_PREFIX + secrets.token_hex(16)
+    def __init__(self, pool: Pool, id: str | None = None) -> None:
+        self.name = RESUMABLE_PREFIX + (id or secrets.token_hex(16))
         self._pool, self._expires_at = pool, time.time() + _KEPT_S
 
     def once(self, write: Callable[[], object], is_harmless: Callable[[], bool]) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import re
 import warnings
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import replace
@@ -41,6 +42,9 @@ _FILE_ENCODING = {
     *("_FillValue", "dtype", "fill_value", "char_dim_name", "_Encoding"),
 }
 """What may be left of an encoding once it has been applied. The pool has its own compression."""
+_LAST_JULIAN_YEAR = 1582
+_DEGREES = re.compile(r"degrees?_?(?:(N)|(n)orth|(E)|(e)ast)")
+"""CF's spellings of the units of latitude and longitude."""
 
 
 class SaltpanStore(WritableCFDataStore):
@@ -101,9 +105,7 @@ class SaltpanStore(WritableCFDataStore):
         """
         if clash := sorted(self._stored.keys() & (encoding or {}).keys()):
             raise ValueError(f"variable {clash[0]!r} already exists, but encoding was provided")
-        self._region = self._find_region(dataset)
-        dataset = dataset.assign(self._decoded_bounds(dataset))
-        dataset = dataset.drop_vars(self._check_context(dataset, below or {}, writer.labels))
+        dataset = self._without_context(dataset, below or {}, writer.labels)
         unlimited = _unlimited(dataset, unlimited_dims)
         dataset.dump_to_store(self, writer=writer, encoding=encoding, unlimited_dims=unlimited)
 
@@ -120,6 +122,9 @@ class SaltpanStore(WritableCFDataStore):
             self._read_layout()
         plan = writer if isinstance(writer, Writer) else Writer(self.pool, self.name, self.mode)
         variables = {_array_name(name): each for name, each in variables.items()}
+        if plan is not writer and self._stored:  # It has not been through `add`.
+            dataset = self._without_context(_as_dataset(variables, attributes), {}, plan.labels)
+            variables = {str(name): each for name, each in dataset.variables.items()}
         new = {name: each for name, each in variables.items() if name not in self._stored}
         if new and (self.mode == "r+" or self._region):
             raise ValueError(
@@ -151,6 +156,13 @@ class SaltpanStore(WritableCFDataStore):
         for each in self._layout.variables:
             raw = self._stored[each.path]
             raw.attrs = self._layout.inherited_attrs(each) | raw.attrs
+
+    def _without_context(
+        self, dataset: xr.Dataset, below: _Variables, labels: Labels
+    ) -> xr.Dataset:
+        self._region = self._find_region(dataset)
+        dataset = dataset.assign(self._decoded_bounds(dataset))
+        return dataset.drop_vars(self._check_context(dataset, below, labels))
 
     def _decoded_bounds(self, dataset: xr.Dataset) -> dict[Any, xr.Variable]:
         """The bounds of a climatology, which xarray leaves as numbers in their file's units."""
@@ -229,6 +241,9 @@ class SaltpanStore(WritableCFDataStore):
     def _keep(self, name: Hashable, variable: xr.Variable, labels: Labels | None) -> None:
         """Raise unless it is as stored. A coordinate, which has `labels`, must also stay so."""
         given = self._given(name, variable)
+        _check_units(name, variable, self._stored[name])
+        if variable.dims == (name,):
+            _check_calendar(name, variable, self._stored[name])
         raw = self._stored[name][given.place.index].values
         if not given.codec.matches(given.variable.values, raw):
             raise ValueError(
@@ -248,7 +263,7 @@ class SaltpanStore(WritableCFDataStore):
         if not stored or name in self._layout.groups[""].dims:
             return False
         is_in_part = bool(self._region) or self._append_dim is not None
-        return is_in_part or not (given == {name} or stored <= given)
+        return is_in_part or not (_is_alone(dataset, below, name) or stored <= given)
 
     def _above(self, dim: Hashable) -> SaltpanStore | None:
         """The index that this group inherits, alone. A stranger's has no say."""
@@ -276,7 +291,8 @@ class SaltpanStore(WritableCFDataStore):
         if self._region and is_index:
             is_blank = self._is_unwritten(name, dataset[name].variable)
             return "fill" if is_blank and not self._labels_any(name, stored - given) else "keep"
-        if given == {name} if is_index else {*dataset.data_vars, *_having(dims, below)} <= {name}:
+        others = {*dataset.data_vars, *_having(dims, below)} - {name}
+        if _is_alone(dataset, below, name) if is_index else not others:
             return None
         in_part = {each for each in stored if not self._spans(self._stored[each], dims)}
         is_whole = stored <= given and not in_part
@@ -367,6 +383,8 @@ class SaltpanStore(WritableCFDataStore):
                     f"{stored.path!r} holds times, in {attrs.get('units')!r}; "
                     "give times, or numbers that have those `units`"
                 )
+            if not (is_kept or (parent is not None and "calendar" in parent.attrs)):
+                _check_calendar(stored.path, variable, self._stored[stored.path])
 
     def _fit(self, name: str, variable: xr.Variable) -> tuple[Source, tuple[slice, ...]]:
         """A variable in the order of the stored one's axes, and its place there."""
@@ -401,6 +419,8 @@ class SaltpanStore(WritableCFDataStore):
                 raise ValueError(
                     f"append_dim={along!r} does not match any existing dataset dimensions"
                 )
+            if twice := [name for name, each in given.items() if each.dims.count(along) > 1]:
+                raise ValueError(f"{twice} have {along!r} twice, so they cannot be appended to")
             if absent := sorted(grown.keys() - given.keys()):
                 raise ValueError(f"to append along {along!r}, the dataset also needs {absent}")
             if extra := [name for name, each in new.items() if along in each.dims]:
@@ -434,7 +454,8 @@ class SaltpanStore(WritableCFDataStore):
             if raw.attrs.get("dtype") == "bool":
                 for each in (raw, bounded[name]):
                     each.attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
-            codec = Codec.between(variable, bounded[name], name, may_round=True)
+            # A variable's own encoding may be left over from the file that it was computed from.
+            codec = Codec.between(variable, bounded[name], name, may_round=name in asked)
             dims = tuple(map(str, variable.dims))
             fill = raw.encoding.get("fill_value") if name in asked else None
             fill = missing_element(raw.dtype, bounded[name].attrs) if fill is None else fill
@@ -471,22 +492,52 @@ class SaltpanStore(WritableCFDataStore):
                 labels.append(self._given(name, variable))
 
 
+def _as_dataset(variables: Mapping[str, xr.Variable], attrs: Mapping[str, Any]) -> xr.Dataset:
+    """A store is given the names of the coordinates as attributes."""
+    holders = [attrs, *(each.attrs for each in variables.values())]
+    listed = " ".join(str(each.get("coordinates", "")) for each in holders)
+    return xr.Dataset(variables).set_coords(variables.keys() & listed.split())
+
+
 def _having(dims: set[Hashable], variables: _Variables) -> set[Hashable]:
     return {name for name, each in variables.items() if dims <= set(each.dims)}
+
+
+def _is_alone(dataset: xr.Dataset, below: _Variables, index: Hashable) -> bool:
+    """Whether the write is meant to relabel. Beside any values, an index may be a leftover."""
+    return not (dataset.data_vars or below) and _having({index}, dataset.variables) == {index}
 
 
 def _is_monotonic(labels: Any) -> bool:
     return bool((labels[1:] > labels[:-1]).all() or (labels[1:] < labels[:-1]).all())
 
 
-def _check_units(name: str, given: xr.Variable, stored: xr.Variable) -> None:
+def _check_calendar(name: Hashable, given: xr.Variable, stored: xr.Variable) -> None:
+    """Numbers that name no calendar count days of the standard one."""
+    since = re.search(r" since\s+(-?\d+)", str(given.attrs.get("units")))
+    calendar = str(stored.attrs.get("calendar", "standard")).lower()
+    if since is None or "calendar" in given.attrs or calendar in ("standard", "gregorian"):
+        return
+    if calendar != "proleptic_gregorian" or int(since[1]) <= _LAST_JULIAN_YEAR:
+        raise ValueError(
+            f"{name!r} is stored in the calendar {calendar!r}; "
+            "give times, or numbers that have that `calendar`"
+        )
+
+
+def _check_units(name: Hashable, given: xr.Variable, stored: xr.Variable) -> None:
     """A stored variable keeps its attributes, so values in other units would be mislabelled."""
     new, old = given.attrs.get("units"), stored.attrs.get("units")
-    if isinstance(new, str) and isinstance(old, str) and new != old:
+    if isinstance(new, str) and isinstance(old, str) and _spelled(new) != _spelled(old):
         raise ValueError(
             f"{name!r} is stored in units of {old!r}, not {new!r}; convert the values and their "
             "`units`, or delete the stored variable first"
         )
+
+
+def _spelled(units: str) -> str:
+    degrees = _DEGREES.fullmatch(units)
+    return f"degrees_{''.join(degrees.groups('')).upper()}" if degrees else units
 
 
 def _array_name(name: object) -> str:

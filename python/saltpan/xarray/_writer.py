@@ -21,7 +21,7 @@ from saltpan.errors import AlreadyExists, Error, NotFound, OutcomeUnknown, Refus
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 from saltpan.xarray._coding import Codec
-from saltpan.xarray._labels import Labels, Place, Slices
+from saltpan.xarray._labels import Given, Labels, Place, Slices
 from saltpan.xarray._receipt import Receipt
 
 _SLAB_BYTES = 2 << 20
@@ -154,7 +154,7 @@ class Writer:
         """Of the stored variables that are to be lengthened, by their arrays' ids."""
         return {old.data._id: old.shape[axis] for old, _, axis in self._appends}
 
-    def commit(self, revision: Revision, *, compute: bool) -> Any:
+    def commit(self, revision: Revision, *, compute: bool, template: bool = False) -> Any:
         """Write it all in one commit. If not `compute`, leaves the Dask arrays to the result."""
         # Only axis 0 can grow in place. For another, longer copies replace the stored arrays.
         is_rewrite = any(axis for _, _, axis in self._appends)
@@ -166,6 +166,8 @@ class Writer:
         ]
         if self._mode == "w-":
             _staging.check_free(self.pool, self._name)
+        if not compute:
+            self._keep_labels_with_values(template=template)
         with revision, contextlib.ExitStack() as stack:
             stage, new, extended, replaced = None, [], {}, []
             if staged or self._new.variables:
@@ -197,6 +199,42 @@ class Writer:
             else:
                 revision.commit()
         return rest
+
+    def _keep_labels_with_values(self, *, template: bool) -> None:
+        """Dask arrays are written later, or never. Meanwhile no value may have wrong labels."""
+
+        def is_apart(labels: Given, write: _Write) -> bool:
+            if write.source.is_chunked == labels.is_chunked or not labels.labels(write.array):
+                return False
+            if write.source.is_chunked:
+                return write.array._is_written(write.index)
+            return write.array.name not in self.labels.coordinates
+
+        changed = [
+            labels
+            for labels in self.labels.replaced
+            if any(is_apart(labels, each) for each in self._writes)
+            and labels.place.is_written()
+            and labels.relabels()
+        ]
+        if not changed:
+            return
+        new_dims = [{*(each.dims or ())} for each in self._new.variables]
+        if template or any(it.dims <= dims for it in self.labels.replaced for dims in new_dims):
+            raise ValueError(
+                f"the coordinate {changed[0].place.array.name!r} would change at another time than "
+                "its values; compute this write at once, or use mode='w'"
+            )
+        # All that changes stored arrays is left to the delayed write, which is one commit.
+        for labels in changed:
+            self.labels.keep(labels.place, [labels.place.read()])
+        self.labels.replaced = [
+            replace(each, variable=_chunked(each.variable)) for each in self.labels.replaced
+        ]
+        self._writes = [
+            replace(each, source=Source(_chunked(each.source.variable), each.source.codec))
+            for each in self._writes
+        ]
 
     def _rest(self, new: Sequence[Array]) -> Any:
         """The delayed chunks. They need the labels, including those of new coordinates."""
@@ -329,6 +367,13 @@ class Writer:
                     elif not source.is_chunked:
                         transaction._write_all(source.slabs(), number)
             yield
+
+
+def _chunked(variable: xr.Variable) -> xr.Variable:
+    """As a Dask array that stays as it is now."""
+    if variable.chunks is not None:
+        return variable
+    return xr.Variable(variable.dims, np.array(variable.values)).chunk()
 
 
 def _holders(stored: _dataset.Dataset) -> list[_dataset.Variable]:

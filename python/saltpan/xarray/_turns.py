@@ -1,0 +1,78 @@
+"""Keeping delayed appends in the order of their calls, though each finds its place as it runs."""
+
+import contextlib
+import os
+import secrets
+import threading
+from collections.abc import Callable
+from itertools import groupby, pairwise, takewhile
+from typing import Any
+
+from dask.delayed import Delayed
+
+from saltpan.errors import AlreadyExists, Error
+from saltpan.pool import Pool
+from saltpan.xarray._receipt import Receipt
+
+_KEY = "saltpan-append-"
+_last_turns = threading.local()
+
+
+class Turn:
+    """The place of a delayed append among those that one thread has waiting for one dataset."""
+
+    def __init__(self, pool: Pool, dataset: str) -> None:
+        self._pool, last = pool, vars(_last_turns)
+        self._queue, self._number = last.get(key := f"{os.getpid()} {pool.id} {dataset}", ("", 0))
+        if self._queue and self._receipt(self._number).name not in pool:
+            self._number += 1
+        else:
+            self._queue, self._number = secrets.token_hex(16), 0
+        last[key] = self._queue, self._number
+        self.receipt = self._receipt(self._number)
+
+    def take(self) -> None:
+        """Raise if a later append has gone first, and tell those that this one overtakes.
+
+        The caller holds the dataset's append lock.
+        """
+        if self._overtaken(self._number) in self._pool:
+            raise Error(
+                "a delayed append of a later call has gone first, so this one has added nothing; "
+                "compute them in one `dask.compute`, or in order"
+            )
+        # The oldest first, since the search ends at the newest that has been dealt with.
+        for number in reversed([*takewhile(self._is_waiting, reversed(range(self._number)))]):
+            with contextlib.suppress(AlreadyExists):
+                self._pool.create(self._overtaken(number), 0, "u1", mode=0o600)
+
+    def delay(self, append: Callable[..., None]) -> Delayed:
+        """A task that waits for those earlier ones that are computed with it, and for no others."""
+        key = f"{_KEY}{self._queue}-{self._number:09}"
+        return _Append(key, {key: (append,)})  # type: ignore[no-untyped-call]
+
+    def _is_waiting(self, number: int) -> bool:
+        names = self._receipt(number).name, self._overtaken(number)
+        return not any(name in self._pool for name in names)
+
+    def _receipt(self, number: int) -> Receipt:
+        return Receipt(self._pool, f"{self._queue}-{number}")
+
+    def _overtaken(self, number: int) -> str:
+        return f"{self._receipt(number).name}-overtaken"
+
+
+def _chain(graph: Any, _keys: Any, **_options: Any) -> Any:
+    tasks = dict(graph)
+    keys = sorted(key for key in tasks if isinstance(key, str) and key.startswith(_KEY))
+    for _, queue in groupby(keys, key=lambda key: key.rpartition("-")[0]):
+        for earlier, key in pairwise(queue):
+            tasks[key] = (getattr(tasks[key], "func", None) or tasks[key][0], earlier)
+    return tasks
+
+
+class _Append(Delayed):
+    """Dask shows an optimizer all the tasks of one computation that have it."""
+
+    __slots__ = ()
+    __dask_optimize__ = staticmethod(_chain)

@@ -1,0 +1,130 @@
+"""Imports and exports keep what values mean, or are refused."""
+
+import json
+import subprocess
+import sys
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+VALUES = [0, 1, 25, -999]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+@pytest.mark.parametrize(
+    "fill", [np.float32("nan"), np.float32(1e20), np.float32(-999.9), np.int16(-32767)],
+    ids=["nan", "1e20", "fraction", "control"],
+)  # fmt: skip
+def test_an_export_masks_no_value_that_its_source_showed(stand_ins, tmp_path, fill, suffix):
+    source, exported = tmp_path / "old.nc", tmp_path / f"new.{suffix}"
+    # As ncatted, or any writer before netCDF 4.5, leaves it: shorts with a float's `_FillValue`.
+    with netCDF4.Dataset(source, "w", format="NETCDF3_CLASSIC") as file:
+        file.createDimension("x", len(VALUES))
+        rain = file.createVariable("rain", "i2", ("x",))
+        rain[:] = VALUES
+        rain.setncattr("_FillVa1ue", fill)
+    source.write_bytes(source.read_bytes().replace(b"_FillVa1ue", b"_FillValue"))
+    with xr.open_dataset(source) as ds:
+        assert ds.rain.values.tolist() == VALUES
+    stand_ins.command("import", source, "ds")
+    with xr.open_dataset("ds", engine="saltpan", pool=stand_ins.connect()) as ds:
+        assert ds.rain.values.tolist() == VALUES
+    stand_ins.command("export", "ds", exported)
+    with xr.open_dataset(exported) as ds:
+        assert ds.rain.values.tolist() == VALUES
+
+
+@pytest.mark.parametrize(
+    ("dates", "attrs"),
+    [
+        (["0850-01-01", "1500-06-01"], {}),
+        (["2001-01-01", "2001-01-02"], {"units": "days since 2000-01-01"}),
+        (["2001-01-01", "2001-01-02"], {"calendar": "noleap"}),
+        (["1850-01-01", "2001-01-02"], {}),
+    ],
+    ids=["last-millennium", "own-units", "own-calendar", "control"],
+)
+def test_exported_dates_are_the_stored_ones(stand_ins, pool, tmp_path, dates, attrs):
+    pool.create("ds/time", 2, "M8[D]", dims=["time"], attrs=attrs)[:] = np.array(dates, "M8[D]")
+    stand_ins.command("export", "ds", tmp_path / "out.nc")
+    with netCDF4.Dataset(tmp_path / "out.nc") as file:
+        time = file["time"]
+        read = netCDF4.num2date(time[:], time.units, getattr(time, "calendar", "standard"))
+    assert [each.isoformat()[:10] for each in read] == dates
+
+
+def write(path, step, fields):
+    dtype = np.dtype([(name, "f4") for name in fields])
+    with netCDF4.Dataset(path, "w") as file:
+        file.createDimension("time", None)
+        file.createVariable("time", "i4", ("time",))[:] = [step]
+        record = np.zeros(1, dtype)
+        record["u"], record["v"] = 1, 2
+        file.createVariable("wind", file.createCompoundType(dtype, "uv"), ("time",))[:] = record
+
+
+@pytest.mark.parametrize("fields", ["vu", "uv"], ids=["swapped", "control"])
+def test_appended_records_keep_each_value_in_its_field(stand_ins, pool, tmp_path, fields):
+    write(tmp_path / "0.nc", 0, "uv")
+    write(tmp_path / "1.nc", 1, fields)
+    stand_ins.command("import", tmp_path / "0.nc", "ds", "--along", "time")
+    stand_ins.command("import", tmp_path / "1.nc", "ds", "--along", "time", "--append", check=False)
+    assert set(pool.open("ds/wind")[:]["u"].tolist()) == {1}
+
+
+MODEL = """
+import sys, netCDF4, numpy as np
+with netCDF4.Dataset(sys.argv[1], "w") as file:
+    file.createDimension("time", None), file.createDimension("x", int(sys.argv[2]))
+    file.createVariable("time", "f8", ("time",))[:] = np.arange(4)
+    sst = file.createVariable("sst", "f4", ("time", "x"))
+    sst[:3] = 1
+    file.sync()
+    sst[3] = 1  # It stays in the library's cache.
+    print(flush=True)
+    input()
+"""
+
+
+@pytest.mark.parametrize("case", ["open", "control-closed", "control-over-32MiB"])
+def test_a_file_that_is_still_being_written_is_not_imported(stand_ins, pool, tmp_path, case):
+    path, width = tmp_path / "run-01.nc", 4_000_000 if "32MiB" in case else 1000
+    command = [sys.executable, "-c", MODEL, path, str(width)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as model:
+        model.stdout.readline()
+        if "closed" in case:
+            model.communicate(b"\n")
+        done = stand_ins.command("import", path, "run", "--along", "time", check=False)
+        if "closed" not in case:
+            model.communicate(b"\n")
+    assert done.returncode == 0 or "closed" not in case
+    if done.returncode == 0:
+        assert pool.open("run/sst")[:, 0].tolist() == [1, 1, 1, 1]
+
+
+@pytest.mark.parametrize("first", [0, 5], ids=["zeros", "control"])
+def test_an_export_keeps_the_zeros_of_an_array_with_no_fill_value(stand_ins, tmp_path, first):
+    ds = xr.Dataset({"mask": ("x", np.repeat(np.array([first, 1], "i4"), 100))})
+    options = {"zarr_format": 2, "encoding": {"mask": {"chunks": (100,)}}}
+    ds.to_zarr(tmp_path / "in.zarr", write_empty_chunks=True, **options)  # As Zarr 2 writes it.
+    stand_ins.command("import", tmp_path / "in.zarr", "ds")
+    stand_ins.command("export", "ds", tmp_path / "out.zarr")
+    mask = tmp_path / "out.zarr" / "mask"
+    assert json.loads((mask / ".zarray").read_text())["fill_value"] is None
+    assert (mask / "0").exists()
+
+
+@pytest.mark.parametrize("label", ["day", "time"], ids=["no-coordinate", "control"])
+def test_a_groups_own_time_is_not_cut_with_the_roots(stand_ins, pool, tmp_path, label):
+    with netCDF4.Dataset(tmp_path / "run.nc", "w") as file:
+        file.createDimension("time", 12)
+        file.createVariable("time", "i4", ("time",))[:] = range(12)
+        (daily := file.createGroup("daily")).createDimension("time", 365)
+        for name in (label, "sst"):
+            daily.createVariable(name, "f4", ("time",))[:] = range(365)
+    stand_ins.command("import", tmp_path / "run.nc", "run")
+    stand_ins.command("truncate", "run", 11, "--along", "time", check=False)
+    assert pool.open("run/daily/sst").shape == (365,)

@@ -1,0 +1,267 @@
+"""A dataset reads back as it was given, at its own labels, or the write is refused."""
+
+import contextlib
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from saltpan.xarray import SaltpanStore, write_dataset
+
+_DAYS = "days since 1850-01-01"
+_PACKED = {"dtype": "i2", "scale_factor": 0.01, "add_offset": 273.15, "_FillValue": -32768}
+_NOLEAP = xr.date_range("2000-01-01", periods=2, calendar="noleap", use_cftime=True).values
+_STANDARD = np.array(["2000-01-01", "2000-01-02"], "M8[ns]")
+# The stored values and their encoding; the appended ones and their attributes.
+_CASES = {
+    "missing-mark-is-packed": (
+        [1.0, 2.0], {"dtype": "i2", "scale_factor": 0.1, "_FillValue": -999},
+        np.array([5.0, -999.0]), {"_FillValue": -999},
+    ),
+    "no-offset": (
+        [280.0, 281.0], _PACKED,
+        np.array([28000, 28100], "i2"), {"scale_factor": 0.01, "_FillValue": -32768},
+    ),
+    "no-calendar": (_NOLEAP, {"units": _DAYS}, np.array([54800, 54801]), {"units": _DAYS}),
+    "control-decoded": ([280.0, 281.0], _PACKED, np.array([282.0, np.nan]), {}),
+    "control-raw": (
+        [280.0, 281.0], _PACKED,
+        np.array([100, -32768], "i2"), {k: v for k, v in _PACKED.items() if k != "dtype"},
+    ),
+    "control-calendar": (
+        _NOLEAP, {"units": _DAYS}, np.array([54800, 54801]), {"units": _DAYS, "calendar": "noleap"},
+    ),
+    "control-standard": (_STANDARD, {"units": _DAYS}, np.array([54800, 54801]), {"units": _DAYS}),
+}  # fmt: skip
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("how", ["append", "region"])
+@pytest.mark.parametrize("case", _CASES)
+def test_partly_encoded_values_are_not_stored_as_others(pool, case, how):
+    old, encoding, raw, attrs = _CASES[case]
+    write_dataset(xr.Dataset({"v": ("t", old)}), "ds", encoding={"v": encoding}, pool=pool)
+    given = xr.Dataset({"v": ("t", raw, attrs)})
+    place = {"append_dim": "t"} if how == "append" else {"region": {"t": slice(0, 2)}}
+    try:
+        write_dataset(given, "ds", pool=pool, **place)
+    except ValueError:
+        assert case in ("no-offset", "no-calendar")
+        return
+    meant = xr.decode_cf(given).v.values
+    read = xr.open_dataset("ds", engine="saltpan", pool=pool).v.values[-2:]
+    if "units" in attrs:
+        assert [str(each)[:10] for each in read] == [str(each)[:10] for each in meant]
+    else:
+        np.testing.assert_allclose(read, meant, atol=0.06)
+
+
+@pytest.mark.parametrize("reuse", ["dataset", "buffer", "control"])
+def test_a_delayed_append_has_the_values_of_its_call(pool, reuse):
+    def step(day, rain):
+        variables = {"temp": ("time", da.full(1, 10.0 * day)), "rain": ("time", rain)}
+        return xr.Dataset(variables, {"time": [day]})
+
+    write_dataset(dataset := step(0, np.zeros(1)), "run", pool=pool)
+    buffer, jobs = np.zeros(1), []
+    for day in (1, 2, 3):
+        buffer[:] = day
+        if reuse == "dataset":
+            dataset["time"] = [day]
+            dataset["temp"] = "time", da.full(1, 10.0 * day)
+            dataset["rain"] = "time", buffer.copy()
+        else:
+            dataset = step(day, buffer if reuse == "buffer" else buffer.copy())
+        jobs.append(write_dataset(dataset, "run", append_dim="time", compute=False, pool=pool))
+    for job in jobs:
+        job.compute()
+    read = xr.open_dataset("run", engine="saltpan", pool=pool)
+    got = [read[name].values.tolist() for name in ("time", "temp", "rain")]
+    assert got == [[0, 1, 2, 3], [0, 10, 20, 30], [0, 1, 2, 3]]
+
+
+_WORK = {
+    "coarsen": lambda ds: ds.coarsen(level=2).mean(),
+    "reindex": lambda ds: ds.reindex(level=[0.5, 1.5], method="nearest"),
+    "concat": lambda ds: xr.concat([ds, ds.isel(level=[0]).astype(float) / 4], "level"),
+    "share-of-a-mask": lambda ds: ds[["wet"]].drop_vars("level").coarsen(level=4).mean(),
+    "control-no-encoding": lambda ds: ds.coarsen(level=2).mean().drop_encoding(),
+}
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("work", _WORK)
+def test_a_result_is_stored_as_it_is_or_refused(pool, work):
+    variables = {"count": ("level", [1, 2, 4, 7]), "wet": ("level", np.array([1, 0, 0, 0], bool))}
+    write_dataset(xr.Dataset(variables, {"level": [0, 1, 2, 3]}), "source", pool=pool)
+    result = _WORK[work](xr.open_dataset("source", engine="saltpan", pool=pool))
+    try:
+        write_dataset(result, "result", pool=pool)
+    except ValueError:
+        assert "control" not in work
+        return
+    xr.testing.assert_equal(xr.open_dataset("result", engine="saltpan", pool=pool), result)
+
+
+@pytest.mark.parametrize("mode", ["a", "r+"])
+@pytest.mark.parametrize("case", ["leftover", "control-same-labels", "control-used"])
+def test_a_leftover_index_does_not_relabel_stored_values(pool, mode, case):
+    values = {"temp": (("time", "lat"), [[250.0, 300.0]]), "mean": ("time", [0.0])}
+    stored = xr.Dataset(values | {"zonal": ("lat", [0.0, 0.0])}, {"time": [0], "lat": [80, 0]})
+    write_dataset(stored, "run", pool=pool)
+    work = xr.open_dataset("run", engine="saltpan", pool=pool)
+    work = work if case == "control-same-labels" else work.sortby("lat")
+    work["mean"] = work.temp.mean("lat")
+    work = work.drop_vars(["temp"] if case == "control-used" else ["temp", "zonal"])
+    try:
+        write_dataset(work, "run", mode=mode, pool=pool)
+    except ValueError:
+        assert case != "control-same-labels"
+    read = xr.open_dataset("run", engine="saltpan", pool=pool)
+    assert np.array_equal(read.temp.sel(lat=80), [250])
+
+
+@pytest.mark.parametrize(
+    "how", [{"template": True}, {"compute": False}], ids=["template", "delayed"]
+)
+@pytest.mark.parametrize("mode", ["a", pytest.param("w", id="control")])
+def test_old_values_do_not_appear_at_the_labels_of_a_template(pool, mode, how):
+    write_dataset(
+        xr.Dataset({"temp": ("year", [1.0, 2.0])}, {"year": [2000, 2001]}), "run", pool=pool
+    )
+    future = xr.Dataset({"temp": ("year", da.full(2, 9.0))}, {"year": [2050, 2051]})
+    try:
+        write_dataset(future, "run", mode=mode, pool=pool, **how)
+    except ValueError:
+        assert mode == "a"
+    read = xr.open_dataset("run", engine="saltpan", pool=pool)
+    is_unchanged = read.year.values.tolist() == [2000, 2001] and read.temp.values.tolist() == [1, 2]
+    assert is_unchanged or np.isnan(read.temp).all(), read.temp.to_series().to_dict()
+
+
+@pytest.mark.parametrize("how", ["store", "control"])
+def test_an_append_through_the_store_does_not_relabel(pool, how):
+    first = xr.Dataset({"temp": (("time", "lat"), [[250.0, 300.0]])}, {"time": [0], "lat": [80, 0]})
+    write_dataset(first, "run", pool=pool)
+    second = first.assign_coords(time=[1]).sortby("lat")
+    with contextlib.suppress(ValueError):
+        if how == "store":
+            second.dump_to_store(SaltpanStore(pool, "run", append_dim="time"))
+        else:
+            write_dataset(second, "run", append_dim="time", pool=pool)
+    read = xr.open_dataset("run", engine="saltpan", pool=pool)
+    assert np.all(read.temp.sel(lat=80) == 250)
+
+
+def _read(pool):
+    return xr.open_dataset("run", engine="saltpan", pool=pool)
+
+
+@pytest.mark.parametrize("units", ["km", pytest.param("m", id="control")])
+def test_a_kept_coordinate_in_other_units_is_refused(pool, units):
+    def step(time, units):
+        coords = {"time": [time], "z": ("z", [1.0, 2.0], {"units": units})}
+        return xr.Dataset({"v": (("time", "z"), [[1.0, 2.0]])}, coords)
+
+    write_dataset(step(0, "m"), "run", pool=pool)
+    with pytest.raises(ValueError, match="units") if units == "km" else contextlib.nullcontext():
+        write_dataset(step(1, units), "run", append_dim="time", pool=pool)
+
+
+@pytest.mark.parametrize("number", [2**53 + 1, pytest.param(2**53, id="control")])
+def test_an_integer_is_not_rounded_to_a_double(pool, number):
+    write_dataset(xr.Dataset({"id": ("n", [np.nan])}), "run", pool=pool)
+    with contextlib.suppress(ValueError):
+        write_dataset(xr.Dataset({"id": ("n", [number])}), "run", append_dim="n", pool=pool)
+        assert int(_read(pool).id[1]) == number
+
+
+def test_an_append_along_a_dimension_that_is_there_twice_is_refused(pool):
+    write_dataset(xr.Dataset({"cov": (("t", "t"), np.ones((3, 3)))}), "run", pool=pool)
+    more = xr.Dataset({"cov": (("t", "t"), np.full((2, 2), 2.0))})
+    with pytest.raises(ValueError, match="twice"):
+        write_dataset(more, "run", append_dim="t", pool=pool)
+
+
+@pytest.mark.parametrize("name", [".group", pytest.param(".other", id="control")])
+def test_a_variable_with_the_markers_name_does_not_vanish(pool, name):
+    with contextlib.suppress(ValueError):
+        write_dataset(xr.Dataset({name: ("n", [1]), "other": 1}), "run", pool=pool)
+        assert name in _read(pool)
+
+
+@pytest.mark.parametrize("how", ["assign", "control"])
+def test_assigning_attributes_keeps_the_axes_and_the_datasets_own(pool, how):
+    write_dataset(xr.Dataset({"v": ("time", [1.0])}, attrs={"doi": "10.1/x"}), "run", pool=pool)
+    if how == "assign":
+        pool.open("run/v").attrs = {"units": "K"}
+    else:
+        pool.open("run/v").attrs["units"] = "K"
+    assert (_read(pool).v.dims, _read(pool).attrs) == (("time",), {"doi": "10.1/x"})
+
+
+@pytest.mark.parametrize("lazy", ["temp", "height"])
+def test_a_delayed_write_changes_labels_and_values_together(pool, lazy):
+    def run(start):
+        labels = {"year": [start, start + 1], "height": ("year", [start / 2, start / 4])}
+        return xr.Dataset({name: ("year", [start, 1.0]) for name in ("temp", "salt")}, labels)
+
+    write_dataset(run(2000), "run", pool=pool)
+    future = run(2050)
+    future[lazy] = future[lazy].variable.chunk()
+    later = write_dataset(future, "run", mode="a", compute=False, pool=pool)
+    xr.testing.assert_equal(_read(pool), run(2000))
+    later.compute()
+    xr.testing.assert_equal(_read(pool), run(2050))
+
+
+def test_packed_numbers_without_a_fill_value_do_not_become_missing(pool):
+    encoding = {"v": {"dtype": "i2", "scale_factor": 0.01, "_FillValue": -999}}
+    write_dataset(xr.Dataset({"v": ("t", [1.0])}), "run", encoding=encoding, pool=pool)
+
+    def append(number):
+        raw = xr.Dataset({"v": ("t", np.array([number], "i2"), {"scale_factor": 0.01})})
+        write_dataset(raw, "run", append_dim="t", pool=pool)
+
+    append(-998)
+    with pytest.raises(ValueError, match="cannot hold"):
+        append(-999)
+
+
+def test_degrees_may_be_spelled_in_any_of_the_usual_ways(pool):
+    def step(units):
+        return xr.Dataset({"v": (("t", "y"), [[1.0]])}, {"y": ("y", [5.0], {"units": units})})
+
+    write_dataset(step("degrees_north"), "run", pool=pool)
+    write_dataset(step("degree_N"), "run", append_dim="t", pool=pool)
+    with pytest.raises(ValueError, match="units"):
+        write_dataset(step("degrees_east"), "run", append_dim="t", pool=pool)
+
+
+def _delayed_appends(pool, count):
+    def step(day):
+        return xr.Dataset({"temp": ("time", da.full(1, float(day)))})
+
+    write_dataset(step(0), "run", pool=pool)
+    options = {"append_dim": "time", "compute": False, "pool": pool}
+    return [write_dataset(step(day), "run", **options) for day in range(1, count + 1)]
+
+
+@pytest.mark.parametrize("scheduler", ["threads", "synchronous"])
+def test_delayed_appends_that_are_computed_together_keep_their_order(pool, scheduler):
+    jobs = _delayed_appends(pool, 9)
+    dask.compute(jobs[:0:-1], scheduler=scheduler)
+    assert pool.open("run/temp")[:].tolist() == [0, *range(2, 10)]
+
+
+def test_a_delayed_append_that_was_overtaken_raises(pool):
+    jobs = _delayed_appends(pool, 4)
+    jobs[2].compute()
+    for job in jobs[:2]:
+        with pytest.raises(saltpan.Error, match="has gone first"):
+            job.compute()
+    dask.compute(jobs[2:])
+    assert pool.open("run/temp")[:].tolist() == [0, 3, 4]

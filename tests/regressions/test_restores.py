@@ -1,0 +1,136 @@
+"""A restore changes only the pool that is named, and does no harm to what is there."""
+
+import contextlib
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from regressions.support import as_user
+from saltpan import housekeeping
+from saltpan.xarray import write_dataset
+from standins import COMMAND, MIB, noise, wait_until
+
+
+@pytest.mark.parametrize("case", ["restore", "truncate", "exec", "control"])
+def test_a_command_changes_only_the_pool_that_it_names(start_pool, tmp_path, case):
+    real, trial = start_pool(1), start_pool(1)
+    real.connect().create("ocean/temp", 3, "i4")[:] = 1
+    real.command("backup", "/", tmp_path / "nightly")
+    real.connect().open("ocean/temp")[:] = 2
+    trial.connect().create("ocean/temp", 3, "i4")
+    # A site's profile names its node's socket, and the operator exports SALTPAN_POOL.
+    env = trial.env | {"SALTPAN_SOCKET": str(real.dir / "run" / "node-0.sock")}
+    if case == "control":
+        del env["SALTPAN_SOCKET"]
+    script = "import saltpan; saltpan.connect().open('ocean/temp')[:] = 0"
+    args = {
+        "truncate": ["truncate", "ocean/temp", "1"],
+        "exec": ["exec", "--", sys.executable, "-c", script],
+    }.get(case, ["restore", "--backup", tmp_path / "nightly", "--overwrite"])
+    status = subprocess.run([COMMAND, "status"], env=env, capture_output=True, text=True)
+    assert trial.status()["nodes"][0]["address"] in status.stdout
+    subprocess.run([COMMAND, "--pool", trial.dir, *args], env=env, check=False)
+    assert real.connect().open("ocean/temp")[:].tolist() == [2, 2, 2]
+
+
+@pytest.mark.parametrize("lost", [3, 2], ids=["lost", "control"])
+def test_a_restore_of_lost_bytes_keeps_what_is_there(start_pool, lost):
+    stand_ins = start_pool(8)
+    stand_ins.wait_for_health()
+    others = [node["id"] for node in stand_ins.status()["nodes"] if not node["voter"]]
+    pool = stand_ins.connect(stand_ins.leader())
+    (array := pool.create("run/x", 24 * MIB, "u1"))[:] = noise(1, 24 * MIB)
+    stand_ins.command("snapshot", "create", "old", "run")
+    stand_ins.kill(*others[:lost], wipe=True)
+    array[:] = noise(2, 24 * MIB)
+    wait_until(lambda: lost < 3 or stand_ins.status()["lost_versions"], "the loss to be known")
+    done = stand_ins.command("restore", "--snapshot", "old", check=False)
+    assert (pool.open("run/x")[:] == noise(2 if done.returncode else 1, 24 * MIB)).all()
+
+
+@pytest.mark.parametrize("case", ["beside", "after-a-move", "control"])
+def test_a_restore_does_not_reopen_a_closed_array(stand_ins, pool, second_user, case):
+    with as_user(1001):
+        secret = stand_ins.connect().create("alice/x", 3, "i4", mode=0o644)
+        secret[:] = 7
+    stand_ins.command("snapshot", "create", "nightly", "/")
+    with as_user(1001):
+        secret.chmod(0o600)
+    with as_user(second_user), pytest.raises(saltpan.PermissionDenied):
+        stand_ins.connect().open_snapshot("nightly")["alice/x"][:]
+
+    if case == "after-a-move":
+        stand_ins.command("mv", "alice", "alice-bad")
+    to = ["--to", "draft"] * (case == "beside")
+    stand_ins.command("restore", "--snapshot", "nightly", "alice", *to)
+    with as_user(second_user), pytest.raises(saltpan.PermissionDenied):
+        print(stand_ins.connect().open("draft/x" if to else "alice/x")[:])
+
+
+def forecast(start, value):
+    values = {name: ("time", np.full(3, value)) for name in ("temp", "salt")}
+    return xr.Dataset(values, {"time": xr.date_range(start, periods=3)})
+
+
+@pytest.mark.parametrize("case", ["deleted", "beside", "control"])
+def test_a_restored_variable_keeps_its_dates(stand_ins, pool, case):
+    write_dataset(forecast("2030-01-01", 1.0), "fc", pool=pool)
+    stand_ins.command("snapshot", "create", "january", "fc")
+    if case != "control":
+        write_dataset(forecast("2030-07-01", 7.0), "fc", mode="w", pool=pool)
+    to = ["--to", "fc/temp_old"] * (case == "beside")
+    if not to:
+        stand_ins.command("rm", "fc/temp")
+    done = stand_ins.command("restore", "--snapshot", "january", "fc/temp", *to, check=False)
+    if done.returncode == 0:
+        with xr.open_dataset("fc", engine="saltpan", pool=pool) as ds:
+            restored = ds["temp_old" if to else "temp"]
+            assert (restored.values[0], restored.time.dt.month.values[0]) == (1.0, 1)
+
+
+@pytest.mark.parametrize("is_relabelled", [True, False], ids=["relabelled", "control"])
+def test_a_variable_from_a_backup_keeps_its_dates(pool, tmp_path, is_relabelled):
+    write_dataset(forecast("2030-01-01", 1.0), "fc", pool=pool)
+    housekeeping.back_up(pool, "fc", tmp_path / "b")
+    now = forecast("2030-07-01" if is_relabelled else "2030-01-01", 7.0)
+    write_dataset(now, "fc", mode="r+", pool=pool)
+    refused = pytest.raises(ValueError, match="other labels")
+    with refused if is_relabelled else contextlib.nullcontext():
+        housekeeping.restore_backup(pool, tmp_path / "b", "fc/temp", overwrite=True)
+    assert pool.open("fc/temp")[0] == (7 if is_relabelled else 1)
+
+
+def test_a_purge_does_not_stop_the_backup_of_all(
+    stand_ins, pool, second_user, tmp_path, monkeypatch
+):
+    pool.create("ocean/temp", 3, "u1")[:] = 1
+    with as_user(second_user):
+        theirs = stand_ins.connect(1)
+        (mine := theirs.create("user/x", 100, "u1"))[:50] = 1
+    pool.create_snapshot("nightly", "")
+    save = housekeeping._save
+
+    def is_collected(array):
+        time.sleep(5)  # Each read keeps the version for a moment.
+        try:
+            array[:]
+        except saltpan.Unavailable:
+            return True
+        return False
+
+    def save_after_a_purge(array, path, jobs):
+        if array.name == "user/x":
+            mine[:50] = 2
+            theirs.purge("user/x")
+            wait_until(lambda: is_collected(array), "the old version to go")
+        return save(array, path, jobs)
+
+    monkeypatch.setattr(housekeeping, "_save", save_after_a_purge)
+    with pytest.raises(OSError, match="has all but 'user/x'"):
+        housekeeping.back_up(pool, "", tmp_path / "backup", snapshot="nightly")
+    assert (tmp_path / "backup" / "0.npy").exists()
