@@ -6,8 +6,8 @@
 
 **Cause.** Each finds its place when it runs, so that a failed one leaves no rows, and the tasks were independent.
 
-**Fix.** The appends that one thread has waiting for one dataset are numbered (`xarray/_turns.py`). Those in one computation depend on each other. One that goes ahead of an earlier one leaves a mark, and the earlier one then raises. A fixed dependency was rejected: it would also run an append that the caller had given up and made again.
+**Fix.** The appends that one thread has waiting for one dataset are numbered (`xarray/_turns.py`). Those in one computation depend on each other. One that finds the receipt of a later one raises. A fixed dependency was rejected: it would also run an append that the caller had given up and made again.
 
 **Tests.** `tests/regressions/test_given_values.py`: `delayed_appends_that_are_computed_together_keep_their_order`, `a_delayed_append_that_was_overtaken_raises`.
 
-**Cost.** Appends that are submitted one by one without waiting, or as arguments of another delayed call, can overtake each other, and then raise. Each makes up to three more lookups.
+**Cost.** Appends that are submitted one by one without waiting, or as arguments of another delayed call, can overtake each other, and then raise. Each lists the pool's receipts once.

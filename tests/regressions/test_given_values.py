@@ -9,7 +9,7 @@ import pytest
 import xarray as xr
 
 import saltpan
-from saltpan.xarray import SaltpanStore, write_dataset
+from saltpan.xarray import SaltpanStore, write_dataset, write_datatree
 
 _DAYS = "days since 1850-01-01"
 _PACKED = {"dtype": "i2", "scale_factor": 0.01, "add_offset": 273.15, "_FillValue": -32768}
@@ -265,3 +265,55 @@ def test_a_delayed_append_that_was_overtaken_raises(pool):
             job.compute()
     dask.compute(jobs[2:])
     assert pool.open("run/temp")[:].tolist() == [0, 3, 4]
+
+
+@pytest.mark.parametrize("reuse", ["dataset", "control"])
+def test_a_delayed_region_has_the_values_of_its_call(pool, reuse):
+    write_dataset(xr.Dataset({"temp": ("time", np.zeros(2))}), "run", pool=pool)
+    step, jobs = xr.Dataset({"temp": ("time", da.zeros(1))}), []
+    for day in (0, 1):
+        step = step if reuse == "dataset" else step.copy(deep=True)
+        step.temp[:] = day + 1.0
+        region = {"time": slice(day, day + 1)}
+        jobs.append(write_dataset(step, "run", region=region, compute=False, pool=pool))
+    for job in jobs:
+        job.compute()
+    assert pool.open("run/temp")[:].tolist() == [1, 2]
+
+
+@pytest.mark.parametrize("mode", ["a", "r+"])
+@pytest.mark.parametrize("stored_as", ["groups", "control-tree"])
+def test_a_tree_does_not_put_values_at_a_groups_old_labels(pool, stored_as, mode):
+    root = xr.Dataset({"area": ("lat", [1.0, 6.0])}, {"lat": [80, 0]})
+    group = xr.Dataset({"temp": ("lat", [250.0, 300.0])}, {"lat": [80, 0]})
+    if stored_as == "groups":
+        write_dataset(root, "run", pool=pool)
+        write_dataset(group, "run", group="air", pool=pool)
+    else:
+        write_datatree(xr.DataTree.from_dict({"/": root, "air": group}), "run", pool=pool)
+    tree = xr.open_datatree("run", engine="saltpan", pool=pool).load()
+    with contextlib.suppress(ValueError):
+        write_datatree(tree.isel(lat=slice(None, None, -1)), "run", mode=mode, pool=pool)
+    read = xr.open_dataset("run", engine="saltpan", pool=pool)
+    temp = read["air/temp"]
+    assert temp.sel({temp.dims[0]: 80}) == 250
+
+
+@pytest.mark.parametrize("how", ["tree", "flat", "control-group"])
+def test_a_new_variable_does_not_land_at_a_groups_other_labels(pool, how):
+    write_dataset(xr.Dataset(coords={"lat": [0, 80]}), "run", pool=pool)
+    stored = xr.Dataset({"wind": ("lat", [9.0, 1.0])}, {"lat": [80, 0]})
+    write_dataset(stored, "run", group="air", pool=pool)
+    temp, labels = xr.Dataset({"temp": ("lat", [300.0, 250.0])}), {"lat": [0, 80]}
+    try:
+        if how == "tree":
+            tree = xr.DataTree.from_dict({"/": xr.Dataset(coords=labels), "air": temp})
+            write_datatree(tree, "run", mode="a", pool=pool)
+        elif how == "flat":
+            flat = temp.rename(temp="air/temp").assign_coords(labels)
+            write_dataset(flat, "run", mode="a", pool=pool)
+        else:
+            write_dataset(temp.assign_coords(labels), "run", group="air", mode="a", pool=pool)
+    except ValueError:
+        return
+    assert xr.open_dataset("run", engine="saltpan", group="air", pool=pool).temp.sel(lat=80) == 250

@@ -128,6 +128,10 @@ def write_datatree(
     for path, node in tree.subtree_with_keys:
         store = SaltpanStore(writer.pool, group_name(name, path), mode, root=group_name(name, None))
         own, below = node.to_dataset(inherit=node is tree), _variables_below(node)
+        # A stored group may have its own copy of an index that the tree has only further up.
+        used = {dim for each in (*own.variables.values(), *below.values()) for dim in each.dims}
+        copies = (used & node.indexes.keys() & store.get_variables().keys()) - own.variables.keys()
+        own = own.assign_coords({dim: node.dataset[dim].variable for dim in copies})
         store.add(own, (encoding or {}).get(node.path), writer, below=below)
     return writer.commit(Revision(writer.pool), compute=compute)
 

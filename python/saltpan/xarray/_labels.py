@@ -124,7 +124,7 @@ class Labels:
     def for_delayed_chunks(self, new: Iterable[Array]) -> Labels:
         """The call itself has stored the other labels by then, and they must still be there."""
         stored = [each for each in self.replaced if not each.is_chunked]
-        rest = [each for each in self.replaced if each.is_chunked]
+        rest = [replace(it, variable=it.variable.copy()) for it in self.replaced if it.is_chunked]
         seen = self.seen | {each._id: each.shape for each in new}
         return Labels([*self.kept], self.filled + stored, rest, seen)
 

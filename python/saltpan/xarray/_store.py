@@ -233,6 +233,7 @@ class SaltpanStore(WritableCFDataStore):
                 context += [name] * (self._is_outside(variable) and name in dataset.coords)
                 if self._would_hide(dataset, below, name) and (above := self._above(name)):
                     above._keep(name, variable, labels)
+                self._keep_indexes_of_group(dataset, str(name), variable, labels)
             elif self._is_outside(variable) or self._uses.get(name) == "keep":
                 context.append(name)
                 self._keep(name, variable, labels if name in coords else None)
@@ -253,6 +254,16 @@ class SaltpanStore(WritableCFDataStore):
             )
         if labels:
             labels.keep(given.place, [np.asarray(raw, self._array(name).dtype)])
+
+    def _keep_indexes_of_group(
+        self, dataset: xr.Dataset, name: str, variable: xr.Variable, labels: Labels
+    ) -> None:
+        """A new variable `group/name` will be read at that group's own indexes, if it has any."""
+        for dim in (dim for dim in variable.dims if dim in dataset.indexes):
+            own = _dataset.resolve(str(dim), name.rpartition("/")[0], self._stored)
+            if own != dim and own in self._stored and self._stored[own].dims == (own,):
+                index = dataset[dim]
+                self._keep(own, xr.Variable(own, index.values, index.attrs), labels)
 
     def _would_hide(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> bool:
         """Whether a new index would stand in for an inherited one, at values that are to stay."""

@@ -1,17 +1,16 @@
 """Keeping delayed appends in the order of their calls, though each finds its place as it runs."""
 
-import contextlib
 import os
 import secrets
 import threading
 from collections.abc import Callable
-from itertools import groupby, pairwise, takewhile
+from itertools import groupby, pairwise
 from typing import Any
 
 from dask.delayed import Delayed
 
-from saltpan.errors import AlreadyExists, Error
-from saltpan.pool import Pool
+from saltpan.errors import Error
+from saltpan.pool import STAGING_PREFIX, Pool
 from saltpan.xarray._receipt import Receipt
 
 _KEY = "saltpan-append-"
@@ -32,34 +31,22 @@ class Turn:
         self.receipt = self._receipt(self._number)
 
     def take(self) -> None:
-        """Raise if a later append has gone first, and tell those that this one overtakes.
-
-        The caller holds the dataset's append lock.
-        """
-        if self._overtaken(self._number) in self._pool:
+        """Raise if a later append has gone first. The caller holds the dataset's append lock."""
+        start = self.receipt.name.rpartition("-")[0]
+        made = (name for name in self._pool.list(STAGING_PREFIX) if name.startswith(start))
+        if any(name > self.receipt.name for name in made):
             raise Error(
                 "a delayed append of a later call has gone first, so this one has added nothing; "
                 "compute them in one `dask.compute`, or in order"
             )
-        # The oldest first, since the search ends at the newest that has been dealt with.
-        for number in reversed([*takewhile(self._is_waiting, reversed(range(self._number)))]):
-            with contextlib.suppress(AlreadyExists):
-                self._pool.create(self._overtaken(number), 0, "u1", mode=0o600)
 
     def delay(self, append: Callable[..., None]) -> Delayed:
         """A task that waits for those earlier ones that are computed with it, and for no others."""
         key = f"{_KEY}{self._queue}-{self._number:09}"
         return _Append(key, {key: (append,)})  # type: ignore[no-untyped-call]
 
-    def _is_waiting(self, number: int) -> bool:
-        names = self._receipt(number).name, self._overtaken(number)
-        return not any(name in self._pool for name in names)
-
     def _receipt(self, number: int) -> Receipt:
-        return Receipt(self._pool, f"{self._queue}-{number}")
-
-    def _overtaken(self, number: int) -> str:
-        return f"{self._receipt(number).name}-overtaken"
+        return Receipt(self._pool, f"{self._queue}-{number:09}")
 
 
 def _chain(graph: Any, _keys: Any, **_options: Any) -> Any:

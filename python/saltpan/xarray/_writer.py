@@ -439,7 +439,13 @@ def _delay(
     from dask.delayed import delayed
 
     chunked, receipt = [each for each in writes if each.source.is_chunked], Receipt(pool)
-    published = [replace(each, is_staged=False) for each in chunked]
+    # The caller may go on to change its Dask arrays in place.
+    published = [
+        replace(
+            each, is_staged=False, source=Source(each.source.variable.copy(), each.source.codec)
+        )
+        for each in chunked
+    ]
 
     def store_in_batch() -> None:
         with Revision(pool) as revision, _open_batch(pool, revision, published, stripes) as batch:
