@@ -156,6 +156,10 @@ impl Batches {
         self.get(id).is_some_and(|batch| batch.phase == Phase::Publishing)
     }
 
+    pub fn being_published(&self) -> impl Iterator<Item = TxnId> {
+        self.unfinished.iter().filter(|it| it.1 == Phase::Publishing).map(|it| it.2)
+    }
+
     pub fn phase(&self, id: TxnId) -> Option<Phase> {
         self.get(id).map(|batch| batch.phase)
     }

@@ -176,6 +176,8 @@ impl Directory {
     /// `certain`, the last state of this directory that is known to have been committed.
     pub fn forget_uncertain_outcomes(&mut self, certain: &Frozen) {
         self.outcomes.forget_uncertain(&certain.0.outcomes);
+        // These will commit, whatever the lost voters did.
+        self.batches.being_published().for_each(|batch| self.outcomes.remember(batch));
     }
 
     /// Passes over log entries that hold no command.

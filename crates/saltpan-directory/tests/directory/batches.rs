@@ -80,6 +80,20 @@ fn a_batch_that_has_begun_to_be_published_commits_though_its_node_is_lost() {
 }
 
 #[test]
+fn a_rebuild_does_not_deny_a_batch_that_it_goes_on_to_publish() {
+    let (mut pool, arrays, batch) = half_published();
+    let certain = pool.directory.freeze();
+    let expire = Maintenance::Expire { node: batch.node, incarnation: batch.incarnation };
+    pool.log(Command::Maintenance(expire)).expect("it cannot fail");
+    pool.directory.forget_uncertain_outcomes(&certain);
+    while seen(&pool, arrays, None) == [1, 1] {
+        pool.log(FINISH).expect("it cannot fail");
+    }
+    let outcome = pool.directory.query(&Query::Outcome { txn: batch });
+    assert_eq!(outcome, Ok(Answer::Outcome(Outcome::Committed)));
+}
+
+#[test]
 fn other_changes_to_its_arrays_wait_and_are_not_lost() {
     let (mut pool, [array, _], _) = half_published();
     let (append, before) = (Command::Commit(pool.append_record(array, 3)), pool.version());
