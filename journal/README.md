@@ -163,6 +163,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL22](bug-CL22-undefined-pointers.md) | `saltpan_view` refused a Fortran pointer that was private to an OpenMP thread |
 | [CL23](bug-CL23-jumps-out-of-faults.md) | A handler that jumped out of a fault had its thread's stack overwritten |
 | [CL25](bug-CL25-handlers-in-malloc.md) | A signal handler that touched a view hung if its thread was in `malloc` |
+| [CL26](bug-CL26-child-lacks-a-late-spill.md) | A child lacks what was spilled while an older fork handler waited (open) |
 | [CL27](bug-CL27-too-large-to-pin.md) | Where MPI's code could not be changed, a receive that was too large to pin stopped the program |
 | [CL28](bug-CL28-many-small-views.md) | A transaction of hundreds of small views could never commit |
 | [CL29](bug-CL29-fork-of-salvaged-bytes.md) | The forked child of a doomed writer could read zeros |
@@ -176,7 +177,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL39](bug-CL39-counts-past-the-end.md) | A read whose count ran past the end of a view left its tail unfilled |
 | [CL40](bug-CL40-old-values-again.md) | A message that had a buffer's old values was not stored |
 | [CL41](bug-CL41-shared-descriptors.md) | Readers that shared a descriptor got pieces of each other's records |
+| [CL42](bug-CL42-generous-count-with-gaps.md) | A receive with gaps and a generous count got SIGSEGV |
+| [CL43](bug-CL43-tiny-views-together.md) | Ranks that ended hundreds of tiny views together could not commit |
 | [CL44](bug-CL44-killed-for-a-files-dirty-pages.md) | A program that wrote a large view to a file was killed for its dirty pages |
+| [CL45](bug-CL45-other-dirty-pages.md) | A program can still be killed for dirty pages under cgroup v1 (open) |
+| [CL46](bug-CL46-short-message-out-of-order.md) | A short message was mostly dropped by a datatype that transposes |
+| [CL47](bug-CL47-mprotect-opens-zeros.md) | With faults by signal, `mprotect` showed zeros and lost stores |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -206,8 +212,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR13](bug-DIR13-update-beside-an-append.md) | An update in place and an append had no serial order |
 | [DIR14](bug-DIR14-batch-under-an-overlay.md) | An overlay that could not be merged stopped batches and crossing writes |
 | [DIR15](bug-DIR15-compaction-of-staged-bytes.md) | Staged bytes were rewritten for nothing |
+| [DIR16](bug-DIR16-three-layers.md) | A part could not update both staged bytes and those of an overlay |
 | [DIR17](bug-DIR17-a-part-without-its-batch.md) | A part could see an array without its batch's writes |
 | [DIR18](bug-DIR18-a-late-repeat.md) | A late repeat was told a later version than its own |
+| [DIR19](bug-DIR19-a-late-heartbeat.md) | A late heartbeat took an old version from under a view |
+| [DIR20](bug-DIR20-a-parts-late-repeat.md) | A part that had been overwritten could seem to have won |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -252,12 +261,32 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS44](bug-DS44-named-version-of-a-hidden-array.md) | A read at a named version saw an unfilled array |
 | [DS45](bug-DS45-colleagues-plain-array.md) | An array that a colleague created was left out of a shared dataset |
 | [DS46](bug-DS46-colleagues-c-array.md) | An array from a colleague's C, Fortran or Rust program was left out of a shared dataset |
+| [DS47](bug-DS47-colleague-with-no-note.md) | A colleague's array with no note was left out of a shared dataset |
 | [DS48](bug-DS48-labels-change-before-the-commit.md) | Values landed at labels that another write had changed |
 | [DS49](bug-DS49-two-first-writers.md) | Of two writers that began a dataset, one got `AlreadyExists` |
 | [DS50](bug-DS50-tree-relabels-groups.md) | A tree relabelled the groups that it left out |
 | [DS51](bug-DS51-inherited-labels.md) | A write to a group ignored the labels that it inherits |
 | [DS52](bug-DS52-tile-relabels-its-neighbours.md) | A tile relabelled the tiles beside it |
 | [DS53](bug-DS53-export-killed-for-dirty-pages.md) | An export was killed for its own dirty pages |
+| [DS54](bug-DS54-partly-encoded-values.md) | Partly encoded values were stored as others |
+| [DS55](bug-DS55-one-declaration-in-two-threads.md) | A thread committed another's transaction in place of its own |
+| [DS56](bug-DS56-fill-value-that-does-not-fit.md) | An export masked valid values |
+| [DS57](bug-DS57-exported-dates.md) | A netCDF export gave other dates |
+| [DS58](bug-DS58-fields-by-position.md) | An append swapped the fields of records |
+| [DS59](bug-DS59-delayed-append-of-a-reused-dataset.md) | Delayed appends all wrote the last step |
+| [DS60](bug-DS60-rounded-by-a-leftover-encoding.md) | Results were rounded by a leftover encoding |
+| [DS61](bug-DS61-delayed-appends-shuffled.md) | Delayed appends landed in any order |
+| [DS63](bug-DS63-file-still-being-written.md) | An import took a file that was still being written |
+| [DS64](bug-DS64-chunks-left-out.md) | A Zarr export left out chunks that had no default |
+| [DS65](bug-DS65-restored-under-other-labels.md) | A restored variable got newer labels |
+| [DS66](bug-DS66-leftover-index.md) | A leftover index relabelled a dataset |
+| [DS67](bug-DS67-old-values-at-new-labels.md) | A delayed write showed old values at new labels |
+| [DS68](bug-DS68-dump-to-store.md) | `dump_to_store` checked no labels |
+| [DS69](bug-DS69-five-rare-datasets.md) | Five rare datasets were stored wrongly |
+| [DS70](bug-DS70-command-on-another-pool.md) | A command changed another pool than it named |
+| [DS71](bug-DS71-restore-of-lost-bytes.md) | A restore replaced a sound array with a lost one |
+| [DS72](bug-DS72-truncate-of-a-groups-own-time.md) | `truncate` cut a group's own dimension |
+| [DS73](bug-DS73-a-groups-own-index.md) | A tree ignored a stored group's own index |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -287,6 +316,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC13](bug-REC13-a-copy-leaves-its-addresses.md) | A node kept the addresses of a copy that had called it |
 | [REC14](bug-REC14-a-copy-beside-a-stopped-pool.md) | A non-voter of a stopped pool joined a copy |
 | [REC15](bug-REC15-a-copy-that-starts-in-two-steps.md) | A voter joined a copy that started in two steps |
+| [REC16](bug-REC16-a-copy-that-looks-like-a-move.md) | Nodes of a copy that are set up like a move join the original (open) |
+| [REC17](bug-REC17-a-copy-with-its-own-seeds.md) | Nodes of a copy with its own seeds joined the original |
+| [REC18](bug-REC18-rebuild-denies-a-batch.md) | After a rebuild, a batch that committed was said to have been given up |
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
 | [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
 | [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |
@@ -316,7 +348,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC28](bug-SEC28-discarded-bytes.md) | `MSG_TRUNC` put old bytes into a view |
 | [SEC35](bug-SEC35-the-port-of-the-metrics.md) | A user who took the port of the metrics kept a node from starting |
 | [SEC38](bug-SEC38-a-quota-released-anothers-bytes.md) | One user's write over their quota killed another's paused program |
+| [SEC39](bug-SEC39-outline-in-one-entry.md) | One log entry outlined all the tiles of a batch |
 | [SEC40](bug-SEC40-texts-of-a-refused-revision.md) | One revision stalled every commit for two seconds |
+| [SEC41](bug-SEC41-restore-reopens.md) | A restore opened what had been closed |
+| [SEC42](bug-SEC42-purge-stops-the-backup.md) | One user's purge stopped the backup of all |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
@@ -338,10 +373,15 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST19](bug-ST19-large-extents-on-small-nodes.md) | Large extents were not repaired when only small nodes were left |
 | [ST20](bug-ST20-repair-narrows-for-passing-fullness.md) | A drain that fitted could fill the pool for good |
 | [ST21](bug-ST21-repair-fills-the-nodes-that-are-left.md) | With two nodes out, the others filled up and every write got `NoSpace` |
+| [ST22](bug-ST22-copies-in-parts.md) | A large extent that a snapshot kept was not repaired on small nodes |
 | [ST23](bug-ST23-no-room-reported-as-no-time.md) | A write that did not fit was told to run again |
 | [ST24](bug-ST24-slow-disk-beside-a-full-one.md) | Beside a full holder, an end call never gave a slow disk up |
 | [ST25](bug-ST25-compaction-waits-in-the-outbox.md) | Compaction that found no room stalled commits |
+| [ST26](bug-ST26-compaction-tried-for-ever.md) | Compaction that did not fit was tried for ever |
 | [ST27](bug-ST27-repair-under-short-leaders.md) | Repair never started while the lead kept changing |
+| [ST29](bug-ST29-checksums-not-counted.md) | A node with small shards stayed over 90% full |
+| [ST30](bug-ST30-repacking-counts-nodes.md) | A pool of three domains that was 70% full refused a write |
+| [ST31](bug-ST31-wait-for-holders-starts-again.md) | Repair waited for ever for holders that were nearly full |
 
 The designs and checks that several of them share:
 
