@@ -327,7 +327,8 @@ impl Directory {
             Maintenance::ReleaseShards { node, lapsed_at } => self.release_shards(node, lapsed_at),
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
-                self.arrays.collect(horizon, &pins.into_iter().collect(), &mut self.series);
+                let pins = pins.into_iter().collect();
+                self.arrays.collect(horizon, &pins, &mut self.series, self.replays_format_5);
             }
             Maintenance::Overtake { txn } => return self.overtake(txn, budget),
             Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),

@@ -461,14 +461,15 @@ impl Array {
         pinners: Pinners,
         series: &mut SeriesTable,
         budget: &StepBudget,
+        replays_format_5: bool,
     ) {
         self.pinners = pinners;
         for from in self.unneeded_epochs(horizon, held).collect::<Vec<_>>() {
             self.epochs.remove(&from);
         }
         let passed = self.passed_by(horizon);
-        self.map.collect(passed, held, series, budget);
-        self.overlay.collect(passed, held, series, budget);
+        self.map.collect(passed, held, series, budget, replays_format_5);
+        self.overlay.collect(passed, held, series, budget, replays_format_5);
         budget.try_spend(self.steps_to_collect(held));
     }
 }

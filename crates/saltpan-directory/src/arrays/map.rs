@@ -47,9 +47,19 @@ pub(crate) struct Edit<'a> {
     pub array: ArrayId,
     pub version: Version,
     pub series: &'a mut SeriesTable,
+    pub replays_format_5: bool,
 }
 
-impl Edit<'_> {
+impl<'a> Edit<'a> {
+    pub fn new(
+        array: ArrayId,
+        version: Version,
+        series: &'a mut SeriesTable,
+        replays_format_5: bool,
+    ) -> Self {
+        Self { array, version, series, replays_format_5 }
+    }
+
     fn refer(&mut self, reference: &Reference, span: &Range<u64>) -> u64 {
         self.series.refer(reference, self.array, span, self.version)
     }
@@ -109,8 +119,11 @@ impl VersionedMap {
         pins: &BTreeSet<Version>,
         series: &mut SeriesTable,
         budget: &StepBudget,
+        replays_format_5: bool,
     ) {
-        let no_longer_live = self.retired.collect(horizon, pins, self.live.grid(), series, budget);
+        let grid = self.live.grid();
+        let no_longer_live =
+            self.retired.collect(horizon, pins, grid, series, budget, replays_format_5);
         self.series_bytes = self.series_bytes.saturating_sub(no_longer_live);
     }
 
@@ -151,7 +164,7 @@ impl VersionedMap {
     pub fn retire(&mut self, edit: &mut Edit, bytes: &Range<u64>) {
         for segment in self.live.cut(bytes) {
             self.note_retired(edit.retire(segment.series, segment.len), edit.version);
-            self.retired.insert(segment, edit.version);
+            self.retired.insert(segment, edit, self.live.grid());
         }
     }
 
@@ -192,7 +205,7 @@ impl VersionedMap {
         let series = segment.tile.source.series();
         let uncharged = series.map_or(0, |id| edit.retire(id, segment.len));
         self.note_retired(uncharged, edit.version);
-        self.retired.insert_tile(segment, edit.version);
+        self.retired.insert_tile(segment, edit, self.live.grid());
     }
 
     fn note_changed(&mut self, version: Version, bytes: &Range<u64>) {
@@ -414,5 +427,74 @@ impl VersionedMap {
             })
         });
         pages.flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::iproduct;
+    use saltpan_proto::{ArraySpec, Axis, Index};
+
+    use super::*;
+
+    #[derive(Clone, Copy, Debug)]
+    enum Form {
+        Run,
+        Tile,
+        /// So many that they are retired in bulk.
+        Runs,
+    }
+
+    /// Replaces the whole map. The first entry of every form has the same start and size class.
+    fn write(map: &mut VersionedMap, form: Form, version: u64, replays_format_5: bool) {
+        let (mut series, grid) = (SeriesTable::default(), map.live.grid().clone());
+        let mut edit = Edit::new(ArrayId(1), Version(version), &mut series, replays_format_5);
+        let source = Source::Series { id: SeriesId([0, 0, version as u32]), offset: 0 };
+        let all = grid.tile_of_run(&Piece { bytes: 0..16_000, source });
+        map.unmap(&mut edit, &all, &StepBudget::unlimited());
+        let count = match form {
+            Form::Run => 1,
+            Form::Runs => 2 * BULK_SEGMENTS as u64,
+            Form::Tile => {
+                let index = Index(vec![Axis::range(0, 2), Axis::range(0, 4)]);
+                let tile = grid.tile_of(&index.resolve(&[1000, 16], 1).unwrap().0, source);
+                return map.put_tile(&mut edit, &tile.unwrap(), Version(version));
+            }
+        };
+        for at in 0..count {
+            map.put(&mut edit, &Piece { bytes: 20 * at..20 * at + 20, source }, Version(version));
+        }
+    }
+
+    #[test]
+    fn an_entry_that_is_replaced_at_its_birth_is_not_taken_for_its_successor() {
+        let forms = [Form::Run, Form::Tile, Form::Runs];
+        for (unseen, successor, in_format_5) in iproduct!(forms, forms, 0..=3) {
+            let mut map = VersionedMap::new(Grid::of(&ArraySpec::of_bytes("a", &[1000, 16])));
+            let seen = |map: &VersionedMap| {
+                (map.page(Version(5), 0..16_000), map.tiles(Version(5), &mut (0..16_000), 0))
+            };
+            let collect = |map: &mut VersionedMap, horizon, pins: &[_], is_old| {
+                let (pins, budget) = (pins.iter().copied().collect(), StepBudget::unlimited());
+                map.collect(Version(horizon), &pins, &mut SeriesTable::default(), &budget, is_old);
+            };
+            write(&mut map, unseen, 5, in_format_5 >= 1);
+            write(&mut map, successor, 5, in_format_5 >= 1);
+            let written = seen(&map);
+            write(&mut map, Form::Run, 9, in_format_5 >= 2);
+            if in_format_5 >= 3 {
+                collect(&mut map, 6, &[Version(5)], true);
+                if seen(&map) != written {
+                    continue;
+                }
+            }
+            let case = (unseen, successor, in_format_5);
+            for (horizon, pins) in [(7, &[][..]), (9, &[Version(5)])] {
+                collect(&mut map, horizon, pins, false);
+                assert!(seen(&map) == written, "{case:?}");
+            }
+            collect(&mut map, 9, &[], false);
+            assert_eq!(map.retired.entries(), 0, "{case:?}");
+        }
     }
 }

@@ -227,7 +227,13 @@ impl Arrays {
     }
 
     /// Frees what nobody can read, for a bounded number of steps.
-    pub fn collect(&mut self, horizon: Version, pins: &BTreeSet<Pin>, series: &mut SeriesTable) {
+    pub fn collect(
+        &mut self,
+        horizon: Version,
+        pins: &BTreeSet<Pin>,
+        series: &mut SeriesTable,
+        replays_format_5: bool,
+    ) {
         // A delayed collection does not list the pins between its horizon and the last one.
         if horizon < self.horizon {
             return;
@@ -244,7 +250,7 @@ impl Arrays {
             let pins = self.get(id).map(|it| self.pins_on(it, pins, &budget)).unwrap_or_default();
             self.update(id, |array| {
                 let (held, pinners) = (held_epochs(array, &pins), pinners(array, &pins));
-                array.collect(horizon, &held, pinners, series, &budget);
+                array.collect(horizon, &held, pinners, series, &budget, replays_format_5);
             });
             self.charge_pinners(id);
         }

@@ -7,6 +7,7 @@ use std::ops::Range;
 use saltpan_proto::{Grid, SeriesId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::map::Edit;
 use super::segment::{Segment, within};
 use super::tiles::TileSegment;
 use crate::budget::{RETIRE_STEPS, StepBudget};
@@ -18,6 +19,9 @@ use crate::usage::Cost;
 
 /// Size class (see [`crate::index::spans`]), start and birth. Segments with one start never live at the
 /// same time, so one descent finds the only one that a version can see.
+///
+/// But a log entry may map a segment and then replace it, as a commit does with what it has just merged.
+/// No version has such an *unseen* segment, and its successor may have its key.
 type Key = (u8, u64, Version);
 
 /// A [`Segment`] that no longer needs to say when it was written, and so has room for its death.
@@ -106,12 +110,41 @@ impl Retired {
         bulks.map(|bulk| &bulk.tiles).chain([&self.tiles])
     }
 
-    pub fn insert_tile(&mut self, segment: TileSegment, died: Version) {
+    pub fn insert_tile(&mut self, segment: TileSegment, edit: &mut Edit, grid: &Grid) {
         if let Some(run) = segment.as_run() {
-            return self.insert(run, died);
+            return self.insert(run, edit, grid);
         }
-        self.recent.push_back((died, segment.key()));
-        self.tiles.insert(TileSegment { died: Some(died), ..segment });
+        self.note_death(segment.key(), edit, grid);
+        self.tiles.insert(TileSegment { died: Some(edit.version), ..segment });
+    }
+
+    /// Makes way for a segment or tile that dies now. Format 5 let it take an unseen one's place.
+    fn note_death(&mut self, key: Key, edit: &mut Edit, grid: &Grid) {
+        if !edit.replays_format_5 {
+            self.free_unseen(key, grid, edit.series, edit.version);
+        }
+        self.recent.push_back((edit.version, key));
+    }
+
+    /// Frees what has this key, if no version has it. Says how many steps that took.
+    fn free_unseen(
+        &mut self,
+        key: Key,
+        grid: &Grid,
+        series: &mut SeriesTable,
+        now: Version,
+    ) -> u64 {
+        let mut steps = 0;
+        if let Some(dead) = self.segments.get(key).filter(|it| it.died == it.born) {
+            steps += RETIRE_STEPS + series.release(&dead.segment().reference(), now);
+            self.segments.remove(key);
+        }
+        if let Some(dead) = self.tiles.get(key).filter(|it| it.died == Some(it.born)) {
+            steps += ENTRIES_PER_TILE as u64 * RETIRE_STEPS;
+            steps += series.release(&Reference::tile(grid, &dead.tile), now);
+            self.tiles.remove(key);
+        }
+        steps
     }
 
     /// The bytes of a segment or a tile, the versions that have it, and how many entries it counts as.
@@ -132,9 +165,9 @@ impl Retired {
         self.parked.iter().map(|(&(first, last), parked)| ([first, last], parked.cost))
     }
 
-    pub fn insert(&mut self, segment: Segment, died: Version) {
-        let dead = Dead::new(segment, died);
-        self.recent.push_back((died, dead.key()));
+    pub fn insert(&mut self, segment: Segment, edit: &mut Edit, grid: &Grid) {
+        let dead = Dead::new(segment, edit.version);
+        self.note_death(dead.key(), edit, grid);
         self.segments.insert(dead);
     }
 
@@ -194,6 +227,7 @@ impl Retired {
         grid: &Grid,
         series: &mut SeriesTable,
         budget: &StepBudget,
+        replays_format_5: bool,
     ) -> u64 {
         let mut no_longer_live = 0;
         self.parked.retain(|(first, last), parked| {
@@ -204,9 +238,20 @@ impl Retired {
             still_pinned
         });
         while !budget.is_spent()
-            && let Some((key, was_in_bulk)) = self.next_passed(horizon)
+            && let Some((key, died, was_in_bulk)) = self.next_passed(horizon, replays_format_5)
         {
+            if !was_in_bulk && !replays_format_5 {
+                budget.try_spend(self.free_unseen(key, grid, series, horizon));
+                // That was the one whose turn it is. A successor has a turn of its own.
+                if died == key.2 {
+                    continue;
+                }
+            }
             let Some((reference, versions, entries)) = self.get(key, grid) else { continue };
+            // Format 5 may have parked it in an unseen one's stead. Its own turn is still to come.
+            if versions.end > horizon && !replays_format_5 {
+                continue;
+            }
             budget.try_spend(entries * RETIRE_STEPS);
             if was_in_bulk {
                 no_longer_live += series.retire(reference.series, reference.len, horizon);
@@ -234,29 +279,45 @@ impl Retired {
         no_longer_live
     }
 
-    /// A segment that died by `horizon` and that no collection has looked at, and whether its series
-    /// still counts it as live.
-    fn next_passed(&mut self, horizon: Version) -> Option<(Key, bool)> {
+    /// A segment that died by `horizon` and that no collection has looked at, when it died or 0 if it
+    /// was parked, and whether its series still counts it as live.
+    fn next_passed(
+        &mut self,
+        horizon: Version,
+        replays_format_5: bool,
+    ) -> Option<(Key, Version, bool)> {
         if self.recent.front().is_some_and(|&(died, _)| died <= horizon) {
-            return self.recent.pop_front().map(|(_, key)| (key, false));
+            return self.recent.pop_front().map(|(died, key)| (key, died, false));
         }
         let bulk = self.bulks.front_mut().filter(|bulk| bulk.died <= horizon)?;
+        let died = bulk.died;
+        // An unseen one must not displace its successor. Nothing else is ever born at version 0.
+        let life = |born| match born == died && !replays_format_5 {
+            true => (Version(0), Version(0)),
+            false => (born, died),
+        };
         let key = if let Some(first) = { bulk.segments.iter().next().map(Segment::key) } {
-            let dead = Dead::new(bulk.segments.remove(first)?, bulk.died);
+            let segment = bulk.segments.remove(first)?;
+            let (born, died) = life(segment.born);
+            let dead = Dead::new(Segment { born, ..segment }, died);
             let key = dead.key();
             self.segments.insert(dead);
             self.entries_in_bulks -= 1;
             key
         } else {
-            let key = bulk.tiles.iter().next()?.key();
-            self.tiles.insert(TileSegment { died: Some(bulk.died), ..bulk.tiles.remove(key)? });
+            let first = bulk.tiles.iter().next()?.key();
+            let tile = bulk.tiles.remove(first)?;
+            let (born, died) = life(tile.born);
+            let dead = TileSegment { born, died: Some(died), ..tile };
+            let key = dead.key();
+            self.tiles.insert(dead);
             self.entries_in_bulks -= ENTRIES_PER_TILE;
             key
         };
         if bulk.segments.len() + bulk.tiles.len() == 0 {
             self.bulks.pop_front();
         }
-        Some((key, true))
+        Some((key, died, true))
     }
 
     /// The flash that only pinned versions use, `pin` among them.

@@ -225,7 +225,8 @@ impl Directory {
     /// Maps one write that has been checked, and [unmapped](Self::unmap). Returns its first row if it is an append.
     pub(crate) fn write(&mut self, write: &ArrayWrite) -> Option<u64> {
         let (version, mut first_row) = (self.version, None);
-        let mut edit = Edit { array: write.array, version, series: &mut self.series };
+        let mut edit =
+            Edit::new(write.array, self.version, &mut self.series, self.replays_format_5);
         self.arrays.update(write.array, |array| {
             first_row = write.appended_rows.map(|_| array.spec.rows());
             let base = first_row.map_or(0, |_| array.spec.bytes());

@@ -247,7 +247,7 @@ impl Directory {
         for cut in cuts {
             self.unmap_on_top(cut);
             let mut edit =
-                Edit { array: cut.array, version: self.version, series: &mut self.series };
+                Edit::new(cut.array, self.version, &mut self.series, self.replays_format_5);
             self.arrays.update(cut.array, |array| {
                 let cutters = cut.outline.iter();
                 cutters.for_each(|it| _ = array.map.unmap(&mut edit, it, &StepBudget::unlimited()));
@@ -258,7 +258,7 @@ impl Directory {
     /// Likewise in the overlay alone. The map under it must be retired before any epoch starts.
     pub(crate) fn unmap_on_top(&mut self, cut: &Cut) {
         let Some(hidden_bytes) = cut.hidden_bytes else { return };
-        let mut edit = Edit { array: cut.array, version: self.version, series: &mut self.series };
+        let mut edit = Edit::new(cut.array, self.version, &mut self.series, self.replays_format_5);
         self.arrays.update(cut.array, |it| it.unmap_on_top(&mut edit, &cut.outline, hidden_bytes));
     }
 }

@@ -113,7 +113,7 @@ impl Directory {
 
     /// Maps writes that have been checked in their array's overlay, of which they must touch nothing.
     pub(crate) fn write_overlay(&mut self, id: ArrayId, writes: &[&ArrayWrite], hidden_bytes: u64) {
-        let mut edit = Edit { array: id, version: self.version, series: &mut self.series };
+        let mut edit = Edit::new(id, self.version, &mut self.series, self.replays_format_5);
         self.arrays.update(id, |array| {
             let writes = writes.iter().map(|write| holes_as_zeros(write, array.map.live.grid()));
             array.put_on_top(&mut edit, &Vec::from_iter(writes), hidden_bytes);
@@ -121,7 +121,8 @@ impl Directory {
     }
 
     /// Takes an array's overlay one log entry further into its map. The command that needed that must
-    /// do no more in this entry, and be sent again.
+    /// do no more in this entry, and be sent again. But if there is no room it may go on, although some
+    /// of the overlay may have been merged.
     ///
     /// It may never end, so it leaves alone the memory that is reserved for small commits.
     pub(crate) fn merge_overlay(&mut self, id: ArrayId) -> Attempt {
@@ -159,7 +160,7 @@ impl Directory {
                     return Attempt::Crowded;
                 }
             }
-            let mut edit = Edit { array: id, version: self.version, series: &mut self.series };
+            let mut edit = Edit::new(id, self.version, &mut self.series, self.replays_format_5);
             self.arrays.update(id, |array| array.merge(&mut edit, &cutter, &budget));
             if budget.is_spent() {
                 break;

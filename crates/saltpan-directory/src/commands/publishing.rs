@@ -303,7 +303,7 @@ impl Directory {
         let outline = self.batches.get_mut(id).and_then(|it| it.outlines.get_mut(&staging.id));
         let Some(Outline { cutters, .. }) = outline else { return true };
         let mut edit =
-            Edit { array: staging.target, version: self.version, series: &mut self.series };
+            Edit::new(staging.target, self.version, &mut self.series, self.replays_format_5);
         self.arrays.update(staging.target, |array| {
             while cutters.pop_if(|it| array.map.unmap(&mut edit, it, budget)).is_some()
                 && !budget.is_spent()
@@ -336,7 +336,7 @@ impl Directory {
         }
         // Out before in, so that a series is charged to one map at a time.
         let version = self.version;
-        let mut edit = Edit { array: staging.id, version, series: &mut self.series };
+        let mut edit = Edit::new(staging.id, self.version, &mut self.series, self.replays_format_5);
         let end = pieces.last().map_or(0, |last| last.bytes.end - shift);
         self.arrays.update(staging.id, |array| array.map.retire(&mut edit, &(0..end)));
         edit.array = staging.target;
@@ -349,7 +349,7 @@ impl Directory {
     /// Says whether the staging array has no tiles left. Moves one, if there is any.
     fn move_tiles(&mut self, staging: Staging, budget: &StepBudget) -> bool {
         let (version, mut tiles) = (self.version, Vec::new());
-        let mut edit = Edit { array: staging.id, version, series: &mut self.series };
+        let mut edit = Edit::new(staging.id, self.version, &mut self.series, self.replays_format_5);
         self.arrays.update(staging.id, |array| {
             while (tiles.is_empty() || !budget.is_spent())
                 && let Some(tile) = array.map.pop_tile(&mut edit, budget)

@@ -75,6 +75,18 @@ fn places(pool: &Pool, array: ArrayId, version: Version) -> Places {
     all.into_iter().map(|place| place.filter(|it| it.0 != SeriesId::ZEROS)).collect()
 }
 
+/// The versions from the horizon on. Anyone may be reading them, with no pin yet reported.
+#[derive(Default)]
+struct Recent(Vec<(Version, Places)>);
+
+impl Recent {
+    /// Moves the horizon to at most `lag` versions before the last.
+    fn pass(&mut self, lag: usize) -> Version {
+        self.0.drain(..self.0.len().saturating_sub(1 + lag));
+        self.0[0].0
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
@@ -95,6 +107,7 @@ proptest! {
         let first = (0..SIDE * SIDE).map(|rank| (if starts_tiled { 0 } else { 12 }, rank, 1));
         let (mut now, mut written) = (vec![None; BYTES as usize], vec![Version(0); BYTES as usize]);
         let (mut pins, mut is_tile) = (BTreeMap::new(), !starts_tiled);
+        let mut recent = Recent::default();
         for (number, (kind, rank, len)) in first.chain(steps).enumerate() {
             let is_first = number < (SIDE * SIDE) as usize;
             let shaped = if is_first { starts_tiled } else { is_tile != (kind == 0) };
@@ -150,13 +163,17 @@ proptest! {
                     }
                     prop_assert_eq!(&places(&pool, copy, pool.version()), then);
                     pool.catalog(1, CatalogChange::Delete { name: "copy".into() }).unwrap();
+                    recent.0.clear();
                     pool.collect(&held);
                 },
                 _ => {
-                    pool.collect(&held);
+                    let horizon = recent.pass(if kind == 21 { 0 } else { rank as usize % 6 });
+                    pool.must(Command::Maintenance(Maintenance::Collect { horizon, pins: held }));
                     pool.restore();
+                    prop_assert!(recent.0.iter().all(|(at, then)| places(&pool, array, *at) == *then));
                 }
             }
+            recent.0.push((pool.version(), now.clone()));
             prop_assert_eq!(&places(&pool, array, pool.version()), &now);
             let stored = read(&pool, array, pool.version(), 0..BYTES).unwrap();
             prop_assert_eq!(pool.status().stored_bytes, stored.iter().flatten().count() as u64);
@@ -188,7 +205,12 @@ fn small_and_stuck() -> (Pool, ArrayId) {
     stuck_with(16, |point| [point / 8 * 2, point % 8 * 2])
 }
 
-fn stuck_with(side: u64, place: fn(i64) -> [i64; 2]) -> (Pool, ArrayId) {
+/// Likewise before any merge. There is room to merge the first few points.
+fn small_and_crowded() -> (Pool, ArrayId) {
+    crowded(16, |point| [point / 8 * 2, point % 8 * 2])
+}
+
+fn crowded(side: u64, place: fn(i64) -> [i64; 2]) -> (Pool, ArrayId) {
     let mut pool = Pool::new(3);
     let mut join = pool.join_command(2);
     let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
@@ -203,6 +225,11 @@ fn stuck_with(side: u64, place: fn(i64) -> [i64; 2]) -> (Pool, ArrayId) {
         assert!(commits(&mut pool, array, &[Axis::ALL, y, x], 200));
     }
     pool.close(other);
+    (pool, array)
+}
+
+fn stuck_with(side: u64, place: fn(i64) -> [i64; 2]) -> (Pool, ArrayId) {
+    let (mut pool, array) = crowded(side, place);
     let merge = |pool: &mut Pool| {
         (0..10).for_each(|_| {
             pool.must(Command::Maintenance(Maintenance::MergeOverlay { array }));
@@ -251,6 +278,40 @@ fn an_overlay_that_cannot_be_merged_stops_no_overwrite_and_no_truncation() {
         assert_eq!(pool.status().stored_bytes, rows.unwrap_or(200) << 16);
         assert!(last_days(&pool, pin.version) == before);
         assert_eq!(last_days(&pool, pool.version()) == before, rows == Some(199));
+    }
+}
+
+/// The first rewrite's entry merges the point, runs out of room, and replaces what it has merged.
+/// Some of the three entries may have been logged by format 5.
+#[test]
+fn collection_spares_what_a_commit_wrote_over_its_own_merge() {
+    let (start, array) = small_and_crowded();
+    let point = Index(vec![Axis::ALL, Axis::At(0), Axis::At(2)]);
+    for in_format_5 in 0..=3 {
+        let (mut pool, mut entries) = (start.clone(), 0);
+        let mut log = |pool: &mut Pool, command| {
+            entries += 1;
+            if entries > in_format_5 {
+                return pool.log(command);
+            }
+            pool.directory.replay_format_5(Version(pool.version().0 + 1), command, u64::MAX).0
+        };
+        let [(horizon, written), _] = [(); 2].map(|()| {
+            let txn = lock(&mut pool, array, &point);
+            let commit = Command::Commit(pool.tile_record(txn, array, &point, 0..200, false));
+            assert!(matches!(log(&mut pool, commit), Ok(Applied::Committed(_))));
+            pool.restore();
+            (pool.version(), read(&pool, array, pool.version(), 0..SMALL_BYTES))
+        });
+        log(&mut pool, Command::Maintenance(Maintenance::Collect { horizon, pins: vec![] }))
+            .unwrap();
+        let is_whole = read(&pool, array, horizon, 0..SMALL_BYTES) == written;
+        assert_eq!(is_whole, in_format_5 < 3, "only an old log must mean what it did");
+        pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+        (0..10).for_each(|_| pool.collect(&[]));
+        // Format 5 forgot the merged entry when it retired the other, and so leaked its series.
+        let leaked = u64::from(in_format_5 >= 2);
+        assert_eq!((pool.status().extents, pool.status().map_entries), (leaked, 0));
     }
 }
 
@@ -593,11 +654,18 @@ proptest! {
     fn all_that_may_happen_under_an_overlay_that_cannot_be_merged_matches_a_plain_vector(
         steps in prop::collection::vec((0..24u8, 0..3usize, 0..4i64, 0..14i64, 0..14i64, 0..8u8), 20..90),
         roomy_at in 10..120usize,
+        is_stuck: bool,
     ) {
-        let (pool, array) = small_and_stuck();
+        let (pool, array) = if is_stuck { small_and_stuck() } else { small_and_crowded() };
         let mut it = Origins { pool, array, now: Vec::new(), moved: BTreeMap::new(), batches: [None, None] };
         it.now = it.at(it.pool.version());
         let (mut pins, mut compactions, mut rows) = (BTreeMap::new(), Vec::new(), 200);
+        let mut recent = Recent(vec![(it.pool.version(), it.now.clone())]);
+        // The first of these replaces what its own log entry has merged.
+        for _ in 0..if is_stuck { 0 } else { 2 } {
+            it.write(2, &Index(vec![Axis::ALL, Axis::At(0), Axis::At(2)]), false);
+            recent.0.push((it.pool.version(), it.now.clone()));
+        }
         for (number, (kind, slot, day, y, x, form)) in steps.into_iter().enumerate() {
             if number == roomy_at {
                 it.pool.log(it.pool.join_command(2)).unwrap();
@@ -635,13 +703,15 @@ proptest! {
                 }
                 _ => {
                     let held = pins.keys().map(|&version| Pin { array, version, uid: 1 }).collect();
-                    let horizon = it.pool.version();
+                    let horizon = recent.pass(if form < 4 { y as usize } else { recent.0.len().saturating_sub(2) });
                     it.pool.log(Command::Maintenance(Maintenance::Collect { horizon, pins: held })).unwrap();
                     it.pool.restore();
                     prop_assert!(pins.iter().all(|(&version, then)| it.at(version) == *then));
+                    prop_assert!(recent.0.iter().all(|(version, then)| it.at(*version) == *then));
                 }
             }
             it.check();
+            recent.0.push((it.pool.version(), it.now.clone()));
         }
         it.batches.iter().flatten().for_each(|batch| it.pool.close(batch.txn));
         it.pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
