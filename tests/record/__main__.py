@@ -58,7 +58,11 @@ def main():
         "--faults",
         help="none, or only these: " + ", ".join(dict.fromkeys(Mishaps.EPISODES + Mishaps.SINGLE)),
     )
-    option("--first", metavar="FAULT", help="one more fault, before the others and their time")
+    option(
+        "--first",
+        metavar="FAULT",
+        help="one more fault, before the others and their time; also batch-pause or old-release",
+    )
     option(
         "--datasets",
         default="days,casts",

@@ -20,6 +20,11 @@ def shell(script, *prefix):
     subprocess.run([*prefix, "sh", "-ec", script], check=True)
 
 
+def mib(text):
+    size, unit = re.fullmatch(r"(\d+)([MG])iB", text).groups()
+    return int(size) << 10 * (unit == "G")
+
+
 class Cluster:
     def __init__(self, args, dir, log):
         self.log, self.ending, self.hosts = log, {}, collections.defaultdict(lambda: 2)
@@ -35,6 +40,7 @@ class Cluster:
         address = lambda n: f"10.0.{n}.2:7461" if self.has_net else f"{own}:{7461 + n}"
         addresses, self.outside_address = [*map(address, room)], address(self.outside)
         self.memory = memory = args.memory.split(",")
+        self.directory_room_bytes = (min(map(mib, memory[: args.nodes])) << 20) // 4
         for n in room:
             settings = {
                 "id": n,
@@ -110,10 +116,9 @@ class Cluster:
         """A node's peak resident set, less its code, beside its budget."""
         lines = Path(f"/proc/{self.processes[n].pid}/status").read_text().splitlines()
         kib = {each.split(":")[0]: int(each.split()[1]) for each in lines if each.endswith("kB")}
-        size, unit = re.fullmatch(r"(\d+)([MG])iB", self.memory[n % len(self.memory)]).groups()
         if "VmHWM" in kib:
-            peak_mib, budget_mib = (kib["VmHWM"] - kib["RssFile"]) >> 10, int(size)
-            self.log(peak_mib=peak_mib, budget_mib=budget_mib << 10 * (unit == "G"), node=n)
+            peak_mib = (kib["VmHWM"] - kib["RssFile"]) >> 10
+            self.log(peak_mib=peak_mib, budget_mib=mib(self.memory[n % len(self.memory)]), node=n)
 
     def processor_ns(self):
         """How long the nodes' threads have run, and how long they have waited for a core."""

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 from .log import now
 from .operations import Operator
@@ -48,6 +49,10 @@ class Mishaps(Operator):
     def lock_pause(self):
         """A node is paused while it holds a lock that a program on another node wants."""
         self.pause_under("successor", 13)
+
+    def batch_pause(self):
+        """A node is paused between two parts of a batch that it has opened. For `--first`."""
+        self.pause_under("straggler", 7)
 
     def no_quorum(self):
         """Three voters die. Nothing commits until one of them is back."""
@@ -101,6 +106,27 @@ class Mishaps(Operator):
         time.sleep(10)
         for n in rotten:
             self.strike("wipe", n)
+
+    def old_release(self):
+        """A node is started on a directory of release 0.1, and then on its own. For `--first`."""
+        cluster, n = self.cluster, self.aim()
+        flash, archive = cluster.dir / f"node-{n}", Path(__file__).parents[1] / "formats/0.1.tar.xz"
+        files = lambda: {each: each.read_bytes() for each in flash.rglob("*") if each.is_file()}
+        self.harm("kill", n)
+        cluster.kill(n)
+        own = flash.rename(f"{flash}.own")
+        flash.mkdir()
+        unpack = ["tar", "xf", archive, "--no-same-owner", "--strip-components=1", "node-0"]
+        subprocess.run(unpack, cwd=flash, check=True)
+        before = files()
+        cluster.start(n)
+        self.within(20, lambda: cluster.processes[n].poll() is not None)
+        code = cluster.processes[n].poll()
+        cluster.kill(n)
+        self.expect(code and files() == before, 73, f"node {n} used a 0.1 directory: {code}")
+        shutil.rmtree(flash)
+        own.rename(flash)
+        cluster.start(n)
 
     def files_lost(self, n):
         nodes = (self.cluster.status(n) or self.known)["nodes"]

@@ -87,6 +87,36 @@ def mutate(original):
         op = pick(record.ops.values(), lambda op: "past_ends" in op and is_outgrown(op))
         op.update(t0=0, t1=0)
 
+    def fail(record, role, result, error):
+        wanted = lambda op: op["role"] == role and op["kind"] == "txn" and "error" in op
+        pick(record.ops.values(), wanted).update(result=result, error=error)
+
+    def refuse_with_room(record, **facts):
+        for each in record.events["gauge"]:
+            each["gauge"] = 0.1
+        pick(record.ops.values(), lambda op: op["kind"] == "exchange" and "t1" in op).update(facts)
+
+    def miss_batch(record):
+        op = pick(record.ops.values(), lambda op: op["kind"] == "publish" and "t1" in op)
+        op.update(result="ok", batch="1.2.3", missed="there is no open batch 1.2.3")
+
+    def go_back(record, wanted, has_returned):
+        """A begin misses the last commit before it, which is made to return later or not."""
+        ops = record.ops.values()
+        op = pick(ops, lambda op: wanted(op) and "tb" in op and not op.get("effects"))
+        seen = max(o["version"] for o in ops if o.get("probe") and o.get("tb", NEVER) < op["t0"])
+        commits = [o for o in ops if o.get("cv") and o.get("effects") and "t1" in o]
+        op["version"] = max(o["cv"] for o in commits if o["cv"] <= seen) - 1
+        for each in (o for o in ops if (o.get("cv") or 0) > op["version"] and "t1" in o):
+            each["t1"] = each["t1"] if has_returned else max(each["t1"], op["tb"])
+
+    def lose_locks_in_restart(record):
+        op = pick(record.ops.values(), lambda op: op.get("probe") and "error" in op)
+        episode = {"episode": "one-restart", "harms": [], "beyond": False, "mended": -9}
+        record.events["episode"].append(episode | {"t0": -10, "t1": -9})
+        op.update(t0=-10, t1=-9, result="Refused", error="its node lost its locks")
+
+    is_batch = lambda op: op["kind"] == "batch"
     is_outgrown = lambda op: OUTGROWN in op.get("error", "")
     ok_chmod = lambda op: op["kind"] == "chmod" and op["mode"] != 0o600
     spoilers = {
@@ -136,6 +166,17 @@ def mutate(original):
         "outcome changes its mind": lambda r: r.events["asked"].append(
             {"asked": seen_writer(r, "field")["op"], "answer": "refused", "t": 0}
         ),
+        "a batch begins at an old version": lambda r: go_back(r, is_batch, True),
+        "a begin goes back": lambda r: go_back(r, lambda op: op.get("probe"), False),
+        "a dataset's array is missing": lambda r: fail(
+            r, "corrector", "NotFound", 'there is no array "casts/u"'
+        ),
+        "a part misses a batch that commits": miss_batch,
+        "NoSpace with room": lambda r: refuse_with_room(r, result="NoSpace", error="directory"),
+        "an MPI job stops with room": lambda r: refuse_with_room(
+            r, no_space="directory", stopped=0
+        ),
+        "another node's restart costs locks": lose_locks_in_restart,
         "a truncation was not made": lambda r: [
             op.update(result="Unavailable")
             for op in r.ops.values()

@@ -113,7 +113,11 @@ class Operator(Nemesis):
         self.harm("kill", *rack)
         cluster.kill(*rack)
         time.sleep(10)
-        status = cluster.status(next(n for n in cluster.nodes if n not in rack)) or {"lost": []}
+        via, deadline = next(n for n in cluster.nodes if n not in rack), now() + 60
+        while not (status := cluster.status(via)):
+            if now() > deadline:
+                raise Trouble(71, f"no status for a minute without rack {rack}")
+            time.sleep(0.5)
         if lost := {name for name, _ in status["lost"] if "scratch" not in name}:
             self.log(trouble=71, text=f"a protected pool lost {lost} with rack {rack}", t=now())
         for n in rack:

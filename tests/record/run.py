@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import random
 import shutil
@@ -103,7 +104,15 @@ class Crew:
                         text = Path(self.dir, "log", f"client-{life}.log").read_text()[-700:]
                         self.log(died=life, role=role, code=process.returncode, t=now(), text=text)
                         if (
-                            role not in ("founder", "auditor", "sleeper", "successor")
+                            role
+                            not in (
+                                "founder",
+                                "auditor",
+                                "healer",
+                                "sleeper",
+                                "straggler",
+                                "successor",
+                            )
                             and not Path(self.dir, "stop").exists()
                         ):
                             self.spawn(role, number)
@@ -135,6 +144,21 @@ def watch_machine(dir, log):
             log(starved=now() - start - 0.1, t=now())
 
 
+def watch_room(cluster, log):
+    """Notes how full the directory and the fullest flash are, which a `NoSpace` has to fit."""
+    for turn in itertools.count():
+        time.sleep(0.5)
+        done = cluster.run(turn % len(cluster.nodes), "status", "--json", timeout=2)
+        status = json.loads(done.stdout) if done and done.stdout.startswith("{") else {}
+        nodes = status.get("nodes", [])
+        if used := max((n.get("directory_bytes") or 0 for n in nodes), default=0):
+            flash = max(
+                (n.get("flash_used_bytes") or 0) / (n.get("flash_capacity_bytes") or 1)
+                for n in nodes
+            )
+            log(gauge=round(used / cluster.directory_room_bytes, 3), flash=round(flash, 3), t=now())
+
+
 def record(args, dir):
     for part in ("conf", "run", "log", "records", "files"):
         (dir / part).mkdir()
@@ -146,6 +170,7 @@ def record(args, dir):
         shutil.copytree(dir / "node-0", dir / "node-0.first")
         cluster.start(*cluster.nodes)
         nemesis.await_protection()
+        threading.Thread(target=watch_room, args=(cluster, log), daemon=True).start()
         crew.alone("founder")
         crew.start()
         if args.first:
@@ -166,6 +191,7 @@ def record(args, dir):
             nemesis.await_protection()
             nemesis.play("destroy")
             crew.stop(5)
+            crew.alone("healer")
     except Trouble as trouble:
         log(trouble=trouble.args[0], text=trouble.args[1], t=now())
     finally:

@@ -4,13 +4,15 @@ import collections
 import math
 import re
 import signal
+import statistics
 
 from ..stamps import TILED
-from .errors import BROKEN, Errors
+from .errors import Errors
 from .races import OUTGROWN, outgrowth
 from .timeline import NOTHING_HAPPENED
 
 BOUND_S = 10.5
+LOOKUPS_PER_NODE_S = 500_000 / 512
 
 
 class Judge(Errors):
@@ -21,7 +23,7 @@ class Judge(Errors):
         for step in (self.appends, self.permissions, self.calls, self.deaths, self.waits):
             step()
         self.races(), self.ledger_refusals(), self.room()
-        self.claims(), self.errors(), self.totals(), self.memory()
+        self.claims(), self.errors(), self.totals(), self.memory(), self.lookups()
 
     def permissions(self):
         chmods = collections.defaultdict(list)
@@ -91,11 +93,8 @@ class Judge(Errors):
                 and op["kind"] in ("txn", "assign")
                 and op["role"] != "scratcher"
             ):
-                is_usual = re.search(
-                    "batch|locks|deleted|no version|their share", op.get("error", "")
-                )
-                is_usual = self.has_cause(op) if BROKEN in op.get("error", "") else is_usual
-                is_usual = is_usual or (is_outgrown and "past_ends" in op)
+                is_usual = "past_ends" in op if is_outgrown else self.has_cause(op)
+                is_usual = is_usual or ("has no version" in op.get("error", "") and "since" in op)
                 is_fine = result not in ("Refused", "Unavailable", "OutcomeUnknown") or is_usual
                 self.expect(is_fine, [65], "another node's restart was noticed", op)
             if during == ["slow-leader"] and "probe" in op and not is_excused:
@@ -201,14 +200,11 @@ class Judge(Errors):
         self.expect(has_changed or not keys, [16], "refused for a length that had not changed", op)
 
     def may_be_named(self, key, opened_as, name, t0, t1):
-        """By what the housekeeper saw around then. An array that it removed has no sure name."""
-        steps = sorted((op for op in self.ops.values() if "before" in op), key=lambda op: op["t0"])
-        if not steps or not key.startswith("shelf#"):
+        """By what the housekeeper saw around then. A removed array may have any shelf name."""
+        if not self.steps or not key.startswith("shelf#"):
             return name == opened_as
-        earlier = [op["after"] for op in steps if op.get("looked", math.inf) < t0]
-        during = [op for op in steps if op["t0"] <= t1 and t0 <= op.get("looked", math.inf)]
-        looks = (earlier[-1:] or [steps[0]["before"]]) + [op.get("after", {}) for op in during]
-        return any(each.get(name) == key or key not in each.values() for each in looks)
+        looks, is_own = self.looks(t0, t1), re.match(r"shelf/.$|\.staging/|[0-9a-f]+$", name)
+        return any(each.get(name) == key or (is_own and key not in each.values()) for each in looks)
 
     def has_ended(self, node, t0, t1):
         ends = (each for each in self.events["ended"] if each["ended"] == node)
@@ -252,6 +248,15 @@ class Judge(Errors):
             share, name = each["peak_mib"] / each["budget_mib"], "most of a node's memory, %"
             self.figures[name] = max(self.figures[name], round(100 * share))
             self.expect(share <= 1, [12], "a node took more than its memory", None, str(each))
+
+    def lookups(self):
+        """A node is to serve its share of the rate, if it gets a third of the cores it wants."""
+        for lull in self.events["lull"]:
+            timed = (e for e in self.events["lookups_per_s"] if lull["lull"] < e["t"] < lull["t"])
+            if rates := [each["lookups_per_s"] for each in timed]:
+                self.figures["a node's lookups a second"] = rate = statistics.median_low(rates)
+                if lull["slowed"] < 3:
+                    self.expect(rate >= LOOKUPS_PER_NODE_S, [13], "slow lookups", None, str(rate))
 
     def deaths(self):
         killed = {each["harmed"] for each in self.events["harmed"] if each["killed"]}

@@ -1,5 +1,6 @@
 """Checks that each error has a cause in the record."""
 
+import bisect
 import math
 import re
 
@@ -15,8 +16,12 @@ ENTITLED = {
     "NotFound": (*USERS_OF_DELETED_ARRAYS, "spy", "historian", "sluggard", "squatter", "meddler"),
     "Deadlock": ("sweeper", "sluggard"),
 }
+FILLERS = ("glutton", "hog", "hoarder")
 FAULTS_MAY_CAUSE = ("Unavailable", "Refused", "OutcomeUnknown", "NoSpace")
 BROKEN = "broke its locks"
+BATCH_IS_GONE = "its batch|no open batch"
+# A user may have two thirds of the directory, and a split of tiles a little less.
+FULL = 0.55
 
 
 class Errors(Claims):
@@ -27,6 +32,12 @@ class Errors(Claims):
             result = op["result"]
             if result in ENTITLED and op["t1"] < self.destroyed:
                 self.expect(op["role"] in ENTITLED[result], [24], f"{result} for no cause", op)
+            is_missing = result == "NotFound" or "has been deleted" in op.get("error", "")
+            if is_missing and op["t1"] < self.destroyed:
+                self.expect(self.may_be_missing(op), [24, 45], "missed what was there", op)
+            if result == "NoSpace" and op["role"] not in FILLERS and op["t1"] < self.destroyed:
+                is_full = self.was_full(op["error"], op["t0"], op["t1"])
+                self.expect(is_full, [69], "NoSpace in a pool with room", op)
             if result in FAULTS_MAY_CAUSE and self.is_in_lull(op):
                 self.expect(self.has_cause(op), [60], f"{result} in a whole pool", op)
             if result == "RangeLost" and op["role"] == "scratcher":
@@ -35,6 +46,63 @@ class Errors(Claims):
             elif result == "RangeLost" and self.excused(op["node"], op["t0"], op["t1"]):
                 is_due = self.is_cut_off(op)
                 self.expect(is_due, [59, 1], "RangeLost on a node that reaches the others", op)
+        for op in (op for op in self.ops.values() if "no_space" in op):
+            is_due = self.was_full(op["no_space"], op["t0"], op["stopped"])
+            is_due = is_due and not self.is_in_lull({"t0": op["t0"], "t1": op["stopped"]})
+            self.expect(is_due, [42], "an MPI job stopped with NoSpace", op)
+        for op in (op for op in self.ops.values() if "missed" in op):
+            is_gone = op["batch"] in op["missed"] and re.search(BATCH_IS_GONE, op["missed"])
+            is_gone = is_gone and op["fate"] != "yes"
+            is_due = is_gone and self.excused(op["node"], op["t0"], op.get("t1", math.inf))
+            self.expect(is_due, [24], "a part missed a batch that was there", op)
+
+    def was_full(self, text, t0, t1):
+        """By the gauge's readings meanwhile, and the nearest on either side."""
+        readings = sorted(self.events["gauge"], key=lambda each: each["t"])
+        first, last = (bisect.bisect(readings, t, key=lambda each: each["t"]) for t in (t0, t1))
+        name = "gauge" if "directory" in text else "flash"
+        return any(each[name] >= FULL for each in readings[max(first - 1, 0) : last + 1])
+
+    def may_be_missing(self, op):
+        """Whether somebody can have removed the very thing that an error names."""
+        text, role = op["error"], op["role"]
+        if re.search(BATCH_IS_GONE, text):
+            return "part_of" in op and self.has_batch_ended(op)
+        if re.search("casts/(u|v|time). (has been deleted|was replaced)", text):
+            return any(
+                each["kind"] == "dataset" and each["name"] == "casts" and each["fate"] != "no"
+                and "region" not in each["way"]
+                and each["t0"] <= op["t1"] and op["t0"] <= each["settled"]
+                for each in self.ops.values()
+            )  # fmt: skip
+        if role in ("lodger", "sweeper"):
+            looks = self.looks(self.unit(op)["t0"], op["t1"])
+            if name := re.search('there is no array "(shelf/.)"', text):
+                return any(name[1] not in each for each in looks)
+            if name := re.search('"(shelf/.)" did not exist', text):
+                return len({each.get(name[1]) for each in looks}) > 1
+            parts = [each for each in self.ops.values() if op is each or op is self.unit(each)]
+            keys = {
+                key for each in parts for key, *_ in each.get("intents") or each.get("effects", ())
+            }
+            keys = {key for key in keys if key.startswith("shelf#")}
+            keys = keys or {key for each in looks for key in each.values()}  # It failed to open.
+            return "has been deleted" in text and bool(keys - {*looks[-1].values()})
+        causes = {
+            "historian": "relic/.* did not exist at version",
+            "spy": "there is no snapshot",
+            "squatter": '/y"',
+            "meddler": re.escape(op.get("target", "")),
+        }
+        return role in causes and re.search(causes[role], text)
+
+    def looks(self, t0, t1):
+        """The names under shelf/ before `t0`, and after each step until `t1`. {} if not known."""
+        steps = self.steps
+        earlier = [op["after"] for op in steps if op.get("looked", math.inf) < t0]
+        during = [op for op in steps if op["t0"] <= t1 and t0 <= op.get("looked", math.inf)]
+        first = earlier[-1:] or [op["before"] for op in steps[:1]] or [{}]
+        return first + [op.get("after", {}) for op in during]
 
     def is_cut_off(self, op):
         span, silent = (op["t0"], op["t1"]), (*Nemesis.NETWORK, "pause")
@@ -63,10 +131,10 @@ class Errors(Claims):
             BROKEN: self.was_meddled_with(op) or self.unit(op).get("result") == "Abort",
             "nothing changed in": op["kind"] == "wait",
             "has been deleted": role in USERS_OF_DELETED_ARRAYS,
-            "its batch|no open batch": "part_of" in op and self.has_batch_ended(op),
+            BATCH_IS_GONE: "part_of" in op and self.has_batch_ended(op),
             "is being written there": op["kind"] == "truncate",
             "has no version": role == "spy",
-            "reached their": role in ("glutton", "hog", "hoarder"),
+            "reached their": role in FILLERS,
             "timed out .*for (its )?locks": op["t1"] - op.get("tq", op["t0"]) >= 20,
         }
         return any(holds and re.search(words, text) for words, holds in causes.items())

@@ -111,6 +111,8 @@ class Timeline:
     def versions(self):
         """The first and the last version at which each call may have taken effect."""
         ops = self.ops.values()
+        for op in (op for op in ops if op["kind"] == "batch"):
+            op["tq"] = op["t0"]
         is_fresh = lambda op: (
             op.get("version") and "tq" in op and not {"part_of", "snapshot"} & op.keys()
         )
@@ -152,6 +154,11 @@ class Timeline:
                 op,
                 f"{newest} had returned",
             )
+        made = sorted(op["cv"] for op in commits)
+        for op in begins:  # Also a commit that has not returned, once another begin has had it.
+            at = bisect.bisect(made, before(known, op["tq"]))
+            is_on = not at or op["version"] >= made[at - 1]
+            self.expect(is_on, [15], "began behind an earlier begin", op)
         for op in commits:
             self.expect(op["cv"] > before(known, op["te"]), [15], "committed in the past", op)
         for op in ops:
@@ -169,6 +176,7 @@ class Timeline:
     def catalog(self):
         """The housekeeper alone changes the names under shelf/, and looks after each step."""
         self.parents, self.retired = {}, {}
+        self.steps = sorted((o for o in self.ops.values() if "before" in o), key=lambda o: o["t0"])
         for op in (op for op in self.ops.values() if "after" in op):
             old, new, kind = op["before"], op["after"], op["kind"]
             born = {name for name in new if new[name] not in old.values()}

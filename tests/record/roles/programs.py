@@ -174,7 +174,11 @@ class Programs(Trials):
         failure = done.returncode and f"{done.returncode}: {done.stderr[-500:]}"
         is_told = re.search("errors.(Unavailable|Refused|OutcomeUnknown): ", done.stderr)
         needs = "calm" if is_told and done.returncode != 124 else nodes  # 124 is a hang.
-        self.claim(op, [42], "an MPI job stopped", failure, 0, needs=needs)
+        full = re.search("errors.NoSpace: (.*)", done.stderr)
+        if full and done.returncode == 1:  # It has to fit the gauge, as any other call's.
+            self.note(no_space=full[1], stopped=now())
+        else:
+            self.claim(op, [42], "an MPI job stopped", failure, 0, needs=needs)
         for rank in range(3):
             halos = [np.unique(each).tolist() for each in array[rank, 4:]]
             right = [[(rank - 1) % 3 + 1], [(rank + 1) % 3 + 1]]

@@ -97,10 +97,14 @@ class Races(Client):
                 since = txn.version
 
         def publish():
-            with self.call("publish", via := self.any_node()), self.pool(via).batch() as batch:
+            via = self.any_node()
+            with self.call("publish", via) as (_, note), self.pool(via).batch() as batch:
                 comb = self.pool(via).open(name).write(np.s_[1, ::2])
-                with self.pool(via).transaction(comb, batch=batch, timeout=20).copying() as part:
-                    part.write_from(np.ones(4000, "u1"))
+                try:
+                    with self.pool(via).transaction(comb, batch=batch, timeout=20).copying() as txn:
+                        txn.write_from(np.ones(4000, "u1"))
+                except self.sp.NotFound as error:  # The batch's end call shows whether it is gone.
+                    note(missed=str(error), batch=batch.id)
 
         with self.beside(publish):
             while self.running(0.01):
