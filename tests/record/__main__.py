@@ -76,6 +76,7 @@ def main():
     )
     option("--layout", default="auto")
     option("--command", help="the saltpan binary that the nodes run")
+    option("--known", nargs="*", default=(), help="kinds of violation that are not to fail the run")
     option("--judge", metavar="DIR", help="only check a kept record")
     option("--mutate", action="store_true", help="with --judge: show that the check can fail")
     option("--isolated", action="store_true", help=argparse.SUPPRESS)
@@ -84,7 +85,7 @@ def main():
         return (
             mutate(Record(args.judge))
             if args.mutate
-            else report(Record(args.judge), {"record": args.judge})
+            else report(Record(args.judge), {"record": args.judge}, args.known)
         )
     if os.geteuid():
         os.environ["RECORD_CHECK_ONE_USER"] = "1"
@@ -100,7 +101,7 @@ def main():
             for flash in dir.glob("node-*"):
                 shutil.rmtree(flash, ignore_errors=True)
         about = {"seed": args.seed, "nodes": args.nodes, "partitions": args.isolated}
-        return report(Record(dir), about | {"record": str(dir)} if args.keep else about)
+        return report(Record(dir), about | {"record": str(dir)} if args.keep else about, args.known)
     finally:
         if not args.keep:
             shutil.rmtree(dir, ignore_errors=True)

@@ -34,7 +34,11 @@ class Errors(Claims):
                 self.expect(op["role"] in ENTITLED[result], [24], f"{result} for no cause", op)
             is_missing = result == "NotFound" or "has been deleted" in op.get("error", "")
             if is_missing and op["t1"] < self.destroyed:
-                self.expect(self.may_be_missing(op), [24, 45], "missed what was there", op)
+                is_hidden = op["kind"] == "dataset" and re.search(BATCH_IS_GONE, op["error"])
+                kind = (
+                    "a dataset's own batch was NotFound" if is_hidden else "missed what was there"
+                )
+                self.expect(self.may_be_missing(op), [24, 45], kind, op)
             if result == "NoSpace" and op["role"] not in FILLERS and op["t1"] < self.destroyed:
                 is_full = self.was_full(op["error"], op["t0"], op["t1"])
                 self.expect(is_full, [69], "NoSpace in a pool with room", op)

@@ -7,12 +7,13 @@ import math
 from .calls import Judge
 
 
-def report(record, about, shown=3):
+def report(record, about, known=(), shown=3):
     judge = Judge(record)
     kinds = collections.Counter((promise, kind) for promise, kind, _ in judge.found)
     for promise, kind in sorted(kinds):
         for text in [text for *each, text in judge.found if each == [promise, kind]][:shown]:
             print(f"VIOLATION of promise {promise}: {kind}: {text[:1800]}")
+    known = {kind: kinds.pop((promise, kind)) for promise, kind in [*kinds] if kind in known}
     faults = collections.Counter(harm["kind"] for each in judge.episodes for harm in each["harms"])
     judge.figures["most map entries"] = max(
         (e["status"]["map_entries"] for e in judge.events["status"]), default=0
@@ -21,6 +22,7 @@ def report(record, about, shown=3):
         "violations": {
             f"{promise}: {kind}": count for (promise, kind), count in sorted(kinds.items())
         },
+        "known": known,
         "checked": {
             str(promise): count for promise, count in sorted(judge.checked.items()) if count
         },
