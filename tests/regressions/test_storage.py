@@ -62,6 +62,33 @@ def test_drained_nodes_stay_drained_through_a_silence_and_can_be_switched_off(st
     assert np.array_equal(stand_ins.connect(1).open("a")[:], data)
 
 
+@pytest.mark.parametrize("case", ["drained-before", "drained-before-no-wait", "in-service-before"])
+def test_a_node_that_is_drained_while_it_starts_stays_drained(start_pool, case):
+    """ST33. `systemctl restart` returns before the process has joined. If that join put the node back
+    in service, it would take shards after `drain` had said that it can be switched off."""
+    stand_ins = start_pool(4)
+    if case != "in-service-before":
+        stand_ins.command("drain", 3)
+    stand_ins.kill(3)
+    config = stand_ins.dir / "conf" / "node-3.toml"
+    start = ["sh", "-c", 'read go && exec "$@"', "sh", COMMAND, "node", "--config", config]
+    with subprocess.Popen(start, stdin=subprocess.PIPE) as process:
+        try:
+            words = ["--no-wait"] * case.endswith("no-wait")
+            wait_until(
+                lambda: "can be switched off" in stand_ins.command("drain", *words, 3).stdout,
+                "the drain to end",
+            )
+            process.stdin.write(b"\n")
+            process.stdin.flush()
+            wait_until(lambda: stand_ins.status()["nodes"][3].get("ready"), "it to join")
+            assert stand_ins.counters("state")[3] == "drained"
+            stand_ins.command("drain", "--cancel", 3)
+            assert stand_ins.counters("state")[3] == "up"
+        finally:
+            process.kill()
+
+
 @pytest.mark.parametrize(
     ("nodes", "mib", "rebooted", "away_s"),
     [(8, 600, [7], 0), (8, 600, [7], 25), (5, 168, [3, 4], 15)],

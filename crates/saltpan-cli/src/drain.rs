@@ -47,7 +47,7 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
                 if exposed.is_some_and(|it| it < std::mem::replace(&mut last_exposed_bytes, it)) {
                     last_sign = Instant::now();
                 }
-                progress(&report, node, last_held_bytes)?
+                confirmed_progress(target, &report, node, last_held_bytes)?
             }
             Err(why) => Progress::Stuck(why.to_string()),
         };
@@ -89,7 +89,7 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
 
 pub fn start(target: &Target, node: NodeId) -> Result<()> {
     target.connect()?.drain(node)?;
-    match progress(&status::gather(target.stand_ins()?.as_ref())?, node, 0)? {
+    match confirmed_progress(target, &status::gather(target.stand_ins()?.as_ref())?, node, 0)? {
         Progress::Done => println!("node {node} {DRAINED}"),
         Progress::Waiting { what, .. } => println!("node {node} is draining: {what}"),
         Progress::Stuck(why) => bail!("node {node} is not drained: {why}"),
@@ -101,6 +101,32 @@ pub fn cancel(target: &Target, node: NodeId) -> Result<()> {
     target.connect()?.undrain(node)?;
     println!("node {node} is back in service");
     Ok(())
+}
+
+/// A process that is starting would put a drained node back in service. So the node's process must be
+/// seen to have joined, before and after the directory calls it drained. Otherwise the drain is asked
+/// for again, which keeps the node out whatever joins.
+fn confirmed_progress(
+    target: &Target,
+    report: &Report,
+    id: NodeId,
+    last_held_bytes: u64,
+) -> Result<Progress> {
+    let first = progress(report, id, last_held_bytes)?;
+    if !matches!(first, Progress::Done) {
+        return Ok(first);
+    }
+    let look = || status::gather(target.stand_ins()?.as_ref());
+    let process = |report: &Report| report.node(id).filter(|node| node.has_joined())?.pid;
+    let second = process(report).and_then(|pid| look().ok().filter(|it| process(it) == Some(pid)));
+    let ask_again = || {
+        target.connect()?.drain(id)?;
+        look()
+    };
+    match second.map_or_else(ask_again, Ok) {
+        Ok(report) => progress(&report, id, last_held_bytes),
+        Err(why) => Ok(Progress::Stuck(why.to_string())),
+    }
 }
 
 fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progress> {
@@ -130,6 +156,10 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
             Some(why) if held_bytes >= last_held_bytes => return Ok(Progress::Stuck(why)),
             _ => format!("{} left to move", Size(held_bytes)),
         },
+        NodeState::Joining => {
+            let what = "it has started, and has not joined the pool yet".into();
+            return Ok(Progress::Waiting { held_bytes, what, is_progress: last_held_bytes > 0 });
+        }
         _ => {
             let locks = count(locks, "lock");
             format!(

@@ -265,7 +265,9 @@ impl Directory {
                 capacity_bytes,
                 directory_bytes,
             } => {
-                let (incarnation, state) = (Incarnation(self.version.0), NodeState::Joining);
+                let incarnation = Incarnation(self.version.0);
+                let is_kept_out = self.nodes.is_kept_out(node);
+                let state = if is_kept_out { NodeState::Drained } else { NodeState::Joining };
                 let member =
                     Member { address, domain, incarnation, instance, state, capacity_bytes };
                 self.join(node, after, member, directory_bytes)

@@ -19,6 +19,7 @@ pub(crate) struct NodeRecord {
     /// The version of the last change to the member.
     pub changed: Version,
     /// When the drain that is under way was asked for. It outlasts the node's incarnation.
+    /// A drained node that still has one is [kept out](Nodes::is_kept_out).
     pub drain: Option<Version>,
     /// When it last came into service holding nothing. It is owed a share of older data.
     pub empty_at: Version,
@@ -60,6 +61,12 @@ impl Nodes {
     pub fn is_alive(&self, node: NodeId, incarnation: Incarnation) -> bool {
         self.last_incarnation(node) == incarnation
             && self.records.get(&node).is_some_and(|record| record.leased)
+    }
+
+    /// Whether it is drained, and stays so through restarts until that is called off.
+    pub fn is_kept_out(&self, node: NodeId) -> bool {
+        self.state(node) == Some(NodeState::Drained)
+            && self.records.get(&node).is_some_and(|record| record.drain.is_some())
     }
 
     pub fn lapse(&self, node: NodeId) -> Option<Lapse> {

@@ -175,7 +175,8 @@ impl Report {
             }
         }
         for node in nodes.values_mut() {
-            if node.answering && !node.has_joined() && node.state != NodeState::Drained {
+            // A drained one too, since joining may put it back in service.
+            if node.answering && !node.has_joined() {
                 node.state = NodeState::Joining;
             }
         }

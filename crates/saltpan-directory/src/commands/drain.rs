@@ -10,10 +10,14 @@ use crate::nodes::{FULL_COPIES, NodeRecord};
 
 impl Directory {
     /// A node that is down may be drained too: that is how one is retired for good.
+    ///
+    /// One that is drained already is kept out: its next process may have started before this was asked.
     pub(crate) fn drain(&mut self, node: NodeId, user: &User) -> Result<()> {
         let (state, record) = self.managed(node, user)?;
-        if state != NodeState::Drained && record.drain.is_none() {
-            self.check_room_without(node)?;
+        if record.drain.is_none() && (state != NodeState::Drained || !self.replays_format_5) {
+            if state != NodeState::Drained {
+                self.check_room_without(node)?;
+            }
             let version = self.version;
             self.change_member(node, |state, record| {
                 record.drain = Some(version);
@@ -64,7 +68,12 @@ impl Directory {
     pub(crate) fn undrain(&mut self, node: NodeId, user: &User) -> Result<()> {
         let (state, record) = self.managed(node, user)?;
         if state == NodeState::Drained && !record.leased {
-            let advice = format!("node {node} is not running; start it to put it back in service");
+            let then = if record.drain.is_some() {
+                "and run this again"
+            } else {
+                "to put it back in service"
+            };
+            let advice = format!("node {node} is not running; start it {then}");
             return Err(Error::Unavailable(advice));
         }
         if record.drain.is_some() {
@@ -79,14 +88,18 @@ impl Directory {
     /// Whether a drain is under way, and the directory knows of nothing that it must wait for.
     pub(crate) fn is_emptied(&self, node: NodeId) -> bool {
         self.nodes.records.get(&node).is_some_and(|record| record.drain.is_some())
+            && self.nodes.state(node) != Some(NodeState::Drained)
             && self.series.held_bytes(node) == 0
             && self.locks.of_node(node).next().is_none()
     }
 
     pub(crate) fn drained(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.nodes.last_incarnation(node) == incarnation && self.is_emptied(node) {
+            let may_keep_out = !self.replays_format_5;
             self.change_member(node, |state, record| {
-                (*state, record.drain) = (NodeState::Drained, None);
+                *state = NodeState::Drained;
+                // Without a lease, it may have a process that is starting.
+                record.drain = record.drain.filter(|_| may_keep_out && !record.leased);
             });
         }
     }

@@ -209,6 +209,30 @@ fn a_drained_node_stays_drained_until_it_is_restarted() {
 }
 
 #[test]
+fn a_node_that_was_drained_or_down_at_its_drain_stays_drained_until_that_is_called_off() {
+    for is_down in [false, true] {
+        let mut leader = Leader::new(Pool::new(5));
+        let (pool, node) = (&mut leader.pool, NodeId(4));
+        if is_down {
+            pool.expire(4);
+        }
+        pool.drain(4).unwrap();
+        let incarnation = pool.incarnation(4);
+        pool.must(Command::Maintenance(Maintenance::Drained { node, incarnation }));
+        if !is_down {
+            pool.drain(4).unwrap();
+        }
+        for _ in 0..2 {
+            leader.pool.start(4);
+            leader.run_ms(300);
+            assert_eq!(leader.pool.state(4), NodeState::Drained);
+        }
+        leader.pool.must(Command::Undrain { node, user: user(0) });
+        assert_eq!(leader.pool.state(4), NodeState::Up);
+    }
+}
+
+#[test]
 fn lost_bytes_of_old_versions_are_reported_with_their_keepers_until_those_let_go() {
     let mut pool = Pool::new(6);
     let array = pool.create(spec("a", &[100]));

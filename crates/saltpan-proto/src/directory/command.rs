@@ -32,7 +32,8 @@ pub enum Command {
     /// The node has reported every missing shard, and counts from now on. If a drain was under way
     /// when its last incarnation ended, the drain goes on.
     Ready { node: NodeId, incarnation: Incarnation },
-    /// Starts a drain, unless it would leave too few nodes or too little flash.
+    /// Starts a drain, unless it would leave too few nodes or too little flash. A node that is drained
+    /// already, or has no lease when its drain ends, stays drained through restarts until `Undrain`.
     Drain { node: NodeId, user: User },
     /// Calls a drain off, or puts a drained node that is still running back in service.
     Undrain { node: NodeId, user: User },
