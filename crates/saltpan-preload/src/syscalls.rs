@@ -1,12 +1,12 @@
 //! `read`, `write` and their relatives.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_int, c_uint, c_void};
 
-use libc::{iovec, msghdr, off_t, sockaddr, socklen_t};
+use libc::{iovec, mmsghdr, msghdr, off_t, sockaddr, socklen_t, timespec};
 
 use crate::next::interpose;
 use crate::support::socket_option;
-use crate::{bounce, writeback};
+use crate::{bounce, spans, writeback};
 
 type Buffer = *mut c_void;
 
@@ -258,18 +258,37 @@ interpose! {
         bounce::send(socket, flags, &parts, send)
     }
     ["recvmsg"] next(socket: c_int, message: *mut msghdr, flags: c_int) -> isize {
-        let parts = message.as_ref().and_then(|it| any_in_view(it.msg_iov, it.msg_iovlen));
-        let parts = parts.filter(|_| !discards(socket, flags));
-        let Some(parts) = parts else { return next(socket, message, flags) };
-        bounce::receive(socket, parts, waits_for_all(flags), |to, len, done| {
-            let mut part = one(to, len);
-            let mut piece = piece_of(*message, &mut part, done);
-            let result = next(socket, &mut piece, flags);
-            if done == 0 {
-                (piece.msg_iov, piece.msg_iovlen) = ((*message).msg_iov, (*message).msg_iovlen);
-                *message = piece;
+        receive_message(socket, message, flags, |message| next(socket, message, flags))
+    }
+    ["recvmmsg"]
+    next(socket: c_int, list: *mut mmsghdr, count: c_uint, flags: c_int, limit: *mut timespec) -> c_int {
+        let Some(list) = messages_in_view(list, count) else {
+            return next(socket, list, count, flags, limit);
+        };
+        let mut flags = flags;
+        one_by_one(list, |message| {
+            let len = receive_message(socket, message, flags, |piece| {
+                let mut one = mmsghdr { msg_hdr: *piece, msg_len: 0 };
+                let result = next(socket, &mut one, 1, flags, limit);
+                *piece = one.msg_hdr;
+                if result == 1 { one.msg_len as isize } else { -1 }
+            });
+            if flags & libc::MSG_WAITFORONE != 0 {
+                flags |= libc::MSG_DONTWAIT;
             }
-            result
+            // The kernel leaves the time that remains there.
+            let is_late = len >= 0 && limit.as_ref().is_some_and(|it| (it.tv_sec, it.tv_nsec) == (0, 0));
+            (len, is_late || message.msg_flags & libc::MSG_OOB != 0)
+        })
+    }
+    ["sendmmsg"] next(socket: c_int, list: *mut mmsghdr, count: c_uint, flags: c_int) -> c_int {
+        let Some(list) = messages_in_view(list, count.min(libc::UIO_MAXIOV as c_uint)) else {
+            return next(socket, list, count, flags);
+        };
+        one_by_one(list, |message| {
+            let len = libc::sendmsg(socket, message, flags | message.msg_flags & libc::MSG_EOR);
+            let lens = (0..message.msg_iovlen).map(|nth| (*message.msg_iov.add(nth)).iov_len);
+            (len, len >= 0 && (len as usize) < lens.sum())
         })
     }
     ["sendmsg"] next(socket: c_int, message: *const msghdr, flags: c_int) -> isize {
@@ -279,6 +298,70 @@ interpose! {
             next(socket, &piece_of(*message, &mut one(from, len), done), flags)
         })
     }
+}
+
+/// Does what `recvmsg` would, by calls of `receive`.
+///
+/// # Safety
+/// The message must be null, or right for that call.
+unsafe fn receive_message(
+    socket: c_int,
+    message: *mut msghdr,
+    flags: c_int,
+    mut receive: impl FnMut(*mut msghdr) -> isize,
+) -> isize {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let parts = message.as_ref().and_then(|it| any_in_view(it.msg_iov, it.msg_iovlen));
+        let parts = parts.filter(|_| !discards(socket, flags));
+        let Some(parts) = parts else { return receive(message) };
+        bounce::receive(socket, parts, waits_for_all(flags), |to, len, done| {
+            let mut part = one(to, len);
+            let mut piece = piece_of(*message, &mut part, done);
+            let result = receive(&mut piece);
+            if done == 0 {
+                (piece.msg_iov, piece.msg_iovlen) = ((*message).msg_iov, (*message).msg_iovlen);
+                *message = piece;
+            }
+            result
+        })
+    }
+}
+
+/// A list of messages, if some of their parts need bouncing.
+///
+/// # Safety
+/// It must be null, or have `count` messages.
+unsafe fn messages_in_view<'a>(list: *mut mmsghdr, count: c_uint) -> Option<&'a mut [mmsghdr]> {
+    let may_be = !list.is_null() && spans::were_ever_added();
+    // SAFETY: the caller's promise.
+    unsafe {
+        let has_part =
+            |it: &mmsghdr| any_in_view(it.msg_hdr.msg_iov, it.msg_hdr.msg_iovlen).is_some();
+        let list = may_be.then(|| std::slice::from_raw_parts_mut(list, count as usize));
+        list.filter(|list| list.iter().any(has_part))
+    }
+}
+
+/// Moves messages until one fails or is the last. `transfer` returns its length and whether it is.
+fn one_by_one(
+    list: &mut [mmsghdr],
+    mut transfer: impl FnMut(&mut msghdr) -> (isize, bool),
+) -> c_int {
+    let mut moved = 0;
+    for entry in list {
+        let mut message = entry.msg_hdr;
+        let (len, is_last) = transfer(&mut message);
+        if len < 0 {
+            return if moved == 0 { -1 } else { moved };
+        }
+        *entry = mmsghdr { msg_hdr: message, msg_len: len as c_uint };
+        moved += 1;
+        if is_last {
+            break;
+        }
+    }
+    moved
 }
 
 /// A message with one part. Its ancillary data goes with the first piece only.

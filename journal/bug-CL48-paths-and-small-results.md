@@ -1,0 +1,21 @@
+# CL48: paths and small results in spilled memory get EFAULT (partly fixed)
+
+**How it showed.** A C program kept a path and a `struct stat` in each of 400 records of 1 MiB. Under `saltpan exec`, without kernel faults, 396 of 400 calls of `access`, `fopen`, `stat` or `recvmmsg` failed.
+
+**Found by** an independent tester of the clients and connectors.
+
+**Cause.** The preloaded library copied only the buffers of `read`, `write`, `send`, `recv` and their relatives.
+
+**Fix.** The calls that open, test, make, remove, rename, link or change a file by name get a copy of a path that lies in a span (`preload/paths.rs`). It is on the stack, so no lock is taken. `sendmmsg` and `recvmmsg` go
+message by message if a buffer lies in a span (`preload/syscalls.rs`).
+
+**What is left.** These still fail with EFAULT, which is an error and never a wrong value.
+
+| Calls | Why they are not wrapped |
+|---|---|
+| The `stat` family, `statx`, `mknod`, `renameat2` | Older versions of glibc lack these symbols, and newer ones hide `__xstat` and its relatives from `dlsym`. A wrapper with nothing behind it would stop every program under `saltpan exec`, and only glibc 2.36 was there to test with. |
+| `readlink`, `getcwd`, `getdents64`, `poll`, `epoll_wait`, `ioctl`, `execve`, socket addresses, and others | Each has its own shape of argument and needs its own wrapper. They have not been written. |
+
+**Tests.** `tests/regressions/test_paths.py`. What is left is the case `stat` of `test_calls_take_memory_that_has_spilled`.
+
+**Cost.** Each process looks up 41 more names as it starts. A path in a span takes 4 KiB of stack. If `recvmmsg` goes message by message and meets an error after the first, it returns those that it has, and the error is not kept for the next call.
