@@ -9,9 +9,9 @@
 **Fix.** They now map an empty file, still with no rights (`client/trap/span.rs`). Whatever opens them, an access gets SIGBUS and no zeros. Each pager has one such file, and each address is its own offset, so
 neighbouring parts still merge into one mapping.
 
-The preloaded library also wraps `mprotect`, `pkey_mprotect` and their `syscall` (`preload/advice.rs`), late too where it wraps `madvise` late. With faults by signal it leaves a span's rights alone. A call for
+The preloaded library also wraps `mprotect`, `pkey_mprotect` and their `syscall` (`preload/advice.rs`), late too where it wraps `madvise` late. It leaves a span's rights alone. A call for
 reading and writing succeeds. Any other fails with `EACCES`, since a program may count on the signal that it would not get.
 
 **Tests.** `tests/regressions/test_protection.py`.
 
-**Cost.** With faults by signal, one more descriptor for each connection that has views, and one `fstat` for each part that is unmapped. A program that insists on protecting spilled memory cannot run there.
+**Cost.** With faults by signal, one more descriptor for each connection that has views, and one `fstat` for each part that is unmapped. A program that insists on protecting spilled memory cannot run there, nor [with userfaultfd](bug-CL51-mprotect-does-not-last.md).

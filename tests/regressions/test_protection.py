@@ -48,7 +48,8 @@ def test_mprotect_changes_no_value(stand_ins, unprivileged, monkeypatch, what, p
     assert stand_ins.start(0, _PROGRAM, what, uid=unprivileged, preload=preload).finish() == "0"
 
 
-def test_mprotect_says_if_it_has_not_protected_a_spill(run_c):
+@pytest.mark.parametrize("faults", ["user", "signal"])
+def test_mprotect_says_if_it_has_not_protected_a_spill(run_c, faults):
     source = r"""
         #include <sys/syscall.h>
         static int by_syscall(void *start, size_t bytes, int rights) {
@@ -74,7 +75,7 @@ def test_mprotect_says_if_it_has_not_protected_a_spill(run_c):
             printf("%ld\n", wrong);
         }
     """
-    assert run_c(source, SALTPAN_HEAP="0", SALTPAN_FAULTS="signal") == "0"
+    assert run_c(source, SALTPAN_HEAP="0", SALTPAN_FAULTS=faults) == "0"
 
 
 @pytest.mark.parametrize("written_mib", [0, 400], ids=["untouched", "evicted"])
@@ -92,3 +93,36 @@ def test_mprotect_behind_the_librarys_back_opens_no_zeros(
     monkeypatch.setenv("SALTPAN_FAULTS", "signal")
     program = stand_ins.start(0, code, uid=unprivileged)
     assert (program.wait(60), program.stdout.read()) == (-signal.SIGBUS, "")
+
+
+@pytest.mark.parametrize(
+    "library",
+    [
+        pytest.param("RTLD_DEFAULT", id="wrapped"),
+        pytest.param(
+            'dlopen("libc.so.6", RTLD_NOW)', id="unwrapped", marks=pytest.mark.open_bug("CL51")
+        ),
+    ],
+)
+def test_a_spill_that_mprotect_has_made_read_only_reports_every_store(run_c, library):
+    """This is how an incremental checkpoint finds the pages that have changed."""
+    source = r"""
+        #include <dlfcn.h>
+        static int (*protect)(void *, size_t, int);
+        static volatile int reported;
+        static void note(int signal, siginfo_t *info, void *context) {
+            reported++;
+            protect((void *)((long)info->si_addr & -4096L), 4096, PROT_READ | PROT_WRITE);
+        }
+        int main(void) {
+            connect_without_privilege();
+            protect = dlsym(LIBRARY, "mprotect");
+            char *spill = memset(aligned_alloc(4096, 400 << 20), 1, 400 << 20);
+            sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = note, .sa_flags = SA_SIGINFO}, NULL);
+            int is_refused = protect(spill, 400 << 20, PROT_READ) != 0;
+            for (long at = 0; at < 400; at++) ((volatile char *)spill)[at << 20] = 2;
+            printf("%d missed\n", is_refused ? 0 : 400 - reported);
+        }
+    """
+    options = [f"-DLIBRARY={library}", "-ldl"]
+    assert run_c(source, seconds=60, options=options, SALTPAN_FAULTS="user") == "0 missed"

@@ -49,12 +49,10 @@ unsafe fn follow(start: *mut c_void, len: usize, advice: c_int) -> Option<c_int>
     }
 }
 
-/// Likewise for `mprotect`. With faults by signal, a span's rights are how the pager sees accesses, so
-/// they stay as they are. A program that asks for any but those of ordinary memory is told so.
+/// Likewise for `mprotect`. The pager sets a span's rights as its pages come and go, so they stay as
+/// they are. A program that asks for any but those of ordinary memory is told so.
 fn keep_rights(start: usize, len: usize, rights: c_int, key: c_int) -> Option<c_int> {
-    let is_ours = start.is_multiple_of(PAGE)
-        && spans::overlap(&(start..start.saturating_add(len)))
-        && signals::serve_views();
+    let is_ours = start.is_multiple_of(PAGE) && spans::overlap(&(start..start.saturating_add(len)));
     let is_ordinary = rights == libc::PROT_READ | libc::PROT_WRITE && key == NO_KEY;
     is_ours.then(|| match is_ordinary && spans::contain(start as *const c_void, len) {
         true => 0,

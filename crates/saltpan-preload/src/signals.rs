@@ -71,11 +71,6 @@ pub extern "C" fn unblock_faults() {
     }
 }
 
-/// Whether the client catches faults by signal, here or in the process that this one was forked from.
-pub fn serve_views() -> bool {
-    OWNER.load(SeqCst) != 0
-}
-
 /// Returns the program's action, and sets another if one is given.
 fn exchange(new: Option<sigaction>) -> sigaction {
     // SAFETY: see `Actions`.
