@@ -1,9 +1,11 @@
 """Letting a Dask computation outlive the node of one of its workers, and wait for locks."""
 
 import contextlib
+import os
 import sys
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import wait
 from typing import Any, TypeVar
 
 from saltpan._client import Client
@@ -12,6 +14,7 @@ from saltpan.errors import OutcomeUnknown, Refused, Unavailable
 Begun = TypeVar("Begun")
 
 _HOLD_THREAD_S = 1
+_TRIES = 3
 _NO_BATCH = "batches open"
 """In the error of crates/saltpan-directory/src/commands/staging.rs."""
 
@@ -36,6 +39,44 @@ def moving_off_a_dead_node(pool: Client) -> Iterator[None]:
         print(f"saltpan: closing this Dask worker: {error}", file=sys.stderr)
         worker.loop.add_callback(worker.close, executor_wait=False, reason="saltpan-node-gone")
         raise distributed.Reschedule from error
+
+
+def is_in_a_task() -> bool:
+    """Whether this thread runs a task that Dask may give up, and run again elsewhere."""
+    worker = _current_worker()
+    if worker is None or worker.monitor.proc.pid != os.getpid():  # A task may have forked.
+        return False
+    with contextlib.suppress(RuntimeError):
+        sys.modules["asyncio"].get_running_loop()
+        return False  # A coroutine cannot wait for the scheduler without stopping its worker.
+    return True
+
+
+def check_not_given_up() -> None:
+    """Raise if the scheduler has dropped this task's worker. The caller holds its locks.
+
+    A repeat of the task that starts after this needs those locks, so it cannot commit first.
+    """
+    import asyncio
+
+    worker = _current_worker()
+
+    async def is_known() -> bool:
+        for _ in range(_TRIES):  # An idle connection may have been closed.
+            with contextlib.suppress(OSError):
+                return bool(await worker.scheduler.ncores(workers=[worker.address]))
+        return False
+
+    def is_closing() -> bool:
+        return worker.status.name in ("closing", "closed", "failed")
+
+    if not is_closing():
+        answer = asyncio.run_coroutine_threadsafe(is_known(), worker.loop.asyncio_loop)
+        while not (wait([answer], _HOLD_THREAD_S).done or is_closing()):
+            pass
+        if answer.done() and not answer.cancelled() and answer.result():
+            return
+    raise Unavailable("this Dask worker has lost its scheduler, so its task has written no more")
 
 
 def without_holding_a_thread(

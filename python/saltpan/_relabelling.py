@@ -86,13 +86,21 @@ def differs_in_meaning(old: Mapping[str, Any], new: Mapping[str, Any]) -> bool:
     return any(not np.array_equal(old.get(key, ""), new.get(key, "")) for key in _MEANING)
 
 
-def differs(pool: Pool, name: str, restored: Array) -> bool:
-    """One of another shape relabels nothing, since the dataset cannot then be opened."""
+def shared_rows(one: Sequence[int], other: Sequence[int]) -> tuple[int, ...] | None:
+    """The shape to which a truncation would bring both, if there is one."""
+    if len(one) != len(other) or [*one[1:]] != [*other[1:]]:
+        return None
+    return (*map(min, one[:1], other[:1]), *one[1:])
+
+
+def differs(pool: Pool, name: str, restored: Array, *, any_length: bool = False) -> bool:
+    """One of another shape labels nothing. With `any_length`, the rows that both have count."""
     try:
         present = pool.open(name)
-        if present.shape != restored.shape:
+        shape = shared_rows(present.shape, restored.shape)
+        if shape is None or not (any_length or present.shape == restored.shape):
             return False
-        parts = slabs(present.shape, present.dtype.itemsize, _memory.SLAB_BYTES)
+        parts = slabs(shape, present.dtype.itemsize, _memory.SLAB_BYTES)
         return (
             present.dtype != restored.dtype
             or differs_in_meaning(present.attrs, restored.attrs)

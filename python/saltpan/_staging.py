@@ -57,6 +57,8 @@ class Stage:
         """The dataset's arrays when the work began. Later owners give no permissions."""
         self.revision = Revision(pool)
         """The commit that publishes them."""
+        self._old_names: dict[str, str] = {}
+        """Of the arrays that longer copies replace. A lone array has its dataset's own name."""
 
     def create(self, dataset: Dataset, first_position: int = 0) -> list[Array]:
         """An empty array for each variable."""
@@ -136,7 +138,8 @@ class Stage:
             copy_access(self.pool, hidden, whole if is_doubtful else models)
 
     def _names(self, arrays: Sequence[Array]) -> dict[str, str]:
-        return {each.name: self._name + each.name.removeprefix(self.root) for each in arrays}
+        names = {each.name: self._name + each.name.removeprefix(self.root) for each in arrays}
+        return {hidden: self._old_names.get(hidden, name) for hidden, name in names.items()}
 
     @contextlib.contextmanager
     def copying_in(
@@ -151,6 +154,7 @@ class Stage:
         and attributes, so a change to those before then is refused here.
         """
         live = [reopen(old, self._name) for old, _ in pairs]
+        self._old_names |= {new.name: old.name for old, new in pairs}
         with locked(lock := self.pool.transaction(*(each.update() for each in live))):
             infos = [each._describe() for each in live]
             for source, now, (old, new) in zip(live, infos, pairs, strict=True):

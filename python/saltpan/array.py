@@ -20,7 +20,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from saltpan import _encoding, _html, _indexing, _memory, _native
 from saltpan._client import Client
-from saltpan._dask import moving_off_a_dead_node
+from saltpan._dask import check_not_given_up, is_in_a_task, moving_off_a_dead_node
 from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
@@ -294,6 +294,8 @@ class Array:
             values = checked_scalar(values, self.dtype)
         else:
             values = np.asarray(values, self.dtype)
+        if is_in_a_task():
+            return self._assign(write, values, check_not_given_up)
         if values.nbytes <= _SMALL_WRITE_BYTES:
             # Nobody sees this transaction open, so its commit may take the lock: one log entry.
             # That is refused if the lock is held for long, and may use a shape that is out of date.

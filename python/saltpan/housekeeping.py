@@ -104,7 +104,8 @@ def restore_snapshot(
     infos = _owners.to_restore(pool, [old._describe() for old in fixed.under(prefix.rstrip("/"))])
     olds = [fixed[info.name] for info in infos]
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
-    labels = {name: partial(_relabelling.differs, pool, restored=it) for name, it in fixed.items()}
+    differs = partial(_relabelling.differs, pool, any_length=True)
+    labels = {name: partial(differs, restored=it) for name, it in fixed.items()}
     with _restoring(pool, infos, names, labels, overwrite=not to, is_snapshot=True) as arrays:
         for old, new, name in zip(olds, arrays, names, strict=True):
             _reflink(old, new, range(old.size))
@@ -181,7 +182,8 @@ def restore_backup(
         warnings.warn(f"this backup lacks {lacking[0]!r} ({len(lacking)} in all)", stacklevel=2)
     names = _new_names(pool, infos, prefix, to, overwrite=overwrite)
     _backups.check_author(pool, author, infos, names)
-    labels = {it["name"]: partial(_differs_from_backup, pool, it) for it in manifest["arrays"]}
+    differs = partial(_differs_from_backup, pool, Path(path), author)
+    labels = {it["name"]: partial(differs, it) for it in manifest["arrays"]}
     with _restoring(pool, infos, names, labels, overwrite=overwrite) as arrays:
         for info, array in zip(infos, arrays, strict=True):
             with _backups.open_file(Path(path), info.file, author) as file:
@@ -299,20 +301,31 @@ def _check_not_lost(copy: Array, name: str) -> None:
         ) from error
 
 
-def _differs_from_backup(pool: Pool, entry: Mapping[str, Any], name: str) -> bool:
-    """As `_relabelling.differs`, by a manifest's entry."""
+def _differs_from_backup(
+    pool: Pool, folder: Path, author: int, entry: Mapping[str, Any], name: str
+) -> bool:
+    """As `_relabelling.differs` with `any_length`, by a manifest's entry."""
 
     def checksum(slab: Slab, _start: int) -> int:
         return zlib.crc32(present[(*slab, ...)].tobytes())
 
+    def has_other_bytes(shape: tuple[int, ...]) -> bool:
+        if list(present.shape) == entry["shape"]:
+            return bool(_checksum_slabs(present, checksum, 1) != entry["checksum"])
+        with _backups.open_file(folder, entry["file"], author) as file:
+            file.seek(entry["offset"])
+            parts = slabs(shape, present.dtype.itemsize, _SLAB_BYTES)
+            return any((it := present[part].tobytes()) != file.read(len(it)) for part in parts)
+
     try:
         present = pool.open(name)
-        return list(present.shape) == entry["shape"] and (
+        shape = _relabelling.shared_rows(present.shape, entry["shape"])
+        return shape is not None and (
             present._describe().dtype != entry["dtype"]
             or _relabelling.differs_in_meaning(present.attrs, decode_attrs(entry["attrs"]))
-            or _checksum_slabs(present, checksum, 1) != entry["checksum"]
+            or has_other_bytes(shape)
         )
-    except (NotFound, PermissionDenied, RangeLost):
+    except (FileNotFoundError, NotFound, PermissionDenied, RangeLost):
         return False
 
 

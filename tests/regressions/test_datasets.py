@@ -532,6 +532,65 @@ def test_a_dask_task_that_was_given_up_cannot_overwrite_later_commits(stand_ins,
     assert pool.open("d/v")[:].tolist() == [5, 5]
 
 
+def test_a_task_of_dask_array_store_that_was_given_up_overwrites_nothing(stand_ins, pool, tmp_path):
+    """Its target is a plain array, so only the scheduler knows that the chunk is stored."""
+    first, ended = tmp_path / "first", tmp_path / "ended"
+
+    class Stalling:
+        """The array, but the first task stalls before its assignment, and says when it is over."""
+
+        def __init__(self, array):
+            self.array = array
+
+        def __setitem__(self, index, values):
+            with contextlib.ExitStack() as stack:
+                with contextlib.suppress(FileExistsError), open(first, "x") as file:
+                    stack.callback(ended.touch)
+                    print(distributed.get_worker().address, file=file, flush=True)
+                    while not (tmp_path / "wake").exists():
+                        time.sleep(0.02)
+                self.array[index] = values
+
+    array = pool.create("v", 2, "f8")
+    # The worker must not be told that it was given up, as when it is frozen or cut off.
+    deafen = lambda dask_worker: dask_worker.periodic_callbacks["heartbeat"].stop()  # noqa: E731
+    with two_workers(stand_ins, threads=1) as client, ThreadPoolExecutor() as threads:
+        storing = threads.submit(da.store, da.ones(2), Stalling(array), lock=False)
+        try:
+            wait_until(lambda: first.exists() and first.read_text(), "the task to start")
+            address, scheduler = first.read_text().strip(), client.cluster.scheduler
+            client.run(deafen, workers=[address])
+            client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+            storing.result(60)
+            assert array[:].tolist() == [1, 1]
+            array[:] = 5
+        finally:
+            (tmp_path / "wake").touch()
+        wait_until(ended.exists, "the task to end")
+    assert array[:].tolist() == [5, 5]
+
+
+def test_a_tasks_child_and_a_coroutine_can_assign(stand_ins, pool):
+    """Neither can wait for the worker's event loop to ask the scheduler."""
+
+    def in_a_child(array):
+        if not (pid := os.fork()):
+            try:
+                array[0] = 1
+            finally:
+                os._exit(0)
+        os.waitpid(pid, 0)
+
+    async def in_the_loop(array):
+        array[1] = 2
+
+    array = pool.create("v", 2, "i4")
+    with two_workers(stand_ins, threads=1) as client:
+        for task in (in_a_child, in_the_loop):
+            client.submit(task, array).result(60)
+    assert array[:].tolist() == [1, 2]
+
+
 @pytest.mark.parametrize("threads", [1, 4], ids=["control", "four threads"])
 def test_files_are_imported_by_dask_workers_that_have_threads(stand_ins, pool, tmp_path, threads):
     """Files are opened, described and closed outside the lock that guards the netCDF library."""

@@ -9,6 +9,7 @@ import pytest
 import xarray as xr
 
 import saltpan
+from saltpan.transfer import import_files
 from saltpan.xarray import SaltpanStore, write_dataset, write_datatree
 
 _DAYS = "days since 1850-01-01"
@@ -317,3 +318,43 @@ def test_a_new_variable_does_not_land_at_a_groups_other_labels(pool, how):
     except ValueError:
         return
     assert xr.open_dataset("run", engine="saltpan", group="air", pool=pool).temp.sel(lat=80) == 250
+
+
+@pytest.mark.parametrize("how", ["write_dataset", "import_files"])
+@pytest.mark.parametrize("along", ["x", pytest.param("t", id="control")])
+def test_an_append_to_a_lone_array_leaves_it_its_name(pool, tmp_path, along, how):
+    pool.create("run/temp", (2, 2), "f8", dims=("t", "x"), mode=0o640)[:] = 1
+    more = xr.Dataset({"temp": (("t", "x"), np.full((2, 2), 2.0))})
+    if how == "write_dataset":
+        write_dataset(more, "run/temp", append_dim=along, pool=pool)
+    else:
+        more.to_netcdf(tmp_path / "more.nc", encoding={"temp": {"_FillValue": None}})
+        import_files(pool, [tmp_path / "more.nc"], "run/temp", along=along, append=True)
+    assert (pool.list("run"), pool.open("run/temp").mode) == (["run/temp"], 0o640)
+    xr.testing.assert_equal(_read(pool), xr.concat([more / 2, more], along))
+
+
+def test_a_delayed_append_of_loaded_values_waits_for_the_earlier_ones(pool):
+    def append(values):
+        step = xr.Dataset({"temp": ("time", values)})
+        return write_dataset(step, "mixed", append_dim="time", compute=False, pool=pool)
+
+    write_dataset(xr.Dataset({"temp": ("time", [0.0])}), "mixed", pool=pool)
+    append([1.0])
+    assert pool.open("mixed/temp")[:].tolist() == [0, 1]  # As in Zarr, while none is waiting.
+    dask.compute([append(da.full(1, 2.0)), append([3.0]), append(da.full(1, 4.0))])
+    assert pool.open("mixed/temp")[:].tolist() == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("mode", ["r+", "a"])
+def test_undecoded_bounds_have_the_units_of_a_coordinate_that_stays(pool, mode):
+    attrs = {"units": _DAYS, "calendar": "noleap", "bounds": "edges"}
+    given = xr.Dataset({"edges": (("time", "side"), [[0, 2], [2, 4]])}, {"time": [1, 3]})
+    given.time.attrs = attrs
+    write_dataset((given * 0).assign(temp=("time", [1.0, 2.0])), "run", pool=pool)
+    place = {"region": {"time": slice(0, 2)}} if mode == "r+" else {}
+    write_dataset(given, "run", mode=mode, pool=pool, **place)
+    assert pool.open("run/edges")[:].tolist() == [[0, 2], [2, 4]]
+    given.time.attrs = {"bounds": "edges"}
+    with pytest.raises(ValueError, match="holds times"):
+        write_dataset(given, "run", mode=mode, pool=pool, **place)

@@ -134,3 +134,30 @@ def test_a_purge_does_not_stop_the_backup_of_all(
     with pytest.raises(OSError, match="has all but 'user/x'"):
         housekeeping.back_up(pool, "", tmp_path / "backup", snapshot="nightly")
     assert (tmp_path / "backup" / "0.npy").exists()
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("length", [2, 4])
+@pytest.mark.parametrize("start", [7, pytest.param(1, id="control")])
+def test_a_variable_is_not_restored_under_other_dates_of_another_number(
+    pool, tmp_path, source, length, start
+):
+    """A truncation, which makes the lengths agree again, would show it at those."""
+
+    def months(first, count):
+        labels = np.arange(first, first + count)
+        return xr.Dataset({"temp": ("month", 10.0 * labels)}, {"month": labels})
+
+    write_dataset(months(1, 3), "run", pool=pool)
+    pool.create_snapshot("old", "run")
+    housekeeping.back_up(pool, "run", tmp_path / "old")
+    write_dataset(months(start, length), "run", mode="w", pool=pool)
+    with pytest.raises(ValueError, match="other labels") if start > 1 else contextlib.nullcontext():
+        if source == "snapshot":
+            housekeeping.restore_snapshot(pool, "old", "run/temp")
+        else:
+            housekeeping.restore_backup(pool, tmp_path / "old", "run/temp", overwrite=True)
+    housekeeping.truncate(pool, "run", 2, along="month")
+    read = xr.open_dataset("run", engine="saltpan", pool=pool)
+    xr.testing.assert_equal(read, months(start, 2))

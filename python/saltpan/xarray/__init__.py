@@ -69,7 +69,8 @@ def write_dataset(
         unlimited_dims: The dimensions that an export to netCDF is to make unlimited.
         compute: If false, Dask arrays are left to the result, and read as their fill value until
             then. An append is left to it whole, so that a task that fails leaves no rows behind.
-            Such appends land in the order of their calls, and one that is overtaken raises.
+            Such appends land in the order of their calls, and one that is overtaken raises. One
+            with no Dask arrays is made at once, unless an earlier one is waiting.
         template: Never write the Dask arrays, and only make room for them, in an append too. They
             read as their fill value until regions of them are written. With either, values that are
             stored already stay, at their old labels, until they are overwritten.
@@ -100,14 +101,14 @@ def write_dataset(
             lambda: write(compute=True, turn=turn), lambda: plan().lengths() == lengths
         )
 
-    is_chunked = any(each.chunks for each in dataset.variables.values())
-    if append_dim is not None and is_chunked and not (compute or template):
+    if append_dim is not None and not (compute or template):
         from saltpan.xarray import _turns
 
-        dataset, encoding = _detached(dataset), copy.deepcopy(encoding)
-        lengths = plan().lengths()  # Raises now what can be known now.
         turn = _turns.Turn(connection, name)
-        return turn.delay(partial(append_once, turn, lengths))
+        if turn.is_behind or any(each.chunks for each in dataset.variables.values()):
+            dataset, encoding = _detached(dataset), copy.deepcopy(encoding)
+            lengths = plan().lengths()  # Raises now what can be known now.
+            return turn.delay(partial(append_once, turn, lengths))
     rest = write(compute=compute and not template)
     return None if template else rest
 

@@ -71,6 +71,7 @@ class SaltpanStore(WritableCFDataStore):
         self._append_dim, self._asked_region = append_dim, region
         self._region: dict[Hashable, slice] = {}
         self._stored: dict[Any, xr.Variable] = {}
+        self._context: dict[Hashable, xr.Variable] = {}
         self._uses: dict[Hashable, _Use | None] = {}
         self._stripes: dict[Hashable, list[Place]] = {}
         self._shapes: dict[int, Sequence[int]] = {}
@@ -162,7 +163,9 @@ class SaltpanStore(WritableCFDataStore):
     ) -> xr.Dataset:
         self._region = self._find_region(dataset)
         dataset = dataset.assign(self._decoded_bounds(dataset))
-        return dataset.drop_vars(self._check_context(dataset, below, labels))
+        context = self._check_context(dataset, below, labels)
+        self._context = {name: dataset.variables[name] for name in context}
+        return dataset.drop_vars(context)
 
     def _decoded_bounds(self, dataset: xr.Dataset) -> dict[Any, xr.Variable]:
         """The bounds of a climatology, which xarray leaves as numbers in their file's units."""
@@ -382,7 +385,8 @@ class SaltpanStore(WritableCFDataStore):
         """Numbers without units would be taken for counts of the stored ones."""
         for stored in (each for each in self._layout.variables if each.path in given):
             # Bounds have the units of their coordinate.
-            parent = given.get((self._layout.bounded_by(stored) or stored).path)
+            path = (self._layout.bounded_by(stored) or stored).path
+            parent = given.get(path, self._context.get(path))
             variable, attrs = given[stored.path], self._stored[stored.path].attrs
             has_units = any(it is not None and "units" in it.attrs for it in (variable, parent))
             holds_times = " since " in str(attrs.get("units")) or "timedelta" in str(

@@ -21,13 +21,14 @@ class Turn:
     """The place of a delayed append among those that one thread has waiting for one dataset."""
 
     def __init__(self, pool: Pool, dataset: str) -> None:
-        self._pool, last = pool, vars(_last_turns)
-        self._queue, self._number = last.get(key := f"{os.getpid()} {pool.id} {dataset}", ("", 0))
-        if self._queue and self._receipt(self._number).name not in pool:
+        self._pool, self._key = pool, f"{os.getpid()} {pool.id} {dataset}"
+        self._queue, self._number = vars(_last_turns).get(self._key, ("", 0))
+        self.is_behind = bool(self._queue) and self._receipt(self._number).name not in pool
+        """Whether an earlier one has yet to land."""
+        if self.is_behind:
             self._number += 1
         else:
             self._queue, self._number = secrets.token_hex(16), 0
-        last[key] = self._queue, self._number
         self.receipt = self._receipt(self._number)
 
     def take(self) -> None:
@@ -42,6 +43,7 @@ class Turn:
 
     def delay(self, append: Callable[..., None]) -> Delayed:
         """A task that waits for those earlier ones that are computed with it, and for no others."""
+        vars(_last_turns)[self._key] = self._queue, self._number
         key = f"{_KEY}{self._queue}-{self._number:09}"
         return _Append(key, {key: (append,)})  # type: ignore[no-untyped-call]
 
