@@ -38,6 +38,16 @@ def test_a_command_changes_only_the_pool_that_it_names(start_pool, tmp_path, cas
     assert real.connect().open("ocean/temp")[:].tolist() == [2, 2, 2]
 
 
+def test_a_program_that_changes_its_directory_keeps_the_pool_that_was_named(stand_ins, pool):
+    pool.create("here", 1, "u1")
+    script = "import os, saltpan; os.chdir('/usr'); print(saltpan.connect().list())"
+    command = [COMMAND, "--pool", stand_ins.dir.name, "exec", "--", sys.executable, "-c", script]
+    done = subprocess.run(
+        command, cwd=stand_ins.dir.parent, env=stand_ins.env, capture_output=True, text=True
+    )
+    assert done.stdout == "['here']\n", done.stderr
+
+
 @pytest.mark.parametrize("lost", [3, 2], ids=["lost", "control"])
 def test_a_restore_of_lost_bytes_keeps_what_is_there(start_pool, lost):
     stand_ins = start_pool(8)

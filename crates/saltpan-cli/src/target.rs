@@ -36,7 +36,9 @@ impl Target {
         let is_same = |one: &Path, other: &Path| {
             one.canonicalize().is_ok_and(|one| other.canonicalize().is_ok_and(|it| it == one))
         };
-        let mut environment = vec![("SALTPAN_POOL", dir.into())];
+        // The program may change its directory.
+        let absolute = std::path::absolute(dir).unwrap_or_else(|_| dir.clone());
+        let mut environment = vec![("SALTPAN_POOL", absolute.into())];
         let socket = inherited("SALTPAN_SOCKET");
         if !socket.as_deref().and_then(Path::parent).is_some_and(|it| is_same(it, &dir.join("run")))
         {
