@@ -13,7 +13,6 @@ def test_a_record_of_five_nodes_that_lose_their_disks_keeps_the_promises():
     command = [sys.executable, "-m", "tests.record", "--nodes", "5", "--seconds", "15"]
     command += ["--roles", _ROLES, "--faults", "pair,kill,restart,wipe,old-disk", "--ballast", "8"]
     command += ["--first", "view-pause"]
-    command += ["--known", "a dataset's own batch was NotFound"]  # Until DS75 is fixed.
     command += ["--datasets", "days", "--dir", os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")]
     done = subprocess.run(command, cwd=Path(__file__).parents[1], stdout=subprocess.PIPE, text=True)
     print(done.stdout)

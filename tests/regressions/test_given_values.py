@@ -12,6 +12,9 @@ import saltpan
 from saltpan.transfer import import_files
 from saltpan.xarray import SaltpanStore, write_dataset, write_datatree
 
+
+from saltpan.xarray import SaltpanStore, _writer, write_dataset, write_datatree
+
 _DAYS = "days since 1850-01-01"
 _PACKED = {"dtype": "i2", "scale_factor": 0.01, "add_offset": 273.15, "_FillValue": -32768}
 _NOLEAP = xr.date_range("2000-01-01", periods=2, calendar="noleap", use_cftime=True).values
@@ -358,3 +361,18 @@ def test_undecoded_bounds_have_the_units_of_a_coordinate_that_stays(pool, mode):
     given.time.attrs = {"bounds": "edges"}
     with pytest.raises(ValueError, match="holds times"):
         write_dataset(given, "run", mode=mode, pool=pool, **place)
+
+
+def test_a_write_whose_own_batch_has_ended_is_refused(pool, monkeypatch):
+    write_dataset(xr.Dataset({"u": ("time", np.zeros(2))}), "run", pool=pool)
+    store = _writer._store
+
+    def store_late(chunked, batch):
+        pool.outcome(batch)  # This ends it, as the loss of its node's lease would.
+        return store(chunked, batch=batch)
+
+    monkeypatch.setattr(_writer, "_store", store_late)
+    step = xr.Dataset({"u": ("time", da.ones(1))})
+    with pytest.raises(saltpan.Refused):
+        write_dataset(step, "run", region={"time": slice(1)}, pool=pool)
+    assert pool.open("run/u")[:].tolist() == [0, 0]

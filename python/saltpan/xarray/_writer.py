@@ -397,9 +397,15 @@ def _open_batch(
         regions |= {it.array._id: it.array.write(it.index) for it in stripes}
         # A region of more runs than one range may have is locked a chunk at a time instead.
         too_many = contextlib.nullcontext() if stripes else contextlib.suppress(ValueError)
-        with too_many, pool.transaction(*regions.values(), batch=batch).copying():
-            pass
-        yield batch.id
+        try:
+            with too_many, pool.transaction(*regions.values(), batch=batch).copying():
+                pass
+            yield batch.id
+        except NotFound as error:
+            if f"no open batch {batch.id}:" not in str(error):
+                raise
+            # The caller named no batch. It has ended unpublished, as when its node loses its lease.
+            raise Refused("the write was given up, so nothing was changed; run it again") from error
 
 
 def _store(
