@@ -10,9 +10,6 @@ import xarray as xr
 
 import saltpan
 from saltpan.transfer import import_files
-from saltpan.xarray import SaltpanStore, write_dataset, write_datatree
-
-
 from saltpan.xarray import SaltpanStore, _writer, write_dataset, write_datatree
 
 _DAYS = "days since 1850-01-01"
