@@ -17,5 +17,5 @@ attempt took 64 entries from the reserve, until the owner could write nothing at
 tiles in two. That was [DIR14](bug-DIR14-batch-under-an-overlay.md). It lasted for as long as a snapshot or a view keeps the entries that compaction replaces. Compaction also rewrites the bytes that the overlay hides. The log has a new kind of record,
 so that the entries of format 4 are replayed by the old rules.
 
-**Tests.** `test_an_array_can_be_emptied_or_overwritten_whatever_was_committed`, `test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted`, and in `directory/tests/directory/overlays.rs`
+**Tests.** `test_an_array_can_be_emptied_or_overwritten_whatever_was_committed`, `engine::an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted`, and in `directory/tests/directory/overlays.rs`
 `an_overlay_that_cannot_be_merged_stops_no_overwrite_and_no_truncation`, `compaction_makes_the_room_to_merge_an_overlay` and the comparison with a plain vector, which now also cuts both layers.

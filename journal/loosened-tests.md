@@ -53,7 +53,11 @@ Each change was read by someone who did not make it. At `b8305ec` every test als
 ## With the fix to ST22
 
 `a_small_node_takes_no_copy_that_would_get_it_killed` asserted that the small node did not get a copy of 40 MiB at all, which left the extent unrepaired: that was part of [ST22](bug-ST22-copies-in-parts.md).
-It now asserts that the node gets the copy, and that no request to it carries over 1 MiB. Its pool, workload, timing and seed are the same. Its author made the change, and nobody else has checked it yet.
+It now asserts that the node gets the copy, and that no request to it carries over 1 MiB. Its pool, workload, timing and seed are the same.
+
+**Checked by someone else: it was weaker, and is now as strict.** It fails if the holder takes the copy whole. But the first form also showed that the small node never had the copy in memory, and a bound on requests does not.
+So it now also asserts that the small node did not fetch the copy itself. `a_copy_in_parts_that_is_cut_short_*` asserts that the first parts have reached the store, and the store's
+`each_part_goes_to_the_disk_before_the_next_is_taken` that it does not gather them.
 
 ## Earlier
 
@@ -99,7 +103,13 @@ So the likely cause is a stall of the disk that the tests' nodes share, and they
 `a_snapshot_of_format_4_ends_before_the_merge_waiters` cut one empty table off a snapshot. Format 6 has [more after it](bug-DS47-colleague-with-no-note.md), which a new `create` fills. So the test now makes its array
 by format 4's rules, and cuts the snapshot both where format 4 ends and where format 5 does. Its assertion is the same.
 
+**Checked by someone else: as strict.** It fails if the merge waiters may not be absent. One more empty table would have moved both cuts in silence, so it now also asserts that a snapshot one byte shorter does not decode.
+
 ## An update that no longer needs a merge
 
-`test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted` took a successful update as the sign of a merge. Since [DIR16](bug-DIR16-three-layers.md) the update succeeds without one. The test is unchanged, but it
-now checks only the bytes. No program can see a merge any more; the directory's `compaction_makes_the_room_to_merge_an_overlay` checks it.
+`test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted` took a successful update as the sign of a merge. Since [DIR16](bug-DIR16-three-layers.md) the update succeeds without one. The test was unchanged, but it
+now checks only the bytes. No program can see a merge any more.
+
+**Checked by someone else: it was weaker, and its check is restored in another test.** The directory's `compaction_makes_the_room_to_merge_an_overlay` was said to stand in, but it shows only that a compaction is handed out.
+`engine::an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted` has the same days, stations, memory and 120 s, and asks the directory whether the overlay is gone. With a planted bug, a compaction that gives up
+under an overlay, it fails, and the directory's test passes. The Python test is now called `test_a_batch_updates_the_right_bytes_while_an_overlay_waits_for_room`.

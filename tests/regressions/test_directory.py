@@ -107,7 +107,7 @@ def test_an_array_can_be_emptied_or_overwritten_whatever_was_committed(
     assert a.shape[0] == 0 or (a[:] == 1).all()
 
 
-def test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted(start_pool):
+def test_a_batch_updates_the_right_bytes_while_an_overlay_waits_for_room(start_pool):
     """An update of both staged and overlaid bytes works while compaction and the merge go on."""
     pool = start_pool(3, memory="64MiB").connect(0)
     a = _stations_over_days(pool, 100)
@@ -121,7 +121,7 @@ def test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted(s
                 assert np.array_equal(y, expected[5:7])
         return (a[5] == 1).all()
 
-    wait_until(is_written, "the merge", 120)
+    wait_until(is_written, "the batch", 120)
     assert np.array_equal(a[:], expected)
 
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
+use saltpan_directory::Directory;
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
@@ -523,6 +524,8 @@ fn a_snapshot_of_format_4_ends_before_the_merge_waiters() {
         let old = codec::decode(encoded.strip_suffix(lacking).expect("there are none"));
         assert!(old.as_ref() == Ok(&pool.directory));
     }
+    let shorter = codec::decode::<Directory>(&encoded[..encoded.len() - 4]);
+    assert!(shorter.is_err(), "there is a new table, so the cuts above are in the wrong places");
 }
 
 /// An open batch, which writes five days of its own.

@@ -280,6 +280,8 @@ fn a_small_node_takes_no_copy_that_would_get_it_killed() {
         wait_s(15).await;
         assert!(pool.largest_body_to(number) <= 1 << 20, "the large copy came whole");
         assert_eq!(small.store.shard_count(), 2, "not repaired");
+        let repaired_bytes = total(std::slice::from_ref(&small), "repaired_bytes");
+        assert!(repaired_bytes <= 1 << 20, "it fetched the large copy itself");
         assert_intact(&small.engine, 40 << 20).await;
     });
 }
@@ -753,6 +755,7 @@ async fn start_copy_in_parts(world: World, bytes: usize) -> (Pool, Vec<Node>) {
     nodes[0].host.kill();
     for _ in 0..20_000 {
         if total(&nodes[3..], "shard_parts_received") >= 10 {
+            assert!(nodes[3].store.used_bytes() >= 9 << 20, "the parts are kept from the store");
             return (pool, nodes);
         }
         sleep(Duration::from_millis(1)).await;

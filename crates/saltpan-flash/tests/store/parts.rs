@@ -56,3 +56,14 @@ fn a_sync_that_fails_between_its_parts_fails_a_shard() {
         assert_eq!(rig.store.shard_count(), 0);
     });
 }
+
+/// Parts that were gathered in memory would get a small node killed.
+#[test]
+fn each_part_goes_to_the_disk_before_the_next_is_taken() {
+    on_rig(async |rig| {
+        let put = rig.store.put_in_parts(key(0), 3 * MIB).await.unwrap();
+        rig.disk.set_hung(true);
+        let appending = put.append(contents(0, MIB));
+        assert!(tokio::time::timeout(std::time::Duration::from_secs(1), appending).await.is_err());
+    });
+}
