@@ -4,6 +4,7 @@ import contextlib
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -406,6 +407,40 @@ def test_repair_does_not_kill_small_nodes_with_the_extents_of_a_large_one(start_
     stand_ins.kill(6, wipe=True)
     comes_true(lambda: stand_ins.counters("state").count("down") > 2, 30)
     assert stand_ins.counters("state")[:6] == ["up"] * 6
+
+
+@pytest.mark.parametrize(
+    ("nodes", "left", "mib"), [(6, 5, 64), (8, 4, 240)], ids=["extents", "shards"]
+)
+def test_a_drain_does_not_kill_small_nodes_with_pieces_of_half_their_memory(
+    start_pool, nodes, left, mib
+):
+    """An extent of 32 MiB and its parity are more than a node has. So are two shards of 30 MiB, one
+    that it makes and one that it is sent."""
+    stand_ins = start_pool(nodes, memory="10GiB")
+    if "cgroup" not in (stand_ins.dir / "conf" / "node-1.toml").read_text():
+        pytest.skip("the memory cap is not enforced here")
+    halves = noise(0, mib * MIB).reshape(2, -1)
+    for name, half in zip("ab", halves, strict=True):
+        stand_ins.connect().create(name, half.shape, "u1")[:] = half
+    for node in range(left + 1, nodes):
+        stand_ins.command("drain", node)
+    stand_ins.command("down")
+    # A plain `up` would put the drained ones back in service.
+    with ThreadPoolExecutor(nodes) as threads:
+        starts = [("up", "--node", node, "--memory", "64MiB") for node in range(left + 1)]
+        list(threads.map(lambda args: stand_ins.command(*args), starts))
+    wait_until(lambda: stand_ins.counters("state")[: left + 1] == ["up"] * (left + 1), "the nodes")
+    with subprocess.Popen([COMMAND, "drain", str(left)], env=stand_ins.env) as drain:
+        try:
+            wait_until(
+                lambda: drain.poll() is not None or "down" in stand_ins.counters("state")[:left],
+                "the drain to end",
+            )
+        finally:
+            drain.kill()
+    assert stand_ins.counters("state") == ["up"] * left + ["drained"] * (nodes - left)
+    assert np.array_equal([stand_ins.connect().open(name)[:] for name in "ab"], halves)
 
 
 @pytest.mark.parametrize("cause", ["none", "flash is full", "one of three nodes is lost"])

@@ -201,9 +201,9 @@ impl Dispatcher {
         tasks
     }
 
-    /// Gives a task to the least busy of the nodes that have the memory for it. If there is none, one
-    /// with half as much will do: that squeezes its programs, but does not get it killed. Failing that,
-    /// any node can do it in parts, though that is not worth it for the sake of balance.
+    /// Gives a task to the least busy of the nodes that have the memory for it. If there is none, it is
+    /// done in parts, at best by one with half as much. Failing that any node will do, though that is not
+    /// worth it for the sake of balance.
     fn pass_on(
         &mut self,
         now: Duration,

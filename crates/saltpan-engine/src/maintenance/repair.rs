@@ -62,7 +62,7 @@ pub(super) async fn reprotect(
 async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Result<Placed> {
     let (payer, protection) = (Payer::Repair, goal.protection);
     let location = Location::new(extent.clone());
-    let fits = extent.stored_len() <= node.config.most_shard_bytes();
+    let fits = extent.stored_len() <= node.config.most_extent_bytes();
     let whole;
     let contents = if fits {
         let fetched = fetch_whole(node, &location, true, (payer, protection)).await;

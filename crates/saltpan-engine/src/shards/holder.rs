@@ -68,9 +68,13 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
 }
 
 async fn offer(node: &Node, bytes: u64, payer: Payer) -> Result<Reply, Failure> {
+    // This node may be making as large a shard itself, and could not hold both.
+    if payer == Payer::Repair && bytes > LARGEST_SHARD_BYTES.min(node.config.most_extent_bytes()) {
+        return Ok(Reply::InParts);
+    }
+    // Writers keep to what every node can hold, once they have heard of this one.
     if bytes > LARGEST_SHARD_BYTES.min(node.config.most_shard_bytes()) {
-        // Writers keep to what every node can hold, once they have heard of this one.
-        return if payer == Payer::Repair { Ok(Reply::InParts) } else { Err(Failure::Full) };
+        return Err(Failure::Full);
     }
     check_room(node, payer, bytes)?;
     grant_credit(node, bytes).await
