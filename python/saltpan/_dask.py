@@ -4,7 +4,7 @@ import contextlib
 import os
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import wait
 from typing import Any, TypeVar
 
@@ -15,6 +15,7 @@ Begun = TypeVar("Begun")
 
 _HOLD_THREAD_S = 1
 _TRIES = 3
+_UNFINISHED = ("waiting", "queued", "no-worker", "processing")
 _NO_BATCH = "batches open"
 """In the error of crates/saltpan-directory/src/commands/staging.rs."""
 
@@ -104,6 +105,22 @@ def once_a_batch_is_free(begin: Callable[[], Begun]) -> Begun:
                 raise
         _secede()
         time.sleep(_HOLD_THREAD_S)
+
+
+def wait_for_submitted(keys: Sequence[str]) -> None:
+    """In a task, wait for those of these other tasks that its scheduler has yet to finish."""
+    if not (keys and is_in_a_task()):
+        return
+    client, pause_s = sys.modules["distributed"].get_client(), 0.02
+
+    def unfinished(keys: Sequence[str]) -> list[str]:
+        states = client.sync(client.scheduler.get_task_status, keys=keys)
+        return [key for key in keys if states[key] in _UNFINISHED]
+
+    while keys := unfinished(keys):
+        _secede()
+        while unfinished(keys[-1:]):
+            time.sleep(pause_s := min(2 * pause_s, _HOLD_THREAD_S))
 
 
 def _secede() -> None:

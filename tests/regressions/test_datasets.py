@@ -970,3 +970,15 @@ def test_an_import_that_has_imported_nothing_does_not_succeed(stand_ins, pool, t
     command = [COMMAND, "import", *save_steps(tmp_path, 2), "member1", "--along=time"]
     task = subprocess.run(command, env=stand_ins.env | {"SLURM_PROCID": "1"}, timeout=120)
     assert task.returncode != 0 or pool.list("member1")
+
+
+def test_delayed_appends_that_are_submitted_one_by_one_keep_their_order(stand_ins, pool):
+    def step(day):
+        return xr.Dataset({"temp": ("time", da.full(1, float(day)))})
+
+    write_dataset(step(0), "run", pool=pool)
+    options = {"append_dim": "time", "compute": False, "pool": pool}
+    with two_workers(stand_ins, threads=2) as client:
+        jobs = [write_dataset(step(day), "run", **options) for day in range(1, 13)]
+        client.gather([client.compute(job) for job in jobs])
+    assert pool.open("run/temp")[:].tolist() == list(range(13))

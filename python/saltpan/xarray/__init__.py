@@ -97,6 +97,7 @@ def write_dataset(
             return plan().commit(revision, compute=compute, template=template)
 
     def append_once(turn: Turn, lengths: Mapping[int, int], *_earlier: object) -> None:
+        turn.wait()
         turn.receipt.once(
             lambda: write(compute=True, turn=turn), lambda: plan().lengths() == lengths
         )

@@ -9,6 +9,7 @@ from typing import Any
 
 from dask.delayed import Delayed
 
+from saltpan._dask import wait_for_submitted
 from saltpan.errors import Error
 from saltpan.pool import STAGING_PREFIX, Pool
 from saltpan.xarray._receipt import Receipt
@@ -31,6 +32,10 @@ class Turn:
             self._queue, self._number = secrets.token_hex(16), 0
         self.receipt = self._receipt(self._number)
 
+    def wait(self) -> None:
+        """For earlier ones that were given to the same cluster, but in other computations."""
+        wait_for_submitted([self._task(number) for number in range(self._number)])
+
     def take(self) -> None:
         """Raise if a later append has gone first. The caller holds the dataset's append lock."""
         start = self.receipt.name.rpartition("-")[0]
@@ -44,8 +49,11 @@ class Turn:
     def delay(self, append: Callable[..., None]) -> Delayed:
         """A task that waits for those earlier ones that are computed with it, and for no others."""
         vars(_last_turns)[self._key] = self._queue, self._number
-        key = f"{_KEY}{self._queue}-{self._number:09}"
+        key = self._task(self._number)
         return _Append(key, {key: (append,)})  # type: ignore[no-untyped-call]
+
+    def _task(self, number: int) -> str:
+        return f"{_KEY}{self._queue}-{number:09}"
 
     def _receipt(self, number: int) -> Receipt:
         return Receipt(self._pool, f"{self._queue}-{number:09}")
