@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use roaring::RoaringTreemap;
-use saltpan_proto::{Committed, Incarnation, NodeId, Result, ShardKey, TxnId, Version, format_3};
+use saltpan_proto::{Committed, Incarnation, NodeId, Result, ShardKey, TxnId, format_3};
 use serde::{Deserialize, Serialize};
 
 /// An outcome is remembered for at least this long, and at most twice as long.
@@ -89,21 +89,35 @@ pub(crate) struct Outcomes {
     pub batches: RecentBatches,
 }
 
-/// The versions of the latest batches. A batch always hears of its end from a repeat, and its node's
+/// The answers of the latest batches. A batch always hears of its end from a repeat, and its node's
 /// other transactions may have pushed its answer out by then.
 #[derive(Clone, Debug, Default, Eq)]
-pub(crate) struct RecentBatches(VecDeque<(TxnId, Version)>);
+pub(crate) struct RecentBatches {
+    answers: VecDeque<(TxnId, Committed)>,
+    /// Of the places of their appends.
+    bytes: usize,
+}
 
 impl RecentBatches {
-    pub fn push(&mut self, txn: TxnId, version: Version) {
-        if self.0.len() == MAX_RECENT_BATCHES {
-            self.0.pop_front();
+    pub fn push(&mut self, txn: TxnId, answer: Committed) {
+        self.bytes += size_of_val(&*answer.appended_at);
+        self.answers.push_back((txn, answer));
+        if self.answers.len() > MAX_RECENT_BATCHES {
+            self.forget(0);
         }
-        self.0.push_back((txn, version));
+        while self.bytes > MAX_ANSWER_BYTES
+            && let Some(oldest) = self.answers.iter().position(|it| !it.1.appended_at.is_empty())
+        {
+            self.forget(oldest);
+        }
     }
 
-    pub fn version(&self, txn: TxnId) -> Option<Version> {
-        self.0.iter().rfind(|it| it.0 == txn).map(|it| it.1)
+    fn forget(&mut self, at: usize) {
+        self.bytes -= self.answers.remove(at).map_or(0, |it| size_of_val(&*it.1.appended_at));
+    }
+
+    pub fn answer(&self, txn: TxnId) -> Option<Committed> {
+        self.answers.iter().rfind(|it| it.0 == txn).map(|it| it.1.clone())
     }
 }
 

@@ -49,10 +49,9 @@ impl Directory {
             attempt => it.awaiting_release(shortages, attempt),
         });
         match applied? {
-            Applied::Committed(late) if self.outcomes.answer(txn).is_none() => {
-                let version =
-                    self.outcomes.batches.version(txn).ok_or(Error::OutcomeUnknown(txn))?;
-                Ok(Applied::Committed(Committed { version, ..late }))
+            Applied::Committed(_) if self.outcomes.answer(txn).is_none() => {
+                let answer = self.outcomes.batches.answer(txn);
+                answer.map(Applied::Committed).ok_or(Error::OutcomeUnknown(txn))
             }
             applied => Ok(applied),
         }
@@ -291,8 +290,9 @@ impl Directory {
         }
         let stagings = self.batches.get(id).map(|batch| batch.staging.clone()).unwrap_or_default();
         let appended_at = stagings.iter().filter_map(|&staging| self.reveal(staging)).collect();
-        self.outcomes.decide(id, Ok(Committed { version: self.version, appended_at }));
-        self.outcomes.batches.push(id, self.version);
+        let committed = Committed { version: self.version, appended_at };
+        self.outcomes.decide(id, Ok(committed.clone()));
+        self.outcomes.batches.push(id, committed);
         self.series.close(id..=id);
         self.batches.set_phase(id, Phase::Ending);
         true

@@ -192,6 +192,28 @@ fn a_batch_is_never_told_a_later_version_than_its_own() {
     assert_eq!(pool.apply(publish), Err(Error::OutcomeUnknown(batch)));
 }
 
+/// Stages a row for each of `arrays`, and commits. Gives the batch, and what it is told.
+fn publish_appends(pool: &mut Pool, arrays: &[ArrayId]) -> (TxnId, Committed) {
+    let txn = pool.open_batch(0);
+    for &array in arrays {
+        let commit = pool.append_record(array, 1);
+        pool.must(stage_command(txn, commit));
+    }
+    let Applied::Committed(committed) = pool.must(Command::Publish { txn }) else { panic!() };
+    (txn, committed)
+}
+
+#[test]
+fn a_batch_that_asks_late_is_told_where_its_rows_went() {
+    let mut pool = Pool::new(3);
+    let [a, b, other] = [("a", 10), ("b", 20), ("c", 1)].map(|it| pool.create(spec(it.0, &[it.1])));
+    let (txn, first) = publish_appends(&mut pool, &[b, a]);
+    assert_eq!(first.appended_at, [20, 10]);
+    publish_appends(&mut pool, &[a]);
+    (0..3000).for_each(|_| _ = pool.write(other, 0..1));
+    assert_eq!(pool.apply(Command::Publish { txn }), Ok(Applied::Committed(first)));
+}
+
 /// It would then seem to have won over a part that overwrote it.
 #[test]
 fn a_part_is_never_told_a_later_version_than_its_own() {
