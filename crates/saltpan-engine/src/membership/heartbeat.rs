@@ -121,6 +121,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
         if !reply.alive {
             return;
         }
+        node.lease.held_at.fetch_max(reply.version.0, Ordering::SeqCst);
         node.pins.observe(reply.version);
         pin_reports.handle_answer(sequence, reply.knows_pins);
         if reply.knows_pins {

@@ -20,6 +20,8 @@ pub(crate) struct Lease {
     pub open_writers: AtomicU32,
     /// As of the last answer to a heartbeat.
     pub spare_directory_bytes: AtomicU64,
+    /// The latest version at which a leader has found that this node had its lease.
+    pub held_at: AtomicU64,
     /// By user, how many batches in a row have waited for repacking in vain, and when the last did.
     pub vain_waits: parking_lot::Mutex<BTreeMap<u32, (u32, tokio::time::Instant)>>,
     /// The write transactions whose shards a view may still read. Ids sort by incarnation.

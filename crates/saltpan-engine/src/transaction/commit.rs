@@ -2,6 +2,8 @@
 //! holders has answered its put, which it does after the fsync (see `shards/holder.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltpan_proto::directory::{
@@ -31,6 +33,7 @@ const ABORT_WITHIN: Duration = Duration::from_secs(5);
 pub(super) const CROWDED_PAUSE: Duration = Duration::from_millis(400);
 /// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
 const UNTIL_STOPPED: Duration = Duration::from_secs(60);
+const LOOK_AT_LEASE_EVERY: Duration = Duration::from_millis(20);
 
 pub(super) async fn commit(
     txn: &Transaction,
@@ -73,6 +76,9 @@ pub(super) async fn commit(
     }
     let batch = if let Role::Part(batch, _) = txn.role { Some(batch) } else { None };
     txn.pins.lock().push(pin_written(txn, batch, committed.version));
+    if let Some(staged) = held.staged.take() {
+        keep_if_lapsed(txn, staged, committed.version);
+    }
     txn.node.pins.observe(committed.version);
     txn.node.count("commits", 1);
     Ok(committed)
@@ -108,6 +114,26 @@ fn pin_written(txn: &Transaction, batch: Option<TxnId>, version: Version) -> Pin
         Pin { array, version, uid: txn.user.uid }
     });
     txn.node.pins.pin(pins, txn.pid)
+}
+
+/// Publishing goes on although the node loses its lease, and nothing then keeps the commit's `version`
+/// for it. So the `staged` records stay pinned, unless the node hears that it still had the lease.
+fn keep_if_lapsed(txn: &Transaction, staged: Pinned, version: Version) {
+    let (node, pins, incarnation) =
+        (txn.node.clone(), Arc::downgrade(&txn.pins), txn.id.incarnation);
+    txn.node.host.spawn(async move {
+        while let Some(pins) = pins.upgrade() {
+            // In this order, or it could be the version of the next incarnation.
+            let held_at = Version(node.lease.held_at.load(Ordering::SeqCst));
+            if node.lease.incarnation() != Some(incarnation) {
+                return pins.lock().push(staged);
+            } else if held_at >= version {
+                return;
+            }
+            drop(pins);
+            sleep(LOOK_AT_LEASE_EVERY).await;
+        }
+    });
 }
 
 pub(super) async fn abort(txn: &Transaction) {

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use saltpan_consensus::Freshness;
 use saltpan_engine::{BeginRequest, Config, Engine, Transaction};
-use saltpan_proto::directory::LockOwner;
+use saltpan_proto::directory::{Answer, LockOwner, Query};
 use saltpan_proto::{ArraySpec, Axis, CatalogChange, Declared, Error, Index, Intent};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
-use crate::pool::{Pool, begin, create, operator, read};
+use crate::pool::{Pool, begin, create, operator, read, total};
 
 const NODES: usize = 5;
+const SECOND: Duration = Duration::from_secs(1);
 /// One coded extent, of which the writer holds too little to read it alone.
 const BYTES: usize = 900 << 10;
 
@@ -105,5 +107,54 @@ fn a_view_that_outlives_its_commit_keeps_an_extent_that_has_only_edge_bytes() {
         txn.commit(Duration::from_secs(9)).await.unwrap();
         sleep(Duration::from_secs(60)).await;
         assert_eq!(read(&txn).await.map(|bytes| bytes == tile), Ok(true));
+    });
+}
+
+/// The pool goes on publishing without the writer's node, so the commit's version comes after those
+/// that are kept for it. That version is overwritten before the node can pin it.
+#[test]
+fn a_view_outlasts_a_commit_that_is_published_after_its_node_has_lost_its_lease() {
+    const RUNS: usize = 30_000;
+    World::run(0, async |world| {
+        let configure = |it| Config { record_pieces: 16_000, least_tile_runs: u64::MAX, ..it };
+        let (pool, nodes) = Pool::found(world, 6, configure).await;
+        let node = nodes.iter().position(|it| !it.control.role().voter).unwrap();
+        let leader = nodes.iter().find(|it| it.control.role().leader).unwrap();
+        create(&leader.engine, BYTES).await;
+        let array = leader.engine.array("field").await.unwrap().id;
+        let view = begin(&nodes[node].engine, Intent::Update, 0..BYTES).await.unwrap();
+        let mut expected = vec![0; BYTES];
+        (0..RUNS).for_each(|run| expected[run * 30..][..20].fill(7));
+        let runs = Vec::from_iter((0..RUNS as u64).map(|run| (run * 30, &[7u8; 20][..])));
+        view.write(0, &runs).await.unwrap();
+
+        let meanwhile = async {
+            let query = Query::Written { user: operator(), array, index: Index::default() };
+            let since = view.version();
+            let ask = || leader.control.ask(query.clone(), Freshness::AtLeast(since), SECOND);
+            let started = Instant::now();
+            while ask().await != Ok(Answer::Publishing) {
+                assert!(started.elapsed() < 9 * SECOND, "it was published in one entry");
+                sleep(Duration::from_millis(1)).await;
+            }
+            (0..6).for_each(|other| pool.cut(node, other));
+            pool.disks.iter().for_each(|disk| disk.set_latency_ms(500..501));
+            sleep(10 * SECOND).await;
+            let asked = leader.control.ask(Query::Membership, Freshness::Newest, 9 * SECOND);
+            let Ok(Answer::Membership(members)) = asked.await else { panic!() };
+            pool.disks.iter().for_each(|disk| disk.set_latency_ms(1..2));
+            let txn = begin(&leader.engine, Intent::Write, 0..BYTES).await.unwrap();
+            txn.write(0, &[(0, &contents())]).await.unwrap();
+            txn.commit(9 * SECOND).await.unwrap();
+            drop(txn);
+            sleep(2 * SECOND).await;
+            pool.heal();
+            members.changed
+        };
+        let (committed, lapsed_at) = futures::join!(view.commit(30 * SECOND), meanwhile);
+        assert!(lapsed_at < committed.unwrap().version);
+        sleep(60 * SECOND).await;
+        assert_eq!(total(&nodes, "leases_lost"), 1);
+        assert_eq!(read(&view).await.map(|bytes| bytes == expected), Ok(true));
     });
 }
