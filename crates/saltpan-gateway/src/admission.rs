@@ -15,6 +15,7 @@ use saltpan_runtime::Counter;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use crate::plan_room::PlanRoom;
 use crate::rate_limit::RateLimiter;
 use crate::session::ending::Endings;
 use crate::threads::{ThreadShare, Threads};
@@ -71,6 +72,7 @@ impl Admission {
                 lookups: permits(128 * MIB, 2, 32),
                 heap_claims: permits(128 * MIB, 4, 32),
                 loads: permits(8 * MIB, 32, 1024),
+                plans: PlanRoom::new((self.memory_bytes / 16).max(4 * MIB)),
             })
         };
         self.shares.lock().entry(user.uid).or_insert_with(new).clone()
@@ -97,6 +99,8 @@ pub(crate) struct UserShare {
     pub heap_claims: Semaphore,
     /// For reads, which would otherwise fill the node's memory, and the queues of disks and peers.
     pub loads: Semaphore,
+    /// Taken after a turn of `loads`, never before.
+    pub plans: PlanRoom,
 }
 
 impl UserShare {

@@ -15,6 +15,7 @@ mod config;
 mod gateway;
 mod governor;
 mod jobs;
+mod plan_room;
 mod programs;
 mod rate_limit;
 mod session;

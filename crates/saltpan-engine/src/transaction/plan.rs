@@ -152,6 +152,11 @@ impl Plan {
         self.packed.end - self.packed.start
     }
 
+    /// How many pieces it lists. Each takes some tens of bytes, however short it is.
+    pub fn pieces(&self) -> usize {
+        self.parts.len() + self.tiles.len() + self.unwritten.len()
+    }
+
     /// Whether it stands for no bytes.
     pub fn is_empty(&self) -> bool {
         self.packed.is_empty()
@@ -224,12 +229,14 @@ impl Plan {
         }
     }
 
+    /// Stops short once the plan has more than `most_pieces`.
     pub(super) async fn push_committed(
         &mut self,
         node: &Node,
         map: &ArrayMap,
         version: Version,
         packed: Range<u64>,
+        most_pieces: usize,
     ) -> Result<()> {
         let range = self.range.clone();
         let selection = &range.selection;
@@ -241,6 +248,9 @@ impl Plan {
         let limit = end.saturating_add(ahead_bytes).min(range.array.spec.bytes().max(end));
         let (mut next, mut pacer) = (packed.start, Pacer::default());
         while next < packed.end {
+            if self.pieces() > most_pieces {
+                return Ok(());
+            }
             let span = selection.span_of(next..packed.end);
             let page = map.page(version, span.clone(), limit).await?;
             let planned = |bytes: Range<u64>| {

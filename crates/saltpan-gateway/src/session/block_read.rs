@@ -14,6 +14,7 @@ use super::state::Session;
 use super::transaction::OpenTxn;
 use crate::account::Metric;
 use crate::block_cache::{NewBlock, PinnedBlock};
+use crate::plan_room::Held;
 use crate::shared_memory::{Shape, Slot};
 use crate::tiers::{Found, memory_failure};
 
@@ -25,6 +26,7 @@ pub(super) struct BlockRead {
     packed: Range<u64>,
     in_slot: Range<u64>,
     plan: Plan,
+    room: Held,
     /// The plan's key.
     content: u128,
     access: Access,
@@ -33,20 +35,26 @@ pub(super) struct BlockRead {
 impl BlockRead {
     /// Checks the bytes now. The future plans them, after the stores that were sent before.
     pub fn prepare(
+        session: Arc<Session>,
         txn: Arc<OpenTxn>,
         range: usize,
         packed: Range<u64>,
     ) -> Result<impl Future<Output = Result<Self>>> {
         let (block, _) = txn.ranges[range].locate(&packed)?;
         let stored = txn.ranges[range].write_order.after_writes_to(&[block]);
-        Ok(stored.then(move |()| Self::plan(txn, range, packed)))
+        Ok(stored.then(move |()| async move { Self::plan(&session, txn, range, packed).await }))
     }
 
-    pub async fn plan(txn: Arc<OpenTxn>, range: usize, packed: Range<u64>) -> Result<Self> {
+    pub async fn plan(
+        session: &Session,
+        txn: Arc<OpenTxn>,
+        range: usize,
+        packed: Range<u64>,
+    ) -> Result<Self> {
         let (block, in_slot) = txn.ranges[range].locate(&packed)?;
-        let plan = txn.engine.plan(range, packed.clone()).await?;
+        let (plan, room) = session.share.plans.plan(&txn.engine, range, packed.clone()).await?;
         let content = plan.key();
-        Ok(Self { txn, range, block, packed, in_slot, plan, content, access: Access::Random })
+        Ok(Self { txn, range, block, packed, in_slot, plan, room, content, access: Access::Random })
     }
 
     pub fn visit(&mut self, session: &Session, direction: Direction) {
@@ -64,7 +72,7 @@ impl BlockRead {
 
     /// Copies the bytes to their place in a workspace slot. Those of a writable range are about to
     /// change, so the cache is looked in but takes no new block for them.
-    pub async fn load(&mut self, session: &Session, slot: &mut Slot) -> Result<()> {
+    pub async fn load(mut self, session: &Session, slot: &mut Slot) -> Result<()> {
         let out = slot.bytes_mut(self.in_slot.clone());
         if self.is_zeros() {
             session.account.add(Metric::ZeroBytes, self.plan.len());
@@ -72,7 +80,9 @@ impl BlockRead {
             return Ok(());
         }
         if !self.is_large() {
-            let runs = [self.packed.clone()];
+            // It makes plans of its own.
+            drop((self.plan, self.room));
+            let runs = [self.packed];
             return small_reads::read(session, (&self.txn, self.range), &runs, out).await;
         }
         self.visit(session, Direction::Reading);

@@ -24,7 +24,7 @@ const RUNS_PER_LOAD: usize = 64;
 pub(super) fn pin(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let packed = txn.ranges[range].grid.packed(block);
-    let read = BlockRead::prepare(txn.clone(), range, packed.clone())?;
+    let read = BlockRead::prepare(session.clone(), txn.clone(), range, packed.clone())?;
     let shared = txn.clone();
     let work = async move {
         // A plan and a fetch take far more memory than the call is charged, so few run at once.
@@ -46,7 +46,7 @@ pub(super) fn pin(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) 
             drop((read, turn));
             let pending = session.wait_for_slot(reserve_slot).await?;
             let _turn = session.share.loads.acquire().await;
-            let mut read = BlockRead::plan(shared, range, packed).await?;
+            let mut read = BlockRead::plan(&session, shared, range, packed).await?;
             Some(map_now(&session, &mut read, pending).await?)
         };
         let Some(slot) = slot_number else {
@@ -87,7 +87,7 @@ pub(super) fn load(
 ) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let (_, in_slot) = txn.ranges[range].locate(&packed)?;
-    let read = BlockRead::prepare(txn.clone(), range, packed)?;
+    let read = BlockRead::prepare(session.clone(), txn.clone(), range, packed)?;
     let mut slot = session.workspace_slot(slot)?;
     let work = async move {
         let _room = session.make_room_in(&slot, in_slot).await?;

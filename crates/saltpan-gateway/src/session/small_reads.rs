@@ -16,6 +16,7 @@ use super::state::Session;
 use super::transaction::OpenTxn;
 use crate::account::Metric;
 use crate::block_cache::PinnedBlock;
+use crate::plan_room::{FREE_PIECES, ManyPlans};
 use crate::tiers::{Found, memory_failure};
 
 /// The bytes that are fetched and cached as one: a frame, or else exactly a run.
@@ -40,6 +41,7 @@ pub(super) async fn read(
     mut out: &mut [u8],
 ) -> Result<()> {
     let open = &txn.ranges[range];
+    let mut room = session.share.plans.for_many();
     let (mut units, mut last_block) = (BTreeMap::new(), None);
     // Only sweeps ask for a lone run of several pages.
     let is_swept = !open.writable && matches!(runs, [run] if run.end - run.start > PAGE_BYTES);
@@ -48,7 +50,7 @@ pub(super) async fn read(
         let out = out.split_off_mut(..(run.end - run.start) as usize);
         let out = out.ok_or_else(|| Error::BadValue("the runs do not fit their buffer".into()))?;
         if last_block.as_ref().is_none_or(|&(last, _)| last != block) {
-            last_block = Some((block, find_block(session, (txn, range), block).await?));
+            last_block = Some((block, find_block(session, (txn, range), block, &room).await?));
         }
         let len = out.len() as u64;
         match last_block.as_ref().and_then(|(_, cached)| cached.as_ref()) {
@@ -57,7 +59,8 @@ pub(super) async fn read(
                 frames.decode_part((run.start - open.grid.packed(block).start) as usize, out)?;
             }
             None => {
-                plan_run(session, (txn, range), (run.clone(), is_swept), out, &mut units).await?;
+                let run = (run.clone(), is_swept);
+                plan_run(session, (txn, range), run, out, &mut units, &mut room).await?;
                 continue;
             }
         }
@@ -90,6 +93,7 @@ async fn find_block(
     session: &Session,
     (txn, range): (&OpenTxn, usize),
     block: u64,
+    room: &ManyPlans<'_>,
 ) -> Result<Option<Cached>> {
     let packed = txn.ranges[range].grid.packed(block);
     // Such a block is not cached, and the bytes that are wanted have probably not moved.
@@ -97,7 +101,7 @@ async fn find_block(
         return Ok(None);
     }
     let lead = txn.ranges[range].grid.locate(packed.start).1 as u32;
-    let plan = txn.engine.plan(range, packed).await?;
+    let Some(plan) = room.try_plan(&txn.engine, range, packed).await? else { return Ok(None) };
     let key = Key { owner: Owner::User(session.user.uid), content: plan.key(), lead };
     let whole =
         session.gateway.blocks.find(key, Access::Random).filter(|pinned| pinned.slot().is_some());
@@ -112,10 +116,11 @@ async fn plan_run<'a>(
     (mut run, is_swept): (Range<u64>, bool),
     mut out: &'a mut [u8],
     units: &mut BTreeMap<(u64, u64), Unit<'a>>,
+    room: &mut ManyPlans<'_>,
 ) -> Result<()> {
     let open = &txn.ranges[range];
     while !run.is_empty() {
-        let mut plan = txn.engine.plan(range, run.clone()).await?;
+        let mut plan = room.plan(&txn.engine, range, run.clone()).await?;
         if plan.is_zeros() {
             out.fill(0);
             session.account.add(Metric::ZeroBytes, plan.len());
@@ -134,9 +139,9 @@ async fn plan_run<'a>(
         let aligned = end.saturating_sub(FRAME_BYTES)..end.min(open.grid.len);
         let is_cheap = is_swept || compressed.is_some();
         let frame = compressed.unwrap_or(aligned);
-        let whole = txn.engine.plan(range, frame.clone()).await?;
+        let whole = txn.engine.plan_within(range, frame.clone(), FREE_PIECES).await?;
         // If some of the frame has been overwritten, its other bytes would take more reads.
-        if whole.is_one_run()
+        if let Some(whole) = whole.filter(Plan::is_one_run)
             && (is_cheap || session.gateway.tiers.find_in_memory(&whole).is_some())
         {
             (plan, unit) = (whole, frame);

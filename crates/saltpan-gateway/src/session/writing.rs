@@ -153,7 +153,7 @@ pub(super) fn salvage(
         let in_slot = 0..packed.end - packed.start;
         let _room = session.make_room_in(&slot, in_slot.clone()).await?;
         let _turn = session.share.loads.acquire().await;
-        let plan = shared.engine.plan(range, packed.clone()).await?;
+        let (plan, _held) = session.share.plans.plan(&shared.engine, range, packed.clone()).await?;
         shared.engine.read(&plan, slot.bytes_mut(in_slot), Urgency::Demand).await?;
         Ok(Reply::Salvaged { packed })
     };
@@ -211,7 +211,7 @@ async fn keep_written(
         return;
     }
     // The bytes come back from the engine's buffer: the workspace may have changed since.
-    let Ok(mut read) = BlockRead::plan(txn, range, packed).await else { return };
+    let Ok(mut read) = BlockRead::plan(session, txn, range, packed).await else { return };
     read.visit(session, Direction::Writing);
     if !read.is_zeros() {
         read.keep(session, written).await;

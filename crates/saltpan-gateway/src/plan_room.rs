@@ -1,0 +1,112 @@
+//! Memory for the plans of one user's reads.
+//!
+//! The plan of a block that was written in tiny pieces is many times larger than the block. Small
+//! plans are covered by their read's turn. A read with a larger one waits for room, holding none.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use saltpan_engine::{Plan, Transaction};
+use saltpan_proto::Result;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// A read may list so many pieces without taking room.
+pub(crate) const FREE_PIECES: usize = 2048;
+/// A plan that does not fit is made again, with this many times the room.
+const GROWTH: usize = 8;
+/// About what a piece takes.
+const PIECE_BYTES: u64 = 64;
+/// A block has about this many at most.
+const MOST_PIECES: usize = 1 << 20;
+
+/// Room that is held until it is dropped.
+pub(crate) type Held = Option<OwnedSemaphorePermit>;
+
+pub(crate) struct PlanRoom {
+    free_pieces: Arc<Semaphore>,
+    /// The most that one read takes. With that, its plans may be of any size.
+    most_pieces: usize,
+}
+
+impl PlanRoom {
+    pub fn new(bytes: u64) -> Self {
+        let pieces = (bytes / PIECE_BYTES) as usize;
+        Self { free_pieces: Semaphore::new(pieces).into(), most_pieces: pieces.min(MOST_PIECES) }
+    }
+
+    /// A plan, and its room. The caller holds no other room, or it could wait for itself.
+    pub async fn plan(
+        &self,
+        txn: &Transaction,
+        range: usize,
+        packed: Range<u64>,
+    ) -> Result<(Plan, Held)> {
+        let (mut pieces, mut held) = (FREE_PIECES, None);
+        loop {
+            if let Some(plan) = txn.plan_within(range, packed.clone(), self.limit(pieces)).await? {
+                return Ok((plan, held));
+            }
+            drop(held);
+            pieces = self.most_pieces.min(pieces * GROWTH);
+            held = self.take(pieces).await;
+        }
+    }
+
+    /// For a read that keeps many plans at once.
+    pub fn for_many(&self) -> ManyPlans<'_> {
+        ManyPlans { room: self, pieces_left: FREE_PIECES, held: None }
+    }
+
+    fn limit(&self, pieces: usize) -> usize {
+        if pieces < self.most_pieces { pieces } else { usize::MAX }
+    }
+
+    async fn take(&self, pieces: usize) -> Held {
+        self.free_pieces.clone().acquire_many_owned(pieces as u32).await.ok()
+    }
+}
+
+/// It cannot let go of its plans while it waits, so it takes room only once, and all that it may.
+pub(crate) struct ManyPlans<'a> {
+    room: &'a PlanRoom,
+    pieces_left: usize,
+    held: Held,
+}
+
+impl ManyPlans<'_> {
+    /// A plan that may be kept for as long as `self`.
+    pub async fn plan(
+        &mut self,
+        txn: &Transaction,
+        range: usize,
+        packed: Range<u64>,
+    ) -> Result<Plan> {
+        if self.held.is_none() {
+            // The read's turn covers a piece for each of its runs.
+            let most_pieces = self.pieces_left + 1;
+            if let Some(plan) = txn.plan_within(range, packed.clone(), most_pieces).await? {
+                self.pieces_left -= plan.pieces().saturating_sub(1);
+                return Ok(plan);
+            }
+            self.held = self.room.take(self.room.most_pieces).await;
+        }
+        txn.plan(range, packed).await
+    }
+
+    /// A plan that is only looked at. Nothing if it would have to wait for room.
+    pub async fn try_plan(
+        &self,
+        txn: &Transaction,
+        range: usize,
+        packed: Range<u64>,
+    ) -> Result<Option<Plan>> {
+        let mut pieces = FREE_PIECES;
+        let mut plan = txn.plan_within(range, packed.clone(), pieces).await?;
+        while plan.is_none() {
+            pieces = self.room.most_pieces.min(pieces * GROWTH);
+            let Ok(_held) = self.room.free_pieces.try_acquire_many(pieces as u32) else { break };
+            plan = txn.plan_within(range, packed.clone(), self.room.limit(pieces)).await?;
+        }
+        Ok(plan)
+    }
+}
