@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import platform
 import signal
 
 import pytest
@@ -126,3 +127,45 @@ def test_a_spill_that_mprotect_has_made_read_only_reports_every_store(run_c, lib
     """
     options = [f"-DLIBRARY={library}", "-ldl"]
     assert run_c(source, seconds=60, options=options, SALTPAN_FAULTS="user") == "0 missed"
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="it steps by the processor's trap flag")
+def test_plain_memory_is_not_taken_for_a_spill_while_spills_come_and_go(run_c):
+    """After each instruction of `mprotect` in turn, a spill above the page gives way to one below it,
+    as it could by another thread."""
+    source = r"""
+        static char *page, *volatile spill;
+        static volatile int steps;
+        static int is_mapped(char *address) { return msync(address, 4096, MS_ASYNC) == 0; }
+        static void end_spill(void) {
+            free(spill);
+            for (int tries = 0; tries < 100 && is_mapped(spill); tries++) usleep(1000);
+        }
+        static void step(int signal, siginfo_t *info, void *context) {
+            if (--steps > 0) return;
+            ((ucontext_t *)context)->uc_mcontext.gregs[REG_EFL] &= ~0x100;
+            end_spill(), spill = malloc(900 << 20);
+        }
+        int main(void) {
+            int wrong = 0, around = 0;
+            connect_without_privilege();
+            spill = malloc(8 << 20), end_spill();
+            page = mmap(NULL, 800 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+            munmap(page + 4096, (800 << 20) - 4096);
+            sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step, .sa_flags = SA_SIGINFO}, NULL);
+            for (int first = 1; first < 150; first++) {
+                char *above = spill = malloc(8 << 20);
+                steps = first;
+                __asm__ volatile("pushf; orq $0x100, (%%rsp); popf" ::: "memory", "cc");
+                wrong += mprotect(page, 4096, PROT_READ) != 0;
+                while (steps > 0) {}
+                around += spill < page && page < above;
+                end_spill();
+            }
+            printf("%d %d\n", wrong, around);
+        }
+    """
+    wrong, around = run_c(source, seconds=60, options=["-Wl,-z,now"], SALTPAN_HEAP="0").split()
+    assert wrong == "0"
+    if around == "0":
+        pytest.skip("the kernel does not give out addresses from the top down")

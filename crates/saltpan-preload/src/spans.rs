@@ -1,7 +1,7 @@
 //! The addresses of this process's views and spills.
 //!
-//! Signal handlers and forked children look here, so it has no lock. An entry that is changing can
-//! only make a caller copy bytes needlessly, since nobody uses a span while it is added or removed.
+//! Signal handlers and forked children look here, so it has no lock. An entry that is changing counts
+//! as empty, since nobody uses a span while it is added or removed.
 
 use std::ffi::c_void;
 use std::sync::atomic::AtomicUsize;
@@ -14,10 +14,11 @@ const MAX_SPANS: usize = 1 << 16;
 pub struct Span {
     start: AtomicUsize,
     end: AtomicUsize,
+    /// How often it has been removed.
+    removals: AtomicUsize,
 }
 
-static SPANS: [Span; MAX_SPANS] =
-    [const { Span { start: AtomicUsize::new(0), end: AtomicUsize::new(0) } }; MAX_SPANS];
+static SPANS: [Span; MAX_SPANS] = [const { Span::free() }; MAX_SPANS];
 /// No later entry has ever been used.
 static USED: AtomicUsize = AtomicUsize::new(0);
 
@@ -26,8 +27,22 @@ static LOWEST: AtomicUsize = AtomicUsize::new(usize::MAX);
 static HIGHEST: AtomicUsize = AtomicUsize::new(0);
 
 impl Span {
+    const fn free() -> Self {
+        Self { start: AtomicUsize::new(0), end: AtomicUsize::new(0), removals: AtomicUsize::new(0) }
+    }
+
     pub fn end(&self) -> usize {
         self.end.load(SeqCst)
+    }
+
+    /// Its end, if that is at least `least_end` and it starts before `limit`. One span's end with the
+    /// start of the next to use the entry would take in all the plain memory between them.
+    #[inline]
+    fn end_if(&self, limit: usize, least_end: usize) -> Option<usize> {
+        let removals = self.removals.load(SeqCst);
+        let end = self.end();
+        let holds = end >= least_end && (1..limit).contains(&self.start.load(SeqCst));
+        (holds && self.removals.load(SeqCst) == removals).then_some(end)
     }
 }
 
@@ -53,6 +68,7 @@ pub extern "C" fn add(start: usize, end: usize) {
 pub extern "C" fn remove(start: usize) {
     if let Some(span) = starting_at(start) {
         span.end.store(0, SeqCst);
+        span.removals.fetch_add(1, SeqCst);
         span.start.store(0, SeqCst);
     }
 }
@@ -65,7 +81,7 @@ pub fn starting_at(address: usize) -> Option<&'static Span> {
 #[inline]
 pub fn contain(bytes: *const c_void, len: usize) -> bool {
     let (first, end) = (bytes.addr(), bytes.addr().saturating_add(len));
-    let holds = |span: &Span| end <= span.end() && (1..=first).contains(&span.start.load(SeqCst));
+    let holds = |span: &Span| span.end_if(first + 1, end).is_some();
     len > 0
         && first >= LOWEST.load(SeqCst)
         && end <= HIGHEST.load(SeqCst)
@@ -81,17 +97,14 @@ pub fn hold_buffer(start: *const c_void, len: usize) -> bool {
 
 /// Whether some of these addresses lie in a span.
 pub fn overlap(addresses: &std::ops::Range<usize>) -> bool {
-    let overlaps = |span: &Span| {
-        addresses.start < span.end() && (1..addresses.end).contains(&span.start.load(SeqCst))
-    };
+    let overlaps = |span: &Span| span.end_if(addresses.end, addresses.start + 1).is_some();
     !addresses.is_empty() && used().iter().any(overlaps)
 }
 
 /// The end of the span that this address lies in.
 pub fn end_of(address: usize) -> Option<usize> {
-    let holds =
-        |span: &&Span| address < span.end() && (1..=address).contains(&span.start.load(SeqCst));
-    used().iter().find(holds).map(Span::end)
+    let next = address.checked_add(1)?;
+    used().iter().find_map(|span| span.end_if(next, next))
 }
 
 pub fn were_ever_added() -> bool {

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::bounce::PIECE_BYTES;
-use crate::support::keeping_errno;
+use crate::support::{keeping_errno, uncancelled};
 use crate::{client, heap, writeback};
 
 /// Smaller ones come from `malloc`, which reuses its pages.
@@ -154,7 +154,7 @@ impl Drop for Mapping {
 
 fn map_file(len: usize, is_dense: bool) -> Option<*mut u8> {
     // SAFETY: the file is this function's own, and its mapping outlives its descriptor.
-    unsafe {
+    uncancelled(|| unsafe {
         let dir = Some(libc::getenv(c"TMPDIR".as_ptr()).cast_const()).filter(|it| !it.is_null());
         let flags = libc::O_TMPFILE | libc::O_RDWR | libc::O_CLOEXEC;
         let file = libc::open(dir.unwrap_or(c"/var/tmp".as_ptr()), flags, 0o600);
@@ -168,7 +168,7 @@ fn map_file(len: usize, is_dense: bool) -> Option<*mut u8> {
         let start = has_room.then(|| map(len, file)).flatten();
         libc::close(file);
         start
-    }
+    })
 }
 
 /// New memory: that of a file, or with a descriptor of -1, of none.

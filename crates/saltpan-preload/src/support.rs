@@ -1,4 +1,4 @@
-//! Locking, `errno`, sockets' options, and stopping the program.
+//! Locking, `errno`, cancellation, sockets' options, and stopping the program.
 
 use std::ffi::c_int;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -12,6 +12,28 @@ pub fn keeping_errno<T>(work: impl FnOnce() -> T) -> T {
     unsafe {
         let (errno, result) = (*libc::__errno_location(), work());
         *libc::__errno_location() = errno;
+        result
+    }
+}
+
+// From pthread.h.
+const CANCEL_DISABLE: c_int = 1;
+
+unsafe extern "C-unwind" {
+    fn pthread_setcancelstate(state: c_int, old: *mut c_int) -> c_int;
+    /// Ends the thread, if it has been cancelled.
+    pub safe fn pthread_testcancel();
+}
+
+/// Puts off the thread's cancellation. One that met a function of the `libc` crate, which is declared
+/// never to unwind, could abort the program.
+pub fn uncancelled<T>(work: impl FnOnce() -> T) -> T {
+    let mut state = 0;
+    // SAFETY: it is this thread's own, and is put back.
+    unsafe {
+        pthread_setcancelstate(CANCEL_DISABLE, &mut state);
+        let result = work();
+        pthread_setcancelstate(state, &mut state);
         result
     }
 }

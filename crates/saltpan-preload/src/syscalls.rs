@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_uint, c_void};
 use libc::{iovec, mmsghdr, msghdr, off_t, sockaddr, socklen_t, timespec};
 
 use crate::next::interpose;
-use crate::support::socket_option;
+use crate::support::{pthread_testcancel, socket_option, uncancelled};
 use crate::{bounce, spans, writeback};
 
 type Buffer = *mut c_void;
@@ -60,14 +60,16 @@ unsafe fn write_at_once(
             return bounce::send(file, 0, parts, writeback::as_it_goes(file, total, write));
         }
         let is_whole = total <= writeback::MOST_DIRTY_BYTES || appends(file);
-        // Too much to write at once, so its place in the file is taken first, in one step.
+        // Too much to write at once, so its place in the file is taken first, in one step. A thread
+        // that was cancelled after that would leave a hole.
+        pthread_testcancel();
         let end = if is_whole { -1 } else { libc::lseek(file, total as off_t, libc::SEEK_CUR) };
         if end < 0 {
             return write_whole_if(file, || is_whole, parts, write);
         }
         let start = end - total as off_t;
         let write = |from, len, done| write_at(from, len, after(start, done));
-        let done = write_whole_if(file, || false, parts, write);
+        let done = uncancelled(|| write_whole_if(file, || false, parts, write));
         if done != total as isize {
             libc::lseek(file, start + done.max(0) as off_t, libc::SEEK_SET);
         }
@@ -93,15 +95,17 @@ unsafe fn read_at_once(
             && libc::fstat(file, &mut status) == 0
             && status.st_mode & libc::S_IFMT == libc::S_IFREG
             && status.st_size > bounce::PIECE_BYTES as off_t;
-        // Its place in the file is taken first, in one step, and what is left over is given back.
+        // Its place in the file is taken first, in one step, and what is left over is given back. A
+        // thread that was cancelled in between would skip bytes.
+        pthread_testcancel();
         let end = if needs_pieces { libc::lseek(file, total, libc::SEEK_CUR) } else { -1 };
         if end < 0 {
             return bounce::receive(file, parts, is_seekable(file), |to, len, _| {
                 read_at(to, len, -1)
             });
         }
-        let done =
-            bounce::read(parts, true, |to, len, done| read_at(to, len, after(end - total, done)));
+        let read = |to, len, done| read_at(to, len, after(end - total, done));
+        let done = uncancelled(|| bounce::read(parts, true, read));
         if done as off_t != total {
             libc::lseek(file, done.max(0) as off_t - total, libc::SEEK_CUR);
         }

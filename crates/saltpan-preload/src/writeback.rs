@@ -5,7 +5,7 @@
 
 use std::ffi::{c_int, c_void};
 
-use crate::support::keeping_errno;
+use crate::support::{keeping_errno, uncancelled};
 
 /// Half of the slack that a node leaves for the pages of files, whatever its size.
 pub const MOST_DIRTY_BYTES: usize = 16 << 20;
@@ -20,7 +20,7 @@ pub fn as_it_goes(
     move |from, len, done| {
         let moved = write(from, len, done);
         if total > MOST_DIRTY_BYTES && done % STEP_BYTES + moved.max(0) as usize >= STEP_BYTES {
-            keeping_errno(|| start(file));
+            keeping_errno(|| uncancelled(|| start(file)));
         }
         moved
     }
