@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -64,6 +65,9 @@ def stand_ins(_shared_stand_ins: StandIns) -> Iterator[StandIns]:
     for name in pool.list(saltpan.pool.STAGING_PREFIX):
         with contextlib.suppress(saltpan.NotFound):  # The directory deletes abandoned ones too.
             pool.delete(name)
+    # Or the next test's appends would queue behind those that this one never computed.
+    if turns := sys.modules.get("saltpan.xarray._turns"):
+        vars(turns._last_turns).clear()
 
 
 @pytest.fixture

@@ -373,3 +373,12 @@ def test_a_write_whose_own_batch_has_ended_is_refused(pool, monkeypatch):
     with pytest.raises(saltpan.Refused):
         write_dataset(step, "run", region={"time": slice(1)}, pool=pool)
     assert pool.open("run/u")[:].tolist() == [0, 0]
+
+
+def test_a_delayed_append_does_not_land_behind_a_later_one_that_was_made_at_once(pool):
+    (job,) = _delayed_appends(pool, 1)
+    for day in (2.0, 3.0):
+        write_dataset(xr.Dataset({"temp": ("time", [day])}), "run", append_dim="time", pool=pool)
+    with pytest.raises(saltpan.Error, match="has gone first"):
+        job.compute()
+    assert pool.open("run/temp")[:].tolist() == [0, 2, 3]

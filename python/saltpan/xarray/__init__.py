@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import copy
 import os
+import sys
 from collections.abc import Hashable, Iterable, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any
@@ -94,7 +95,10 @@ def write_dataset(
             if turn is not None:
                 turn.take()
                 revision.leave_receipt(turn.receipt.name)
-            return plan().commit(revision, compute=compute, template=template)
+            rest = plan().commit(revision, compute=compute, template=template)
+        if turn is not None:
+            turn.has_landed = True
+        return rest
 
     def append_once(turn: Turn, lengths: Mapping[int, int], *_earlier: object) -> None:
         turn.wait()
@@ -110,6 +114,12 @@ def write_dataset(
             dataset, encoding = _detached(dataset), copy.deepcopy(encoding)
             lengths = plan().lengths()  # Raises now what can be known now.
             return turn.delay(partial(append_once, turn, lengths))
+    elif append_dim is not None and (turns := sys.modules.get("saltpan.xarray._turns")):
+        turn = turns.Turn(connection, name)
+        if turn.is_behind:  # It goes ahead of delayed appends, which must not land behind it.
+            turn.queue_up()
+            write(compute=not template, turn=turn)
+            return None
     rest = write(compute=compute and not template)
     return None if template else rest
 

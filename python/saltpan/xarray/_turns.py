@@ -23,14 +23,18 @@ class Turn:
 
     def __init__(self, pool: Pool, dataset: str) -> None:
         self._pool, self._key = pool, f"{os.getpid()} {pool.id} {dataset}"
-        self._queue, self._number = vars(_last_turns).get(self._key, ("", 0))
-        self.is_behind = bool(self._queue) and self._receipt(self._number).name not in pool
+        last: Any = vars(_last_turns).get(self._key)
+        self.is_behind = bool(last) and not last.has_landed and last.receipt.name not in pool
         """Whether an earlier one has yet to land."""
-        if self.is_behind:
-            self._number += 1
-        else:
-            self._queue, self._number = secrets.token_hex(16), 0
+        self.has_landed = False
+        """Whether this process has seen it land. It then needs no receipt to know."""
+        self._queue: str = last._queue if self.is_behind else secrets.token_hex(16)
+        self._number: int = last._number + 1 if self.is_behind else 0
         self.receipt = self._receipt(self._number)
+
+    def queue_up(self) -> None:
+        """Have this thread's later appends count on from this one."""
+        vars(_last_turns)[self._key] = self
 
     def wait(self) -> None:
         """For earlier ones that were given to the same cluster, but in other computations."""
@@ -42,13 +46,13 @@ class Turn:
         made = (name for name in self._pool.list(STAGING_PREFIX) if name.startswith(start))
         if any(name > self.receipt.name for name in made):
             raise Error(
-                "a delayed append of a later call has gone first, so this one has added nothing; "
+                "the append of a later call has gone first, so this one has added nothing; "
                 "compute them in one `dask.compute`, or in order"
             )
 
     def delay(self, append: Callable[..., None]) -> Delayed:
         """A task that waits for those earlier ones that are computed with it, and for no others."""
-        vars(_last_turns)[self._key] = self._queue, self._number
+        self.queue_up()
         key = self._task(self._number)
         return _Append(key, {key: (append,)})  # type: ignore[no-untyped-call]
 
