@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import saltpan
+from saltpan.housekeeping import restore_snapshot
 from standins import MIB, noise, wait_until
 
 # Old versions that are let go under a reader
@@ -645,3 +646,45 @@ def test_a_commit_is_not_refused_because_others_write_other_bytes(start_pool, as
         with pool.batch() if as_batch else contextlib.nullcontext() as batch:
             with pool.transaction(a.write(1000), batch=batch) as (y,):
                 y[:] = 9
+
+
+# Arrays that change while a batch is open
+
+
+def test_a_batch_is_refused_if_an_earlier_part_saw_a_longer_array(pool):
+    a = pool.create("a", 12, "i8")
+    a[:] = np.arange(12)
+
+    def add_at_two_lengths():
+        with pool.batch() as batch:
+            for rows in (12, 10):
+                a.truncate(rows)
+                with pool.transaction(a.update(np.s_[-4:-2]), batch=batch) as (x,):
+                    x += 100
+
+    with pytest.raises(saltpan.Refused, match="another length"):
+        add_at_two_lengths()
+    assert a[:].tolist() == list(range(10))
+
+
+@pytest.mark.parametrize("change", ["truncate", "delete", "restore"])
+def test_a_part_reads_the_batchs_version_whatever_became_of_the_array(stand_ins, pool, change):
+    a, out = pool.create("a", 12, "i8"), pool.create("out", (), "i8")
+    a[:] = np.arange(12)
+    pool.create_snapshot("s", "a")
+    other = stand_ins.connect(1)
+    with pool.batch() as batch:
+        if change == "truncate":
+            other.open("a").truncate(5)
+        elif change == "delete":
+            other.delete("a")
+        else:
+            restore_snapshot(other, "s")
+        with pool.transaction(a.read(np.s_[11, ...]), batch=batch) as (x,):
+            assert x == 11
+        beyond = a.read(np.s_[12, ...])
+        with pytest.raises(IndexError), pool.transaction(beyond, out.write(), batch=batch):
+            pass
+        with pool.transaction(a.read(np.s_[10, ...]), out.write(), batch=batch) as (x, y):
+            y[...] = x
+    assert out[()] == 10

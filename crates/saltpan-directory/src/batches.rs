@@ -12,6 +12,9 @@ use saltpan_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+/// Stands for the length of an array that a batch's parts have seen with several. It has not kept them all.
+pub(crate) const SEVERAL_LENGTHS: u64 = u64::MAX;
+
 /// In the order in which the leader works on a user's batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Phase {
@@ -43,7 +46,7 @@ pub(crate) struct Batch {
     pub outlines: BTreeMap<ArrayId, Outline>,
     /// The bytes of its user's own arrays that it will replace, which its quota allows for.
     pub replaced_bytes: u64,
-    /// For each array, the least length that an `update` range of its records depends on.
+    /// For each array, the length that the `update` ranges of its records depend on, or [`SEVERAL_LENGTHS`].
     #[serde(deserialize_with = "format_3::lacks")]
     pub lengths: BTreeMap<ArrayId, SeenLength>,
     /// The first and the last version at which one of its staged parts got its locks.
@@ -97,9 +100,12 @@ impl Batch {
         self.grants.filter(|(first, last)| first < last).map(|(_, last)| last)
     }
 
-    pub fn depend_on(&mut self, seen: SeenLength) {
+    /// Format 5 kept only the least length, as if arrays never shrank.
+    pub fn depend_on(&mut self, seen: SeenLength, replays_format_5: bool) {
         let kept = self.lengths.entry(seen.array).or_insert(seen);
-        kept.rows = kept.rows.min(seen.rows);
+        if kept.rows != seen.rows {
+            kept.rows = if replays_format_5 { kept.rows.min(seen.rows) } else { SEVERAL_LENGTHS };
+        }
         kept.is_from_end |= seen.is_from_end;
     }
 }

@@ -12,6 +12,7 @@ use saltpan_proto::{
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, LiveMap, TileSegment};
+use crate::batches::SEVERAL_LENGTHS;
 use crate::budget::{PIECE_STEPS, StepBudget, TILE_STEPS, steps_to_list};
 use crate::commands::cuts::by_array;
 use crate::commands::overlays::Layers;
@@ -119,9 +120,13 @@ impl Directory {
                 && arrays.contains(&array.id)
                 && later_grant.is_none_or(was_as_seen);
             if !goes_first && !arrays.is_empty() {
+                let change = match seen.rows {
+                    SEVERAL_LENGTHS => "had another length for one part than for another".into(),
+                    then => format!("has gone from {then} to {rows} rows"),
+                };
                 return Err(Error::Refused(format!(
-                    "array {:?} has gone from {} to {rows} rows, so its update range now means other rows; run it again, or give that range a start and a stop within the array",
-                    array.spec.name, seen.rows
+                    "array {:?} {change}, so its update range now means other rows; run it again, or give that range a start and a stop within the array",
+                    array.spec.name
                 )));
             }
         }

@@ -172,11 +172,16 @@ impl Directory {
         }
     }
 
-    /// Checks every range at the newest version, and resolves those that take a lock.
+    /// Checks every range at the newest version, and resolves those that take a lock. A part's `read`
+    /// ranges are left to its begin, which has them at the batch's version.
     fn claims(&self, asked: &LockRequest, budget: &StepBudget) -> Result<Vec<Claim>> {
         check_ranges(asked.ranges.iter())?;
         let mut claims: Vec<Claim> = Vec::new();
         for range in &asked.ranges {
+            if asked.batch.is_some() && !range.intent.writes() && !self.replays_format_5 {
+                budget.spend(RANGE_STEPS)?;
+                continue;
+            }
             let array = self.arrays.existing(range.array)?;
             budget.spend(RANGE_STEPS + array.steps_to_open(&asked.user))?;
             array.check_access(&asked.user, &range.intent)?;

@@ -124,7 +124,7 @@ impl Directory {
             self.batches.insert(id, Batch::new(user.clone(), owner.unwrap_or_default(), None));
         }
         if let Some(batch) = self.batches.get_mut(id) {
-            lengths.into_iter().for_each(|seen| batch.depend_on(seen));
+            lengths.into_iter().for_each(|seen| batch.depend_on(seen, self.replays_format_5));
             let granted = self.locks.get(txn).and_then(|request| request.granted);
             granted.into_iter().for_each(|version| batch.note_grant(version));
         }

@@ -84,7 +84,7 @@ impl Directory {
         // A writer's version is that of its locks, and it may be filling a hidden array.
         let only_reads = query.ranges.iter().all(|(range, _)| !range.intent.writes());
         for (declared, cached) in &query.ranges {
-            if query.at.is_none() {
+            if query.at.is_none() && (batch.is_none() || declared.intent.writes()) {
                 self.arrays.existing(declared.array)?;
             }
             let (version, (array, epoch)) = match (batch, &declared.intent) {

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
-use crate::pool::{Pool, spec, update};
+use crate::pool::{Pool, spec, stage_command, update};
 
 fn axis() -> impl Strategy<Value = Axis> {
     let bound = || proptest::option::of(-12..12i64);
@@ -47,4 +47,37 @@ fn an_update_beside_an_append_is_refused_unless_format_4_logged_it() {
     let then = old.replay_format_4(version, command.clone(), u64::MAX).0;
     assert!(matches!(then, Ok(Applied::Committed(_))), "{then:?}");
     assert!(matches!(pool.log(command), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_batch_is_refused_if_any_part_saw_another_length() {
+    for (lengths, in_format_5) in [[12, 10, 10], [10, 12, 10], [10, 10, 10]]
+        .into_iter()
+        .flat_map(|lengths| [(lengths, false), (lengths, true)])
+    {
+        let mut pool = Pool::new(3);
+        let (array, batch) = (pool.create(spec("a", &[lengths[0]])), pool.open_batch(0));
+        for (rows, next) in [(lengths[0], lengths[1]), (lengths[1], lengths[2])] {
+            let txn = pool.lock_part(batch, 1, &[update(array, rows - 4..rows - 2)]);
+            let extent = pool.extent(txn, 2, 1, &[0, 1, 2]);
+            let lengths = vec![SeenLength { array, rows, is_from_end: true }];
+            let commit = Commit { lengths, ..pool.record(txn, array, rows - 4, &extent) };
+            let (stage, version) = (stage_command(batch, commit), Version(pool.version().0 + 1));
+            let staged = match in_format_5 {
+                true => pool.directory.replay_format_5(version, stage, u64::MAX).0,
+                false => pool.log(stage),
+            };
+            assert!(matches!(staged, Ok(Applied::Committed(_))), "{staged:?}");
+            if next < rows {
+                let lengths = vec![("a".into(), next)];
+                pool.catalog(1, CatalogChange::Truncate { lengths }).unwrap();
+            } else if next > rows {
+                let append = pool.append_record(array, next - rows);
+                pool.must(Command::Commit(append));
+            }
+        }
+        let published = pool.apply(Command::Publish { txn: batch });
+        let is_refused = matches!(published, Err(Error::Refused(_)));
+        assert_eq!(is_refused, lengths != [10; 3] && !in_format_5, "{lengths:?}: {published:?}");
+    }
 }
