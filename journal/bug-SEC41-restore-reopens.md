@@ -6,8 +6,8 @@
 
 **Cause.** The copy got the snapshot's mode, unless it replaced an array.
 
-**Fix.** It gets no right for the group or for others that its source now lacks, under whatever name that has.
+**Fix.** It gets no right for the group or for others that its source now lacks, under whatever name that has. The directory is asked by id, so a source that was closed and then deleted counts too.
 
 **Tests.** `tests/regressions/test_restores.py`: `a_restore_does_not_reopen_*`.
 
-**Cost.** A restore that does not replace its own sources lists all arrays once.
+**Cost.** Protocol 5 has one more question, which a restore asks once for each 1,024 arrays.

@@ -129,17 +129,22 @@ def back_up(
     can read it. Returns the arrays' names.
 
     Another user's array that cannot be saved, or is vast and hardly written, does not stop the
-    rest: the folder appears without it, and then `OSError` names it.
+    rest: the folder appears without it, and then `OSError` names it. The same goes for one that has
+    been purged from the snapshot.
     """
     path, name = Path(path), name.rstrip("/")
     if path.exists():
         raise FileExistsError(f"{str(path)!r} exists; a backup goes into a new folder")
     with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
         arrays = [each for each in fixed.under(name) if not each.scratch]
+        purged = () if snapshot is None else pool._connection().purged_from(snapshot)
+        start = f"{name}/".lstrip("/")
+        lacking = [each for each in purged if f"{each}/".startswith(start) and each not in fixed]
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
             save = partial(_save, jobs=jobs)
             entries, left_out = _backups.save_all(arrays, save, hidden, is_named=bool(name))
+            left_out |= dict.fromkeys(lacking, "its owner has purged it from the snapshot")
             manifest = {"format": 2, "checksum": _checksum_entries(entries), "arrays": entries}
             manifest |= {"left_out": [*left_out]} if left_out else {}
             (hidden / _MANIFEST).write_text(json.dumps(manifest, indent=1))
@@ -251,7 +256,7 @@ def _restoring(
         present = {
             name: pool._connection().open(name) for name in names if overwrite and name in pool
         }
-        sources = _as_closed_as_now(pool, infos, present) if is_snapshot else infos
+        sources = _as_closed_as_now(pool, infos) if is_snapshot else infos
         for array, name, info in zip(arrays, names, sources, strict=True):
             # Anyone can take the name of an array that was deleted.
             model = present.get(name, info)
@@ -270,20 +275,20 @@ def _restoring(
         warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)
 
 
-def _as_closed_as_now(pool: Pool, infos: Sequence[Any], present: Mapping[str, Any]) -> list[Any]:
+def _as_closed_as_now(pool: Pool, infos: Sequence[Any]) -> list[Any]:
     """Closing an array closes its snapshots, so a copy of one must not be more open than it is."""
-    now = {each.id: each for each in present.values()}
-    if any(info.id not in now for info in infos):
-        now = {each.id: each for each in pool._arrays("", with_attrs=False)}
 
-    def narrowed(info: Any, live: Any) -> Any:
-        anyone = live.mode & live.mode >> 3 & 0o7
-        allowed = live.mode if live.group == info.group else anyone << 3 | anyone
+    def narrowed(info: Any, now: tuple[int, int, int] | None) -> Any:
+        # If the pool has let the array go meanwhile, nothing tells who may read it.
+        _, group, mode = now or (info.owner, info.group, 0)
+        anyone = mode & mode >> 3 & 0o7
+        allowed = mode if group == info.group else anyone << 3 | anyone
         return SimpleNamespace(
             owner=info.owner, group=info.group, mode=info.mode & (allowed | 0o700)
         )
 
-    return [narrowed(info, now.get(info.id, info)) for info in infos]
+    accesses = pool._connection().accesses([info.id for info in infos])
+    return [narrowed(info, now) for info, now in zip(infos, accesses, strict=True)]
 
 
 def _check_not_lost(copy: Array, name: str) -> None:

@@ -63,7 +63,7 @@ def test_a_restore_of_lost_bytes_keeps_what_is_there(start_pool, lost):
     assert (pool.open("run/x")[:] == noise(2 if done.returncode else 1, 24 * MIB)).all()
 
 
-@pytest.mark.parametrize("case", ["beside", "after-a-move", "control"])
+@pytest.mark.parametrize("case", ["beside", "after-a-move", "deleted", "control"])
 def test_a_restore_does_not_reopen_a_closed_array(stand_ins, pool, second_user, case):
     with as_user(1001):
         secret = stand_ins.connect().create("alice/x", 3, "i4", mode=0o644)
@@ -76,6 +76,8 @@ def test_a_restore_does_not_reopen_a_closed_array(stand_ins, pool, second_user, 
 
     if case == "after-a-move":
         stand_ins.command("mv", "alice", "alice-bad")
+    elif case == "deleted":
+        stand_ins.command("rm", "alice/x")
     to = ["--to", "draft"] * (case == "beside")
     stand_ins.command("restore", "--snapshot", "nightly", "alice", *to)
     with as_user(second_user), pytest.raises(saltpan.PermissionDenied):
@@ -171,3 +173,29 @@ def test_a_variable_is_not_restored_under_other_dates_of_another_number(
     housekeeping.truncate(pool, "run", 2, along="month")
     read = xr.open_dataset("run", engine="saltpan", pool=pool)
     xr.testing.assert_equal(read, months(start, 2))
+
+
+def test_a_backup_names_what_was_purged_from_its_snapshot(stand_ins, pool, second_user, tmp_path):
+    pool.create("ocean/temp", 3, "u1")[:] = 1
+    with as_user(second_user):
+        theirs = stand_ins.connect(1)
+        theirs.create("user/x", 100, "u1")[:] = 1
+    pool.create_snapshot("nightly", "")
+    theirs.purge("user/x")
+    with pytest.raises(OSError, match=r"has all but 'user/x' \(its owner has purged it"):
+        housekeeping.back_up(pool, "", tmp_path / "all", snapshot="nightly")
+    with pytest.warns(UserWarning, match="lacks 'user/x'"):
+        assert housekeeping.restore_backup(pool, tmp_path / "all", to="b") == ["b/ocean/temp"]
+
+    housekeeping.back_up(pool, "ocean", tmp_path / "ocean", snapshot="nightly")
+    pool.delete_snapshot("nightly")
+    pool.create_snapshot("nightly", "")
+    assert "user/x" in housekeeping.back_up(pool, "", tmp_path / "next", snapshot="nightly")
+
+
+def test_a_deleted_array_that_was_open_is_restored_open(pool):
+    pool.create("a", 3, "i4", mode=0o644)[:] = 7
+    pool.create_snapshot("s", "a")
+    pool.delete("a")
+    housekeeping.restore_snapshot(pool, "s")
+    assert pool.open("a").mode == 0o644

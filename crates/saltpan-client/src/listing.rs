@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use saltpan_proto::local::{Call, Reply};
-use saltpan_proto::{ArrayListing, Page, STAGING_PREFIX, SnapshotSummary};
+use saltpan_proto::local::{Call, MAX_MEMBER_ARRAYS, Reply};
+use saltpan_proto::{Access, ArrayListing, Page, STAGING_PREFIX, SnapshotSummary};
 
 use crate::wire::unpack;
 use crate::{ArrayId, ArrayInfo, Error, Pool, Result, Version};
@@ -84,6 +84,32 @@ impl Pool {
     pub fn open_snapshot(&self, name: &str) -> Result<(Version, Vec<ArrayInfo>)> {
         let snapshot = Some(name.into());
         self.arrays(ArrayListing { snapshot, with_attrs: true, ..ArrayListing::default() })
+    }
+
+    /// The names of the arrays that their owners have purged from a snapshot, scratch arrays apart.
+    #[doc(hidden)]
+    pub fn purged_from(&self, snapshot: &str) -> Result<Vec<String>> {
+        let mut names = Vec::<String>::new();
+        loop {
+            let after = names.last().cloned().unwrap_or_default();
+            let reply = self.call(Call::Purged { snapshot: snapshot.into(), after })?;
+            let page = unpack!(reply, Reply::Purged(page) => page)?;
+            if page.is_empty() {
+                return Ok(names);
+            }
+            names.extend(page);
+        }
+    }
+
+    /// The permissions that these arrays have now, or had when they were deleted, if any version is kept.
+    #[doc(hidden)]
+    pub fn accesses(&self, arrays: &[ArrayId]) -> Result<Vec<Option<Access>>> {
+        let mut found = Vec::new();
+        for some in arrays.chunks(MAX_MEMBER_ARRAYS) {
+            let reply = self.call(Call::Accesses { arrays: some.into() })?;
+            found.extend(unpack!(reply, Reply::Accesses(it) => it)?);
+        }
+        Ok(found)
     }
 
     /// The named snapshots.

@@ -1,6 +1,6 @@
 //! The state machine: its parts, and which module carries out each command.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Applied, Command, Maintenance, Member, Membership, NodeState};
 use saltpan_proto::{ArrayId, Error, Garbage, Incarnation, NodeId, Result, TxnId, Version};
@@ -45,6 +45,9 @@ pub struct Directory {
     /// For the staging arrays whose outlines are half made. A snapshot of format 5 lacks this too.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) outliners: BTreeMap<ArrayId, Outliner>,
+    /// By snapshot, the names of the arrays that were purged from it. Likewise new in format 6.
+    #[serde(deserialize_with = "empty_if_absent")]
+    pub(crate) purged: BTreeMap<String, BTreeSet<String>>,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
@@ -166,6 +169,7 @@ impl Directory {
             merge_waiters: self.merge_waiters.clone(),
             groups: self.groups.clone(),
             outliners: self.outliners.clone(),
+            purged: self.purged.clone(),
             replays_format_4: false,
             replays_format_5: false,
             shortages: Vec::new(),

@@ -16,6 +16,7 @@ const HOLDER_BYTES: u64 = 56;
 pub(crate) const HOLE_BYTES: u64 = 96;
 const ARRAY_BYTES: u64 = 2560;
 const ARRAY_IN_SNAPSHOT_BYTES: u64 = 576;
+const PURGED_NAME_BYTES: u64 = 128;
 /// While a Raft snapshot is made, a name or attributes are in the directory, its frozen copy and the encoding.
 const COPIES_OF_TEXT: u64 = 3;
 
@@ -58,6 +59,11 @@ pub(crate) fn weight_of_array(spec: &ArraySpec, attrs: &str) -> u64 {
 /// What an array adds to a snapshot.
 pub(crate) fn weight_of_copy(spec: &ArraySpec, attrs: &str) -> u64 {
     ARRAY_IN_SNAPSHOT_BYTES + weight_of_texts(spec, attrs)
+}
+
+/// What is left of that once the array has been purged.
+pub(crate) fn weight_of_purged(name: &str) -> u64 {
+    PURGED_NAME_BYTES + weight_of_text(name)
 }
 
 pub(crate) fn weight_of_snapshot(snapshot: &SnapshotInfo) -> u64 {

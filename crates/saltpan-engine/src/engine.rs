@@ -12,9 +12,9 @@ use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, Index, Intent, NodeId,
-    Outcome, Page, Result, SnapshotSummary, TxnId, User, Version, check_name, check_name_length,
-    check_ranges,
+    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, Index, Intent,
+    NodeId, Outcome, Page, Result, SnapshotSummary, TxnId, User, Version, check_name,
+    check_name_length, check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, timeout};
@@ -213,6 +213,20 @@ impl Engine {
             return Err(Error::BadValue(format!("ask about at most {MAX_MEMBER_ARRAYS} arrays")));
         }
         unpack!(self.0.ask(Query::OfMembers { group, arrays }).await?, Answer::OfMembers(it) => it)
+    }
+
+    /// See [`Query::Accesses`].
+    pub async fn accesses(&self, arrays: Vec<ArrayId>) -> Result<Vec<Option<Access>>> {
+        if arrays.len() > MAX_MEMBER_ARRAYS {
+            return Err(Error::BadValue(format!("ask about at most {MAX_MEMBER_ARRAYS} arrays")));
+        }
+        unpack!(self.0.ask(Query::Accesses(arrays)).await?, Answer::Accesses(it) => it)
+    }
+
+    /// See [`Query::Purged`].
+    pub async fn purged(&self, snapshot: String, after: String) -> Result<Vec<String>> {
+        check_name_length(&snapshot).and(check_name_length(&after))?;
+        unpack!(self.0.ask(Query::Purged { snapshot, after }).await?, Answer::Purged(it) => it)
     }
 
     /// A page of the named snapshots, from after this name.

@@ -22,14 +22,14 @@ use serde::{Deserialize, Serialize};
 use crate::job::JobRecord;
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::{
-    ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared, Error,
-    Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision, Selection, SnapshotSummary,
-    TxnId, Version,
+    Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
+    Error, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision, Selection,
+    SnapshotSummary, TxnId, Version,
 };
 
 /// The version of this protocol.
 pub const PROTOCOL: u32 = 5;
-/// The most arrays in one [`Call::OfMembers`].
+/// The most arrays in one [`Call::OfMembers`] or [`Call::Accesses`].
 pub const MAX_MEMBER_ARRAYS: usize = 1024;
 
 /// Where a real machine's node listens, unless it is told otherwise.
@@ -244,6 +244,11 @@ pub enum Call {
     /// See [`Query::OfMembers`](crate::directory::Query::OfMembers). It takes at most
     /// [`MAX_MEMBER_ARRAYS`]. Answers `OfMembers`.
     OfMembers { group: u32, arrays: Vec<(ArrayId, u32)> },
+    /// See [`Query::Accesses`](crate::directory::Query::Accesses). It takes at most
+    /// [`MAX_MEMBER_ARRAYS`]. Answers `Accesses`.
+    Accesses { arrays: Vec<ArrayId> },
+    /// See [`Query::Purged`](crate::directory::Query::Purged). Answers `Purged`.
+    Purged { snapshot: String, after: String },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -324,4 +329,6 @@ pub enum Reply {
         packed: Range<u64>,
     },
     OfMembers(Vec<ArrayId>),
+    Accesses(Vec<Option<Access>>),
+    Purged(Vec<String>),
 }

@@ -94,6 +94,17 @@ impl Connection {
         Ok(waiting(py, || self.pool.of_members(group, &arrays))?.iter().map(|id| id.0).collect())
     }
 
+    /// The owner, group and mode of each.
+    fn accesses(&self, py: Python<'_>, arrays: Vec<u64>) -> PyResult<Vec<Option<(u32, u32, u16)>>> {
+        let arrays = Vec::from_iter(arrays.into_iter().map(ArrayId));
+        let found = waiting(py, || self.pool.accesses(&arrays))?;
+        Ok(found.iter().map(|it| it.map(|it| (it.owner, it.group, it.mode))).collect())
+    }
+
+    fn purged_from(&self, py: Python<'_>, snapshot: &str) -> PyResult<Vec<String>> {
+        waiting(py, || self.pool.purged_from(snapshot))
+    }
+
     fn snapshot_names(&self, py: Python<'_>) -> PyResult<Vec<String>> {
         Ok(waiting(py, || self.pool.snapshots())?.into_iter().map(|it| it.name).collect())
     }

@@ -11,7 +11,7 @@ use crate::Directory;
 use crate::arrays::Array;
 use crate::budget::StepBudget;
 use crate::footprint::{
-    weight_of_array, weight_of_snapshot, weight_of_snapshot_of, weight_of_text,
+    weight_of_array, weight_of_purged, weight_of_snapshot, weight_of_snapshot_of, weight_of_text,
 };
 use crate::usage::{Account, Cost};
 
@@ -320,7 +320,9 @@ impl Directory {
             self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
             self.arrays.let_go(info.id, snapshot.version, snapshot.owner, self.version);
         }
-        self.recharge_snapshot(snapshot.owner, weight_of_snapshot(snapshot), 0);
+        let purged = self.purged.remove(name).unwrap_or_default();
+        let names_bytes: u64 = purged.iter().map(|name| weight_of_purged(name)).sum();
+        self.recharge_snapshot(snapshot.owner, weight_of_snapshot(snapshot) + names_bytes, 0);
         self.catalog.snapshots.remove(name);
         Ok(())
     }

@@ -1,12 +1,16 @@
 //! Taking an array's past away from everyone but its owner.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
-use saltpan_proto::{ArrayId, Error, Result, User, Version, check_name, format_3};
+use saltpan_proto::{ArrayId, ArrayInfo, Error, Result, User, Version, check_name, format_3};
 
 use crate::Directory;
 use crate::arrays::Array;
-use crate::footprint::weight_of_snapshot;
+use crate::footprint::{weight_of_purged, weight_of_snapshot};
+
+/// The most names in one answer.
+const PAGE_NAMES: usize = 256;
 
 impl Directory {
     /// Removes the array `name` from other users' snapshots, and closes to them every version before
@@ -36,6 +40,14 @@ impl Directory {
         Ok(())
     }
 
+    /// See [`Query::Purged`](saltpan_proto::directory::Query::Purged).
+    pub(crate) fn purged_from(&self, snapshot: &str, after: &str) -> Result<Vec<String>> {
+        self.names().snapshot(snapshot)?;
+        let rest = (Bound::Excluded(after), Bound::Unbounded);
+        let names = self.purged.get(snapshot).into_iter().flat_map(|it| it.range::<str, _>(rest));
+        Ok(names.take(PAGE_NAMES).cloned().collect())
+    }
+
     fn remove_from_others_snapshots(&mut self, ids: &BTreeSet<ArrayId>) {
         let mut removed: BTreeMap<Version, BTreeSet<ArrayId>> = BTreeMap::new();
         for &id in ids {
@@ -53,8 +65,20 @@ impl Directory {
                     self.arrays.let_go(id, snapshot.version, snapshot.owner, self.version);
                 }
                 let old_bytes = weight_of_snapshot(snapshot);
-                snapshot.arrays.retain(|array| !ids.contains(&array.id));
-                charges.push((snapshot.owner, old_bytes, weight_of_snapshot(snapshot)));
+                let mut names_bytes = 0;
+                for ArrayInfo { spec, .. } in
+                    snapshot.arrays.extract_if(.., |it| ids.contains(&it.id))
+                {
+                    if !spec.scratch && !self.replays_format_5 {
+                        names_bytes += weight_of_purged(&spec.name);
+                        self.purged.entry(snapshot.name.clone()).or_default().insert(spec.name);
+                    }
+                }
+                charges.push((
+                    snapshot.owner,
+                    old_bytes,
+                    weight_of_snapshot(snapshot) + names_bytes,
+                ));
             }
         }
         for (owner, old_bytes, new_bytes) in charges {

@@ -66,6 +66,10 @@ impl Directory {
             Query::OfMembers { group, arrays } => {
                 Answer::OfMembers(self.of_members(*group, arrays))
             }
+            Query::Accesses(ids) => Answer::Accesses(
+                ids.iter().map(|&id| self.arrays.get(id).map(|it| it.access)).collect(),
+            ),
+            Query::Purged { snapshot, after } => Answer::Purged(self.purged_from(snapshot, after)?),
             Query::Status => Answer::Status(self.status()),
         })
     }

@@ -23,7 +23,7 @@ impl Directory {
             (Query::Changed { array, .. } | Query::Written { array, .. }, _) => {
                 self.last_change_of(*array)
             }
-            (Query::OfMembers { .. }, _) => self.catalog.stamp(""),
+            (Query::OfMembers { .. } | Query::Accesses(_), _) => self.catalog.stamp(""),
             // Any change may be why a shard is garbage, or why locks were not given.
             (_, Ok(answer)) if names_garbage(answer) => self.version,
             (Query::Granted { .. }, Err(_)) => self.version,
@@ -31,7 +31,7 @@ impl Directory {
             (Query::Map { .. } | Query::Losses { .. } | Query::Series(_), _) => Version(0),
             // A begin follows a grant, and `Refuse` gives the word on an outcome.
             (Query::Granted { .. } | Query::Outcome { .. }, _) => Version(0),
-            (Query::Arrays(_) | Query::Snapshots { .. }, _) => Version(0),
+            (Query::Arrays(_) | Query::Snapshots { .. } | Query::Purged { .. }, _) => Version(0),
             // Nothing is deleted on the strength of these.
             (
                 Query::Holdings { .. }

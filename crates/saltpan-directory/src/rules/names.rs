@@ -3,8 +3,8 @@
 use std::ops::Bound;
 
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArrayListing, Error, Page, Result, SnapshotSummary, User, Version,
-    check_name,
+    ArrayId, ArrayInfo, ArrayListing, Error, Page, Result, SnapshotInfo, SnapshotSummary, User,
+    Version, check_name,
 };
 
 use crate::arrays::{Array, Arrays};
@@ -72,6 +72,13 @@ impl<'a> Names<'a> {
         if array.access.may_write(user) { Ok(array) } else { self.owned(user, name) }
     }
 
+    pub fn snapshot(self, name: &str) -> Result<&'a SnapshotInfo> {
+        check_name(name)?;
+        self.catalog.snapshots.get(name).ok_or_else(|| {
+            Error::NotFound(format!("there is no snapshot {name:?}; see `saltpan snapshot ls`"))
+        })
+    }
+
     pub fn list_arrays(self, listing: &ArrayListing) -> Result<Page<ArrayInfo>> {
         let ArrayListing { prefix, snapshot, with_attrs, after, changed_after } = listing;
         let after = after.as_deref().unwrap_or("");
@@ -86,10 +93,7 @@ impl<'a> Names<'a> {
             let most_bytes = if changed_after.is_some() { CHANGES_BYTES } else { PAGE_BYTES };
             return Ok(page(arrays, text_bytes, most_bytes, self.catalog.stamp(prefix)));
         };
-        check_name(name)?;
-        let snapshot = self.catalog.snapshots.get(name).ok_or_else(|| {
-            Error::NotFound(format!("there is no snapshot {name:?}; see `saltpan snapshot ls`"))
-        })?;
+        let snapshot = self.snapshot(name)?;
         if !prefix.is_empty() || !with_attrs {
             return Err(Error::BadValue("a snapshot's arrays are listed whole".into()));
         }

@@ -257,3 +257,29 @@ fn a_users_groups_are_recorded_with_their_changes_but_not_by_an_old_log() {
     pool.restore();
     assert_eq!(pool.directory.query(&question), answer(&[1]));
 }
+
+#[test]
+fn a_snapshot_keeps_and_pays_for_the_names_that_were_purged_from_it() {
+    let mut pool = Pool::new(3);
+    let names = Vec::from_iter((100..400).map(|number| format!("a/{number}")));
+    names.iter().for_each(|name| _ = pool.create(spec(name, &[1])));
+    let before = pool.directory.footprint_bytes();
+    pool.catalog(0, CatalogChange::CreateSnapshot { name: "s".into(), prefix: "a".into() })
+        .unwrap();
+    let purge = |name: &String| CatalogChange::Purge { name: name.clone() };
+    let (txn, mut old) = (pool.txn(0), pool.directory.clone());
+    let command =
+        Command::Catalog { txn, user: user(1), change: purge(&names[0]), fresh_id: ArrayId(0) };
+    old.replay_format_5(Version(old.version().0 + 1), command, u64::MAX).0.unwrap();
+    let after = |after: &str| Query::Purged { snapshot: "s".into(), after: after.into() };
+    assert_eq!(old.query(&after("")), Ok(Answer::Purged(vec![])));
+
+    names.iter().for_each(|name| _ = pool.catalog(1, purge(name)).unwrap());
+    pool.restore();
+    assert_eq!(pool.directory.query(&after("")), Ok(Answer::Purged(names[..256].into())));
+    assert_eq!(pool.directory.query(&after(&names[255])), Ok(Answer::Purged(names[256..].into())));
+    assert!(pool.directory.footprint_bytes() > before + 300 * 100);
+    pool.catalog(0, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
+    assert_eq!(pool.directory.footprint_bytes(), before);
+    assert!(pool.directory.query(&after("")).is_err());
+}

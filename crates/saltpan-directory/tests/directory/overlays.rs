@@ -519,8 +519,8 @@ fn a_snapshot_of_format_4_ends_before_the_merge_waiters() {
     let version = Version(pool.version().0 + 1);
     pool.directory.replay_format_4(version, create, u64::MAX).0.unwrap();
     let encoded = codec::encode(&pool.directory);
-    // Format 5 ends after them, and before the groups and the outliners.
-    for lacking in [&[0, 0, 0][..], &[0, 0]] {
+    // Format 5 ends after them, and before the groups, the outliners and the purged names.
+    for lacking in [&[0, 0, 0, 0][..], &[0, 0, 0]] {
         let old = codec::decode(encoded.strip_suffix(lacking).expect("there are none"));
         assert!(old.as_ref() == Ok(&pool.directory));
     }

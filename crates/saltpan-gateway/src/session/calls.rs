@@ -31,6 +31,8 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Locks { .. }
             | Call::Jobs { .. }
             | Call::OfMembers { .. }
+            | Call::Accesses { .. }
+            | Call::Purged { .. }
     )
 }
 
@@ -159,6 +161,8 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::OfMembers { group, arrays } => {
             engine.of_members(group, arrays).await.map(Reply::OfMembers)
         }
+        Call::Accesses { arrays } => engine.accesses(arrays).await.map(Reply::Accesses),
+        Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
             Ok(Reply::Jobs(engine.jobs(user, name).await))

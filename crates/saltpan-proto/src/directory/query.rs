@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::{Coding, Membership};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
-    ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, Incarnation, Index, NodeId, Opened,
-    Outcome, Page, Piece, Result, Series, SeriesId, SeriesKey, ShardKey, SnapshotSummary, Tile,
-    TxnId, User, Version,
+    Access, ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, Incarnation, Index, NodeId,
+    Opened, Outcome, Page, Piece, Result, Series, SeriesId, SeriesKey, ShardKey, SnapshotSummary,
+    Tile, TxnId, User, Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -64,6 +64,10 @@ pub enum Query {
     /// got its name, attributes or permissions, or at a later change of theirs to the catalog. For one that
     /// the pool does not have, as in a backup, their last change counts.
     OfMembers { group: u32, arrays: Vec<(ArrayId, u32)> },
+    /// The permissions that these arrays have now, or had when they were deleted, if any version is kept.
+    Accesses(Vec<ArrayId>),
+    /// The next few names of arrays that were purged from a snapshot, scratch arrays apart. None at the end.
+    Purged { snapshot: String, after: String },
 }
 
 /// The answer to a [`Query`].
@@ -96,6 +100,8 @@ pub enum Answer {
     Losses(Option<LossCursor>),
     Bloated(u64),
     OfMembers(Vec<ArrayId>),
+    Accesses(Vec<Option<Access>>),
+    Purged(Vec<String>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
