@@ -199,3 +199,21 @@ def test_a_deleted_array_that_was_open_is_restored_open(pool):
     pool.delete("a")
     housekeeping.restore_snapshot(pool, "s")
     assert pool.open("a").mode == 0o644
+
+
+@pytest.mark.open_bug("DS62", strict=True)
+@pytest.mark.parametrize("case", ["by-the-owner", "control-by-an-operator"])
+def test_a_user_past_half_their_quota_can_undo_a_mistake(start_pool, second_user, case):
+    stand_ins = start_pool(3)
+    stand_ins.command("quota", second_user, "12MiB")
+    with as_user(second_user):
+        pool = stand_ins.connect()
+        (array := pool.create("run/x", 8 * MIB, "u1"))[:] = noise(1, 8 * MIB)
+        pool.create_snapshot("good", "run")
+        array[:100] = 1
+        if case == "by-the-owner":
+            housekeeping.restore_snapshot(pool, "good")
+    if case != "by-the-owner":
+        stand_ins.command("restore", "--snapshot", "good")
+    assert pool.open("run/x").owner == second_user
+    assert (pool.open("run/x")[:] == noise(1, 8 * MIB)).all()
