@@ -11,7 +11,7 @@ So did a large copy whose only possible holder was a small node.
 The store sets all the room aside, writes the parts, and writes the slot and syncs only after the last. Until then the shard is not listed, served or acknowledged. A sync that fails between two parts fails it.
 One whose next part is 20 s late is freed. The leader no longer has such extents rewritten.
 
-**What it does not change.** If a slab's file is deleted under a running node, the node still copies each shard out of it whole.
+**What it does not change.** If a slab's file was deleted under a running node, the node still copied each shard out of it whole. That is [ST36](bug-ST36-shards-rewritten-whole.md).
 
 **Tests.** `engine::a_snapshots_large_extent_is_repaired_when_only_three_small_nodes_are_left`, `engine::a_copy_in_parts_that_is_cut_short_leaves_nothing_and_is_made_again`,
 `engine::a_small_node_takes_no_copy_that_would_get_it_killed`, and the store's `parts` tests.

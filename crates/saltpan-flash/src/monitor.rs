@@ -85,8 +85,7 @@ async fn recheck(shared: &Arc<Shared>, id: SlotId) -> Result<()> {
         return Ok(());
     };
     if shared.catalog.lock().slab(id.slab).is_lost {
-        let shard = held.read_whole().await?;
-        writer::rewrite(shared, held.key(), shard).await
+        writer::rewrite(shared, &held).await
     } else {
         held.verify().await
     }

@@ -26,6 +26,7 @@ pub struct PartialPut {
     sums: Vec<u8>,
     /// The slab's count before the first part. A sync that fails may lose any of the parts.
     failed_flushes: u64,
+    is_rewrite: bool,
 }
 
 impl PartialPut {
@@ -39,7 +40,18 @@ impl PartialPut {
         let record = Record { key, first_page, len: len as u32, first_sum };
         let failed_flushes = shared.catalog.lock().slab(room.id.slab).failed_flushes;
         let (room, sums) = (Some(room), Vec::new());
-        Ok(Self { shared, room, record, written_bytes: 0, sums, failed_flushes })
+        Ok(Self { shared, room, record, written_bytes: 0, sums, failed_flushes, is_rewrite: false })
+    }
+
+    /// Writes a listed shard to a new place. If it is deleted meanwhile, it stays deleted.
+    pub(crate) async fn start_rewrite(
+        shared: Arc<Shared>,
+        key: ShardKey,
+        len: usize,
+    ) -> Result<Self> {
+        let mut put = Self::start(shared, key, len).await?;
+        put.is_rewrite = true;
+        Ok(put)
     }
 
     /// Where the next part starts.
@@ -85,6 +97,9 @@ impl PartialPut {
         let slab = catalog.slab(id.slab);
         if slab.is_lost || slab.failed_flushes != self.failed_flushes {
             return Err(StoreError::Io(format!("{} failed between a shard's parts", id.slab)));
+        }
+        if self.is_rewrite && catalog.find(self.record.key).is_none() {
+            return Ok(());
         }
         self.room = None;
         if let Some(displaced) = catalog.list(self.record.key, id) {

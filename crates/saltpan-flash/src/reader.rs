@@ -74,17 +74,23 @@ impl<'a> Held<'a> {
         self.shard.record.key
     }
 
-    pub async fn read_whole(&self) -> Result<Bytes> {
-        self.read(0..self.shard.record.len as usize).await
+    pub fn len(&self) -> usize {
+        self.shard.record.len as usize
     }
 
+    /// Reads all of it, a part at a time.
+    pub async fn check(&self) -> Result<()> {
+        self.shard.verify().await.inspect_err(|error| self.note_failure(error))
+    }
+
+    /// Likewise, and clears it of suspicion if it is whole.
     pub async fn verify(&self) -> Result<()> {
-        self.shard.verify().await.inspect_err(|error| self.note_failure(error))?;
+        self.check().await?;
         self.shared.catalog.lock().note_whole(self.id);
         Ok(())
     }
 
-    async fn read(&self, bytes: Range<usize>) -> Result<Bytes> {
+    pub async fn read(&self, bytes: Range<usize>) -> Result<Bytes> {
         let cached = |number, len| self.shared.catalog.lock().sums.page(self.id, number, len);
         if let Ok(read) = self.shard.read_once(bytes.clone(), cached).await {
             return Ok(read);

@@ -259,21 +259,21 @@ async fn supersede(shared: &Arc<Shared>, twin: &mut SlotId) -> Result<()> {
     let second = Held::find(shared, |_| Some(*twin)).expect("the slot is given");
     let key = second.key();
     let Some(first) = Held::find(shared, |catalog| catalog.find(key)) else { return Ok(()) };
-    let shard = match first.read_whole().await {
-        Ok(shard) => shard,
-        Err(error) => match (error, second.read_whole().await) {
-            (_, Ok(shard)) => {
+    let whole = match first.check().await {
+        Ok(()) => &first,
+        Err(error) => match (error, second.check().await) {
+            (_, Ok(())) => {
                 let mut catalog = shared.catalog.lock();
                 if catalog.find(key) == Some(first.id) && !catalog.slab(twin.slab).is_lost {
                     *twin = catalog.list(key, *twin).unwrap_or(*twin);
                 }
-                shard
+                &second
             }
             (StoreError::Damaged, Err(StoreError::Damaged)) => return Ok(()),
             (_, Err(error)) => return Err(error),
         },
     };
-    writer::rewrite(shared, key, shard).await
+    writer::rewrite(shared, whole).await
 }
 
 async fn is_whole(file: &Arc<dyn File>, pool: PoolId, record: Record) -> Result<bool> {

@@ -67,3 +67,46 @@ fn each_part_goes_to_the_disk_before_the_next_is_taken() {
         assert!(tokio::time::timeout(std::time::Duration::from_secs(1), appending).await.is_err());
     });
 }
+
+#[test]
+fn a_large_shard_is_copied_out_of_a_deleted_file_in_parts() {
+    on_rig(async |mut rig| {
+        put(&rig.store, 0, 9 * MIB + 5).await.unwrap();
+        rig.disk.files().iter().for_each(|(name, _)| rig.disk.delete(name));
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        assert!(rig.disk.largest_read_bytes() <= MIB, "the shard was read whole");
+        rig.restart(FakeDisk::cut_power).await;
+        assert_eq!(check(&rig.store, 0, 9 * MIB + 5).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_shard_that_is_deleted_while_it_is_copied_out_stays_deleted() {
+    on_rig(async |mut rig| {
+        put(&rig.store, 0, 9 * MIB).await.unwrap();
+        rig.disk.set_latency_ms(20..21);
+        rig.disk.files().iter().for_each(|(name, _)| rig.disk.delete(name));
+        while rig.disk.largest_read_bytes() < MIB {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        rig.store.delete(key(0));
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        assert_eq!((rig.store.shard_count(), rig.store.used_bytes()), (0, 0));
+        rig.restart(FakeDisk::cut_power).await;
+        assert_eq!(rig.store.shard_count(), 0);
+    });
+}
+
+#[test]
+fn a_large_shard_that_a_crash_leaves_twice_is_put_anew_in_parts() {
+    on_rig(async |mut rig| {
+        for _ in 0..2 {
+            put(&rig.store, 0, 9 * MIB).await.unwrap();
+        }
+        rig.restart(FakeDisk::cut_power).await;
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        assert!(rig.disk.largest_read_bytes() <= MIB, "the shard was read whole");
+        assert_eq!(rig.store.shard_count(), 1);
+        assert_eq!(check(&rig.store, 0, 9 * MIB).await, Ok(()));
+    });
+}

@@ -37,6 +37,7 @@ struct State {
     failing_syncs: bool,
     failing_reads_percent: u64,
     garbled_reads_percent: u64,
+    largest_read_bytes: usize,
 }
 
 impl FakeDisk {
@@ -51,6 +52,7 @@ impl FakeDisk {
             failing_syncs: false,
             failing_reads_percent: 0,
             garbled_reads_percent: 0,
+            largest_read_bytes: 0,
         };
         Self { world: world.clone(), rng: world.rng(), state: Arc::new(Mutex::new(state)) }
     }
@@ -178,6 +180,11 @@ impl FakeDisk {
         self.state.lock().medium.used_bytes()
     }
 
+    /// The most that one read has asked for.
+    pub fn largest_read_bytes(&self) -> usize {
+        self.state.lock().largest_read_bytes
+    }
+
     fn damage(&self, name: &str, damage: impl Fn(&mut Contents)) {
         let medium = &mut self.state.lock().medium;
         if let Some(&inode) = medium.names.get(name) {
@@ -196,6 +203,7 @@ impl State {
     }
 
     fn read(&mut self, inode: InodeId, at: u64, len: usize, rng: &SeededRng) -> io::Result<Bytes> {
+        self.largest_read_bytes = self.largest_read_bytes.max(len);
         let happens = |percent| percent > 0 && rng.percent(percent);
         if happens(self.failing_reads_percent) {
             return Err(Errno::IO.into());
