@@ -9,7 +9,7 @@
 after 1.5 s, and would first have asked for the new location after 2 s.
 
 **Fix.** Each heartbeat says for which version of the membership the node's transactions are topped up, and a drain ends only once every node has passed its
-start. That counts placements in flight and transactions in their end call, but none that has failed, has ended, or has outlived its node's lease. The top-up goes on looking while an extent lies
+start. That counts placements in flight and transactions in their end call, but none that has failed, has ended, or has outlived its node's lease (until [ST32](bug-ST32-views-of-aborted-writes.md)). The top-up goes on looking while an extent lies
 on a draining node. A writer asks where its bytes are now before it gives its locks up.
 
 **Tests.** `test_storage.py::drained_nodes_can_be_switched_off_under_a_transaction_of_another_node`,

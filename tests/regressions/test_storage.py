@@ -496,6 +496,32 @@ def test_repair_ends_soon_after_two_lost_nodes_are_replaced(start_pool, away_s):
     assert repaired, f"percent full: {percent_full(stand_ins)}; MiB of 40 that are needed: {held}"
 
 
+def test_the_view_of_an_aborted_write_outlives_drains(start_pool):
+    """ST32. The directory does not list its shards, so only its own node can move them. The view is
+    too large to stay in memory."""
+    stand_ins = start_pool(8)
+    program = stand_ins.start(
+        7,
+        """
+        want = np.frombuffer(np.random.default_rng(1).bytes(1 << 20), "u1")
+        try:
+            with pool.create("a", (320, 1 << 20), "u1").write() as y:
+                y[:] = want
+                raise KeyError
+        except KeyError:
+            print("ended")
+        input()
+        print(all((row == want).all() for row in y))
+        """,
+    )
+    assert program.hear() == "ended"
+    for node in range(3):
+        assert "can be switched off" in stand_ins.command("drain", node).stdout
+        stand_ins.kill(node)
+    program.tell()
+    assert program.finish() == "True"
+
+
 @pytest.mark.parametrize("switched_off", [False, True], ids=["control", "off"])
 def test_switching_a_drained_node_off_does_not_refuse_an_open_update(start_pool, switched_off):
     """The update looks for its scratch array on the drained node. It must ask where the bytes are

@@ -74,6 +74,7 @@ pub(super) async fn compact(
         near,
         shun: &[],
         waits_for_holders: true,
+        may_commit: true,
         discards,
         is_needed,
         on_no_room: &drop,

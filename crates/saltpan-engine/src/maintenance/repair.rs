@@ -88,6 +88,7 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
         near,
         shun,
         waits_for_holders: goal.waits_for_holders,
+        may_commit: true,
         discards,
         is_needed: &|_, _| false,
         on_no_room: &drop,

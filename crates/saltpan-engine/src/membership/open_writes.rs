@@ -1,4 +1,4 @@
-//! What this node's open transactions have put on other nodes. The directory knows nothing of those
+//! What this node's uncommitted transactions have put on other nodes. The directory knows nothing of those
 //! shards, so a drain has to hear of them from here.
 
 use std::sync::Weak;

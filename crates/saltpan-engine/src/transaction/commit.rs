@@ -71,6 +71,7 @@ pub(super) async fn commit(
         }
     };
     job.mark_committed();
+    txn.outgoing.note_outcome(Outcome::Committed);
     if txn.is_lock_deferred() {
         txn.node.recent_arrays.note(&txn.opened[0].array);
     }
@@ -297,6 +298,9 @@ async fn give_up(
         job.refuse_in_background();
     }
     job.mark_ended();
+    if let Ok(Ok(Applied::Outcome(outcome))) = last_word {
+        txn.outgoing.note_outcome(outcome);
+    }
     match last_word {
         Ok(Ok(Applied::Outcome(Outcome::Refused))) => Err(refusal),
         _ if !txn.outgoing.was_proposed() => Err(refusal),

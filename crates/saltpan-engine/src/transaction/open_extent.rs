@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -51,6 +52,8 @@ pub(super) struct OpenExtent {
     /// The commit and the background top-up take turns.
     repairing: tokio::sync::Mutex<()>,
     discards: Discards,
+    /// Its last top-up could not read it.
+    is_lost: AtomicBool,
 }
 
 enum Stage {
@@ -105,6 +108,7 @@ impl OpenExtent {
             stage,
             repairing: <_>::default(),
             discards: Discards::default(),
+            is_lost: false.into(),
         });
         node.host.spawn(seal_when_idle(Arc::downgrade(&extent), capacity, planned));
         extent
@@ -117,6 +121,10 @@ impl OpenExtent {
     /// Whether it goes to this node's flash, where no commit can free it.
     pub fn is_spilled(&self) -> bool {
         self.txn.id.is_read_only()
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_lost.load(Ordering::Relaxed)
     }
 
     pub fn is_stranded(&self) -> bool {
@@ -242,6 +250,7 @@ impl OpenExtent {
             near,
             shun,
             waits_for_holders: true,
+            may_commit: self.txn.may_yet_commit(),
             discards,
             is_needed,
             on_no_room,
@@ -296,9 +305,10 @@ impl OpenExtent {
         self.located().map(|(placed, _)| placed)
     }
 
+    /// A spilled shard does not count: it stays where it is, and its readers go when this node does.
     pub fn lies_on_any(&self, nodes: &[NodeId]) -> bool {
         let Stage::Placed(placed, _) = &*self.stage.lock() else { return false };
-        placed.extent.shards().any(|(holder, _)| nodes.contains(&holder))
+        placed.incarnations().any(|(holder, _)| nodes.contains(&holder))
     }
 
     fn located(&self) -> Option<(Placed, Arc<Location>)> {
@@ -344,8 +354,10 @@ impl OpenExtent {
     ) -> Result<()> {
         let (node, _placement) = (&self.txn.node, self.txn.note_placement());
         if !placed.is_full() || self.lacks_spares() {
-            let whole = fetch_whole(node, &location, false, (self.txn.payer, self.protection));
-            let (bytes, _room) = whole.await.map_err(|_| {
+            let whole =
+                fetch_whole(node, &location, false, (self.txn.payer, self.protection)).await;
+            self.is_lost.store(whole.is_err(), Ordering::Relaxed);
+            let (bytes, _room) = whole.map_err(|_| {
                 Error::Refused(
                     "too many of the nodes that held its writes were lost while it was open".into(),
                 )

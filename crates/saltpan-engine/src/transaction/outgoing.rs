@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use saltpan_proto::directory::{Membership, NodeState};
+use saltpan_proto::directory::{Applied, Command, Membership, NodeState};
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Incarnation, NodeId, Result, ShardKey, TxnId, Version};
 use tokio::sync::watch;
@@ -14,9 +14,10 @@ use tokio::time::{Duration, timeout};
 
 use super::open_extent::OpenExtent;
 use super::write_state::WriteState;
+use crate::calls::unpack;
 use crate::membership::open_writes::OpenWrite;
 use crate::node::Node;
-use crate::shards::has_lapsed;
+use crate::shards::{Placed, has_lapsed};
 
 const REPAIRED_AT_ONCE: usize = 4;
 /// How long each new extent gives way to a top-up.
@@ -28,6 +29,8 @@ pub(super) struct Outgoing {
     /// Those that were overwritten are weeded out before it grows.
     extents: Mutex<Vec<Weak<OpenExtent>>>,
     topping_up: watch::Sender<bool>,
+    /// It cannot commit, its top-up has failed, and the drains that began by this version need not wait.
+    given_up_for: Mutex<Version>,
 }
 
 impl Deref for Outgoing {
@@ -41,7 +44,12 @@ impl Deref for Outgoing {
 impl Outgoing {
     pub fn new(node: Arc<Node>, id: TxnId, payer: Payer) -> Arc<Self> {
         let state = WriteState::new(node, id, payer);
-        Arc::new(Self { state, extents: Mutex::default(), topping_up: watch::Sender::new(false) })
+        Arc::new(Self {
+            state,
+            extents: Mutex::default(),
+            topping_up: watch::Sender::new(false),
+            given_up_for: Mutex::default(),
+        })
     }
 
     /// Adds the extent that `open` makes. The writer is slowed while its earlier ones are being topped
@@ -103,24 +111,70 @@ impl Outgoing {
             stream::iter(extents).map(|(nodes, extent)| async move { extent.leave(&nodes).await });
         repairs.buffer_unordered(REPAIRED_AT_ONCE).try_collect().await
     }
+
+    /// Replaces the holders that have left, for the views of a transaction that cannot commit. Such a
+    /// view may be kept for days, so a failure holds a drain up only if that would cost it bytes.
+    async fn keep_readable(&self, now: &Membership) -> Result<()> {
+        if self.is_in_doubt() {
+            let last_word = self.node.submit(Command::Refuse { txn: self.id }).await?;
+            unpack!(last_word, Applied::Outcome(outcome) => self.note_outcome(outcome))?;
+        }
+        if self.has_committed() {
+            return Ok(());
+        }
+        let doubt = &|id, incarnation| has_lapsed(now, id, incarnation);
+        let needs_it = |extent: &Arc<OpenExtent>| {
+            extent.placed().is_some_and(|it| it.incarnations().any(|(id, since)| doubt(id, since)))
+        };
+        // Weak, so that the work ends when the view is dropped.
+        let extents = self.extents().into_iter().filter(needs_it);
+        let extents: Vec<_> = extents.map(|extent| Arc::downgrade(&extent)).collect();
+        let repairs = stream::iter(extents).map(|extent| async move {
+            let Some(extent) = extent.upgrade() else { return Ok(()) };
+            extent.repair(doubt).await.map_err(|error| (error, extent.is_lost()))
+        });
+        match repairs.buffer_unordered(REPAIRED_AT_ONCE).try_collect().await {
+            Err((error, false)) if self.needs_any(&leaving(now), now) => return Err(error),
+            Err(_) => *self.given_up_for.lock() = now.changed,
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    /// Whether some extent can be read only with the help of these nodes.
+    fn needs_any(&self, nodes: &[NodeId], now: &Membership) -> bool {
+        let serves = |id| now.members.get(&id).is_some_and(|member| member.state.serves());
+        let extents = self.extents().into_iter().filter(|it| it.lies_on_any(nodes));
+        extents.filter_map(|it| it.placed()).any(|Placed { extent, .. }| {
+            extent.spares(|id| serves(id) || nodes.contains(&id)) >= 0
+                && extent.spares(|id| serves(id) && !nodes.contains(&id)) < 0
+        })
+    }
+}
+
+/// A drain outlasts an incarnation, so a node that is joining may have one under way.
+fn leaving(membership: &Membership) -> Vec<NodeId> {
+    let may_leave = |state| matches!(state, NodeState::Draining | NodeState::Joining);
+    let leaving = membership.members.iter().filter(|(_, member)| may_leave(member.state));
+    leaving.map(|(&id, _)| id).collect()
 }
 
 impl OpenWrite for Outgoing {
     fn topped_up_for(&self, membership: &Membership) -> Version {
-        // A drain outlasts an incarnation, so a node that is joining may have one under way.
-        let may_leave = |state| matches!(state, NodeState::Draining | NodeState::Joining);
-        let leaving = membership.members.iter().filter(|(_, member)| may_leave(member.state));
-        let leaving: Vec<_> = leaving.map(|(&id, _)| id).collect();
-        if leaving.is_empty() || !self.may_yet_commit() {
+        let leaving = leaving(membership);
+        if leaving.is_empty() || self.has_committed() {
             return membership.changed;
         }
         // In this order, since a placement ends only after its extent lists its holders.
         let oldest = self.oldest_placement().unwrap_or(membership.changed);
-        if self.extents().iter().any(|it| it.lies_on_any(&leaving)) { Version(0) } else { oldest }
+        let is_behind = self.extents().iter().any(|it| it.lies_on_any(&leaving));
+        let given_up_for = membership.changed.min(*self.given_up_for.lock());
+        if is_behind { given_up_for } else { oldest.max(given_up_for) }
     }
 }
 
-/// Keeps an open transaction's extents protected as holders leave, so that its end call stays short.
+/// Keeps a transaction's extents protected as holders leave: while it is open, so that its end call
+/// stays short, and afterwards, unless it has committed, for its views.
 async fn top_up(outgoing: Weak<Outgoing>) {
     let Some(mut membership) = outgoing.upgrade().map(|outgoing| outgoing.node.roster.subscribe())
     else {
@@ -129,17 +183,23 @@ async fn top_up(outgoing: Weak<Outgoing>) {
     let mut unchecked = false;
     loop {
         let changed = timeout(LOOK_AGAIN_AFTER, membership.changed()).await.is_ok();
-        let Some(outgoing) = outgoing.upgrade().filter(|outgoing| outgoing.check_open().is_ok())
-        else {
+        let Some(outgoing) = outgoing.upgrade().filter(|outgoing| !outgoing.has_committed()) else {
             return;
         };
-        // An extent that was in flight at the change is looked at once it has landed.
-        if changed || unchecked {
+        if outgoing.is_committing() {
+            unchecked |= changed;
+        } else if changed || unchecked {
             let now = membership.borrow_and_update().clone();
-            outgoing.topping_up.send_replace(true);
-            let repaired =
-                outgoing.repair(&|id, incarnation| has_lapsed(&now, id, incarnation)).await;
-            outgoing.topping_up.send_replace(false);
+            let repaired = if outgoing.may_yet_commit() {
+                outgoing.topping_up.send_replace(true);
+                let repaired =
+                    outgoing.repair(&|id, incarnation| has_lapsed(&now, id, incarnation)).await;
+                outgoing.topping_up.send_replace(false);
+                repaired
+            } else {
+                outgoing.keep_readable(&now).await
+            };
+            // An extent that was in flight at the change is looked at once it has landed.
             unchecked = changed || repaired.is_err() || outgoing.topped_up_for(&now) < now.changed;
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Error, Result, TxnId, Version};
+use saltpan_proto::{Error, Outcome, Result, TxnId, Version};
 use tokio::sync::watch;
 
 use crate::node::Node;
@@ -31,6 +31,8 @@ struct State {
     ended: bool,
     /// A commit record has been sent, so only the directory may free the shards.
     proposed: bool,
+    /// What became of that record, once that is known.
+    outcome: Option<Outcome>,
     /// Why it can no longer commit. Its writes then go to this node's flash, for its views to read.
     failure: Option<Error>,
     /// They cannot go there either.
@@ -131,6 +133,25 @@ impl WriteState {
         let has_lease = self.node.lease.incarnation() == Some(self.id.incarnation);
         let state = self.state.lock();
         has_lease && state.failure.is_none() && (!state.ended || state.committing > 0)
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.state.lock().committing > 0
+    }
+
+    pub fn note_outcome(&self, outcome: Outcome) {
+        self.state.lock().outcome = Some(outcome);
+    }
+
+    /// From then on the directory lists its shards, and has them repaired and drained.
+    pub fn has_committed(&self) -> bool {
+        self.state.lock().outcome == Some(Outcome::Committed)
+    }
+
+    /// Whether a record has been sent, and may or may not have committed it.
+    pub fn is_in_doubt(&self) -> bool {
+        let state = self.state.lock();
+        state.proposed && state.outcome.is_none()
     }
 
     /// Must come before any holder is chosen.

@@ -139,6 +139,102 @@ fn a_transaction_whose_lease_has_ended_holds_up_no_drain() {
     });
 }
 
+/// Drains these nodes in turn, and switches each off as soon as it may be.
+async fn retire(nodes: &[Node], retired: impl IntoIterator<Item = usize>) {
+    for node in retired {
+        nodes[7].engine.drain(&operator(), NodeId(node as u32)).await.unwrap();
+        let give_up = Instant::now() + Duration::from_secs(200);
+        while state(&nodes[7], node).await != NodeState::Drained {
+            assert!(Instant::now() < give_up, "the drain of node {node} does not end");
+            sleep(Duration::from_millis(50)).await;
+        }
+        nodes[node].host.kill();
+    }
+}
+
+/// An open transaction of node 7, with shards on every node.
+async fn write_everywhere(nodes: &[Node]) -> (Transaction, Vec<u8>) {
+    let data = contents(0).repeat(20);
+    create(&nodes[7].engine, data.len()).await;
+    let txn = begin(&nodes[7].engine, Intent::Write, 0..data.len()).await.unwrap();
+    txn.write(0, &[(0, &data)]).await.unwrap();
+    wait_s(2).await;
+    assert!(nodes.iter().all(|node| node.store.shard_count() > 0));
+    (txn, data)
+}
+
+fn uncompressed(config: Config) -> Config {
+    Config { compress: false, ..config }
+}
+
+#[test]
+fn a_transaction_that_has_not_committed_stays_readable_through_drains_and_single_losses() {
+    for (ending, is_drained) in
+        [("abort", true), ("abort", false), ("refusal", true), ("lapse", true), ("fork", true)]
+    {
+        World::run(0, async |world| {
+            let (pool, nodes) = Pool::found(world, 8, uncompressed).await;
+            let (mut txn, data) = write_everywhere(&nodes).await;
+            match ending {
+                "abort" => txn.abort().await,
+                "refusal" => {
+                    nodes[7].engine.outcome(&operator(), txn.id()).await.unwrap();
+                    txn.commit(WITHIN).await.unwrap_err();
+                }
+                "lapse" => {
+                    (0..7).for_each(|other| pool.cut(7, other));
+                    wait_s(8).await;
+                    pool.heal();
+                    wait_s(10).await;
+                }
+                _ => txn = txn.fork(0).unwrap(),
+            }
+            wait_s(2).await;
+            for node in 0..4 {
+                if is_drained {
+                    retire(&nodes, [node]).await;
+                } else {
+                    nodes[node].host.kill();
+                    wait_s(30).await;
+                }
+            }
+            assert!(read(&txn).await.is_ok_and(|it| it == data), "{ending}, {is_drained}");
+        });
+    }
+}
+
+#[test]
+fn an_aborted_transaction_whose_bytes_are_lost_holds_no_drain_up_for_good() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world, 8, uncompressed).await;
+        let (txn, _) = write_everywhere(&nodes).await;
+        txn.abort().await;
+        let status = nodes[7].engine.status().await;
+        let is_voter = |node: &usize| status.nodes[*node].report.as_ref().unwrap().voter;
+        let (voters, others): (Vec<_>, Vec<_>) = (0..7).partition(is_voter);
+        others.iter().chain(&voters).take(3).for_each(|&node| nodes[node].host.kill());
+        wait_s(20).await;
+        retire(&nodes, voters.last().copied()).await;
+    });
+}
+
+#[test]
+fn an_aborted_transaction_that_finds_no_flash_holds_up_only_the_drain_that_would_cost_its_bytes() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 8, uncompressed).await;
+        let (txn, data) = write_everywhere(&nodes).await;
+        txn.abort().await;
+        pool.disks.iter().for_each(|disk| disk.set_capacity_bytes(disk.used_bytes() + (16 << 20)));
+        retire(&nodes, 0..2).await;
+        nodes[7].engine.drain(&operator(), NodeId(2)).await.unwrap();
+        wait_s(60).await;
+        assert_eq!(state(&nodes[7], 2).await, NodeState::Draining);
+        pool.disks.iter().for_each(|disk| disk.set_capacity_bytes(1 << 40));
+        retire(&nodes, [2]).await;
+        assert!(read(&txn).await.is_ok_and(|it| it == data));
+    });
+}
+
 #[test]
 fn rebalancing_moves_nothing_for_a_node_that_cannot_take_shards() {
     World::run(0, async |world| {
