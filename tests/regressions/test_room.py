@@ -219,3 +219,29 @@ def test_a_reader_is_not_refused_for_a_version_that_it_has_let_go(
 
     sweep(rewrite)
     sweep(lambda: None)
+
+
+# ---- SEC43
+
+
+@pytest.mark.usefixtures("second_user")
+def test_a_kept_version_that_an_operator_rewrites_leaves_flash_for_a_small_user(start_pool):
+    """It takes the flash past the users' 88%, where anyone who held a byte was refused."""
+    stand_ins = start_pool(6, "--flash", "64MiB")
+    with as_user(60004):
+        hog = stand_ins.connect(0)
+        hoard = hog.create("hoard", (400, MIB), "u1")
+    with as_user(60005):
+        small = stand_ins.connect(0)
+        small.create("small/0", 1 << 16, "u1")[:] = noise(0, 1 << 16)
+    results = stand_ins.connect(0).create("results", (32, MIB), "u1", mode=0o644)
+    results[:] = noise(1, 32 * MIB).reshape(32, MIB)
+    with contextlib.suppress(saltpan.NoSpace):
+        for row in range(len(hoard)):
+            hoard[row] = noise(100 + row, MIB)
+    with hog.snapshot("results"):
+        with contextlib.suppress(saltpan.NoSpace):
+            for row in range(len(results)):
+                results[row] = noise(1000 + row, MIB)
+        small.create("small/1", 1 << 16, "u1")[:] = noise(2, 1 << 16)
+        assert np.array_equal(small.open("small/1")[:], noise(2, 1 << 16))

@@ -136,6 +136,7 @@ impl Directory {
             series: &self.series,
             added_to_backup: (!self.replays_format_4).then_some(0),
             ignored: Cost::default(),
+            replays_format_5: self.replays_format_5,
         }
     }
 

@@ -23,6 +23,11 @@ use crate::usage::{Account, Cost, LAPSES};
 
 /// A user may have this many times the directory's memory that is still free.
 const MEMORY_FACTOR: u64 = 3;
+/// Kept old versions can fill the flash as far as operators go. A user may then still hold a small
+/// part of what is left of this percentage of it, which nodes give from their reserve for writers.
+const ASSURED_FLASH_PERCENT: u64 = 92;
+/// That part is one in this many.
+const ASSURED_FLASH_DIVISOR: u64 = 8;
 /// A user's readers may keep this many times the flash that is still free.
 const PINNED_FACTOR: u64 = 7;
 /// However full the pool is, a user's readers may keep this much of old versions.
@@ -72,6 +77,8 @@ pub(crate) struct Shares<'a> {
     pub added_to_backup: Option<u64>,
     /// Old versions that count as freed.
     pub ignored: Cost,
+    /// Format 5 assured nobody of flash.
+    pub replays_format_5: bool,
 }
 
 impl Shares<'_> {
@@ -467,6 +474,15 @@ impl Shares<'_> {
         let (held_bytes, total_bytes) = (held as u64 + added_bytes, total_bytes + added_bytes);
         held_bytes == 0
             || is_within_share(held_bytes, total_bytes, self.flash_bytes(), FLASH_FACTOR)
+            || self.has_assured_flash(held_bytes, total_bytes)
+    }
+
+    /// Old versions can take the flash past the users' part, because keeping one is never refused and
+    /// operators write further. Users who hold little must not stop for that.
+    fn has_assured_flash(self, held_bytes: u64, total_bytes: u64) -> bool {
+        let room_bytes = self.nodes.flash_bytes / 100 * ASSURED_FLASH_PERCENT;
+        !self.replays_format_5
+            && held_bytes <= room_bytes.saturating_sub(total_bytes) / ASSURED_FLASH_DIVISOR
     }
 
     fn flash_bytes(self) -> u64 {

@@ -1,5 +1,7 @@
 //! Who is charged for what, and that one user cannot use up what the others need.
 
+use std::ops::Range;
+
 use saltpan_proto::directory::*;
 use saltpan_proto::share::Limit;
 use saltpan_proto::*;
@@ -293,4 +295,52 @@ fn listings_come_in_bounded_pages_that_miss_nothing() {
         }
         assert_eq!(listed, names);
     }
+}
+
+#[test]
+fn an_old_version_that_overfills_the_flash_stops_no_user_who_holds_little() {
+    let mut pool = Pool::new(3);
+    // Each node has 1,024 MiB, and gets a copy of everything.
+    let commit = |pool: &mut Pool, uid, array, at: u64| {
+        let (txn, bytes) = (pool.txn(0), at * MIB..(at + 1) * MIB);
+        pool.must(Command::Lock(LockRequest {
+            may_wait: false,
+            txn,
+            user: user(uid),
+            owner: LockOwner { pid: 7, thread: txn.sequence },
+            ranges: [update(array, bytes.clone())].as_slice().into(),
+            batch: None,
+        }));
+        let extent = pool.extent(txn, MIB, 1, &[0, 1, 2]);
+        Command::Commit(Commit { user: user(uid), ..pool.record(txn, array, bytes.start, &extent) })
+    };
+    let fill = |pool: &mut Pool, uid, array, mib: Range<u64>| {
+        let commits = |&at: &u64| {
+            let command = commit(pool, uid, array, at);
+            matches!(pool.apply(command), Ok(Applied::Committed(_)))
+        };
+        mib.take_while(commits).count()
+    };
+    let [results, small, large] = [0, 1, 7].map(|uid| {
+        let spec = spec(&uid.to_string(), &[1024 * MIB]);
+        pool.catalog(uid, CatalogChange::Create { spec, mode: 0o644 }).unwrap()
+    });
+    assert_eq!(fill(&mut pool, 1, small, 0..1), 1);
+    assert_eq!(fill(&mut pool, 0, results, 0..70), 70);
+    let taken = fill(&mut pool, 7, large, 0..1024) as u64;
+    assert!((770..790).contains(&taken), "{taken}");
+    pool.catalog(8, snapshot("kept", "0")).unwrap();
+    assert_eq!(fill(&mut pool, 0, results, 0..70), 70);
+    pool.collect(&[]);
+    assert_eq!(pool.status().users[&7].at_limit, [Limit::Flash]);
+    assert_eq!(fill(&mut pool, 7, large, taken + 1..1024), 0);
+
+    let command = commit(&mut pool, 1, small, 1);
+    let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
+    let then = old.replay_format_5(version, command.clone(), u64::MAX).0;
+    assert!(matches!(then, Err(Error::NoSpace(_))), "an old log must mean what it did: {then:?}");
+    assert_eq!(pool.status().users[&1].at_limit, []);
+    assert!(matches!(pool.apply(command), Ok(Applied::Committed(_))));
+    assert!(fill(&mut pool, 1, small, 2..1024) <= 2, "the rest is for repair");
+    assert_eq!(pool.status().users[&1].at_limit, [Limit::Flash]);
 }
