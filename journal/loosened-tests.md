@@ -113,3 +113,19 @@ now checks only the bytes. No program can see a merge any more.
 **Checked by someone else: it was weaker, and its check is restored in another test.** The directory's `compaction_makes_the_room_to_merge_an_overlay` was said to stand in, but it shows only that a compaction is handed out.
 `engine::an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted` has the same days, stations, memory and 120 s, and asks the directory whether the overlay is gone. With a planted bug, a compaction that gives up
 under an overlay, it fails, and the directory's test passes. The Python test is now called `test_a_batch_updates_the_right_bytes_while_an_overlay_waits_for_room`.
+
+`test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted` took a successful update as the sign of a merge. Since [DIR16](bug-DIR16-three-layers.md) the update succeeds without one. The test is unchanged, but it
+now checks only the bytes. No program can see a merge any more; the directory's `compaction_makes_the_room_to_merge_an_overlay` checks it.
+
+## The record checker's errors (`5110e1bf`, `aa99be3c`)
+
+Two checks were loosened after they had reported violations. Someone who had not changed them read every change to the checker since `f799dc8`, and ran seeds 9807 and 9808, which had both cases.
+
+| Change | Verdict |
+|---|---|
+| A looker's part may raise `NotFound` for its own batch | **The first check was wrong.** A node that loses its lease loses its batches, and the guide says that one which has ended gives `NotFound`. The new check is as strict as promise 24: the node must have been harmed, and the batch must not commit. **Tightened** in one point: the error must name that very batch, not one whose id begins the same. The record fails if it is given another id, an unharmed node or a batch that commits. |
+| An MPI job may stop with `NoSpace` | **The first check was wrong**, since promise 42 lets a job stop with a message, and a writer is held to the share of the array's owner. **The new one was too loose, and is tightened.** It took a directory that is 55% full, which is the limit for splitting tiles. The job writes whole rows, so it now takes 65%, for the documented two thirds. It also took any other `NoSpace` if one node's flash was 55% full, its cache included. Those are judged as they first were. The record fails if its gauge is put at 60%. The gauge is the whole directory's, so it does not show that this owner held their share; the small user's check covers that side. |
+| `--known "a dataset's own batch was NotFound"` in `test_record.py` | No looser: the earlier judge excused every `NotFound` of that client. It hid DS75 alone, and has gone since. |
+| Errors beside another node's restart, names of removed arrays, `status` without a rack, the versions of batches | Stricter. |
+| Any other client's `NoSpace` needs 55% | A new check, beside those that there were. It is weak for flash, whose gauge counts the cache. |
+| New clients, and a `status` twice a second | No check is weaker, but a seed no longer gives the load that it gave. |

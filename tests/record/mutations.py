@@ -91,14 +91,14 @@ def mutate(original):
         wanted = lambda op: op["role"] == role and op["kind"] == "txn" and "error" in op
         pick(record.ops.values(), wanted).update(result=result, error=error)
 
-    def refuse_with_room(record, **facts):
+    def refuse_with_room(record, gauge, **facts):
         for each in record.events["gauge"]:
-            each["gauge"] = 0.1
+            each["gauge"] = gauge
         pick(record.ops.values(), lambda op: op["kind"] == "exchange" and "t1" in op).update(facts)
 
     def miss_batch(record):
         op = pick(record.ops.values(), lambda op: op["kind"] == "publish" and "t1" in op)
-        op.update(result="ok", batch="1.2.3", missed="there is no open batch 1.2.3")
+        op.update(result="ok", batch="1.2.3", missed="there is no open batch 1.2.3: it has ended")
 
     def go_back(record, wanted, has_returned):
         """A begin misses the last commit before it, which is made to return later or not."""
@@ -172,9 +172,11 @@ def mutate(original):
             r, "corrector", "NotFound", 'there is no array "casts/u"'
         ),
         "a part misses a batch that commits": miss_batch,
-        "NoSpace with room": lambda r: refuse_with_room(r, result="NoSpace", error="directory"),
+        "NoSpace with room": lambda r: refuse_with_room(
+            r, 0.1, result="NoSpace", error="directory"
+        ),
         "an MPI job stops with room": lambda r: refuse_with_room(
-            r, no_space="directory", stopped=0
+            r, 0.6, no_space="directory", stopped=0
         ),
         "another node's restart costs locks": lose_locks_in_restart,
         "a truncation was not made": lambda r: [

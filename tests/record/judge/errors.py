@@ -22,6 +22,8 @@ BROKEN = "broke its locks"
 BATCH_IS_GONE = "its batch|no open batch"
 # A user may have two thirds of the directory, and a split of tiles a little less.
 FULL = 0.55
+# A commit that splits no tiles has the whole two thirds: three quarters of 14 sixteenths.
+FULL_FOR_RUNS = 0.65
 
 
 class Errors(Claims):
@@ -51,21 +53,21 @@ class Errors(Claims):
                 is_due = self.is_cut_off(op)
                 self.expect(is_due, [59, 1], "RangeLost on a node that reaches the others", op)
         for op in (op for op in self.ops.values() if "no_space" in op):
-            is_due = self.was_full(op["no_space"], op["t0"], op["stopped"])
+            is_due = self.was_full(op["no_space"], op["t0"], op["stopped"], FULL_FOR_RUNS)
             is_due = is_due and not self.is_in_lull({"t0": op["t0"], "t1": op["stopped"]})
             self.expect(is_due, [42], "an MPI job stopped with NoSpace", op)
         for op in (op for op in self.ops.values() if "missed" in op):
-            is_gone = op["batch"] in op["missed"] and re.search(BATCH_IS_GONE, op["missed"])
+            is_gone = re.search(f"({BATCH_IS_GONE}),? {re.escape(op['batch'])}[:,]", op["missed"])
             is_gone = is_gone and op["fate"] != "yes"
             is_due = is_gone and self.excused(op["node"], op["t0"], op.get("t1", math.inf))
             self.expect(is_due, [24], "a part missed a batch that was there", op)
 
-    def was_full(self, text, t0, t1):
+    def was_full(self, text, t0, t1, full=FULL):
         """By the gauge's readings meanwhile, and the nearest on either side."""
         readings = sorted(self.events["gauge"], key=lambda each: each["t"])
         first, last = (bisect.bisect(readings, t, key=lambda each: each["t"]) for t in (t0, t1))
         name = "gauge" if "directory" in text else "flash"
-        return any(each[name] >= FULL for each in readings[max(first - 1, 0) : last + 1])
+        return any(each[name] >= full for each in readings[max(first - 1, 0) : last + 1])
 
     def may_be_missing(self, op):
         """Whether somebody can have removed the very thing that an error names."""

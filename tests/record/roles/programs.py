@@ -174,7 +174,7 @@ class Programs(Trials):
         failure = done.returncode and f"{done.returncode}: {done.stderr[-500:]}"
         is_told = re.search("errors.(Unavailable|Refused|OutcomeUnknown): ", done.stderr)
         needs = "calm" if is_told and done.returncode != 124 else nodes  # 124 is a hang.
-        full = re.search("errors.NoSpace: (.*)", done.stderr)
+        full = re.search("errors.NoSpace: (.*directory.*)", done.stderr)
         if full and done.returncode == 1:  # It has to fit the gauge, as any other call's.
             self.note(no_space=full[1], stopped=now())
         else:
