@@ -114,9 +114,6 @@ now checks only the bytes. No program can see a merge any more.
 `engine::an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted` has the same days, stations, memory and 120 s, and asks the directory whether the overlay is gone. With a planted bug, a compaction that gives up
 under an overlay, it fails, and the directory's test passes. The Python test is now called `test_a_batch_updates_the_right_bytes_while_an_overlay_waits_for_room`.
 
-`test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted` took a successful update as the sign of a merge. Since [DIR16](bug-DIR16-three-layers.md) the update succeeds without one. The test is unchanged, but it
-now checks only the bytes. No program can see a merge any more; the directory's `compaction_makes_the_room_to_merge_an_overlay` checks it.
-
 ## The record checker's errors (`5110e1bf`, `aa99be3c`)
 
 Two checks were loosened after they had reported violations. Someone who had not changed them read every change to the checker since `f799dc8`, and ran seeds 9807 and 9808, which had both cases.
