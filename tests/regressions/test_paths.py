@@ -157,3 +157,29 @@ def test_lists_of_messages_do_as_in_ordinary_memory(run_c, heap):
         }
     """
     assert run_c(_EXPECT + source, SALTPAN_HEAP=heap, SALTPAN_FAULTS="user") == ""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        pytest.param(
+            "sendmmsg(file, wild, 1, 0)", id="sendmmsg", marks=pytest.mark.open_bug("CL54")
+        ),
+        pytest.param("writev(file, wild, 1)", id="writev", marks=pytest.mark.open_bug("CL54")),
+        pytest.param("write(file, wild, 1)", id="control"),
+    ],
+)
+def test_a_call_with_a_wild_pointer_fails_with_efault(run_c, call):
+    source = r"""
+        #include <sys/socket.h>
+        #include <sys/uio.h>
+        int main(void) {
+            connect_without_privilege();
+            void *volatile spill = malloc(8 << 20), *volatile wild = (void *)8;
+            int pair[2];
+            socketpair(AF_UNIX, SOCK_DGRAM, 0, pair);
+            int file = pair[0];
+            EXPECT(CALL == -1 && errno == EFAULT);
+        }
+    """
+    assert run_c(_EXPECT + source, options=[f"-DCALL={call}"], SALTPAN_HEAP="0") == ""
