@@ -160,6 +160,9 @@ def _processes(count: int) -> Iterator[Executor]:
         yield executor
     finally:
         executor.shutdown(cancel_futures=True)
+        # If its thread has tripped, it has not ended the others, and Python would wait for them.
+        for process in multiprocessing.active_children():
+            process.kill()
 
 
 def _follow_parent() -> None:

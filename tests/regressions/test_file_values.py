@@ -128,3 +128,18 @@ def test_a_groups_own_time_is_not_cut_with_the_roots(stand_ins, pool, tmp_path, 
     stand_ins.command("import", tmp_path / "run.nc", "run")
     stand_ins.command("truncate", "run", 11, "--along", "time", check=False)
     assert pool.open("run/daily/sst").shape == (365,)
+
+
+_BROKEN_POOL = """
+import multiprocessing, time
+from saltpan.cli import _processes
+with _processes(2) as executor:
+    futures = [executor.submit(time.sleep, 600) for _ in range(9)]
+    assert futures[-1].cancel()  # As `map` does with the rest once one has failed.
+    multiprocessing.active_children()[0].kill()
+    futures[0].exception()
+"""
+
+
+def test_an_import_ends_although_one_of_its_processes_is_killed_beside_a_cancelled_task():
+    subprocess.run([sys.executable, "-c", _BROKEN_POOL], check=True, timeout=60)
