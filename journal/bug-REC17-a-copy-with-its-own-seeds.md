@@ -19,7 +19,7 @@ hear strays, so a whole pool moves as before.
 **Cost.** One kind of move now waits: all of a node's seeds have new addresses, none of them has joined, one does not run, and the nodes that stay were told of none. The node says so, and goes on once that seed runs, or
 its `seeds` name a node that stayed. Each message of the directory is one byte longer.
 
-A copy whose `seeds` are those of a move is still taken for one. That is [REC16](bug-REC16-a-copy-that-looks-like-a-move.md).
+It missed a node that is its own only seed, and a new node: [REC19](bug-REC19-a-copys-only-seed-or-new-node.md). A copy whose `seeds` are those of a move is still taken for one. That is [REC16](bug-REC16-a-copy-that-looks-like-a-move.md).
 
 **Tests.** `two_voters_of_a_copy_do_not_join_a_stopped_pool_that_lacks_their_originals`, `a_copy_does_not_stand_in_for_the_nodes_that_the_original_lacks`; for moves, `all_the_seeds_may_move_at_once`,
 `a_node_follows_a_pool_that_moved_before_it_through_one_seed_that_runs`, `a_node_whose_seeds_have_all_moved_says_what_it_waits_for`.

@@ -125,7 +125,7 @@ The same things were done to the same machines, so every disk, setting, clock an
 for longer than any wait. It is the same with one machine, with non-voters, and with a pool that runs. If the `seeds` are just nodes 3 and 4, at their new addresses, run 1 is a move of the seeds, of which the running nodes need not be told.
 
 So one of the two runs must be given a step of its own. A step for moves would be safe when it is forgotten, but takes back the promise of run 1. The step for copies is to rotate the key. To give the copy
-[seeds of its own](bug-REC17-a-copy-with-its-own-seeds.md) now does too, as long as one of those is silent or finds its original running, and the original is not being moved.
+[seeds of its own](bug-REC17-a-copy-with-its-own-seeds.md) now does too, as long as every node names one that is silent or finds its original running, and the original is not being moved. That was [not true at first](bug-REC19-a-copys-only-seed-or-new-node.md).
 
 ## Suspicions, and what came of them
 

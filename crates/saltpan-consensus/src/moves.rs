@@ -43,7 +43,8 @@ pub(crate) struct Contacts {
     forgotten: BTreeSet<String>,
     /// A seed has answered that knows the pool, and is no stray.
     has_seed_in_pool: bool,
-    /// The seeds that have answered, and have not found their originals running.
+    /// The seeds that have answered, and have not found their originals running. This node counts
+    /// as one.
     sole_seeds: BTreeSet<String>,
 }
 
@@ -58,14 +59,15 @@ impl Contacts {
         silences.min().unwrap_or(Duration::MAX)
     }
 
-    /// Whether the node has moved, and its `seeds` may be those of a copy: none is on record or has
-    /// turned out to be the pool's, and they have not all moved here with it.
+    /// Whether the node has moved or is new, and its `seeds` may be those of a copy: none is on
+    /// record or has turned out to be the pool's, and they have not all moved here with it.
     pub fn is_stray(&self, view: &PoolView, own: &Config) -> bool {
         let members = view.membership.members.values().map(|member| &member.address);
-        view.has_moved(own.node, &own.address)
+        !view.voter_set.voters.is_empty()
+            && !is_on_record(view, own.node, &own.address)
             && !self.has_seed_in_pool
             && !members.chain(view.voter_set.addresses.values()).any(|it| own.seeds.contains(it))
-            && own.seeds.iter().any(|it| *it != own.address && !self.sole_seeds.contains(it))
+            && own.seeds.iter().chain([&own.address]).any(|it| !self.sole_seeds.contains(it))
     }
 
     fn has_moved_seed(&self, view: &PoolView) -> bool {
@@ -162,9 +164,12 @@ impl Shared {
         }
     }
 
-    /// The process at `address` has answered a poll, and may speak for its node.
+    /// The process at `address` has answered a poll, and may speak for its node. A node that
+    /// knows no members cannot judge that.
     pub fn note_speaker(&self, address: &str) {
-        if self.config.seeds.iter().any(|seed| seed == address) {
+        let own = &self.config;
+        let counts = address == own.address || own.seeds.iter().any(|seed| seed == address);
+        if counts && !self.view.lock().membership.members.is_empty() {
             self.histories.lock().contacts.sole_seeds.insert(address.into());
         }
     }

@@ -100,7 +100,7 @@ fn addresses_to_ask(shared: &Shared, search: &mut Search) -> BTreeSet<String> {
     let mut addresses = shared.view.lock().voter_addresses();
     // Only its seeds can show that it belongs here.
     if shared.standing().is_stray {
-        addresses.extend(shared.config.seeds.iter().cloned());
+        addresses.extend(shared.config.seeds.iter().chain([&shared.config.address]).cloned());
     }
     let has_leader = addresses.iter().any(|voter| search.activity(voter) == Activity::Leading);
     search.rounds_without_leader = if has_leader { 0 } else { search.rounds_without_leader + 1 };

@@ -595,6 +595,40 @@ fn a_copy_does_not_stand_in_for_the_nodes_that_the_original_lacks() {
     });
 }
 
+/// The seed stops as a clone, but the others hear it first.
+#[test]
+fn a_copys_only_seed_does_not_lead_it_to_the_original() {
+    for_seeds(0..4, async |world| {
+        let pool = Pool::up(world, 5).await;
+        pool.cut_power(&[4]);
+        let mut copy = pool.copy();
+        (copy.ledger, copy.seeds) = (pool.ledger.clone(), 1);
+        sleep(seconds(5)).await;
+        copy.start_all(vec![4]).await;
+        copy.start(0);
+        sleep(seconds(15)).await;
+        assert!(copy.write(4, seconds(2)).await.is_err(), "it writes to the original");
+    });
+}
+
+/// It has no original, and learns the original's addresses from its seeds.
+#[test]
+fn a_node_that_is_added_to_a_copy_does_not_join_the_original() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::found(world, 6, 6).await;
+        pool.kill(5);
+        pool.await_health(seconds(10)).await;
+        sleep(seconds(1)).await;
+        let mut copy = pool.copy();
+        (copy.ledger, copy.seeds) = (pool.ledger.clone(), 1 + pool.rng.index(5));
+        copy.start_all(copy.all()).await;
+        sleep(seconds(15)).await;
+        assert!(copy.write(5, seconds(2)).await.is_err(), "it writes to the original");
+        pool.start(5);
+        pool.await_health(seconds(10)).await;
+    });
+}
+
 /// Their disks, their seeds and all that they hear are those of two voters that have moved.
 #[test]
 #[should_panic(expected = "failed on seeds")] // Known issue REC16.
