@@ -55,6 +55,8 @@ pub struct Pool {
     pub seeds: usize,
     /// Where each node will next start.
     pub addresses: Vec<String>,
+    /// These will wait three seconds before they join. They vote meanwhile.
+    pub slow_to_join: Vec<usize>,
     /// Node K is in domain K % this.
     domains: usize,
 }
@@ -81,6 +83,7 @@ impl Pool {
             ledger: Arc::default(),
             seeds: size.min(VOTERS),
             addresses: (0..size).map(address).collect(),
+            slow_to_join: Vec::new(),
             domains,
         };
         let founder = &pool.nodes[0];
@@ -111,6 +114,7 @@ impl Pool {
             ledger: Arc::new(Mutex::new(self.ledger.lock().fork())),
             seeds: self.seeds,
             addresses: self.addresses.iter().map(|address| format!("copy-of-{address}")).collect(),
+            slow_to_join: Vec::new(),
             domains: self.domains,
         }
     }
@@ -123,12 +127,19 @@ impl Pool {
         let (host, network) = (fake.host(), self.network.attach(&fake, &config.address));
         let (disk, slot) = (self.nodes[node].disk.mount(&fake), Arc::<Mutex<_>>::default());
         let domain = format!("rack-{}", node % self.domains);
+        let is_slow = self.slow_to_join.contains(&node);
         (self.nodes[node].agent, self.nodes[node].host) = (slot.clone(), fake);
         host.clone().spawn(async move {
             let control =
                 Control::start(host.clone(), network, disk, config.clone()).await.unwrap();
             let agent = Agent::new(config.node, control, host.clone(), ledger);
-            host.spawn(agent.clone().hold_lease(config.address, domain));
+            let lease = agent.clone().hold_lease(config.address, domain);
+            host.spawn(async move {
+                if is_slow {
+                    sleep(seconds(3)).await;
+                }
+                lease.await;
+            });
             host.spawn(agent.clone().keep_writing());
             host.spawn(agent.clone().keep_reading());
             *slot.lock() = Some(agent);

@@ -174,3 +174,43 @@ fn a_node_whose_seeds_have_all_moved_says_what_it_waits_for() {
         pool.await_health(seconds(20)).await;
     });
 }
+
+/// All of it moves. Node 0 joins first, and one node that is no voter starts just then.
+async fn move_with_a_seed_that_joins_first(world: World, seeds: usize) -> Pool {
+    let mut pool = Pool::up(world, 7).await;
+    let (all, late) = (pool.all(), pool.all_but(&[vec![0], pool.voters()].concat())[0]);
+    pool.cut_power(&all);
+    move_all(&mut pool, &all);
+    (pool.seeds, pool.slow_to_join) = (seeds, pool.all_but(&[0]));
+    pool.start_all(pool.all_but(&[late])).await;
+    let has_joined = || pool.agent(0).is_some_and(|seed| seed.next_txn().is_some());
+    pool.await_that(seconds(30), "the seed joins", has_joined).await;
+    pool.start(late);
+    pool
+}
+
+#[test]
+#[should_panic(expected = "failed on seeds")] // Known issue REC20.
+fn the_only_seed_of_a_pool_that_moves_may_join_first() {
+    for_seeds(0..4, async |world| {
+        move_with_a_seed_that_joins_first(world, 1).await.await_health(seconds(20)).await;
+    });
+}
+
+#[test]
+fn a_seed_may_join_first_in_a_move_if_all_the_voters_are_seeds() {
+    for_seeds(0..2, async |world| {
+        move_with_a_seed_that_joins_first(world, 5).await.await_health(seconds(20)).await;
+    });
+}
+
+#[test]
+fn a_seed_that_was_left_out_of_a_move_returns_once_its_seeds_name_the_voters() {
+    for_seeds(0..2, async |world| {
+        let mut pool = move_with_a_seed_that_joins_first(world, 1).await;
+        sleep(seconds(10)).await;
+        pool.seeds = 5;
+        pool.start(0);
+        pool.await_health(seconds(20)).await;
+    });
+}
