@@ -18,7 +18,7 @@ import os
 import pwd
 import warnings
 from collections.abc import Container, Sequence
-from itertools import accumulate
+from itertools import accumulate, product
 from typing import Any
 
 from saltpan import _native
@@ -132,6 +132,22 @@ def to_restore(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
     return [*infos]
 
 
+def memberships(pool: Client, infos: Infos) -> dict[str, list[int]]:
+    """By name, the groups that share a dataset there, and that an array's owner counts as in.
+
+    A backup keeps these. When it is restored the owner may have left, or the pool be another.
+    """
+    trees: dict[str, list[_native.ArrayInfo]] = {}
+    for each in infos:
+        trees.setdefault(each.name.partition("/")[0], []).append(each)
+    found: dict[str, list[int]] = {}
+    for tree in trees.values():
+        if len({it.owner for it in tree}) > 1:
+            known = _member_of(pool, {it.group for it in tree if it.mode >> 3 & WRITE}, tree)
+            found |= {it.name: sorted(known[it.id]) for it in tree if it.id in known}
+    return found
+
+
 def colleagues(pool: Client, dataset: Infos, *, is_replaced: bool) -> list[int]:
     """The other owners who share a dataset with the caller through a group.
 
@@ -242,14 +258,27 @@ def _doubted_by(pool: Client, owner: int, infos: Infos) -> list[_native.ArrayInf
     others = [it for it in infos if it.owner not in trusted]
     groups = {os.getegid(), *os.getgroups()}
     readable = [it for it in others if it.mode >> (3 if it.group in groups else 0) & READ]
-    listed = {
-        uid for uid in {it.owner for it in readable} if shared and shared & _listed_groups(uid)
-    }
-    taken = {it.id for it in readable if it.owner in listed}
-    for group in shared:
-        unknown = [(it.id, it.owner) for it in readable if it.id not in taken]
-        taken.update(pool._connection().of_members(group, unknown))
+    taken = _member_of(pool, shared, readable)
     return [it for it in others if it.id not in taken]
+
+
+def _member_of(pool: Client, groups: set[int], infos: Infos) -> dict[int, set[int]]:
+    """By id, the arrays whose owners count as members of some of `groups`, and of which.
+
+    An array of a snapshot has the version `at`, and one of a backup may have `member_of`.
+    """
+    if not groups:
+        return {}
+    listed = {uid: _listed_groups(uid) for uid in {it.owner for it in infos}}
+    found = {it.id: groups & {*listed[it.owner], *getattr(it, "member_of", ())} for it in infos}
+    by_version: dict[int | None, list[_native.ArrayInfo]] = {}
+    for each in infos:
+        by_version.setdefault(getattr(each, "at", None), []).append(each)
+    for group, (at, arrays) in product(groups, by_version.items()):
+        unknown = [(it.id, it.owner) for it in arrays if group not in found[it.id]]
+        for id in pool._connection().of_members(group, unknown, at):
+            found[id].add(group)
+    return {id: known for id, known in found.items() if known}
 
 
 def _shown_trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:

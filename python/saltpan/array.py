@@ -77,7 +77,7 @@ class Array:
         self._id = info.id
         self._fill = info.fill
         self._pin = pin
-        self._frozen = None if pin is None else _picklable(info)
+        self._frozen = None if pin is None else _picklable(info, pin.version)
 
     @property
     def pool(self) -> Any:
@@ -472,9 +472,10 @@ def checked_mode(mode: int) -> int:
     return operator.index(mode)
 
 
-def _picklable(info: _native.ArrayInfo) -> _native.ArrayInfo:
+def _picklable(info: _native.ArrayInfo, at: int) -> _native.ArrayInfo:
+    """It also says `at` which version the array was so, for `_owners`."""
     fields = {name: getattr(info, name) for name in dir(info) if not name.startswith("_")}
-    return cast(_native.ArrayInfo, SimpleNamespace(**fields))
+    return cast(_native.ArrayInfo, SimpleNamespace(**fields | {"at": at}))
 
 
 def _broadcast(source: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:

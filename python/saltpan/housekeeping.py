@@ -140,9 +140,14 @@ def back_up(
         purged = () if snapshot is None else pool._connection().purged_from(snapshot)
         start = f"{name}/".lstrip("/")
         lacking = [each for each in purged if f"{each}/".startswith(start) and each not in fixed]
+        groups = _owners.memberships(pool, [each._describe() for each in arrays])
+
+        def save(array: Array, file: Path) -> dict[str, Any]:
+            note = {"member_of": groups[array.name]} if array.name in groups else {}
+            return _save(array, file, jobs=jobs) | note
+
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
-            save = partial(_save, jobs=jobs)
             entries, left_out = _backups.save_all(arrays, save, hidden, is_named=bool(name))
             left_out |= dict.fromkeys(lacking, "its owner has purged it from the snapshot")
             manifest = {"format": 2, "checksum": _checksum_entries(entries), "arrays": entries}

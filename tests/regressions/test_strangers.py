@@ -778,6 +778,105 @@ def test_a_colleague_with_no_note_stays_in_a_backup_that_the_owner_restores(be, 
         assert restored == ["e/salt", "e/temp"]
 
 
+@contextlib.contextmanager
+def having_left(be, stand_ins):
+    with be(COLLEAGUE):
+        os.seteuid(0), os.setgroups([]), os.seteuid(COLLEAGUE)
+        yield stand_ins.connect(1)
+
+
+@pytest.mark.parametrize("change", ["attrs", "chmod", "rename", "delete"])
+def test_a_snapshot_keeps_the_variable_of_one_who_later_leaves(be, stand_ins, change):
+    made_before_it_is_shared(be, salt=0o644)
+    with be(STRANGER) as pool:
+        pool.create("d/z", 2, dims=["depth"])
+    with be(OWNER) as pool:
+        pool.create_snapshot("s", "d")
+    with having_left(be, stand_ins) as pool:
+        pool.create("elsewhere", 1)
+        if change == "attrs":
+            pool.open("d/salt").attrs["units"] = "psu"
+        elif change == "chmod":
+            pool.chmod("d/salt", 0o664)
+        elif change == "rename":
+            pool.rename({"d/salt": "salt"})
+        else:
+            pool.delete("d/salt")
+    with be(OWNER) as pool:
+        assert sorted(opened(pool, snapshot="s")) == ["salt", "temp"]
+        assert housekeeping.restore_snapshot(pool, "s", "d", to="e") == ["e/salt", "e/temp"]
+
+
+@pytest.mark.parametrize("leaves", ["before", "after"])
+def test_a_backup_keeps_the_variable_of_one_who_leaves(be, stand_ins, public_dir, leaves):
+    made_before_it_is_shared(be, salt=0o644)
+    with be(STRANGER) as pool:
+        pool.create("d/z", 2, dims=["depth"])
+    for moment in ("before", "backup", "after"):
+        if moment == leaves:
+            with having_left(be, stand_ins) as pool:
+                pool.create("elsewhere", 1)
+        elif moment == "backup":
+            with be(OWNER) as pool:
+                housekeeping.back_up(pool, "d", public_dir / "backup")
+    with be(OWNER) as pool:
+        restored = housekeeping.restore_backup(pool, public_dir / "backup", "d", to="e")
+        assert restored == ["e/salt", "e/temp"]
+
+
+@pytest.mark.parametrize("how", ["create", "move", "attrs"])
+def test_no_snapshot_or_backup_takes_what_one_did_after_leaving(be, stand_ins, public_dir, how):
+    with be(COLLEAGUE) as pool:
+        pool.create("d/z" if how == "attrs" else "z", 2, dims=["depth"])
+    made_before_it_is_shared(be, salt=0o644)
+    with having_left(be, stand_ins) as pool:
+        if how == "create":
+            pool.create("d/z", 2, dims=["depth"])
+        elif how == "move":
+            pool.rename({"z": "d/z"})
+        else:
+            pool.open("d/z").attrs.update(DATES)
+    with be(OWNER) as pool:
+        pool.create_snapshot("s", "d")
+    with having_left(be, stand_ins) as pool:
+        pool.rename({"d/z": "away"})
+    with be(OWNER) as pool:
+        assert sorted(opened(pool, snapshot="s")) == ["salt", "temp"]
+        housekeeping.back_up(pool, "d", public_dir / "backup", snapshot="s")
+        restored = housekeeping.restore_backup(pool, public_dir / "backup", "d", to="e")
+        assert restored == ["e/salt", "e/temp"]
+
+
+@pytest.mark.open_bug("DS82", strict=True)
+def test_a_snapshot_from_after_one_has_left_keeps_their_variable(be, stand_ins):
+    made_before_it_is_shared(be, salt=0o644)
+    with having_left(be, stand_ins) as pool:
+        pool.create("elsewhere", 1)
+    with be(OWNER) as pool:
+        pool.create_snapshot("s", "d")
+    with having_left(be, stand_ins) as pool:
+        pool.open("d/salt").attrs["units"] = "psu"
+    with be(OWNER) as pool:
+        assert sorted(opened(pool, snapshot="s")) == ["salt", "temp"]
+
+
+def test_a_member_cannot_plant_values_by_sharing_an_array_with_the_group(be):
+    """The one who made "d/salt" never agreed to share "d", until they share an array too."""
+    made_before_it_is_shared(be, salt=0o644)
+    with be(COLLEAGUE) as pool, pytest.warns(match="d/temp"):
+        assert sorted(opened(pool)) == ["salt"]
+    with be(READER) as pool, pytest.raises(saltpan.PermissionDenied):
+        opened(pool)
+    for uid in (COLLEAGUE, READER):
+        with be(uid) as pool:
+            assert sorted(opened(pool, owners=[OWNER, COLLEAGUE])) == ["salt", "temp"]
+    with be(COLLEAGUE) as pool:
+        pool.chown("d/salt", group=PROJECT), pool.chmod("d/salt", 0o664)
+    for uid in (OWNER, COLLEAGUE, READER):
+        with be(uid) as pool:
+            assert sorted(opened(pool)) == ["salt", "temp"]
+
+
 def joins_the_group_later(be):
     with be(READER) as pool:
         pool.create("d/salt", 2, dims=["depth"])

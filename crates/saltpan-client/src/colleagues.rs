@@ -10,8 +10,8 @@ use std::sync::Mutex;
 
 use nix::unistd;
 use rustix::process::{getegid, geteuid, getgroups};
-use saltpan_proto::AttrsEdit;
 use saltpan_proto::local::{Call, MAX_MEMBER_ARRAYS, Reply};
+use saltpan_proto::{AttrsEdit, Version};
 use serde_json::value::RawValue;
 
 use crate::wire::unpack;
@@ -74,12 +74,17 @@ impl Pool {
     }
 
     /// Those of some arrays, each given with its owner, whose owners the pool has seen in `group`
-    /// since the array last got its name, attributes or permissions.
+    /// since the array last got its name, attributes or permissions, or since a snapshot's version `at`.
     #[doc(hidden)]
-    pub fn of_members(&self, group: u32, arrays: &[(ArrayId, u32)]) -> Result<Vec<ArrayId>> {
+    pub fn of_members(
+        &self,
+        group: u32,
+        arrays: &[(ArrayId, u32)],
+        at: Option<Version>,
+    ) -> Result<Vec<ArrayId>> {
         let mut found = Vec::new();
         for some in arrays.chunks(MAX_MEMBER_ARRAYS) {
-            let reply = self.call(Call::OfMembers { group, arrays: some.into() })?;
+            let reply = self.call(Call::OfMembers { group, arrays: some.into(), at })?;
             found.extend(unpack!(reply, Reply::OfMembers(ids) => ids)?);
         }
         Ok(found)
@@ -100,7 +105,7 @@ impl Pool {
         let shared = own.iter().filter(|it| it.access.mode & 0o020 != 0);
         let shared = BTreeSet::from_iter(shared.map(|it| it.access.group));
         for &group in &shared {
-            if !self.of_members(group, &readable)?.is_empty() {
+            if !self.of_members(group, &readable, None)?.is_empty() {
                 return Ok(true);
             }
         }

@@ -208,11 +208,13 @@ impl Engine {
         &self,
         group: u32,
         arrays: Vec<(ArrayId, u32)>,
+        at: Option<Version>,
     ) -> Result<Vec<ArrayId>> {
         if arrays.len() > MAX_MEMBER_ARRAYS {
             return Err(Error::BadValue(format!("ask about at most {MAX_MEMBER_ARRAYS} arrays")));
         }
-        unpack!(self.0.ask(Query::OfMembers { group, arrays }).await?, Answer::OfMembers(it) => it)
+        let question = Query::OfMembers { group, arrays, at };
+        unpack!(self.0.ask(question).await?, Answer::OfMembers(it) => it)
     }
 
     /// See [`Query::Accesses`].

@@ -243,7 +243,7 @@ pub enum Call {
     ReserveCopies { bytes: u64 },
     /// See [`Query::OfMembers`](crate::directory::Query::OfMembers). It takes at most
     /// [`MAX_MEMBER_ARRAYS`]. Answers `OfMembers`.
-    OfMembers { group: u32, arrays: Vec<(ArrayId, u32)> },
+    OfMembers { group: u32, arrays: Vec<(ArrayId, u32)>, at: Option<Version> },
     /// See [`Query::Accesses`](crate::directory::Query::Accesses). It takes at most
     /// [`MAX_MEMBER_ARRAYS`]. Answers `Accesses`.
     Accesses { arrays: Vec<ArrayId> },

@@ -89,9 +89,11 @@ impl Connection {
         py: Python<'_>,
         group: u32,
         arrays: Vec<(u64, u32)>,
+        at: Option<u64>,
     ) -> PyResult<Vec<u64>> {
         let arrays = Vec::from_iter(arrays.into_iter().map(|(id, owner)| (ArrayId(id), owner)));
-        Ok(waiting(py, || self.pool.of_members(group, &arrays))?.iter().map(|id| id.0).collect())
+        let found = waiting(py, || self.pool.of_members(group, &arrays, at.map(Version)))?;
+        Ok(found.iter().map(|id| id.0).collect())
     }
 
     /// The owner, group and mode of each.

@@ -63,8 +63,8 @@ impl Directory {
             Query::Bloated { user, coding } => {
                 Answer::Bloated(self.bloat(*coding).map_or(0, |it| it.left_for(user)))
             }
-            Query::OfMembers { group, arrays } => {
-                Answer::OfMembers(self.of_members(*group, arrays))
+            Query::OfMembers { group, arrays, at } => {
+                Answer::OfMembers(self.of_members(*group, arrays, *at))
             }
             Query::Accesses(ids) => Answer::Accesses(
                 ids.iter().map(|&id| self.arrays.get(id).map(|it| it.access)).collect(),
@@ -90,11 +90,16 @@ impl Directory {
         })
     }
 
-    fn of_members(&self, group: u32, arrays: &[(ArrayId, u32)]) -> Vec<ArrayId> {
+    fn of_members(
+        &self,
+        group: u32,
+        arrays: &[(ArrayId, u32)],
+        at: Option<Version>,
+    ) -> Vec<ArrayId> {
         let of_member = |&(id, owner): &(ArrayId, u32)| {
             let array = self.arrays.get(id).filter(|it| it.access.owner == owner);
             let changed = array.map_or(self.version, |it| it.last_catalog_change);
-            self.groups.was_in(owner, group, changed).then_some(id)
+            self.groups.was_in(owner, group, changed.min(at.unwrap_or(changed))).then_some(id)
         };
         arrays.iter().filter_map(of_member).collect()
     }

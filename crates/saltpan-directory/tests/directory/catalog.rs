@@ -243,7 +243,8 @@ fn a_users_groups_are_recorded_with_their_changes_but_not_by_an_old_log() {
         Command::Catalog { txn: pool.txn(0), user, change, fresh_id }
     };
     let arrays = vec![(ArrayId(1), 1), (ArrayId(1), 2), (ArrayId(2), 1), (ArrayId(3), 1)];
-    let question = Query::OfMembers { group: 50, arrays };
+    let as_of = |at| Query::OfMembers { group: 50, arrays: arrays.clone(), at };
+    let question = as_of(None);
     let answer = |ids: &[u64]| Ok(Answer::OfMembers(ids.iter().map(|&id| ArrayId(id)).collect()));
 
     let as_member = create(&mut pool, "a", vec![1, 50], 1);
@@ -256,6 +257,8 @@ fn a_users_groups_are_recorded_with_their_changes_but_not_by_an_old_log() {
     pool.must(after_leaving);
     pool.restore();
     assert_eq!(pool.directory.query(&question), answer(&[1]));
+    assert_eq!(pool.directory.query(&as_of(Some(version))), answer(&[1, 2, 3]));
+    assert_eq!(pool.directory.query(&as_of(Some(pool.version()))), answer(&[1]));
 }
 
 #[test]

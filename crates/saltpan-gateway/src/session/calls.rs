@@ -158,8 +158,8 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Written { array, index } => {
             engine.is_written(user, array, index).await.map(Reply::Written)
         }
-        Call::OfMembers { group, arrays } => {
-            engine.of_members(group, arrays).await.map(Reply::OfMembers)
+        Call::OfMembers { group, arrays, at } => {
+            engine.of_members(group, arrays, at).await.map(Reply::OfMembers)
         }
         Call::Accesses { arrays } => engine.accesses(arrays).await.map(Reply::Accesses),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),

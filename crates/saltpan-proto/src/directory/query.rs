@@ -62,8 +62,9 @@ pub enum Query {
     Bloated { user: User, coding: Coding },
     /// Those of some arrays, each given with its owner, whose owners were in `group` when the array last
     /// got its name, attributes or permissions, or at a later change of theirs to the catalog. For one that
-    /// the pool does not have, as in a backup, their last change counts.
-    OfMembers { group: u32, arrays: Vec<(ArrayId, u32)> },
+    /// the pool does not have, as in a backup, their last change counts. If the arrays are as a snapshot has
+    /// them, `at` is its version, and it is enough that their owners were in `group` then.
+    OfMembers { group: u32, arrays: Vec<(ArrayId, u32)>, at: Option<Version> },
     /// The permissions that these arrays have now, or had when they were deleted, if any version is kept.
     Accesses(Vec<ArrayId>),
     /// The next few names of arrays that were purged from a snapshot, scratch arrays apart. None at the end.
