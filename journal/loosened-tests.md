@@ -105,6 +105,8 @@ by format 4's rules, and cuts the snapshot both where format 4 ends and where fo
 
 **Checked by someone else: as strict.** It fails if the merge waiters may not be absent. One more empty table would have moved both cuts in silence, so it now also asserts that a snapshot one byte shorter does not decode.
 
+The purged names of SEC42 are one more table. Both cuts moved by a byte, and so has that check, which had been left on format 4's own cut and failed.
+
 ## An update that no longer needs a merge
 
 `test_an_overlay_that_has_no_room_is_merged_once_the_map_has_been_compacted` took a successful update as the sign of a merge. Since [DIR16](bug-DIR16-three-layers.md) the update succeeds without one. The test was unchanged, but it

@@ -524,7 +524,7 @@ fn a_snapshot_of_format_4_ends_before_the_merge_waiters() {
         let old = codec::decode(encoded.strip_suffix(lacking).expect("there are none"));
         assert!(old.as_ref() == Ok(&pool.directory));
     }
-    let shorter = codec::decode::<Directory>(&encoded[..encoded.len() - 4]);
+    let shorter = codec::decode::<Directory>(&encoded[..encoded.len() - 5]);
     assert!(shorter.is_err(), "there is a new table, so the cuts above are in the wrong places");
 }
 
