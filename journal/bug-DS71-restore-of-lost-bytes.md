@@ -10,4 +10,4 @@
 
 **Tests.** `tests/regressions/test_restores.py`: `a_restore_of_lost_bytes_*`.
 
-**Cost.** Two more round trips for each array. What is left of such a snapshot needs `--to`.
+**Cost.** Two more round trips for each array. What is left of such a snapshot needs `--to`. Scratch arrays are [an exception](bug-DS89-lost-scratch-stops-a-restore.md).

@@ -106,11 +106,21 @@ def restore_snapshot(
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
     differs = partial(_relabelling.differs, pool, any_length=True)
     labels = {name: partial(differs, restored=it) for name, it in fixed.items()}
+    lost = []
     with _restoring(pool, infos, names, labels, overwrite=not to, is_snapshot=True) as arrays:
         for old, new, name in zip(olds, arrays, names, strict=True):
             _reflink(old, new, range(old.size))
-            if name in pool:
-                _check_not_lost(new, name)
+            try:
+                if name in pool:
+                    _check_not_lost(new, name)
+            except RangeLost:
+                # One lost node does this to a scratch array, which can be computed again.
+                if not (old.scratch and pool.open(name).scratch):
+                    raise
+                lost.append(name)
+    if lost:
+        what = f"the snapshot has lost bytes of the scratch array {lost[0]!r} ({len(lost)} in all)"
+        warnings.warn(f"{what}; compute them again", stacklevel=2)
     return names
 
 

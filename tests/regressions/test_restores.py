@@ -63,6 +63,39 @@ def test_a_restore_of_lost_bytes_keeps_what_is_there(start_pool, lost):
     assert (pool.open("run/x")[:] == noise(2 if done.returncode else 1, 24 * MIB)).all()
 
 
+def test_a_lost_scratch_array_stops_no_restore(start_pool):
+    stand_ins = start_pool(6)
+    stand_ins.wait_for_health()
+    lost = stand_ins.counters("voter").index(False)
+    pool = stand_ins.connect(stand_ins.leader())
+    pool.create("run/x", 3, "u1")[:] = 1
+    stand_ins.connect(lost).create("run/tmp", MIB, "u1", scratch=True)[:] = noise(1, MIB)
+    pool.create_snapshot("old", "run")
+    pool.open("run/x")[:] = 2
+    stand_ins.kill(lost, wipe=True)
+
+    def is_lost() -> bool:
+        try:
+            with pool.open("run/tmp").read().copying():
+                return False
+        except saltpan.RangeLost:
+            return True
+
+    wait_until(is_lost, "the loss to be known")
+    with pytest.warns(UserWarning, match="lost bytes of the scratch array 'run/tmp'"):
+        housekeeping.restore_snapshot(pool, "old")
+    assert pool.open("run/x")[:].tolist() == [1, 1, 1]
+    with pytest.raises(saltpan.RangeLost):
+        pool.open("run/tmp")[:]
+
+    # It still does not take the place of a protected array.
+    pool.delete("run/tmp")
+    pool.create("run/tmp", 3, "u1")[:] = 3
+    with pytest.raises(saltpan.RangeLost, match="nothing was changed"):
+        housekeeping.restore_snapshot(pool, "old")
+    assert pool.open("run/tmp")[:].tolist() == [3, 3, 3]
+
+
 @pytest.mark.parametrize("case", ["beside", "after-a-move", "deleted", "control"])
 def test_a_restore_does_not_reopen_a_closed_array(stand_ins, pool, second_user, case):
     with as_user(1001):
