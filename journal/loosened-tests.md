@@ -128,3 +128,8 @@ Two checks were loosened after they had reported violations. Someone who had not
 | Errors beside another node's restart, names of removed arrays, `status` without a rack, the versions of batches | Stricter. |
 | Any other client's `NoSpace` needs 55% | A new check, beside those that there were. It is weak for flash, whose gauge counts the cache. |
 | New clients, and a `status` twice a second | No check is weaker, but a seed no longer gives the load that it gave. |
+
+## The ports of test clusters
+
+`test_restarting_a_copy_of_a_pool_does_not_take_the_original_over[control]` failed once, because another process had taken a stopped node's port.
+`tests/history/cluster.py` chose among the same ports as `saltpan up`. Each process now reserves a hundred of its own, above those. No limit, timing, workload or seed changed.

@@ -1,5 +1,8 @@
 """A pool on this machine, run as real machines run it: `saltpan init`, then `saltpan node`."""
 
+import contextlib
+import functools
+import itertools
 import json
 import os
 import shutil
@@ -10,7 +13,7 @@ import subprocess
 import sys
 import time
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from . import network
@@ -26,16 +29,29 @@ class TroubleError(Exception):
     """The pool did not recover, so the run cannot go on."""
 
 
+@functools.cache
+def _own_ports() -> tuple[Iterator[int], socket.socket]:
+    """Ports that nothing takes while their node is down, and the socket that reserves them.
+
+    They lie above those that the kernel and `saltpan up` hand out.
+    """
+    reservation = socket.socket(socket.AF_UNIX)
+    for first in range(61_000, 65_500, 100):
+        with contextlib.suppress(OSError):
+            reservation.bind(f"\0saltpan-test-ports-{first}")
+            return itertools.cycle(range(first, first + 100)), reservation
+    raise TroubleError("too many processes have clusters")
+
+
 def _free_addresses(count: int) -> list[str]:
-    # Below the ports that the kernel hands out, so that none is taken while its node is down.
     addresses = []
-    for port in range(10_000 + os.getpid() % 2000 * 10, 32_000):
+    for port in itertools.islice(_own_ports()[0], 100):
         with socket.socket() as probe:
             if probe.connect_ex(("127.0.0.1", port)):
                 addresses.append(f"127.0.0.1:{port}")
         if len(addresses) == count:
-            break
-    return addresses
+            return addresses
+    raise TroubleError(f"there are not {count} free ports")
 
 
 def _write_settings(path: Path, settings: dict) -> None:
