@@ -183,6 +183,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL45](bug-CL45-other-dirty-pages.md) | A program can still be killed for dirty pages under cgroup v1 (open) |
 | [CL46](bug-CL46-short-message-out-of-order.md) | A short message was mostly dropped by a datatype that transposes |
 | [CL47](bug-CL47-mprotect-opens-zeros.md) | With faults by signal, `mprotect` showed zeros and lost stores |
+| [CL48](bug-CL48-paths-and-small-results.md) | Paths and small results in spilled memory get EFAULT (partly fixed) |
+| [CL51](bug-CL51-mprotect-does-not-last.md) | With userfaultfd, `mprotect` on a spill succeeded and did not last (partly fixed) |
+| [CL52](bug-CL52-cancelled-in-a-large-write.md) | To cancel a thread in a large write aborted the program |
+| [CL53](bug-CL53-plain-memory-taken-for-a-span.md) | `mprotect` could take plain memory for a span |
+| [CL54](bug-CL54-wild-lists.md) | A wild pointer to a list gets SIGSEGV, and not EFAULT (open) |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -217,6 +222,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR18](bug-DIR18-a-late-repeat.md) | A late repeat was told a later version than its own |
 | [DIR19](bug-DIR19-a-late-heartbeat.md) | A late heartbeat took an old version from under a view |
 | [DIR20](bug-DIR20-a-parts-late-repeat.md) | A part that had been overwritten could seem to have won |
+| [DIR21](bug-DIR21-batch-with-two-lengths.md) | A batch committed although its parts had seen two lengths |
+| [DIR22](bug-DIR22-part-reads-a-changed-array.md) | A part could not read what the batch's version had |
+| [DIR23](bug-DIR23-collected-under-a-reader.md) | An open reader got the fill value for committed bytes |
+| [DIR24](bug-DIR24-batch-forgets-its-rows.md) | A batch that asked late was told that it had appended nothing |
+| [DIR25](bug-DIR25-published-after-the-lease.md) | A view lost its bytes if its commit was published after its node's lease had ended |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -276,6 +286,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS59](bug-DS59-delayed-append-of-a-reused-dataset.md) | Delayed appends all wrote the last step |
 | [DS60](bug-DS60-rounded-by-a-leftover-encoding.md) | Results were rounded by a leftover encoding |
 | [DS61](bug-DS61-delayed-appends-shuffled.md) | Delayed appends landed in any order |
+| [DS62](bug-DS62-restore-needs-twice-the-quota.md) | A user past half their quota cannot restore a snapshot (open) |
 | [DS63](bug-DS63-file-still-being-written.md) | An import took a file that was still being written |
 | [DS64](bug-DS64-chunks-left-out.md) | A Zarr export left out chunks that had no default |
 | [DS65](bug-DS65-restored-under-other-labels.md) | A restored variable got newer labels |
@@ -287,6 +298,18 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS71](bug-DS71-restore-of-lost-bytes.md) | A restore replaced a sound array with a lost one |
 | [DS72](bug-DS72-truncate-of-a-groups-own-time.md) | `truncate` cut a group's own dimension |
 | [DS73](bug-DS73-a-groups-own-index.md) | A tree ignored a stored group's own index |
+| [DS75](bug-DS75-own-batch-not-found.md) | A Dask write raised `NotFound` for its own batch |
+| [DS76](bug-DS76-late-task-of-dask-array-store.md) | A task of `dask.array.store` overwrote later commits |
+| [DS77](bug-DS77-lone-array-moved.md) | An append moved a lone array |
+| [DS78](bug-DS78-loaded-append-went-first.md) | A delayed append of loaded values went first |
+| [DS79](bug-DS79-undecoded-bounds-refused.md) | Undecoded time bounds were refused |
+| [DS80](bug-DS80-restored-under-labels-of-another-length.md) | A variable was restored under other labels of another length |
+| [DS81](bug-DS81-relative-pool-under-exec.md) | A program lost a pool that was named by a relative path |
+| [DS82](bug-DS82-colleague-who-left-later.md) | A snapshot or a backup lost a colleague's variable to what they did later |
+| [DS83](bug-DS83-appends-submitted-one-by-one.md) | Delayed appends that were submitted one by one were refused |
+| [DS84](bug-DS84-append-ahead-of-a-delayed-one.md) | A delayed append landed behind a later one that was made at once |
+| [DS85](bug-DS85-import-hangs-at-exit.md) | An import hung after one of its processes was killed |
+| [DS89](bug-DS89-lost-scratch-stops-a-restore.md) | One lost node stopped the restore of a snapshot that had a scratch array |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -319,6 +342,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC16](bug-REC16-a-copy-that-looks-like-a-move.md) | Nodes of a copy that are set up like a move join the original (open) |
 | [REC17](bug-REC17-a-copy-with-its-own-seeds.md) | Nodes of a copy with its own seeds joined the original |
 | [REC18](bug-REC18-rebuild-denies-a-batch.md) | After a rebuild, a batch that committed was said to have been given up |
+| [REC19](bug-REC19-a-copys-only-seed-or-new-node.md) | A copy's only seed, or a node that was added to it, led it to the original |
+| [REC20](bug-REC20-a-seed-that-joins-first.md) | In a move, a seed that joins first takes the other voters for a copy (open) |
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
 | [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
 | [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |
@@ -352,6 +377,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC40](bug-SEC40-texts-of-a-refused-revision.md) | One revision stalled every commit for two seconds |
 | [SEC41](bug-SEC41-restore-reopens.md) | A restore opened what had been closed |
 | [SEC42](bug-SEC42-purge-stops-the-backup.md) | One user's purge stopped the backup of all |
+| [SEC43](bug-SEC43-no-flash-for-small-users.md) | One kept version left no flash for any other user |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
@@ -382,6 +408,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST29](bug-ST29-checksums-not-counted.md) | A node with small shards stayed over 90% full |
 | [ST30](bug-ST30-repacking-counts-nodes.md) | A pool of three domains that was 70% full refused a write |
 | [ST31](bug-ST31-wait-for-holders-starts-again.md) | Repair waited for ever for holders that were nearly full |
+| [ST32](bug-ST32-views-of-aborted-writes.md) | The view of an aborted write died after clean drains |
+| [ST33](bug-ST33-drained-while-it-starts.md) | A node that was drained while it started went back into service |
+| [ST34](bug-ST34-plans-beyond-any-budget.md) | Nodes were killed for the plans of reads, and for memory that they had freed |
+| [ST35](bug-ST35-extents-of-half-a-nodes-memory.md) | A drain got small nodes killed, one after another |
+| [ST36](bug-ST36-shards-rewritten-whole.md) | The store held a whole shard in memory to write it anew |
 
 The designs and checks that several of them share:
 
