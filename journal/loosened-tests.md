@@ -133,3 +133,12 @@ Two checks were loosened after they had reported violations. Someone who had not
 
 `test_restarting_a_copy_of_a_pool_does_not_take_the_original_over[control]` failed once, because another process had taken a stopped node's port.
 `tests/history/cluster.py` chose among the same ports as `saltpan up`. Each process now reserves a hundred of its own, above those. No limit, timing, workload or seed changed.
+
+## A larger view of an aborted write
+
+The finder's test of [ST32](bug-ST32-views-of-aborted-writes.md) had a view of 24 MiB, and passed without the fix for the fix's author. `test_the_view_of_an_aborted_write_outlives_drains` has 320 MiB, more than its node's memory,
+and the same nodes and drains. The finder's two controls are left out.
+
+**Checked by someone else: it was weaker in two details, which are restored.** Its rows were all alike, so it would have missed a block in the wrong place, and it did not ask that the pool be healthy.
+Without the fix the finder's test and the filed one each failed 3 of 3 runs, and the mended one failed its one run. With the fix each passed 5 of 5, the mended one in 6 to 7 s. It also passed with four copies on two cores, in up to 17 s.
+It has no sleep, and waits only for states.

@@ -503,19 +503,55 @@ def test_the_view_of_an_aborted_write_outlives_drains(start_pool):
     program = stand_ins.start(
         7,
         """
-        want = np.frombuffer(np.random.default_rng(1).bytes(1 << 20), "u1")
+        want = np.frombuffer(np.random.default_rng(1).bytes(1 << 20), "u4")
         try:
-            with pool.create("a", (320, 1 << 20), "u1").write() as y:
-                y[:] = want
+            with pool.create("a", (320, want.size), "u4").write() as y:
+                for i, row in enumerate(y):
+                    row[:] = want ^ i
                 raise KeyError
         except KeyError:
             print("ended")
         input()
-        print(all((row == want).all() for row in y))
+        print(all((row == want ^ i).all() for i, row in enumerate(y)))
         """,
     )
     assert program.hear() == "ended"
     for node in range(3):
+        assert "can be switched off" in stand_ins.command("drain", node).stdout
+        stand_ins.kill(node)
+    wait_until(lambda: stand_ins.status()["health"] == "healthy", "the pool to be healthy")
+    program.tell()
+    assert program.finish() == "True"
+
+
+def test_lost_scratch_bytes_do_not_cost_an_aborted_transaction_its_other_view(start_pool):
+    """ST37. The drain of the writer's node sends the scratch bytes to others, of which one is lost."""
+    stand_ins = start_pool(8, memory="128MiB")
+    program = stand_ins.start(
+        7,
+        """
+        want = np.frombuffer(np.random.default_rng(1).bytes(1 << 20), "u4")
+        scratch = pool.create("scratch", (160, want.size), "u4", scratch=True)
+        saved = pool.create("saved", (160, want.size), "u4")
+        try:
+            with pool.transaction(scratch.write(), saved.write()) as (x, y):
+                x[:] = want
+                for i, row in enumerate(y):
+                    row[:] = want ^ i
+                raise KeyError
+        except KeyError:
+            print("ended")
+        input()
+        print(all((row == want ^ i).all() for i, row in enumerate(y)))
+        """,
+    )
+    assert program.hear() == "ended"
+    stand_ins.command("drain", 7)
+    used = stand_ins.counters("flash_used_bytes")
+    *_, first, second, fullest = sorted(range(7), key=used.__getitem__)
+    stand_ins.kill(fullest)
+    wait_until(lambda: stand_ins.counters("state")[fullest] == "down", "the loss to be seen")
+    for node in (first, second):
         assert "can be switched off" in stand_ins.command("drain", node).stdout
         stand_ins.kill(node)
     program.tell()

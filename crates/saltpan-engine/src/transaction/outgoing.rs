@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use saltpan_proto::directory::{Applied, Command, Membership, NodeState};
 use saltpan_proto::share::Payer;
@@ -126,15 +126,25 @@ impl Outgoing {
         let needs_it = |extent: &Arc<OpenExtent>| {
             extent.placed().is_some_and(|it| it.incarnations().any(|(id, since)| doubt(id, since)))
         };
+        let leaving = leaving(now);
+        let is_there = |id| serves(now, id) || leaving.contains(&id);
+        let is_readable = |extent: &Weak<OpenExtent>| {
+            let placed = extent.upgrade().and_then(|extent| extent.placed());
+            placed.is_some_and(|placed| placed.extent.spares(is_there) >= 0)
+        };
         // Weak, so that the work ends when the view is dropped.
-        let extents = self.extents().into_iter().filter(needs_it);
-        let extents: Vec<_> = extents.map(|extent| Arc::downgrade(&extent)).collect();
-        let repairs = stream::iter(extents).map(|extent| async move {
-            let Some(extent) = extent.upgrade() else { return Ok(()) };
-            extent.repair(doubt).await.map_err(|error| (error, extent.is_lost()))
-        });
-        match repairs.buffer_unordered(REPAIRED_AT_ONCE).try_collect().await {
-            Err((error, false)) if self.needs_any(&leaving(now), now) => return Err(error),
+        let extents = self.extents().into_iter().filter(needs_it).map(|it| Arc::downgrade(&it));
+        let (readable, lost): (Vec<_>, Vec<_>) = extents.partition(is_readable);
+        let repair = |extents: Vec<Weak<OpenExtent>>| {
+            let repairs = stream::iter(extents).map(|extent| async move {
+                let Some(extent) = extent.upgrade() else { return Ok(()) };
+                extent.repair(doubt).await.map_err(|error| (error, extent.is_lost()))
+            });
+            repairs.buffer_unordered(REPAIRED_AT_ONCE).try_collect::<()>()
+        };
+        // The first failure ends the work, so those that are likely to fail come last.
+        match repair(readable).and_then(|()| repair(lost)).await {
+            Err((error, false)) if self.needs_any(&leaving, now) => return Err(error),
             Err(_) => *self.given_up_for.lock() = now.changed,
             Ok(()) => {}
         }
@@ -143,13 +153,17 @@ impl Outgoing {
 
     /// Whether some extent can be read only with the help of these nodes.
     fn needs_any(&self, nodes: &[NodeId], now: &Membership) -> bool {
-        let serves = |id| now.members.get(&id).is_some_and(|member| member.state.serves());
+        let serves = |id| serves(now, id);
         let extents = self.extents().into_iter().filter(|it| it.lies_on_any(nodes));
         extents.filter_map(|it| it.placed()).any(|Placed { extent, .. }| {
             extent.spares(|id| serves(id) || nodes.contains(&id)) >= 0
                 && extent.spares(|id| serves(id) && !nodes.contains(&id)) < 0
         })
     }
+}
+
+fn serves(membership: &Membership, id: NodeId) -> bool {
+    membership.members.get(&id).is_some_and(|member| member.state.serves())
 }
 
 /// A drain outlasts an incarnation, so a node that is joining may have one under way.
