@@ -93,12 +93,12 @@ def shared_rows(one: Sequence[int], other: Sequence[int]) -> tuple[int, ...] | N
     return (*map(min, one[:1], other[:1]), *one[1:])
 
 
-def differs(pool: Pool, name: str, restored: Array, *, any_length: bool = False) -> bool:
-    """One of another shape labels nothing. With `any_length`, the rows that both have count."""
+def differs(pool: Pool, name: str, restored: Array) -> bool:
+    """The rows that both have count, since a truncation can make their lengths agree."""
     try:
         present = pool.open(name)
         shape = shared_rows(present.shape, restored.shape)
-        if shape is None or not (any_length or present.shape == restored.shape):
+        if shape is None:
             return False
         parts = slabs(shape, present.dtype.itemsize, _memory.SLAB_BYTES)
         return (

@@ -104,8 +104,7 @@ def restore_snapshot(
     infos = _owners.to_restore(pool, [old._describe() for old in fixed.under(prefix.rstrip("/"))])
     olds = [fixed[info.name] for info in infos]
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
-    differs = partial(_relabelling.differs, pool, any_length=True)
-    labels = {name: partial(differs, restored=it) for name, it in fixed.items()}
+    labels = {name: partial(_relabelling.differs, pool, restored=it) for name, it in fixed.items()}
     lost = []
     with _restoring(pool, infos, names, labels, overwrite=not to, is_snapshot=True) as arrays:
         for old, new, name in zip(olds, arrays, names, strict=True):
@@ -324,7 +323,7 @@ def _check_not_lost(copy: Array, name: str) -> None:
 def _differs_from_backup(
     pool: Pool, folder: Path, author: int, entry: Mapping[str, Any], name: str
 ) -> bool:
-    """As `_relabelling.differs` with `any_length`, by a manifest's entry."""
+    """As `_relabelling.differs`, by a manifest's entry."""
 
     def checksum(slab: Slab, _start: int) -> int:
         return zlib.crc32(present[(*slab, ...)].tobytes())

@@ -1,6 +1,8 @@
 """A dataset reads back as it was given, at its own labels, or the write is refused."""
 
 import contextlib
+import gc
+import weakref
 
 import dask
 import dask.array as da
@@ -382,3 +384,22 @@ def test_a_delayed_append_does_not_land_behind_a_later_one_that_was_made_at_once
     with pytest.raises(saltpan.Error, match="has gone first"):
         job.compute()
     assert pool.open("run/temp")[:].tolist() == [0, 2, 3]
+
+
+def test_an_append_along_another_dimension_overtakes_no_delayed_one(pool):
+    (job,) = _delayed_appends(pool, 1)
+    write_dataset(xr.Dataset({"depth": ("buoy", [5.0])}), "run", mode="a", pool=pool)
+    write_dataset(xr.Dataset({"depth": ("buoy", [6.0])}), "run", append_dim="buoy", pool=pool)
+    job.compute()
+    assert pool.open("run/temp")[:].tolist() == [0, 1]
+    assert pool.open("run/depth")[:].tolist() == [5, 6]
+
+
+def test_a_delayed_append_that_is_done_with_keeps_no_connection(stand_ins):
+    """A call that is given no `Pool` makes its own, so a loop over datasets would keep many."""
+    pool = stand_ins.connect()
+    dask.compute(_delayed_appends(pool, 1), scheduler="synchronous")
+    connection = weakref.ref(pool)
+    del pool
+    gc.collect()
+    assert connection() is None

@@ -208,6 +208,34 @@ def test_a_variable_is_not_restored_under_other_dates_of_another_number(
     xr.testing.assert_equal(read, months(start, 2))
 
 
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("length", [2, 4])
+@pytest.mark.parametrize("start", [7, pytest.param(1, id="control")])
+def test_a_newer_variable_does_not_get_restored_dates_of_another_number(
+    pool, tmp_path, source, length, start
+):
+    """As above, but the coordinate is restored and the variable stays."""
+
+    def months(first, count):
+        labels = np.arange(first, first + count)
+        return xr.Dataset({"temp": ("month", 10.0 * labels)}, {"month": labels})
+
+    write_dataset(months(1, 3), "run", pool=pool)
+    pool.create_snapshot("old", "run")
+    housekeeping.back_up(pool, "run", tmp_path / "old")
+    newer = months(start, length).assign(salt=lambda it: -it.temp)
+    write_dataset(newer, "run", mode="w", pool=pool)
+    with pytest.raises(ValueError, match="relabel it") if start > 1 else contextlib.nullcontext():
+        if source == "snapshot":
+            housekeeping.restore_snapshot(pool, "old", "run")
+        else:
+            housekeeping.restore_backup(pool, tmp_path / "old", "run", overwrite=True)
+    housekeeping.truncate(pool, "run", 2, along="month")
+    read = xr.open_dataset("run", engine="saltpan", pool=pool)
+    xr.testing.assert_equal(read, newer.isel(month=slice(2)))
+
+
 def test_a_backup_names_what_was_purged_from_its_snapshot(stand_ins, pool, second_user, tmp_path):
     pool.create("ocean/temp", 3, "u1")[:] = 1
     with as_user(second_user):

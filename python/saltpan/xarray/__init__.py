@@ -97,7 +97,7 @@ def write_dataset(
                 revision.leave_receipt(turn.receipt.name)
             rest = plan().commit(revision, compute=compute, template=template)
         if turn is not None:
-            turn.has_landed = True
+            turn.place.has_landed = True
         return rest
 
     def append_once(turn: Turn, lengths: Mapping[int, int], *_earlier: object) -> None:
@@ -109,14 +109,16 @@ def write_dataset(
     if append_dim is not None and not (compute or template):
         from saltpan.xarray import _turns
 
-        turn = _turns.Turn(connection, name)
+        turn = _turns.Turn(connection, name, append_dim)
         if turn.is_behind or any(each.chunks for each in dataset.variables.values()):
             dataset, encoding = _detached(dataset), copy.deepcopy(encoding)
             lengths = plan().lengths()  # Raises now what can be known now.
             return turn.delay(partial(append_once, turn, lengths))
-    elif append_dim is not None and (turns := sys.modules.get("saltpan.xarray._turns")):
-        turn = turns.Turn(connection, name)
-        if turn.is_behind:  # It goes ahead of delayed appends, which must not land behind it.
+    elif append_dim is not None and "saltpan.xarray._turns" in sys.modules:
+        from saltpan.xarray import _turns  # Another thread may be half way through importing it.
+
+        turn = _turns.Turn(connection, name, append_dim)
+        if turn.shares_a_dim:  # It goes ahead of delayed appends, which must not land behind it.
             turn.queue_up()
             write(compute=not template, turn=turn)
             return None

@@ -3,7 +3,8 @@
 import os
 import secrets
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
 from itertools import groupby, pairwise
 from typing import Any
 
@@ -18,27 +19,41 @@ _KEY = "saltpan-append-"
 _last_turns = threading.local()
 
 
+@dataclass
+class _Place:
+    """What a thread remembers of its last turn. It outlives the call, so it holds no connection."""
+
+    queue: str
+    number: int
+    dims: frozenset[Hashable]
+    """Along which this append and those before it in the queue add."""
+    has_landed: bool = False
+    """Whether this process has seen it land. It then needs no receipt to know."""
+
+
 class Turn:
     """The place of a delayed append among those that one thread has waiting for one dataset."""
 
-    def __init__(self, pool: Pool, dataset: str) -> None:
+    def __init__(self, pool: Pool, dataset: str, dim: Hashable) -> None:
         self._pool, self._key = pool, f"{os.getpid()} {pool.id} {dataset}"
-        last: Any = vars(_last_turns).get(self._key)
-        self.is_behind = bool(last) and not last.has_landed and last.receipt.name not in pool
+        last: _Place | None = vars(_last_turns).get(self._key)
+        if last and not last.has_landed and self._receipt(last).name not in pool:
+            self.place = _Place(last.queue, last.number + 1, last.dims | {dim})
+        else:
+            self.place, last = _Place(secrets.token_hex(16), 0, frozenset([dim])), None
+        self.is_behind = last is not None
         """Whether an earlier one has yet to land."""
-        self.has_landed = False
-        """Whether this process has seen it land. It then needs no receipt to know."""
-        self._queue: str = last._queue if self.is_behind else secrets.token_hex(16)
-        self._number: int = last._number + 1 if self.is_behind else 0
-        self.receipt = self._receipt(self._number)
+        self.shares_a_dim = last is not None and dim in last.dims
+        """Whether such a one may add along the same dimension."""
+        self.receipt = self._receipt(self.place)
 
     def queue_up(self) -> None:
         """Have this thread's later appends count on from this one."""
-        vars(_last_turns)[self._key] = self
+        vars(_last_turns)[self._key] = self.place
 
     def wait(self) -> None:
         """For earlier ones that were given to the same cluster, but in other computations."""
-        wait_for_submitted([self._task(number) for number in range(self._number)])
+        wait_for_submitted([self._task(number) for number in range(self.place.number)])
 
     def take(self) -> None:
         """Raise if a later append has gone first. The caller holds the dataset's append lock."""
@@ -53,14 +68,14 @@ class Turn:
     def delay(self, append: Callable[..., None]) -> Delayed:
         """A task that waits for those earlier ones that are computed with it, and for no others."""
         self.queue_up()
-        key = self._task(self._number)
+        key = self._task(self.place.number)
         return _Append(key, {key: (append,)})  # type: ignore[no-untyped-call]
 
     def _task(self, number: int) -> str:
-        return f"{_KEY}{self._queue}-{number:09}"
+        return f"{_KEY}{self.place.queue}-{number:09}"
 
-    def _receipt(self, number: int) -> Receipt:
-        return Receipt(self._pool, f"{self._queue}-{number:09}")
+    def _receipt(self, place: _Place) -> Receipt:
+        return Receipt(self._pool, f"{place.queue}-{place.number:09}")
 
 
 def _chain(graph: Any, _keys: Any, **_options: Any) -> Any:
