@@ -142,3 +142,10 @@ and the same nodes and drains. The finder's two controls are left out.
 **Checked by someone else: it was weaker in two details, which are restored.** Its rows were all alike, so it would have missed a block in the wrong place, and it did not ask that the pool be healthy.
 Without the fix the finder's test and the filed one each failed 3 of 3 runs, and the mended one failed its one run. With the fix each passed 5 of 5, the mended one in 6 to 7 s. It also passed with four copies on two cores, in up to 17 s.
 It has no sleep, and waits only for states.
+
+## An append that died, and was overtaken
+
+`test_an_append_that_died_is_done_again_only_if_it_had_not_committed` wanted the rows 1, 3, 2 from one thread's calls for 1, 2 and 3. That is [DS84](bug-DS84-append-ahead-of-a-delayed-one.md) itself, so it failed with that fix.
+Both of its cases now run with the third append in another thread, where no order is promised, and want the same rows as before. In the same thread, an append that had committed gives the same rows too. One that had not must raise, and add nothing.
+
+**Not yet checked by someone else.**

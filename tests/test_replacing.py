@@ -210,9 +210,10 @@ def test_a_delayed_append_that_is_run_again_is_made_once(pool, along):
     assert pool.open("d/v").size == 2
 
 
+@pytest.mark.parametrize("is_another_writer", [False, True], ids=["same thread", "another"])
 @pytest.mark.parametrize("has_committed", [False, True])
 def test_an_append_that_died_is_done_again_only_if_it_had_not_committed(
-    pool, monkeypatch, has_committed
+    pool, monkeypatch, has_committed, is_another_writer
 ):
     def die(revision):
         commit(revision) if has_committed else None
@@ -225,9 +226,18 @@ def test_an_append_that_died_is_done_again_only_if_it_had_not_committed(
     with pytest.raises(KeyboardInterrupt):
         later.compute(scheduler="sync")
     monkeypatch.undo()
-    write_dataset(3 * ONE, "d", append_dim="t", pool=pool)
-    later.compute()
-    assert pool.open("d/v")[:, 0].tolist() == ([1, 2, 3] if has_committed else [1, 3, 2])
+    if is_another_writer:
+        with ThreadPoolExecutor() as threads:
+            threads.submit(write_dataset, 3 * ONE, "d", append_dim="t", pool=pool).result()
+    else:
+        write_dataset(3 * ONE, "d", append_dim="t", pool=pool)
+    if has_committed or is_another_writer:
+        later.compute()
+        assert pool.open("d/v")[:, 0].tolist() == ([1, 2, 3] if has_committed else [1, 3, 2])
+    else:  # One thread's appends keep the order of their calls.
+        with pytest.raises(saltpan.Error, match="has gone first"):
+            later.compute()
+        assert pool.open("d/v")[:, 0].tolist() == [1, 3]
 
 
 def test_a_restore_names_the_newer_arrays_that_it_leaves(pool):
