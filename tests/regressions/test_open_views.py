@@ -1,5 +1,7 @@
 """Programs whose open views or spilled arrays meet a limit, a pause or another library."""
 
+import contextlib
+import itertools
 import signal
 import sys
 import time
@@ -208,6 +210,45 @@ def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_p
     stand_ins.wait_for_health()
     program.tell()
     assert ends_within(program, 150) == str(noise(0, 64 * MIB).sum(dtype="u8"))
+
+
+@pytest.mark.parametrize(
+    "limit", ["quota", pytest.param("attributes", marks=pytest.mark.open_bug("DIR27"))]
+)
+def test_a_change_that_is_refused_in_any_case_takes_no_directory_memory_from_a_paused_node(
+    start_pool, second_user, limit
+):
+    """The user is at their share of that memory. A release gives them a little more of it, but no
+    larger quota (DIR26), and not enough for these attributes."""
+    stand_ins = start_pool(5, memory="64MiB")
+    node = (stand_ins.leader() + 1) % 5
+    comb = stand_ins.connect((node + 1) % 5).create("comb", 6000, "u1")
+    comb[::2] = 1
+    with as_user(second_user):
+        hog = stand_ins.connect((node + 1) % 5)
+    array = hog.create("b", 100_000, "u1")
+    for size in (200_000, 20_000, 2000):
+        with contextlib.suppress(saltpan.NoSpace):
+            for turn in itertools.count():
+                hog.create(f"hog/{size}/{turn}", 1, "u1", attrs={"text": "x" * size})
+    if limit == "quota":
+        stand_ins.command("quota", second_user, "1KiB")
+    with stand_ins.connect(node).snapshot("comb") as kept:
+        stand_ins.signal(signal.SIGSTOP, node)
+        try:
+            time.sleep(5)
+            comb[:] = 2
+            time.sleep(2)  # Until the old version is charged to the silent node.
+            if limit == "quota":
+                with pytest.raises(saltpan.NoSpace, match="their quota"):
+                    array[:] = 1
+            else:
+                with pytest.raises(saltpan.NoSpace):
+                    hog.create("more", 1, "u1", attrs={"text": "x" * 1_000_000})
+        finally:
+            stand_ins.signal(signal.SIGCONT, node)
+        stand_ins.wait_for_health()
+        assert kept["comb"][:].sum() == 3000
 
 
 @pytest.mark.parametrize("step", [1, -1], ids=["whole", "in slabs"])

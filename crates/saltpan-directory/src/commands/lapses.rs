@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::directory::Commit;
+use saltpan_proto::share::Limit;
 use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, User, Version};
 
 use crate::Directory;
@@ -78,7 +79,10 @@ impl Directory {
         shortages: Vec<Shortage>,
         attempt: Result<Attempt>,
     ) -> Result<Attempt> {
-        match attempt {
+        // No release makes a quota larger, whatever other limits it would lift.
+        let is_final = |why: &str| !self.replays_format_5 && why.contains(Limit::Quota.describe());
+        match &attempt {
+            Err(Error::NoSpace(why)) if is_final(why) => self.shortages.clear(),
             Ok(Attempt::Crowded) | Err(Error::NoSpace(_)) => self.shortages.extend(shortages),
             _ => self.shortages.clear(),
         }

@@ -268,3 +268,29 @@ fn a_commit_over_its_share_of_flash_waits_for_the_kept_versions_to_go() {
     assert!(gets_through(&mut leader, &append));
     assert!(leader.pool.map(array, version, 0..1).is_err());
 }
+
+#[test]
+fn nothing_is_given_up_for_a_commit_that_is_over_its_quota_too() {
+    let mut pool = Pool::new(4);
+    let (array, other) = (pool.create(spec("a", &[600 << 20])), pool.create(spec("b", &[0])));
+    pool.write(array, 0..600 << 20);
+    pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(600 << 20) }).unwrap();
+    let (version, mut leader) = (pool.version(), Leader::new(pool));
+    leader.working = false;
+    leader.silent.insert(3);
+    leader.run_ms(5000);
+    leader.pool.write(array, 0..600 << 20);
+    leader.run_ms(10_000);
+    let append = Command::Commit(leader.pool.append_record(other, 1));
+
+    let (mut old, next) = (leader.pool.directory.clone(), Version(leader.pool.version().0 + 1));
+    let then = old.replay_format_5(next, append.clone(), u64::MAX).0;
+    assert!(matches!(then, Ok(Applied::Crowded)), "an old log must mean what it did: {then:?}");
+    let refusal = (0..50).find_map(|_| {
+        leader.run_ms(100);
+        leader.pool.log(append.clone()).err()
+    });
+    assert!(matches!(refusal, Some(Error::NoSpace(why)) if why.contains("their quota")));
+    leader.run_ms(10_000);
+    assert!(leader.pool.map(array, version, 0..1).is_ok(), "it was given up for nothing");
+}
