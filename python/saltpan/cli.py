@@ -155,6 +155,8 @@ def _processes(count: int) -> Iterator[Executor]:
         None if raised.exc_type is InvalidStateError else threading.__excepthook__(raised)
     )
     executor = ProcessPoolExecutor(count, multiprocessing.get_context("fork"), _follow_parent)
+    # If they die while a large task is sent, Python would wait at exit for the sending thread.
+    executor._call_queue.cancel_join_thread()  # type: ignore[attr-defined]
     try:
         executor.submit(int).result()  # Forks them all, before this process starts any thread.
         yield executor

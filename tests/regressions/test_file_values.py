@@ -143,3 +143,22 @@ with _processes(2) as executor:
 
 def test_an_import_ends_although_one_of_its_processes_is_killed_beside_a_cancelled_task():
     subprocess.run([sys.executable, "-c", _BROKEN_POOL], check=True, timeout=60)
+
+
+_BROKEN_POOL_WITH_A_FULL_PIPE = """
+import multiprocessing, time
+from saltpan.cli import _processes
+def task(description):
+    time.sleep(600)
+with _processes(2) as executor:
+    futures = [executor.submit(task, bytes(1 << 20)) for _ in range(9)]
+    assert futures[-1].cancel()
+    while not futures[2].running():  # It is being sent, and no process is free to take it.
+        time.sleep(0.01)
+    multiprocessing.active_children()[0].kill()
+    futures[0].exception()
+"""
+
+
+def test_an_import_ends_although_its_processes_die_while_a_large_task_is_sent():
+    subprocess.run([sys.executable, "-c", _BROKEN_POOL_WITH_A_FULL_PIPE], check=True, timeout=60)
