@@ -57,3 +57,37 @@ _CANCELLED = r"""
 def test_a_cancelled_thread_ends_alone_and_leaves_no_hole(run_c, public_dir, call, heap):
     printed = run_c(_CANCELLED, public_dir, call, seconds=60, SALTPAN_HEAP=heap)
     assert printed == "0 wrong"
+
+
+@pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "heap"])
+@pytest.mark.parametrize("call", ["malloc", "realloc", "fork", "view"])
+def test_a_cancellation_waits_for_a_cancellation_point(run_c, pool, call, heap):
+    pool.create("a", 8 << 20, "u1")[:] = 1
+    source = r"""
+        static char *volatile x, *call;
+        static int returned;
+        static saltpan_range range;
+        static saltpan_txn *txn;
+        static void *work(void *unused) {
+            pthread_cancel(pthread_self());
+            if (!strcmp(call, "malloc")) x = malloc(8 << 20), *x = 1;
+            if (!strcmp(call, "realloc")) x = realloc(x, 16 << 20);
+            if (!strcmp(call, "fork") && fork() == 0) _exit(*x != 1);
+            if (!strcmp(call, "view")) x = view_of("a", &range, &txn);
+            int value = *x;
+            saltpan_release(txn), saltpan_disconnect(pool);
+            returned = value;
+            pthread_testcancel();
+            return NULL;
+        }
+        int main(int count, char **words) {
+            connect_without_privilege();
+            call = words[1], x = memset(malloc(8 << 20), 1, 8 << 20);
+            pthread_t worker;
+            void *result;
+            int status = 0;
+            pthread_create(&worker, NULL, work, NULL), pthread_join(worker, &result), wait(&status);
+            printf("%d %d %d\n", returned, result == PTHREAD_CANCELED, status);
+        }
+    """
+    assert run_c(source, call, seconds=60, SALTPAN_HEAP=heap) == "1 1 0"

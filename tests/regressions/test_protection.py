@@ -169,3 +169,43 @@ def test_plain_memory_is_not_taken_for_a_spill_while_spills_come_and_go(run_c):
     assert wrong == "0"
     if around == "0":
         pytest.skip("the kernel does not give out addresses from the top down")
+
+
+@pytest.mark.parametrize("moment", ["before", "after"])
+def test_a_child_that_is_forked_while_a_spill_ends_takes_no_plain_memory_for_it(run_c, moment):
+    """The thread that ends the spill is held just as it tells the preloaded library."""
+    source = r"""
+        #include <dlfcn.h>
+        #include <semaphore.h>
+        static sem_t held, forked;
+        static void (*remove_span)(void *);
+        static void *volatile spill;
+        static int is_after;
+        static void hold(void *start) {
+            if (is_after) remove_span(start);
+            if (start == spill) sem_post(&held), sem_wait(&forked);
+            if (!is_after) remove_span(start);
+        }
+        static void *end_spill(void *unused) { free(spill); return NULL; }
+        int main(int count, char **words) {
+            connect_without_privilege();
+            is_after = !strcmp(words[1], "after"), spill = malloc(8 << 20);
+            sem_init(&held, 0, 0), sem_init(&forked, 0, 0);
+            /* The third function of `Interface`. */
+            void **entry = (void **)dlsym(RTLD_DEFAULT, "saltpan_preload_5") + 2;
+            mprotect((void *)((long)entry & -4096L), 4096, PROT_READ | PROT_WRITE);
+            remove_span = *entry, *entry = hold;
+            pthread_t thread;
+            pthread_create(&thread, NULL, end_spill, NULL);
+            sem_wait(&held);
+            if (fork() == 0) {
+                /* The kernel grants the address only if it is free. */
+                char *plain = mmap(spill, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+                *plain = 1, madvise(plain, 4096, MADV_DONTNEED);
+                printf("%d %d\n", *plain, mprotect(plain, 4096, PROT_READ));
+                _exit(0);
+            }
+            wait(NULL), sem_post(&forked), pthread_join(thread, NULL);
+        }
+    """
+    assert run_c(source, moment, seconds=60, options=["-ldl"], SALTPAN_HEAP="0") == "0 0"

@@ -151,7 +151,7 @@ unsafe extern "C" fn saltpan_open(
 
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_close(array: Option<Box<Array>>) {
-    saltpan_client::deferring_signals(|| drop(array));
+    crate::status::end(array);
 }
 
 #[unsafe(no_mangle)]

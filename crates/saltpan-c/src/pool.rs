@@ -39,7 +39,7 @@ unsafe extern "C" fn saltpan_connect_to(
 
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_disconnect(pool: Option<Box<Pool>>) {
-    saltpan_client::deferring_signals(|| drop(pool));
+    crate::status::end(pool);
 }
 
 #[unsafe(no_mangle)]

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_char, c_int};
 use std::mem::ManuallyDrop;
 
-use saltpan_client::deferring_signals;
+use saltpan_client::{deferring_signals, uncancelled};
 use saltpan_proto::{Error, Result};
 
 thread_local! {
@@ -15,7 +15,7 @@ thread_local! {
 
 /// Runs the body of a call, and turns its result into a `saltpan_status`.
 pub fn status(body: impl FnOnce() -> Result<()>) -> c_int {
-    let Err(error) = deferring_signals(body) else { return 0 };
+    let Err(error) = uncancelled(|| deferring_signals(body)) else { return 0 };
     let message = || c_string(&error.to_string());
     if LAST_ERROR.try_with(|last| last.replace(message())).is_err() {
         drop(LATE_ERROR.replace(Some(ManuallyDrop::new(message()))).map(ManuallyDrop::into_inner));
@@ -33,6 +33,11 @@ pub fn status(body: impl FnOnce() -> Result<()>) -> c_int {
         Error::BadIndex(_) => 10,
         Error::BadValue(_) => 11,
     }
+}
+
+/// The body of a call that only gives up a handle.
+pub fn end<T>(handle: T) {
+    uncancelled(|| deferring_signals(|| drop(handle)));
 }
 
 /// Converts text to a C string.

@@ -189,7 +189,7 @@ extern "C" fn saltpan_pin(
 
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_unpin(span: Option<Box<PinnedSpan>>) {
-    saltpan_client::deferring_signals(|| drop(span));
+    crate::status::end(span);
 }
 
 #[unsafe(no_mangle)]
@@ -222,7 +222,7 @@ unsafe extern "C" fn saltpan_commit(
 
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_release(txn: Option<Box<Txn>>) {
-    saltpan_client::deferring_signals(|| drop(txn));
+    crate::status::end(txn);
 }
 
 #[unsafe(no_mangle)]

@@ -16,7 +16,7 @@ use std::sync::{Mutex, MutexGuard, Once, OnceLock, TryLockError};
 use crate::fd_table::{Entry, FdTable};
 use crate::fork_gate::{self, Gate, Passage};
 use crate::mapping::{self, Locking, Rights};
-use crate::{Error, Result, background, deferral, interposer, lock};
+use crate::{Error, Result, background, deferral, interposer, lock, uncancelled};
 
 /// What a child must not have.
 pub(crate) struct ForkState {
@@ -155,12 +155,15 @@ extern "C" fn before() {
         fork_gate::set_prepared(true);
         ManuallyDrop::new(Forking { passage, inheritances, turn, signals })
     };
-    FORKING.set(Some(FORKING.take().unwrap_or_else(prepare)));
+    FORKING.set(Some(FORKING.take().unwrap_or_else(|| uncancelled(prepare))));
 }
 
 extern "C" fn in_parent() {
     let Some(forking) = FORKING.take() else { return };
-    let Forking { passage, inheritances, turn, signals } = ManuallyDrop::into_inner(forking);
+    uncancelled(|| resume_parent(ManuallyDrop::into_inner(forking)));
+}
+
+fn resume_parent(Forking { passage, inheritances, turn, signals }: Forking) {
     fork_gate::set_prepared(false);
     drop(passage);
     inheritances.into_iter().for_each(Inheritance::after_fork);
@@ -192,8 +195,11 @@ fn inherited_state() -> MutexGuard<'static, ForkState> {
 
 extern "C" fn in_child() {
     let Some(forking) = FORKING.take() else { return };
+    uncancelled(|| start_child(ManuallyDrop::into_inner(forking)));
+}
+
+fn start_child(Forking { passage, inheritances, turn, signals }: Forking) {
     GENERATION.fetch_add(1, Ordering::Relaxed);
-    let Forking { passage, inheritances, turn, signals } = ManuallyDrop::into_inner(forking);
     let mut fork_state = inherited_state();
     fork_gate::set_prepared(false);
     let kept: Vec<_> = inheritances.iter().map(|it| it.descriptor()).collect();

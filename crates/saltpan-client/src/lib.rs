@@ -20,6 +20,7 @@
 mod allocator;
 mod background;
 mod batch;
+mod cancellation;
 mod changes;
 mod colleagues;
 mod copy;
@@ -54,6 +55,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use allocator::NeverWaiting;
 pub use batch::Batch;
+pub use cancellation::uncancelled;
 pub use deferral::deferring_signals;
 pub use interrupt::set_interrupt_check;
 pub use pool::{BeginOptions, Pool, default_mode};

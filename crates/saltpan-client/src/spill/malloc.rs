@@ -4,7 +4,7 @@ use std::ffi::c_void;
 
 use saltpan_proto::preload::{Request, Spiller};
 
-use crate::interposer;
+use crate::{interposer, uncancelled};
 
 /// Has `malloc` and its relatives go through this module.
 pub(super) fn install() {
@@ -32,10 +32,11 @@ unsafe extern "C" fn forget(address: *mut c_void, is_freed: bool) {
     keeping_errno(|| unsafe { super::forget(address, is_freed) }, |()| false);
 }
 
+/// None of these calls is a cancellation point, either.
 fn keeping_errno<T>(work: impl FnOnce() -> T, has_failed: impl FnOnce(&T) -> bool) -> T {
     // SAFETY: it is this thread's own.
     unsafe {
-        let (errno, result) = (*libc::__errno_location(), work());
+        let (errno, result) = (*libc::__errno_location(), uncancelled(work));
         *libc::__errno_location() = if has_failed(&result) { libc::ENOMEM } else { errno };
         result
     }

@@ -253,8 +253,9 @@ impl Drop for Span {
         let start = self.addresses().start;
         let route = lock(&self.trap.routes).remove(&start);
         drop(route);
-        fork::release_span(start);
+        // A child that is forked in between must not have a span at addresses that are free.
         interposer::remove_span(start);
+        fork::release_span(start);
         mapping::announce_unmapped(self.addresses());
     }
 }
