@@ -92,9 +92,13 @@ impl Queue {
         }
     }
 
-    async fn time<T>(&self, operation: Operation, call: impl Future<Output = T>) -> T {
+    fn start_timer(&self, operation: Operation) -> Timer<'_> {
         let number = self.latency.lock().handle_start(Instant::now());
-        let mut timer = Timer { queue: self, number, operation, is_done: false };
+        Timer { queue: self, number, operation, is_done: false }
+    }
+
+    async fn time<T>(&self, operation: Operation, call: impl Future<Output = T>) -> T {
+        let mut timer = self.start_timer(operation);
         let result = call.await;
         timer.is_done = true;
         result
@@ -148,6 +152,8 @@ impl File for QueuedFile {
     }
 
     async fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
+        // Never marked as done, so it counts only if it stalls. A quick one says nothing of writes.
+        let _timer = self.queue.start_timer(Operation::Write);
         self.file.allocate(bytes).await
     }
 
