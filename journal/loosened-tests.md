@@ -134,6 +134,11 @@ Two checks were loosened after they had reported violations. Someone who had not
 `test_restarting_a_copy_of_a_pool_does_not_take_the_original_over[control]` failed once, because another process had taken a stopped node's port.
 `tests/history/cluster.py` chose among the same ports as `saltpan up`. Each process now reserves a hundred of its own, above those. No limit, timing, workload or seed changed.
 
+**Checked by someone else: sound, and nothing is loosened.** Only the choice of ports changed; no test asserts on it, and a cluster in network namespaces does not use it. The ports, 61,000 to 65,499, are above those of
+`saltpan up` (to 32,767) and of the kernel (to 60,999, unless `ip_local_port_range` is raised). A copy of a pool and a clone take the same ports at 127.0.0.2, so the reservation covers them too.
+Of 46 processes at once, 45 got a hundred ports each, with none in common, and the last raised; CI has at most 8 workers in a run. A killed process's ports were free again, and a port with a listener was skipped.
+Too few ports now raise, where the list used to come back short. Both cases of the test passed, in one run. The first failure was not reproduced.
+
 ## A larger view of an aborted write
 
 The finder's test of [ST32](bug-ST32-views-of-aborted-writes.md) had a view of 24 MiB, and passed without the fix for the fix's author. `test_the_view_of_an_aborted_write_outlives_drains` has 320 MiB, more than its node's memory,
