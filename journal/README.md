@@ -188,6 +188,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL52](bug-CL52-cancelled-in-a-large-write.md) | To cancel a thread in a large write aborted the program |
 | [CL53](bug-CL53-plain-memory-taken-for-a-span.md) | `mprotect` could take plain memory for a span |
 | [CL54](bug-CL54-wild-lists.md) | A wild pointer to a list gets SIGSEGV, and not EFAULT (open) |
+| [CL55](bug-CL55-stale-span-in-a-child.md) | A forked child could take plain memory for a spill that was ending |
+| [CL56](bug-CL56-cancelled-in-fork-or-malloc.md) | A cancelled thread ended inside `malloc`, or aborted the program in `fork` |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -227,6 +229,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR23](bug-DIR23-collected-under-a-reader.md) | An open reader got the fill value for committed bytes |
 | [DIR24](bug-DIR24-batch-forgets-its-rows.md) | A batch that asked late was told that it had appended nothing |
 | [DIR25](bug-DIR25-published-after-the-lease.md) | A view lost its bytes if its commit was published after its node's lease had ended |
+| [DIR26](bug-DIR26-release-for-a-quota.md) | A silent node's versions were given up for a commit that was over its quota |
+| [DIR27](bug-DIR27-release-of-too-little-memory.md) | A silent node's versions are given up for too little of the directory's memory (open) |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -309,6 +313,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS83](bug-DS83-appends-submitted-one-by-one.md) | Delayed appends that were submitted one by one were refused |
 | [DS84](bug-DS84-append-ahead-of-a-delayed-one.md) | A delayed append landed behind a later one that was made at once |
 | [DS85](bug-DS85-import-hangs-at-exit.md) | An import hung after one of its processes was killed |
+| [DS86](bug-DS86-append-along-another-dimension.md) | An append along another dimension had a delayed one refused |
+| [DS87](bug-DS87-delayed-appends-kept-connections.md) | Each dataset with a delayed append kept a connection |
+| [DS88](bug-DS88-restored-labels-of-another-length.md) | A newer variable got restored labels of another length |
 | [DS89](bug-DS89-lost-scratch-stops-a-restore.md) | One lost node stopped the restore of a snapshot that had a scratch array |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
@@ -413,6 +420,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST34](bug-ST34-plans-beyond-any-budget.md) | Nodes were killed for the plans of reads, and for memory that they had freed |
 | [ST35](bug-ST35-extents-of-half-a-nodes-memory.md) | A drain got small nodes killed, one after another |
 | [ST36](bug-ST36-shards-rewritten-whole.md) | The store held a whole shard in memory to write it anew |
+| [ST37](bug-ST37-lost-scratch-stops-the-top-up.md) | Lost scratch bytes cost an aborted transaction its other view |
+| [ST38](bug-ST38-slow-disk-unseen-while-it-grows.md) | A slow disk went unseen while it made room |
 
 The designs and checks that several of them share:
 
