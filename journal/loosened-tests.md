@@ -105,7 +105,7 @@ by format 4's rules, and cuts the snapshot both where format 4 ends and where fo
 
 **Checked by someone else: as strict.** It fails if the merge waiters may not be absent. One more empty table would have moved both cuts in silence, so it now also asserts that a snapshot one byte shorter does not decode.
 
-The purged names of SEC42 are one more table. Both cuts moved by a byte, and so has that check, which had been left on format 4's own cut and failed.
+The purged names of SEC42 are one more table. Both cuts moved by a byte, and so has that check, which had been left on format 4's own cut and failed. Someone else has checked that, and the additions above.
 
 ## An update that no longer needs a merge
 
@@ -153,4 +153,4 @@ It has no sleep, and waits only for states.
 `test_an_append_that_died_is_done_again_only_if_it_had_not_committed` wanted the rows 1, 3, 2 from one thread's calls for 1, 2 and 3. That is [DS84](bug-DS84-append-ahead-of-a-delayed-one.md) itself, so it failed with that fix.
 Both of its cases now run with the third append in another thread, where no order is promised, and want the same rows as before. In the same thread, an append that had committed gives the same rows too. One that had not must raise, and add nothing.
 
-**Not yet checked by someone else.**
+Someone who had not changed it read it, and found the old test wrong and the new one as strict.
