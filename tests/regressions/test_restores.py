@@ -96,6 +96,39 @@ def test_a_lost_scratch_array_stops_no_restore(start_pool):
     assert pool.open("run/tmp")[:].tolist() == [3, 3, 3]
 
 
+@pytest.mark.parametrize(
+    "case", [pytest.param("lost", marks=pytest.mark.open_bug("DS90", strict=False)), "control"]
+)
+@pytest.mark.filterwarnings("ignore:.*lost bytes of the scratch array")
+def test_a_lost_scratch_array_stops_no_restore_by_a_colleague(start_pool, second_user, case):
+    stand_ins = start_pool(6)
+    stand_ins.wait_for_health()
+    lost, leader = stand_ins.counters("voter").index(False), stand_ins.leader()
+    with as_user(second_user):
+        colleague = stand_ins.connect(leader)
+    owner = stand_ins.connect(lost)
+    owner.create("run/x", 3, "u1")[:] = 1
+    owner.create("run/tmp", MIB, "u1", scratch=True)[:] = noise(1, MIB)
+    for name in owner.list("run"):
+        owner.chmod(name, 0o644)
+    owner.create_snapshot("old", "run")
+
+    def is_lost() -> bool:
+        try:
+            with colleague.open("run/tmp").read().copying():
+                return False
+        except saltpan.RangeLost:
+            return True
+
+    if case == "lost":
+        stand_ins.kill(lost, wipe=True)
+        wait_until(is_lost, "the loss to be known")
+    with as_user(second_user):
+        housekeeping.restore_snapshot(colleague, "old", "run/x", to="alone")
+        housekeeping.restore_snapshot(colleague, "old", "run", to="mine")
+    assert colleague.open("mine/x")[:].tolist() == [1, 1, 1]
+
+
 @pytest.mark.parametrize("case", ["beside", "after-a-move", "deleted", "control"])
 def test_a_restore_does_not_reopen_a_closed_array(stand_ins, pool, second_user, case):
     with as_user(1001):
