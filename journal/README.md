@@ -423,6 +423,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST36](bug-ST36-shards-rewritten-whole.md) | The store held a whole shard in memory to write it anew |
 | [ST37](bug-ST37-lost-scratch-stops-the-top-up.md) | Lost scratch bytes cost an aborted transaction its other view |
 | [ST38](bug-ST38-slow-disk-unseen-while-it-grows.md) | A slow disk went unseen while it made room |
+| [ST39](bug-ST39-damaged-scratch-stops-the-top-up.md) | Damaged scratch bytes cost an aborted transaction its other view (open) |
+| [ST40](bug-ST40-retired-node-heals-nothing.md) | A retired node that is started heals no lost bytes (open) |
 
 The designs and checks that several of them share:
 

@@ -12,6 +12,8 @@ import pytest
 import saltpan
 from standins import COMMAND, MIB, noise, wait_until
 
+from .support import ends_within
+
 
 def comes_true(holds, seconds):
     with contextlib.suppress(AssertionError):
@@ -573,3 +575,74 @@ def test_switching_a_drained_node_off_does_not_refuse_an_open_update(start_pool,
             stand_ins.signal(signal.SIGSTOP, 7)  # A machine that is off answers nothing.
         transaction.read_into(row, start=200 * MIB)
         transaction.write_from(row)
+
+
+@pytest.mark.open_bug("ST39", strict=False)
+@pytest.mark.parametrize("is_damaged", [False, True], ids=["control", "damaged"])
+def test_damaged_scratch_bytes_do_not_cost_an_aborted_transaction_its_other_view(
+    start_pool, is_damaged
+):
+    """One disk damages scratch bytes alone. Its node is drained together with two others."""
+    stand_ins = start_pool(8, memory="128MiB")
+    program = stand_ins.start(
+        7,
+        """
+        want = np.frombuffer(np.random.default_rng(1).bytes(1 << 20), "u4")
+        scratch = pool.create("scratch", (160, want.size), "u4", scratch=True)
+        saved = pool.create("saved", (160, want.size), "u4")
+        try:
+            with pool.transaction(scratch.write(), saved.write()) as (x, y):
+                x[:] = np.frombuffer(np.random.default_rng(2).bytes(1 << 20), "u4")
+                for i, row in enumerate(y):
+                    row[:] = want ^ i
+                raise KeyError
+        except KeyError:
+            print("ended")
+        input()
+        print(all((row == want ^ i).all() for i, row in enumerate(y)))
+        """,
+    )
+    assert program.hear() == "ended"
+    stand_ins.command("drain", 7)
+    used = stand_ins.counters("flash_used_bytes")
+    leaving = sorted(range(7), key=used.__getitem__, reverse=True)[:3]
+    if is_damaged:
+        of_scratch = noise(2, MIB)[1000:1032].tobytes()
+        for path in (stand_ins.dir / f"node-{leaving[0]}").rglob("*.slab"):
+            with path.open("r+b") as file:
+                held, at = file.read(256 * MIB), -1
+                while (at := held.find(of_scratch, at + 1)) >= 0:
+                    file.seek(at)
+                    file.write(bytes(len(of_scratch)))
+    for node in leaving:
+        stand_ins.command("drain", "--no-wait", node, check=False)
+    for node in leaving:
+        assert "can be switched off" in stand_ins.command("drain", node).stdout
+    stand_ins.kill(*leaving)
+    program.tell()
+    assert ends_within(program, 60) == "True"
+
+
+@pytest.mark.open_bug("ST40", strict=False)
+@pytest.mark.parametrize("is_cancelled", [True, False], ids=["control", "started"])
+def test_starting_a_retired_node_heals_the_lost_bytes_that_it_holds(start_pool, is_cancelled):
+    """Its disk still has the shards from before its retirement."""
+    stand_ins = start_pool(9)
+    voters = stand_ins.counters("voter")
+    retired, *others = (node for node in range(9) if not voters[node])
+    fill(stand_ins, "a", 48, node=voters.index(True))
+    stand_ins.kill(retired)
+    stand_ins.command("drain", retired)
+    stand_ins.kill(*others)
+    wait_until(lambda: stand_ins.counters("state").count("down") == 3, "the losses to be seen")
+    wait_until(lambda: stand_ins.status()["health"] == "data lost", "bytes to be lost")
+    lost_bytes = stand_ins.status()["lost_bytes"]
+    config = stand_ins.dir / "conf" / f"node-{retired}.toml"
+    with subprocess.Popen([COMMAND, "node", "--config", config]) as process:
+        try:
+            wait_until(lambda: stand_ins.status()["nodes"][retired].get("ready"), "it to join")
+            if is_cancelled:
+                stand_ins.command("drain", "--cancel", retired)
+            wait_until(lambda: stand_ins.status()["lost_bytes"] < lost_bytes, "some to heal", 20)
+        finally:
+            process.kill()
