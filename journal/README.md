@@ -317,7 +317,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS87](bug-DS87-delayed-appends-kept-connections.md) | Each dataset with a delayed append kept a connection |
 | [DS88](bug-DS88-restored-labels-of-another-length.md) | A newer variable got restored labels of another length |
 | [DS89](bug-DS89-lost-scratch-stops-a-restore.md) | One lost node stopped the restore of a snapshot that had a scratch array |
-| [DS90](bug-DS90-lost-scratch-stops-a-colleague.md) | A lost scratch array still stops a colleague's restore (open) |
+| [DS90](bug-DS90-lost-scratch-stops-a-colleague.md) | A lost scratch array still stops a colleague's restore |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
