@@ -5,6 +5,7 @@ import os
 import signal
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -16,6 +17,35 @@ from standins import NOBODY, StandIns, running
 # A shell starts background jobs with Ctrl-C ignored, and the programs that tests interrupt would
 # inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+_STARTED = time.time()
+_PROGRAMS_USERS = {os.geteuid(), NOBODY, 60001, 60002}
+
+
+def _unmapped(segments: set[Path]) -> set[Path]:
+    for maps in Path("/proc").glob("[0-9]*/maps"):
+        with contextlib.suppress(OSError):
+            mapped = maps.read_bytes()
+            segments = {each for each in segments if bytes(each) not in mapped}
+    return segments
+
+
+def pytest_sessionfinish(session: pytest.Session) -> None:
+    """Remove the shared memory that MPICH leaves of the jobs that tests make abort."""
+    if hasattr(session.config, "workerinput"):
+        return
+    left = set()
+    for segment in Path("/dev/shm").glob("mpich_shm_*"):
+        with contextlib.suppress(OSError):
+            about = segment.stat()
+            if about.st_mtime >= _STARTED and about.st_uid in _PROGRAMS_USERS:
+                left.add(segment)
+    if left and (left := _unmapped(left)):
+        time.sleep(1)  # Another suite's job may have made one, and be about to map it.
+        for segment in _unmapped(left):
+            with contextlib.suppress(OSError):
+                segment.unlink()
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
