@@ -14,11 +14,18 @@ the shared groups that each array's owner counted as in when it was made. A rest
 
 **Cost.** One more field in a question of protocol 5, and an optional key in the manifest, which older backups lack. Under each top-level name with several owners, a backup asks one question for each shared group and each 1,024 arrays.
 
-## What is left
+## A snapshot from after they had left
 
-A snapshot that was taken *after* the pool saw the colleague outside the group still loses their variable once the live array gets another name, attributes or permissions. The snapshot's version is then too late,
-and the directory has only the array's last change. What it knows is the same as if they had moved the array in after leaving and changed it again later, which must not count. It can be mended:
-a snapshot would have to keep each array's last change, which alters the format and what a snapshot is charged. That was not tried. `a_snapshot_from_after_one_has_left_*` is expected to fail.
+That fix left one case. A snapshot that was taken *after* the pool saw the colleague outside the group still lost their variable once the live array got another name, attributes or permissions.
+The snapshot's version was then too late, and the directory had only the array's last change.
+
+**Fix.** When an array is changed, and its owner has left a group since its last change, the directory keeps the version of that last change (`groups.rs`). Any version from before the new change is judged by it.
+It is kept with the array, not with the snapshot, because `pool.snapshot()` has no record in the directory and had the same fault. It goes with the array's last version. An array has at most one for each of its owner's groups.
+
+**Tests.** `a_snapshot_from_after_one_has_left_*`, for named and unnamed snapshots. In the directory, `an_old_version_is_judged_by_the_last_change_that_it_shows`. `test_old_formats.py` has a pool of format 6 that was killed at work.
+
+**Cost.** Format 7 and protocol 6, so all nodes are stopped and started together. Entries of format 6 have a mark, and replay under `replays_format_6`. Each kept change costs the array's owner 160 bytes of the directory.
+What format 6 had already forgotten cannot be brought back: if the live array was changed before the upgrade, open such a snapshot with `owners=`.
 
 ## The colleague's own view, and a third reader's
 

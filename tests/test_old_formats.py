@@ -73,14 +73,14 @@ def test_a_pool_of_format_3_opens_with_its_data(start_pool):
     assert stand_ins.connect().open("kept")[:].tolist() == list(range(1000))
 
 
-@pytest.mark.parametrize("format", [3, 4, 5])
+@pytest.mark.parametrize("format", [3, 4, 5, 6])
 def test_a_pool_that_was_killed_at_work_comes_through_and_works_on(start_pool, format):
     stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
     stand_ins.up()
     pool = stand_ins.connect()
     fill.check(pool)
     marks = [mark.read_text() for mark in stand_ins.dir.glob("node-*/identity")]
-    assert all("format 6" in mark for mark in marks), "an older release must not open it again"
+    assert all("format 7" in mark for mark in marks), "an older release must not open it again"
 
     pool.open("counts")[:10] = range(1, 11)  # These were locked when it died.
     write_dataset(fill.days(9, 10), "replaced", append_dim="time", pool=pool)

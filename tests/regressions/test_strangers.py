@@ -847,17 +847,27 @@ def test_no_snapshot_or_backup_takes_what_one_did_after_leaving(be, stand_ins, p
         assert restored == ["e/salt", "e/temp"]
 
 
-@pytest.mark.open_bug("DS82", strict=True)
-def test_a_snapshot_from_after_one_has_left_keeps_their_variable(be, stand_ins):
+@pytest.mark.parametrize("change", ["attrs", "chmod", "rename", "chown"])
+def test_a_snapshot_from_after_one_has_left_keeps_their_variable(be, stand_ins, change):
     made_before_it_is_shared(be, salt=0o644)
     with having_left(be, stand_ins) as pool:
         pool.create("elsewhere", 1)
     with be(OWNER) as pool:
         pool.create_snapshot("s", "d")
+        unnamed = pool.snapshot("d")
     with having_left(be, stand_ins) as pool:
-        pool.open("d/salt").attrs["units"] = "psu"
+        if change == "attrs":
+            pool.open("d/salt").attrs["units"] = "psu"
+        elif change == "chmod":
+            pool.chmod("d/salt", 0o664)
+        elif change == "rename":
+            pool.rename({"d/salt": "salt"})
+    if change == "chown":
+        stand_ins.connect().chown("d/salt", STRANGER)
     with be(OWNER) as pool:
-        assert sorted(opened(pool, snapshot="s")) == ["salt", "temp"]
+        for snapshot in ("s", unnamed):
+            assert sorted(opened(pool, snapshot=snapshot)) == ["salt", "temp"]
+        assert housekeeping.restore_snapshot(pool, "s", "d", to="e") == ["e/salt", "e/temp"]
 
 
 def test_a_member_cannot_plant_values_by_sharing_an_array_with_the_group(be):

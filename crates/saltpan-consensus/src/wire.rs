@@ -241,6 +241,8 @@ pub(crate) enum Record {
     Format5Command(Command, u64),
     /// Like `Format4Command`. Format 3 knew no such mark, so the entry got it when its log was read.
     Format3Command(Command, u64),
+    /// Like `Format4Command`, for format 6.
+    Format6Command(Command, u64),
     /// With the steps that applying it may take.
     Command(Command, u64),
 }
@@ -256,6 +258,9 @@ impl Record {
     ) -> Option<(Result<Applied>, Effects)> {
         Some(match self {
             Self::Command(command, steps) => directory.apply_within(version, command, steps),
+            Self::Format6Command(command, steps) => {
+                directory.replay_format_6(version, command, steps)
+            }
             Self::Format5Command(command, steps) => {
                 directory.replay_format_5(version, command, steps)
             }

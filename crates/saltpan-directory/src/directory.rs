@@ -11,7 +11,7 @@ use crate::batches::Batches;
 use crate::budget::{LOCKING, PUBLISHING, StepBudget};
 use crate::catalog::Catalog;
 use crate::commands::outliner::Outliner;
-use crate::groups::Groups;
+use crate::groups::{Groups, MemberChanges};
 use crate::locks::Locks;
 use crate::nodes::Nodes;
 use crate::outcomes::{Attempt, Outcomes};
@@ -48,12 +48,18 @@ pub struct Directory {
     /// By snapshot, the names of the arrays that were purged from it. Likewise new in format 6.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) purged: BTreeMap<String, BTreeSet<String>>,
+    /// A snapshot of format 6 lacks this.
+    #[serde(deserialize_with = "empty_if_absent")]
+    pub(crate) member_changes: MemberChanges,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
     /// Likewise for format 5, or any earlier one.
     #[serde(skip)]
     pub(crate) replays_format_5: bool,
+    /// Likewise for format 6, or any earlier one.
+    #[serde(skip)]
+    pub(crate) replays_format_6: bool,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -171,8 +177,10 @@ impl Directory {
             groups: self.groups.clone(),
             outliners: self.outliners.clone(),
             purged: self.purged.clone(),
+            member_changes: self.member_changes.clone(),
             replays_format_4: false,
             replays_format_5: false,
+            replays_format_6: false,
             shortages: Vec::new(),
         })
     }
@@ -216,8 +224,21 @@ impl Directory {
         allowance: u64,
     ) -> (Result<Applied>, Effects) {
         self.replays_format_5 = true;
-        let outcome = self.apply_within(version, command, allowance);
+        let outcome = self.replay_format_6(version, command, allowance);
         self.replays_format_5 = false;
+        outcome
+    }
+
+    /// Likewise for format 6.
+    pub fn replay_format_6(
+        &mut self,
+        version: Version,
+        command: Command,
+        allowance: u64,
+    ) -> (Result<Applied>, Effects) {
+        self.replays_format_6 = true;
+        let outcome = self.apply_within(version, command, allowance);
+        self.replays_format_6 = false;
         outcome
     }
 
@@ -335,7 +356,9 @@ impl Directory {
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 let pins = pins.into_iter().collect();
-                self.arrays.collect(horizon, &pins, &mut self.series, self.replays_format_5);
+                let gone =
+                    self.arrays.collect(horizon, &pins, &mut self.series, self.replays_format_5);
+                gone.into_iter().for_each(|id| self.forget_member_changes(id));
             }
             Maintenance::Overtake { txn } => return self.overtake(txn, budget),
             Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),

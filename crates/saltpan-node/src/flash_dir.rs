@@ -18,9 +18,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::wear;
 
-const FORMAT: &str = "saltpan format 6";
+const FORMAT: &str = "saltpan format 7";
 /// A node reads these too. It marks the directory anew first, so that no older release opens it again.
-const READ_FORMATS: [&str; 3] = ["saltpan format 3", "saltpan format 4", "saltpan format 5"];
+const READ_FORMATS: [&str; 4] =
+    ["saltpan format 3", "saltpan format 4", "saltpan format 5", "saltpan format 6"];
 /// Each with what wrote it.
 const OLD_FORMATS: [(&str, &str); 2] =
     [("saltpan format 1", "saltpan 0.1"), ("saltpan format 2", "a development version of 0.2")];

@@ -226,17 +226,18 @@ impl Arrays {
         (epoch.until <= now).then_some(epoch.from)
     }
 
-    /// Frees what nobody can read, for a bounded number of steps.
+    /// Frees what nobody can read, for a bounded number of steps. Returns the arrays that are gone.
     pub fn collect(
         &mut self,
         horizon: Version,
         pins: &BTreeSet<Pin>,
         series: &mut SeriesTable,
         replays_format_5: bool,
-    ) {
+    ) -> Vec<ArrayId> {
+        let mut gone = Vec::new();
         // A delayed collection does not list the pins between its horizon and the last one.
         if horizon < self.horizon {
-            return;
+            return gone;
         }
         self.horizon = horizon;
         self.holds.collect(horizon);
@@ -245,7 +246,7 @@ impl Arrays {
         for _ in 0..self.with_old_versions.len() {
             let mut in_turn =
                 self.with_old_versions.range(self.next_to_collect..).chain(&self.with_old_versions);
-            let Some(&id) = in_turn.next().filter(|_| !budget.is_spent()) else { return };
+            let Some(&id) = in_turn.next().filter(|_| !budget.is_spent()) else { break };
             self.next_to_collect = ArrayId(id.0.wrapping_add(1));
             let pins = self.get(id).map(|it| self.pins_on(it, pins, &budget)).unwrap_or_default();
             self.update(id, |array| {
@@ -253,7 +254,9 @@ impl Arrays {
                 array.collect(horizon, &held, pinners, series, &budget, replays_format_5);
             });
             self.charge_pinners(id);
+            gone.extend(self.get(id).is_none().then_some(id));
         }
+        gone
     }
 
     /// What is kept for silent nodes and for nobody else, given the other nodes' `pins`.

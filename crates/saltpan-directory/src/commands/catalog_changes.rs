@@ -239,6 +239,7 @@ impl Directory {
     /// Changes an array's name, attributes or permissions, and notes when.
     pub(crate) fn edit_entry(&mut self, id: ArrayId, edit: impl FnOnce(&mut Array)) {
         let version = self.version;
+        self.keep_member_change(id);
         self.arrays.update(id, |array| {
             edit(array);
             array.last_catalog_change = version;

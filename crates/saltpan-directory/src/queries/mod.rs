@@ -90,20 +90,6 @@ impl Directory {
         })
     }
 
-    fn of_members(
-        &self,
-        group: u32,
-        arrays: &[(ArrayId, u32)],
-        at: Option<Version>,
-    ) -> Vec<ArrayId> {
-        let of_member = |&(id, owner): &(ArrayId, u32)| {
-            let array = self.arrays.get(id).filter(|it| it.access.owner == owner);
-            let changed = array.map_or(self.version, |it| it.last_catalog_change);
-            self.groups.was_in(owner, group, changed.min(at.unwrap_or(changed))).then_some(id)
-        };
-        arrays.iter().filter_map(of_member).collect()
-    }
-
     fn written(&self, user: &User, id: ArrayId, index: &Index) -> Result<Answer> {
         let array = self.arrays.existing(id)?;
         array.check_may_read(user)?;

@@ -262,6 +262,66 @@ fn a_users_groups_are_recorded_with_their_changes_but_not_by_an_old_log() {
 }
 
 #[test]
+fn an_old_version_is_judged_by_the_last_change_that_it_shows() {
+    let mut pool = Pool::new(3);
+    let command = |pool: &mut Pool, gids: &[u32], change, id| {
+        let user = User { gids: gids.into(), ..user(1) };
+        Command::Catalog { txn: pool.txn(0), user, change, fresh_id: ArrayId(id) }
+    };
+    let change = |pool: &mut Pool, gids: &[u32], change, id| {
+        let command = command(pool, gids, change, id);
+        pool.must(command);
+        pool.version()
+    };
+    let create = |name| CatalogChange::Create { spec: spec(name, &[1]), mode: 0o644 };
+    let edit = |name: &str| CatalogChange::SetAttrs {
+        name: name.into(),
+        attrs: "{}".into(),
+        replacing: None,
+    };
+    let counts = |directory: &saltpan_directory::Directory, group, at| {
+        let question = Query::OfMembers { group, arrays: vec![(ArrayId(1), 1)], at };
+        directory.query(&question) == Ok(Answer::OfMembers(vec![ArrayId(1)]))
+    };
+    change(&mut pool, &[50, 51], create("a"), 1);
+    let left_one = change(&mut pool, &[51], create("b"), 2);
+    let (mut old, next) = (pool.directory.clone(), Version(left_one.0 + 1));
+    old.replay_format_6(next, command(&mut pool, &[51], edit("a"), 0), u64::MAX).0.unwrap();
+    assert!(!counts(&old, 50, Some(left_one)), "voters replay from different entries");
+    assert_eq!(old.footprint_bytes(), pool.directory.footprint_bytes());
+
+    let edited = change(&mut pool, &[51], edit("a"), 0);
+    let left_both = change(&mut pool, &[], edit("b"), 0);
+    let edited_again = change(&mut pool, &[], edit("a"), 0);
+    change(&mut pool, &[], edit("a"), 0);
+    pool.restore();
+    let versions = [Some(left_one), Some(edited), Some(left_both), Some(edited_again), None];
+    assert_eq!(
+        versions.map(|at| counts(&pool.directory, 50, at)),
+        [true, false, false, false, false]
+    );
+    assert_eq!(
+        versions.map(|at| counts(&pool.directory, 51, at)),
+        [true, true, true, false, false]
+    );
+
+    let before = pool.directory.footprint_bytes();
+    assert!(before > old.footprint_bytes());
+    for _ in 0..100 {
+        change(&mut pool, &[50], edit("b"), 0);
+        change(&mut pool, &[], edit("b"), 0);
+        change(&mut pool, &[], edit("a"), 0);
+    }
+    assert_eq!(pool.directory.footprint_bytes(), before, "joining and leaving piles nothing up");
+    for name in ["a", "b"] {
+        change(&mut pool, &[], CatalogChange::Delete { name: name.into() }, 0);
+    }
+    pool.collect(&[]);
+    assert_eq!(pool.directory.footprint_bytes(), 0);
+    assert!(pool.status().users.is_empty());
+}
+
+#[test]
 fn a_snapshot_keeps_and_pays_for_the_names_that_were_purged_from_it() {
     let mut pool = Pool::new(3);
     let names = Vec::from_iter((100..400).map(|number| format!("a/{number}")));

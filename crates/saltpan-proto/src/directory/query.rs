@@ -63,7 +63,7 @@ pub enum Query {
     /// Those of some arrays, each given with its owner, whose owners were in `group` when the array last
     /// got its name, attributes or permissions, or at a later change of theirs to the catalog. For one that
     /// the pool does not have, as in a backup, their last change counts. If the arrays are as a snapshot has
-    /// them, `at` is its version, and it is enough that their owners were in `group` then.
+    /// them, `at` is its version, and the last change by then counts.
     OfMembers { group: u32, arrays: Vec<(ArrayId, u32)>, at: Option<Version> },
     /// The permissions that these arrays have now, or had when they were deleted, if any version is kept.
     Accesses(Vec<ArrayId>),
