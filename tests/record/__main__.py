@@ -61,7 +61,8 @@ def main():
     option(
         "--first",
         metavar="FAULT",
-        help="one more fault, before the others and their time; also batch-pause or old-release",
+        help="one more fault, before the others and their time; "
+        "also batch-pause, worker-kill or old-release",
     )
     option(
         "--datasets",

@@ -35,6 +35,7 @@ class Cluster:
         if self.has_net:
             assert len(Path("/proc/net/route").read_text().splitlines()) <= 1, "not our own network"
             Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+            shell("ip link set lo up")  # For Dask's scheduler.
             self.spaces = [self.add_space(node) for node in (*room, self.outside)]
         own = "127.{}.{}.{}".format(*(os.getpid() | 1 << 23).to_bytes(3))  # No other test's.
         address = lambda n: f"10.0.{n}.2:7461" if self.has_net else f"{own}:{7461 + n}"

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from .log import now
+from .nemesis import RECOVERY_S
 from .operations import Operator
 
 DUPLICATE_NODE = 17
@@ -28,8 +29,12 @@ class Mishaps(Operator):
         """No episode, since it is to excuse nothing."""
         start, before = now(), self.cluster.processor_ns()
         time.sleep(seconds)
+        self.log(lull=start, t=now(), slowed=self.slowed(before))
+
+    def slowed(self, before):
+        """How many times slower the nodes have been since then, by waiting for cores."""
         ran, waited = (new - old for old, new in zip(before, self.cluster.processor_ns()))
-        self.log(lull=start, t=now(), slowed=round(1 + waited / max(ran, 1), 1))
+        return round(1 + waited / max(ran, 1), 1)
 
     def expect(self, holds, promise, text):
         self.log(**{"held": promise} if holds else {"trouble": promise, "text": text}, t=now())
@@ -53,6 +58,15 @@ class Mishaps(Operator):
     def batch_pause(self):
         """A node is paused between two parts of a batch that it has opened. For `--first`."""
         self.pause_under("straggler", 7)
+
+    def worker_kill(self):
+        """A Dask worker's node dies, and stays away while the job goes on. For `--first`."""
+        survivor, sign = self.await_sign("survivor")
+        time.sleep(self.draw.random())
+        self.strike("kill", int(os.readlink(sign)))
+        sign.unlink()
+        has_ended = self.within(RECOVERY_S, lambda: survivor.poll() is not None)
+        self.expect(has_ended, 57, "a job hung after the node of a worker had died")
 
     def no_quorum(self):
         """Three voters die. Nothing commits until one of them is back."""
@@ -87,11 +101,27 @@ class Mishaps(Operator):
             self.harm("lost-files", n := self.aim())
             before = self.files_lost(n)
             files = list((self.cluster.dir / f"node-{n}" / "shards").iterdir())
-            for each in files:
-                each.unlink(missing_ok=True)
-            is_found = self.within(10, lambda: self.files_lost(n) > before or not files)
+            with open(self.cluster.dir / "log" / f"node-{n}.log", "rb") as log:
+                log.seek(0, os.SEEK_END)
+                for each in files:
+                    each.unlink(missing_ok=True)
+                deleted = now()
+                if files:
+                    self.time_complaint(log)
+            wait_s = deleted + 10 - now()
+            is_found = self.within(wait_s, lambda: self.files_lost(n) > before or not files)
             self.expect(is_found, 68, f"node {n} did not miss its files for 10 s")
         self.hold()
+
+    def time_complaint(self, log):
+        """Notes the last moment, in up to 5 s, at which a node's log had no word of a lost file."""
+        start, before, text = now(), self.cluster.processor_ns(), b""
+        silent = looked = start
+        while b"they will be replaced" not in text and silent < start + 5:
+            time.sleep(0.02)
+            silent, looked = looked, now()
+            text += log.read()
+        self.log(unnoticed_s=silent - start, t0=start, t=now(), slowed=self.slowed(before))
 
     def rot(self):
         """Bytes change in two nodes' files of shards. Their disks are later replaced."""

@@ -159,14 +159,19 @@ class Operator(Nemesis):
         """A node loses its lease under a view whose version has been replaced, and comes back."""
         self.pause_under("sleeper", 7)
 
-    def pause_under(self, role, seconds):
-        """Pauses the node that a new client names."""
-        sleeper, sign = self.crew.one(role), self.cluster.dir / "asleep"
+    def await_sign(self, role):
+        """Starts a client, and waits for the link by which it names a node."""
+        client, sign = self.crew.one(role), self.cluster.dir / "asleep"
         deadline = now() + RECOVERY_S
         while not sign.is_symlink():
-            if now() > deadline or sleeper.poll() is not None:
+            if now() > deadline or client.poll() is not None:
                 raise Trouble(60, f"a whole pool did not let the {role} begin")
             time.sleep(0.05)
+        return client, sign
+
+    def pause_under(self, role, seconds):
+        """Pauses the node that a new client names."""
+        sleeper, sign = self.await_sign(role)
         self.strike("pause", int(os.readlink(sign)))
         time.sleep(seconds)
         self.mend()

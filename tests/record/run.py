@@ -112,6 +112,7 @@ class Crew:
                                 "sleeper",
                                 "straggler",
                                 "successor",
+                                "survivor",
                             )
                             and not Path(self.dir, "stop").exists()
                         ):

@@ -1,6 +1,7 @@
 """Checks how calls ended, how long they took, and why programs died."""
 
 import collections
+import itertools
 import math
 import re
 import signal
@@ -8,7 +9,7 @@ import statistics
 
 from ..stamps import TILED
 from .errors import Errors
-from .races import OUTGROWN, outgrowth
+from .races import OUTGROWN, TWO_LENGTHS, outgrowth
 from .timeline import NOTHING_HAPPENED
 
 BOUND_S = 10.5
@@ -24,6 +25,7 @@ class Judge(Errors):
             step()
         self.races(), self.ledger_refusals(), self.room()
         self.claims(), self.errors(), self.totals(), self.memory(), self.lookups()
+        self.lost_files()
 
     def permissions(self):
         chmods = collections.defaultdict(list)
@@ -175,7 +177,12 @@ class Judge(Errors):
 
     def outgrown(self, op):
         """Such a refusal names an array that an update ran past, and whose length has changed."""
+        if found := re.search(TWO_LENGTHS, op["error"]):
+            is_due = op["kind"] == "batch" and self.saw_two_lengths(op, found[1])
+            return self.expect(is_due, [16], "refused for parts that saw one length", op)
         name, old, new = outgrowth(op)
+        if name is None:
+            return self.expect(False, [16], "refused for a length that it does not give", op)
         t0, t1 = self.unit(op)["t0"], op["t1"]
         parts = [each for each in self.ops.values() if op is each or op is self.unit(each)]
         keys = {
@@ -186,18 +193,33 @@ class Judge(Errors):
             and self.may_be_named(key, opened_as, name, t0, t1)
         }
         self.expect(keys, [16], "an append refused an update of old rows", op)
-        way = "append" if new > old else "cut"
-        meanwhile = (
-            each
+        has_changed = new != old and self.may_have(keys, "append" if new > old else "cut", t0, t1)
+        self.expect(has_changed or not keys, [16], "refused for a length that had not changed", op)
+
+    def may_have(self, keys, way, t0, t1):
+        """Whether one of these arrays may have had an "append", or a "cut", meanwhile."""
+        return any(
+            key in keys and how == way
             for each in self.ops.values()
             if each["fate"] != "no" and each["t0"] <= t1 and t0 <= self.unit(each)["settled"]
-        )
-        has_changed = new != old and any(
-            key in keys and how == way
-            for each in meanwhile
             for key, how, _ in each.get("effects", ())
         )
-        self.expect(has_changed or not keys, [16], "refused for a length that had not changed", op)
+
+    def saw_two_lengths(self, batch, name):
+        """Two staged parts ran past the array's end, which moved that way between their begins."""
+        ends = [
+            (part, key, [n for n in range(stop) if len(range(start, n, step)) == taken])
+            for part in self.ops.values()
+            if part.get("part_of") == batch["op"] and part["staged"] != "no"
+            for key, opened_as, (start, stop, step), taken in part.get("past_ends", ())
+            if self.may_be_named(key, opened_as, name, batch["t0"], batch["t1"])
+        ]
+        return any(
+            is_so and self.may_have({key}, way, first["tq"], second["tb"])
+            for (first, key, old), (second, other, new) in itertools.permutations(ends, 2)
+            if first is not second and key == other and first["tq"] <= second["tb"]
+            for way, is_so in (("append", min(old) < max(new)), ("cut", max(old) > min(new)))
+        )
 
     def may_be_named(self, key, opened_as, name, t0, t1):
         """By what the housekeeper saw around then. A removed array may have any shelf name."""
@@ -205,10 +227,6 @@ class Judge(Errors):
             return name == opened_as
         looks, is_own = self.looks(t0, t1), re.match(r"shelf/.$|\.staging/|[0-9a-f]+$", name)
         return any(each.get(name) == key or (is_own and key not in each.values()) for each in looks)
-
-    def has_ended(self, node, t0, t1):
-        ends = (each for each in self.events["ended"] if each["ended"] == node)
-        return any(each["t0"] <= t1 and t0 <= each["t1"] for each in ends)
 
     def has_lost_three(self, death):
         """Whether over two nodes were out at that moment. These episodes mend them all at once."""
@@ -257,6 +275,15 @@ class Judge(Errors):
                 self.figures["a node's lookups a second"] = rate = statistics.median_low(rates)
                 if lull["slowed"] < 3:
                     self.expect(rate >= LOOKUPS_PER_NODE_S, [13], "slow lookups", None, str(rate))
+
+    def lost_files(self):
+        """A node is to miss its files in a second, if it gets a third of the cores it wants."""
+        for each in self.events["unnoticed_s"]:
+            took = each["unnoticed_s"] - self.starved(each["t0"], each["t"])
+            name = "slowest to miss a file, s"
+            self.figures[name] = max(self.figures[name], round(took, 2))
+            if each["slowed"] < 3:
+                self.expect(took <= 1, [68], "deleted files were found late", None, str(each))
 
     def deaths(self):
         killed = {each["harmed"] for each in self.events["harmed"] if each["killed"]}

@@ -129,8 +129,17 @@ class Errors(Claims):
         batch = self.unit(part)
         return batch.get("te", math.inf) < part["t1"] or batch.get("result") != "ok"
 
+    def has_ended(self, node, t0, t1):
+        ends = (each for each in self.events["ended"] if each["ended"] == node)
+        return any(each["t0"] <= t1 and t0 <= each["t1"] for each in ends)
+
+    def has_lost_its_snapshot(self, op):
+        """A nameless snapshot is an open transaction, which ends with its own node's process."""
+        is_nameless = op.get("snapshot") is True and "since" in op
+        return is_nameless and self.has_ended(op["node"], op["since"], op["t1"])
+
     def has_cause(self, op):
-        """Whether what other clients did explains an error, without any fault."""
+        """Whether what happened to its own work explains an error, without any present fault."""
         role, text = op["role"], op.get("error", "")
         causes = {
             OUTGROWN: True,  # Judged by itself.
@@ -139,7 +148,7 @@ class Errors(Claims):
             "has been deleted": role in USERS_OF_DELETED_ARRAYS,
             BATCH_IS_GONE: "part_of" in op and self.has_batch_ended(op),
             "is being written there": op["kind"] == "truncate",
-            "has no version": role == "spy",
+            "has no version": role == "spy" or self.has_lost_its_snapshot(op),
             "reached their": role in FILLERS,
             "timed out .*for (its )?locks": op["t1"] - op.get("tq", op["t0"]) >= 20,
         }

@@ -6,6 +6,7 @@ import re
 from .contents import Contents
 
 OUTGROWN = "now means other rows"
+TWO_LENGTHS = 'array "(.*)" had another length for one part than for another'
 
 
 def outgrowth(op):

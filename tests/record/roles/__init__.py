@@ -13,6 +13,7 @@ from .observers import Observers
 from .programs import Programs
 from .races import Races
 from .tiles import Tiles
+from .workers import Workers
 
 # How many of each a run has.
 ROLES = {
@@ -42,13 +43,13 @@ ROLES |= {"importer": 1, "curator": 1, "warden": 1, "intruder": 1}
 ROLES |= {"fortranist": 1, "waiter": 1, "translator": 1, "miniaturist": 1}
 # These take so much of a pool, or need so much of it left, that they run only if asked for.
 ROLES |= {"hog": 0, "bystander": 0, "columnist": 0, "renamer": 0}
-ROLES |= {"crowd": 0, "giant": 0, "stationer": 0, "hoarder": 0, "seeker": 0}
+ROLES |= {"crowd": 0, "giant": 0, "stationer": 0, "hoarder": 0, "seeker": 0, "foreman": 0}
 OTHER_USERS = ["spy", "squatter", "glutton", "hog", "bystander", "hoarder", "warden", "intruder"]
 KILLABLE = ["tiler", "cutter", "sweeper", "appender", "forecaster", "lodger"]
 
 
 def play(dir, role, *numbers):
     kinds = Catalog, Copies, Datasets, Lasting, Neighbours, Observers, Races, Tiles
-    kinds += Checks, Files, Intruders, Locks, Programs
+    kinds += Checks, Files, Intruders, Locks, Programs, Workers
     kind = next(each for each in kinds if hasattr(each, role))
     getattr(kind(dir, role, *numbers), role)()

@@ -194,6 +194,8 @@ class Checks(Trials):
             packed = np.where(noise.random((2, 50)) < 0.2, np.nan, noise.random((2, 50)) * 100)
             variables = {"packed": (("time", "x"), packed), "flag": ("time", noise.random(2) < 0.5)}
             variables |= {"plain": (("time", "x"), packed.astype("f4"))}
+            words = ["".join(noise.choice([*"ab ß海"], noise.integers(9))) for _ in range(2)]
+            variables |= {"word": ("time", np.array(words, object))}
             times = np.datetime64("2020-01-01", "ns") + (day * 24 + np.array([0, 6], "m8[h]"))
             packing = {"dtype": "i2", "scale_factor": 0.01, "add_offset": 50.0, "_FillValue": -9999}
             encoding = {"packed": packing, "time": {"units": "hours since 2020-01-01"}}

@@ -1,0 +1,98 @@
+"""The record checker's judge, on small records that are written by hand."""
+
+import json
+
+import pytest
+
+from tests.record.judge.calls import Judge
+from tests.record.log import Record
+
+_GONE = 'array "rake" has no version 7 any more; begin again, or keep versions with a snapshot'
+_OTHER_ROWS = "so its update range now means other rows; run it again"
+_TWO_LENGTHS = f'array "shelf/a" had another length for one part than for another, {_OTHER_ROWS}'
+
+
+@pytest.fixture
+def judge(tmp_path):
+    """Returns the kinds of violation in a record of these lines."""
+
+    def run(*lines):
+        (tmp_path / "records").mkdir()
+        (tmp_path / "records/all.jsonl").write_text("\n".join(map(json.dumps, lines)))
+        return [f"{promise}: {kind}" for promise, kind, _ in Judge(Record(tmp_path)).found]
+
+    return run
+
+
+def call(number, kind, t0, **facts):
+    usual = {"op": number, "kind": kind, "role": "raker", "life": 1, "node": 0, "result": "ok"}
+    return usual | {"t0": t0, "t1": t0 + 1} | facts
+
+
+@pytest.mark.parametrize(
+    ("harm", "node", "at", "read", "is_due"),
+    [
+        pytest.param("kill", 0, 20, {}, True, id="its node ended"),
+        pytest.param("kill", 1, 20, {}, False, id="another node ended"),
+        pytest.param("kill", 0, 2, {}, False, id="its node had ended before"),
+        pytest.param("kill", 0, 90, {}, False, id="its node ended afterwards"),
+        pytest.param("pause", 0, 20, {}, False, id="its node was paused"),
+        pytest.param("kill", 0, 20, {"snapshot": 7}, False, id="it has a name"),
+        pytest.param("kill", 0, 20, {"error": "no leader"}, False, id="another error"),
+    ],
+)
+def test_a_snapshot_loses_its_version_only_with_its_own_node(judge, harm, node, at, read, is_due):
+    harms = [{"kind": harm, "node": node, "t": at}]
+    lines = [{"episode": "pair", "harms": harms, "beyond": False, "t0": at, "t1": at + 2}]
+    lines += [{"ended": node, "t0": at, "t1": at + 0.1}] * (harm == "kill")
+    lines += [{"lull": 50, "t": 70, "slowed": 1}]
+    facts = {"snapshot": True, "since": 10, "result": "Unavailable", "error": _GONE} | read
+    found = judge(*lines, call(1, "txn", 60, **facts))
+    assert found == [] if is_due else "60: Unavailable in a whole pool" in found
+
+
+def part(number, t0, rows, key="shelf#1"):
+    """An update of the rows from 20 to 30, in an array of this length."""
+    past_ends = [[key, "shelf/a", [20, 30, 1], rows - 20]]
+    return call(number, "txn", t0, part_of=1, tq=t0, tb=t0 + 0.5, past_ends=past_ends)
+
+
+def change(t0, way="append", key="shelf#1"):
+    return call(4, "txn", t0, effects=[[key, way, [[0, 4, 1]]]])
+
+
+_CHANGES = {
+    "it grew": ({}, True),
+    "it shrank": ({"second": part(3, 20, 21), "change": change(15, "cut")}, True),
+    "the first got no rows": ({"first": part(2, 10, 20)}, True),
+    "one length": ({"second": part(3, 20, 23)}, False),
+    "one part": ({"second": call(3, "txn", 20, part_of=1)}, False),
+    "a part was not staged": ({"second": part(3, 20, 27) | {"result": "Abort"}}, False),
+    "another batch's part": ({"second": part(3, 20, 27) | {"part_of": 5}}, False),
+    "two arrays": ({"second": part(3, 20, 27, "shelf#2")}, False),
+    "another array grew": ({"change": change(15, key="shelf#2")}, False),
+    "it was cut instead": ({"change": change(15, "cut")}, False),
+    "it grew before both": ({"change": change(5)}, False),
+    "it grew after both": ({"change": change(25)}, False),
+    "the append failed": ({"change": change(15) | {"result": "Abort"}}, False),
+    "another name": ({"error": _TWO_LENGTHS.replace("shelf/a", "shelf/b")}, False),
+    "unknown words": ({"error": f"something happened, {_OTHER_ROWS}"}, False),
+}
+
+
+@pytest.mark.parametrize(("changed", "is_due"), _CHANGES.values(), ids=_CHANGES)
+def test_a_batch_is_refused_for_two_lengths_only_if_its_parts_saw_two(judge, changed, is_due):
+    usual = {"first": part(2, 10, 23), "change": change(15), "second": part(3, 20, 27)}
+    *calls, error = (usual | {"error": _TWO_LENGTHS} | changed).values()
+    names = {"shelf/a": "shelf#1", "shelf/b": "shelf#2"}
+    look = call(6, "forget", 0, before=names, after=names, looked=1)
+    batch = call(1, "batch", 2, t1=30, version=0, result="Refused", error=error)
+    other = call(5, "batch", 2, version=0)
+    found = judge(look, batch, other, *calls)
+    assert [each.split(":")[0] for each in found] == ["16"] * (not is_due)
+
+
+@pytest.mark.parametrize(("seconds", "is_late"), [(0.9, False), (1.1, True)])
+def test_a_node_has_a_second_to_miss_its_files(judge, seconds, is_late):
+    found = judge({"unnoticed_s": seconds, "t0": 10, "t": 12, "slowed": 1})
+    assert found == ["68: deleted files were found late"] * is_late
