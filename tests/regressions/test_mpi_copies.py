@@ -141,3 +141,32 @@ def test_a_short_message_is_stored_by_a_type_that_transposes(
 
 def test_each_receive_stores_just_its_message_by_a_type_that_transposes(run_threads):
     assert run_threads("transposed") == (0, "0 wrong\n")
+
+
+@pytest.fixture(params=[MPICH, OPEN_MPI], ids=str)
+def run_neighbours(request, stand_ins, public_dir):
+    library, program = request.param, public_dir / "neighbours"
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    command = [library.cc, "-O1", "-w", HERE / "neighbours.c", *flags, "-o", program]
+    subprocess.run(command, check=True)
+
+    def run(*args):
+        (public_dir / "fields").unlink(missing_ok=True)
+        job = library.run(stand_ins, public_dir, program, *args, ranks=2)
+        if "old kernel" in job.stdout or "apart" in job.stdout:
+            pytest.skip("this needs Linux 6.3, and views that lie end to end")
+        return job.stdout
+
+    return run
+
+
+def test_a_datatype_may_cover_two_views(run_neighbours):
+    calls = ["send", "recv", "irecv", "root", "member", "read", "write"]
+    assert [call for call in calls if run_neighbours(call).splitlines().count("0 wrong") != 2] == []
+
+
+def test_both_views_of_a_datatype_are_lent_where_code_is_fixed(run_neighbours):
+    assert run_neighbours("irecv", "fixed").splitlines().count("0 wrong") == 2
+    assert "the upper view was refused" in run_neighbours("unwaited", "fixed")

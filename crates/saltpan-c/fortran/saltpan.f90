@@ -202,6 +202,23 @@ contains
     if (slice%start < 0) slice%start = modulo(slice%start, max(slice%step, 1_int64))
   end function
 
+  ! Those of first:last:step that `outer` has too. An argument that is left out is `outer`'s.
+  type(c_slice) function within(outer, first, last, step) result(slice)
+    type(c_slice), intent(in) :: outer
+    integer(int64), intent(in), optional :: first, last, step
+    slice = slice_of(first, last, step)
+    if (outer%step == 0) return  ! The whole dimension.
+    if (.not. present(first)) slice%start = outer%start
+    if (outer%step /= 1) then
+      if (slice%step /= 1) call fail("a dimension can be given a step only once")
+      slice%step = outer%step
+      slice%start = slice%start + modulo(outer%start - slice%start, max(slice%step, 1_int64))
+    end if
+    if (slice%start < outer%start) &
+      slice%start = outer%start + modulo(slice%start - outer%start, max(slice%step, 1_int64))
+    slice%stop = min(slice%stop, outer%stop)
+  end function
+
   type(saltpan_range) function range_of(array, purpose, first, last, sweeps, random) result(range)
     type(saltpan_array), intent(in) :: array
     integer, intent(in) :: purpose
@@ -246,7 +263,7 @@ contains
     saltpan_append%c%rows = count
   end function
 
-  ! A range with dimension `dim` cut down to first:last:step.
+  ! A range with dimension `dim` cut down to first:last:step, in the array's indices. It never grows.
   type(saltpan_range) function saltpan_narrow(range, dim, first, last, step) result(narrowed)
     type(saltpan_range), intent(in) :: range
     integer, intent(in) :: dim
@@ -256,7 +273,7 @@ contains
     if (dim < 1 .or. axis < 1 .or. axis > indexed_axes) &
       call fail("only one of an array's last 8 dimensions can be narrowed")
     narrowed = range
-    narrowed%c%index(axis) = slice_of(first, last, step)
+    narrowed%c%index(axis) = within(range%c%index(axis), first, last, step)
   end function
 
   ! Opens a batch. Give its saltpan_id to the other processes, and end it as a transaction.

@@ -107,6 +107,16 @@ pub fn end_of(address: usize) -> Option<usize> {
     used().iter().find_map(|span| span.end_if(next, next))
 }
 
+/// Those of these addresses that lie in each span.
+pub fn pieces(addresses: &std::ops::Range<usize>) -> Vec<std::ops::Range<usize>> {
+    let piece = |span: &Span| {
+        let start = span.start.load(SeqCst);
+        let end = span.end_if(addresses.end, addresses.start + 1)?;
+        Some(start.max(addresses.start)..end.min(addresses.end))
+    };
+    used().iter().filter_map(piece).filter(|piece| !piece.is_empty()).collect()
+}
+
 pub fn were_ever_added() -> bool {
     !used().is_empty()
 }

@@ -16,7 +16,7 @@ pub struct Loan {
     is_received: bool,
     /// As far as the wrappers have seen.
     pub is_under_way: bool,
-    _pin: Option<Pin>,
+    _pins: Option<Vec<Pin>>,
 }
 
 impl Loan {
@@ -31,21 +31,20 @@ impl Loan {
 /// otherwise only if whatever cannot wait fails loudly.
 pub fn lend(name: &str, parts: &[Part], is_received: bool, may_have_proxy: bool) -> Option<Loan> {
     let bounds = hull(parts.iter().map(Part::bounds));
-    // Programs often give a receive a count that runs past the end of an array.
-    let end = spans::end_of(bounds.start).map_or(bounds.end, |end| end.min(bounds.end));
-    let pin = client::pin(bounds.start..end);
-    if pin.is_none() && may_have_proxy && !only_this_process_touches_buffers() {
+    let pieces = spans::pieces(&bounds);
+    let pins: Option<Vec<_>> = pieces.iter().cloned().map(client::pin).collect();
+    if pins.is_none() && may_have_proxy && !only_this_process_touches_buffers() {
         return None;
     }
     // A read that meets a missing page looks like the end of the file.
     let may_fall_short = name.contains("_File_") && !client::is_preloaded();
-    if pin.is_none() && (has_remote_access() || may_fall_short) {
+    if pins.is_none() && (has_remote_access() || may_fall_short) {
         die(&format!(
             "MPI's code cannot be changed here, so the {} bytes of a view or a spilled array that \
              {name} spans must stay in memory, and this node has no room; use a blocking call, a \
              smaller part, or memory from MPI_Alloc_mem",
-            end - bounds.start
+            pieces.iter().map(Range::len).sum::<usize>()
         ));
     }
-    Some(Loan { addresses: bounds.start..end, is_received, is_under_way: true, _pin: pin })
+    Some(Loan { addresses: bounds, is_received, is_under_way: true, _pins: pins })
 }

@@ -9,7 +9,7 @@ use saltpan_proto::PAGE_BYTES;
 use super::abi::abi;
 use super::arguments::{Arguments, Part, has_long_displs};
 use super::library::OwnType;
-use super::signature::{Buffer, Shape, Signature};
+use super::signature::{Buffer, Shape, Signature, User};
 use super::status::end_of_element;
 use crate::spans;
 use crate::staging::Staging;
@@ -30,6 +30,7 @@ pub struct Mirror {
     twin: Option<Staging>,
     pub is_received: bool,
     may_split_item: bool,
+    reach: Reach,
     /// The items with gaps that a receive has beyond the end of its view. They follow the one entry in
     /// the image. They may lie nowhere, so only those that the message has are ever touched.
     overrun: Option<Part>,
@@ -48,9 +49,23 @@ enum Layout {
     Shadowed { shadow: Staging, start: usize },
 }
 
+/// How much is loaded of items with no gaps. Programs often give a receive a count that runs past the
+/// end of an array, but one datatype may also cover two arrays that happen to be neighbours.
+#[derive(Clone, Copy)]
+enum Reach {
+    /// It may be sent, so all of it is there.
+    Whole,
+    /// The length of the message will say what is stored beyond the first view.
+    FirstView,
+    /// Nothing will, so the views that follow without a gap are loaded too.
+    Neighbours,
+}
+
 struct Entry {
     part: Part,
     in_image: Range<usize>,
+    /// How many of the bytes were loaded, if they have no gaps.
+    reached: usize,
     /// It has been loaded, and not yet stored.
     is_loaded: bool,
 }
@@ -84,7 +99,7 @@ impl Mirror {
                 _ => (part.first_item - first_item) as usize * part.datatype.size,
             };
             end = end.max(start + part.bytes());
-            Entry { part, in_image: start..start + part.bytes(), is_loaded: false }
+            Entry { part, in_image: start..start + part.bytes(), reached: 0, is_loaded: false }
         };
         let mut entries: Vec<_> = parts.into_iter().map(place).collect();
         let is_only_received =
@@ -95,6 +110,12 @@ impl Mirror {
         };
         let may_leave_some = signature.may_fall_short && !signature.has_length
             || arguments.gathers_in_place(signature);
+        let is_broadcast = signature.root.is_some() && matches!(buffer.user, User::Both);
+        let reach = match !buffer.is_received || signature.is_replacing || is_broadcast {
+            true => Reach::Whole,
+            false if signature.has_length => Reach::FirstView,
+            false => Reach::Neighbours,
+        };
         let has_twin = buffer.is_received && (outlives_call || may_leave_some);
         let mut mirror = Self {
             entries,
@@ -103,6 +124,7 @@ impl Mirror {
             twin: has_twin.then(|| stage(end, bytes)),
             is_received: buffer.is_received,
             may_split_item: signature.may_split_item,
+            reach,
             overrun,
             types: Vec::new(),
             lists: Vec::new(),
@@ -176,11 +198,12 @@ impl Mirror {
     /// message may be shorter, and an in-place call reads it.
     pub fn load(&mut self, chosen: impl Fn(usize) -> bool) {
         for entry in self.entries.iter_mut().filter(|entry| chosen(entry.part.index)) {
-            let Entry { part, in_image, .. } = entry;
+            let Entry { part, in_image, reached, .. } = entry;
             let image = &mut self.image.bytes()[in_image.clone()];
             if let Layout::Dense = self.layout {
-                let original = dense_bytes(part);
-                image[..original.len()].copy_from_slice(original);
+                *reached = self.reach.of(part.bounds());
+                image[..*reached].copy_from_slice(dense_bytes(part, 0..*reached));
+                image[*reached..].iter_mut().take(PAGE).for_each(|byte| *byte = UNRECEIVED);
             } else {
                 part.datatype.pack(part.address, image);
             }
@@ -203,18 +226,20 @@ impl Mirror {
             if !(std::mem::take(&mut entry.is_loaded) && self.is_received) {
                 continue;
             }
-            if self.overrun.is_some() {
+            let Entry { part, in_image, reached, .. } = entry;
+            let image = &mut self.image.bytes()[in_image.clone()];
+            let has_come_beyond = matches!(self.layout, Layout::Dense)
+                && image[*reached..].iter().take(PAGE).any(|&byte| byte != UNRECEIVED);
+            if self.overrun.is_some() || has_come_beyond {
                 die("MPI gave no length for a receive that reaches past the end of a view or a \
                      spilled array, as after an error; give it a count that ends within the array");
             }
-            let Entry { part, in_image, .. } = entry;
-            let image = &mut self.image.bytes()[in_image.clone()];
             let twin = self.twin.as_mut().map(|twin| &twin.bytes()[in_image.clone()]);
             if let Some(in_shadow) = self.layout.shadow_of(part) {
                 part.datatype.pack(in_shadow, image);
             }
             if let Layout::Dense = self.layout {
-                merge(dense_bytes(part), image, twin);
+                merge(dense_bytes(part, 0..*reached), image, twin);
             } else {
                 merge_items(part, image, twin, self.may_split_item);
             }
@@ -224,7 +249,7 @@ impl Mirror {
     /// Copies out all of a message of this length, and no more. The twin cannot tell where one ends
     /// that has the buffer's old values, which the program may have overwritten in the meantime.
     pub fn store_message(&mut self, mut bytes: usize) {
-        let [Entry { part, in_image, is_loaded }] = &mut self.entries[..] else { return };
+        let [Entry { part, in_image, is_loaded, .. }] = &mut self.entries[..] else { return };
         if !(*is_loaded && self.is_received) {
             return;
         }
@@ -288,6 +313,20 @@ impl Entry {
     }
 }
 
+impl Reach {
+    /// How many of these bytes that is.
+    fn of(self, bounds: Range<usize>) -> usize {
+        let first = spans::end_of(bounds.start);
+        let next = |&end: &usize| spans::end_of(end).filter(|_| end < bounds.end);
+        let end = match self {
+            Self::Whole => None,
+            Self::FirstView => first,
+            Self::Neighbours => std::iter::successors(first, next).last(),
+        };
+        end.map_or(bounds.end, |end| end.min(bounds.end)) - bounds.start
+    }
+}
+
 impl Layout {
     fn shadow_of(&self, part: &Part) -> Option<usize> {
         let Self::Shadowed { shadow, start } = self else { return None };
@@ -308,12 +347,12 @@ pub fn stage(len: usize, touched_bytes: usize) -> Staging {
     })
 }
 
-/// The program's own bytes. Programs often give a receive a count that runs past the end of an array.
-fn dense_bytes<'a>(part: &Part) -> &'a mut [u8] {
-    let bounds = part.bounds();
-    let end = spans::end_of(bounds.start).map_or(bounds.end, |end| end.min(bounds.end));
+/// A run of the program's own bytes.
+fn dense_bytes<'a>(part: &Part, run: Range<usize>) -> &'a mut [u8] {
     // SAFETY: the program has handed these bytes to MPI. They are changed only if it receives there.
-    unsafe { std::slice::from_raw_parts_mut(bounds.start as *mut u8, end - bounds.start) }
+    unsafe {
+        std::slice::from_raw_parts_mut((part.bounds().start + run.start) as *mut u8, run.len())
+    }
 }
 
 /// Stores a message that MPI has put in an image with the program's own datatype. Returns false, with
@@ -344,10 +383,8 @@ fn merge_dense_message(part: &Part, image: &[u8], bytes: usize, twin: Option<&[u
     if twin.is_some_and(|twin| runs().any(|(run, has)| !has && twin[run.clone()] != image[run])) {
         return false;
     }
-    let original = dense_bytes(part);
     for (run, _) in runs().filter(|(_, has)| *has) {
-        let run = run.start.min(original.len())..run.end.min(original.len());
-        merge(&mut original[run.clone()], &image[run], None);
+        merge(dense_bytes(part, run.clone()), &image[run], None);
     }
     true
 }
