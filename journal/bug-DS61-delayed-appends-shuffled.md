@@ -10,4 +10,4 @@
 
 **Tests.** `tests/regressions/test_given_values.py`: `delayed_appends_that_are_computed_together_keep_their_order`, `a_delayed_append_that_was_overtaken_raises`.
 
-**Cost.** Without `distributed` ([DS83](bug-DS83-appends-submitted-one-by-one.md)), appends that are arguments of another delayed call, or whose graph is not optimized, can overtake each other, and then raise. Each lists the pool's receipts once.
+**Cost.** Appends that were submitted one by one ([DS83](bug-DS83-appends-submitted-one-by-one.md)), or were arguments of another call ([DS96](bug-DS96-appends-as-arguments.md)), could still overtake each other. Each lists the pool's receipts once.

@@ -10,4 +10,4 @@
 
 **Tests.** `tests/regressions/test_datasets.py`: `a_task_of_dask_array_store_that_was_given_up_*`, `a_tasks_child_and_a_coroutine_can_assign`.
 
-**Cost.** One round trip to the scheduler for each assignment in a task, and a small one takes its lock in a log entry of its own. Storing 400 small chunks took 5.2 s instead of 4.0 s, in one run on a busy machine. Transactions that a task opens itself are not checked, and nor are assignments in a coroutine or a forked child.
+**Cost.** One round trip to the scheduler for each assignment in a task, and a small one takes its lock in a log entry of its own. Storing 400 small chunks took 5.2 s instead of 4.0 s, in one run on a busy machine. [DS92](bug-DS92-late-transaction-of-a-task.md) extends it to other transactions, coroutines, threads and forked children.

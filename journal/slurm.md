@@ -7,7 +7,7 @@ Slurm kills a trigger after five minutes. And a job whose node daemon died was n
 **The choice.** Three of the four came from using a trigger, which runs once, on the controller. The hook is now the
 `HealthCheckProgram`: Slurm runs that again and again, as root, on the machine itself. So it needs no rights and no node on the
 controller, has no host names to match, and never waits: each run compares Slurm's state with the node's, takes one step, and writes the
-progress into the machine's *comment*. That the comment has its words is also how it knows that a drain is its own to call off, so resuming
+progress into the machine's *comment*. That the comment has its words, or [a file its note](bug-K21-resume-with-a-new-comment.md), is also how it knows that a drain is its own to call off, so resuming
 needs no second command. It drains the machine while its node is silent, which keeps a requeued job away from there.
 
 | Other ways | Why not |

@@ -67,6 +67,20 @@ def test_its_files_are_refused_also_without_the_mark_that_names_their_format(old
     assert {path: after[path] for path in before} == before
 
 
+@pytest.mark.parametrize("format", [3, 4, 5])
+def test_a_rebuild_that_only_looks_leaves_a_pool_to_its_release(start_pool, format):
+    stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
+    shutil.rmtree(emptied := stand_ins.dir / "node-4")
+    emptied.mkdir()
+    before = flash_of(stand_ins.dir)
+    looked = stand_ins.command("rebuild-directory", check=False)
+    assert "nothing was changed" in looked.stderr
+    assert len(looked.stdout.splitlines()) > NODES
+    assert [it for it, now in flash_of(stand_ins.dir).items() if before.get(it) != now] == []
+    assert flash_of(stand_ins.dir).keys() == before.keys()
+    assert not any(emptied.iterdir())
+
+
 def test_a_pool_of_format_3_opens_with_its_data(start_pool):
     stand_ins = unpacked(start_pool, "0.2-format-3.tar.xz")
     stand_ins.up()

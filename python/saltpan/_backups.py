@@ -1,10 +1,13 @@
 """Keeping one user from stopping the backup of others, or from steering an operator's restore."""
 
+import contextlib
+import errno
+import json
 import os
 import pwd
 import stat
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -16,6 +19,8 @@ from saltpan.pool import Pool
 # Unwritten bytes cost their owner nothing, and cost a backup as much time as any others.
 _UNWRITTEN_BYTES = 16 << 30
 _UNWRITTEN_FOR_A_BYTE = 16
+# The most that a manifest takes for an array apart from its texts, and for a number in a list.
+_ENTRY_BYTES, _NUMBER_BYTES = 1024, 32
 
 
 class NoFileError(OSError):
@@ -34,16 +39,28 @@ def save_all(
     for info in infos:
         allowed_bytes[info.owner] += info.written_bytes * _UNWRITTEN_FOR_A_BYTE
     unwritten_bytes = [a.nbytes - it.written_bytes for a, it in zip(arrays, infos, strict=True)]
-    entries, left_out = {}, {}
+    needed = {os.geteuid(), *(allowed_bytes if is_named and len(allowed_bytes) == 1 else ())}
+    entries, left_out, fill_shares = {}, {}, {}
     for number in sorted(range(len(arrays)), key=unwritten_bytes.__getitem__):
-        info, file = infos[number], folder / f"{number}.npy"
-        is_needed = info.owner == os.geteuid() or (is_named and len(allowed_bytes) == 1)
+        info = infos[number]
         allowed_bytes[info.owner] -= unwritten_bytes[number]
-        if allowed_bytes[info.owner] < 0 and not is_needed:
+        if allowed_bytes[info.owner] < 0 and info.owner not in needed:
             left_out[info.name] = "it is vast, and hardly written; back it up by its own name"
-            continue
+        elif any(info.fill) and unwritten_bytes[number] > 0 and info.owner not in needed:
+            fill_shares[number] = unwritten_bytes[number] / arrays[number].nbytes
+        else:
+            fill_shares[number] = 0
+    # A fill value other than zero takes room on the disk. Those that are most of it come last, and
+    # get what is left beside the manifest.
+    spare = folder / "spare"
+    if any(fill_shares.values()):
+        _keep_room_for_manifest(spare, infos)
+    for number in sorted(fill_shares, key=fill_shares.__getitem__):
+        info, file = infos[number], folder / f"{number}.npy"
+        is_needed = info.owner in needed
         try:
-            entries[number] = save(arrays[number], file)
+            with _if_there_is_room() if fill_shares[number] else contextlib.nullcontext():
+                entries[number] = save(arrays[number], file)
         except (NoFileError, NotFound, PermissionDenied, RangeLost, ValueError) as error:
             if is_needed and not isinstance(error, NoFileError):
                 raise
@@ -56,9 +73,28 @@ def save_all(
             arrays[number].pool.list(info.name)
             file.unlink(missing_ok=True)
             left_out[info.name] = str(error)
+    spare.unlink(missing_ok=True)
     if left_out and not entries:
         raise OSError(f"nothing was backed up, because of {describe(left_out)}")
     return [entries[number] for number in sorted(entries)], left_out
+
+
+def _keep_room_for_manifest(spare: Path, infos: Sequence[Any]) -> None:
+    with open(spare, "wb") as file:
+        for info in infos:
+            texts = json.dumps([info.name, info.dtype, info.attrs])
+            size = _ENTRY_BYTES + len(texts) + _NUMBER_BYTES * (len(info.fill) + len(info.shape))
+            file.write(os.urandom(size))  # A file system may compress.
+
+
+@contextlib.contextmanager
+def _if_there_is_room() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.EDQUOT, errno.ENOSPC):
+            raise
+        raise NoFileError("the disk has no room for it, with its unwritten part") from None
 
 
 def describe(left_out: Mapping[str, str]) -> str:

@@ -3,9 +3,10 @@
 import contextlib
 import os
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import wait
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
 from saltpan._client import Client
@@ -53,14 +54,26 @@ def is_in_a_task() -> bool:
     return True
 
 
+def may_be_given_up() -> bool:
+    """Whether this is a task, a coroutine of a worker, or a task's own thread or forked child."""
+    return _responsible_worker() is not None
+
+
 def check_not_given_up() -> None:
     """Raise if the scheduler has dropped this task's worker. The caller holds its locks.
 
     A repeat of the task that starts after this needs those locks, so it cannot commit first.
     """
-    import asyncio
+    worker = _responsible_worker()
+    if worker is not None and not (_ask_in_loop if is_in_a_task() else _ask_apart)(worker):
+        raise Unavailable(
+            "this Dask worker has lost its scheduler, so its task has written no more"
+        )
 
-    worker = _current_worker()
+
+def _ask_in_loop(worker: Any) -> bool:
+    """Whether the scheduler has a worker, by the worker's own connections."""
+    import asyncio
 
     async def is_known() -> bool:
         for _ in range(_TRIES):  # An idle connection may have been closed.
@@ -71,13 +84,30 @@ def check_not_given_up() -> None:
     def is_closing() -> bool:
         return worker.status.name in ("closing", "closed", "failed")
 
-    if not is_closing():
-        answer = asyncio.run_coroutine_threadsafe(is_known(), worker.loop.asyncio_loop)
-        while not (wait([answer], _HOLD_THREAD_S).done or is_closing()):
-            pass
-        if answer.done() and not answer.cancelled() and answer.result():
-            return
-    raise Unavailable("this Dask worker has lost its scheduler, so its task has written no more")
+    if is_closing():
+        return False
+    answer = asyncio.run_coroutine_threadsafe(is_known(), worker.loop.asyncio_loop)
+    while not (wait([answer], _HOLD_THREAD_S).done or is_closing()):
+        pass
+    return answer.done() and not answer.cancelled() and answer.result()
+
+
+def _ask_apart(worker: Any) -> bool:
+    """The same without the worker's event loop, which a child lacks and the caller may hold up."""
+    import asyncio
+
+    distributed, address = sys.modules["distributed"], worker.scheduler.address
+    for scheduler in list(distributed.Scheduler._instances):  # It may share that loop.
+        if scheduler.status.name == "running" and scheduler.address == address:
+            return worker.address in scheduler.workers
+
+    async def is_known() -> bool:
+        async with distributed.rpc(address, connection_args=worker.connection_args) as scheduler:
+            return bool(await scheduler.ncores(workers=[worker.address]))
+
+    with contextlib.suppress(OSError), ThreadPoolExecutor(1) as thread:
+        return thread.submit(asyncio.run, is_known()).result()
+    return False
 
 
 def without_holding_a_thread(
@@ -128,7 +158,20 @@ def _secede() -> None:
         sys.modules["distributed"].secede()
 
 
+def _responsible_worker() -> Any:
+    """A thread does not know who started it. In a worker's own process, a running task may have."""
+    if (worker := _current_worker()) is not None or "distributed" not in sys.modules:
+        return worker
+    main = threading.main_thread().ident
+    with contextlib.suppress(AttributeError):
+        for worker in list(sys.modules["distributed"].Worker._instances):
+            if worker.thread_id == main != threading.get_ident() and worker.active_threads:
+                return worker
+    return None
+
+
 def _current_worker() -> Any:
-    with contextlib.suppress(KeyError, ValueError):
+    # Another thread may be half way through importing it.
+    with contextlib.suppress(AttributeError, KeyError, ValueError):
         return sys.modules["distributed"].get_worker()
     return None

@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Callable, Mapping, Sequence
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -57,13 +58,18 @@ def check(pool: Pool, restored: Mapping[str, Array]) -> None:
 
 def check_restored(
     pool: Pool, infos: Sequence[Any], names: Sequence[str], copies: Sequence[Array], old: OldLabels
-) -> None:
-    """Raise if one of these would get a coordinate that stays, and is not the one that it had."""
+) -> list[Any]:
+    """Raise if one of these would get a coordinate that stays, and is not the one that it had.
+
+    Returns the coordinates of outer groups, which must not change before the commit.
+    """
     restored, compared = {*names}, set()
     groups = {name.rpartition("/")[0] for name in names} - {""}
     beside = {info.name for group in groups for info in _owners.members(pool, group)}
+    inherited = _inherited(pool, groups, old)
+    beside |= inherited.keys()
     if not (staying := beside - restored):
-        return
+        return []
     for info, name, copy in zip(infos, names, copies, strict=True):
         for label in sorted(_labels(copy)):
             now = resolve(label, name.rpartition("/")[0], beside | restored)
@@ -75,6 +81,21 @@ def check_restored(
                         f"{now!r} has other labels than {info.name!r} had; restore the whole "
                         "dataset, or restore under a name outside it with `--to`"
                     )
+    return [inherited[now] for now in sorted({now for now, _ in compared} & inherited.keys())]
+
+
+def _inherited(pool: Pool, groups: set[str], old: OldLabels) -> dict[str, Any]:
+    """The arrays of the groups above these that could be in the place of an old coordinate."""
+    outer = {at for group in groups for at in accumulate(group.split("/"), "{}/{}".format)} - groups
+    labels = {name.rpartition("/")[2] for name in old}
+    wanted = {
+        name
+        for top in {at.partition("/")[0] for at in outer}
+        for name in pool.list(top)
+        if name.rpartition("/")[0] in outer and name.rpartition("/")[2] in labels
+    }
+    homes = {name.rpartition("/")[0] for name in wanted}
+    return {it.name: it for at in homes for it in _owners.members(pool, at) if it.name in wanted}
 
 
 def _labels(array: Array) -> set[str]:

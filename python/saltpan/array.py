@@ -20,7 +20,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from saltpan import _encoding, _html, _indexing, _memory, _native
 from saltpan._client import Client
-from saltpan._dask import check_not_given_up, is_in_a_task, moving_off_a_dead_node
+from saltpan._dask import may_be_given_up, moving_off_a_dead_node
 from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
@@ -122,15 +122,14 @@ class Array:
     @property
     def attrs(self) -> Attributes:
         """Its attributes: `temp.attrs["units"] = "K"` is saved at once, for everyone."""
-        return Attributes(_encoding.decode_attrs(self._describe().attrs), self._edit_attrs)
+        values = _encoding.decode_attrs(self._describe().attrs)
+        return Attributes(values, self._edit_attrs, _clear_own)
 
     @attrs.setter
     def attrs(self, values: Mapping[str, Any]) -> None:
         def replace(old: dict[str, Any]) -> None:
-            # These are its axes' names, and what it carries for its dataset.
-            kept = {key: old[key] for key in (DIMENSIONS_KEY, LAYOUT_KEY) if key in old}
-            old.clear()
-            old.update({**kept, **values})
+            _clear_own(old)
+            old.update(values)
 
         self._edit_attrs(replace)
 
@@ -294,9 +293,7 @@ class Array:
             values = checked_scalar(values, self.dtype)
         else:
             values = np.asarray(values, self.dtype)
-        if is_in_a_task():
-            return self._assign(write, values, check_not_given_up)
-        if values.nbytes <= _SMALL_WRITE_BYTES:
+        if values.nbytes <= _SMALL_WRITE_BYTES and not may_be_given_up():
             # Nobody sees this transaction open, so its commit may take the lock: one log entry.
             # That is refused if the lock is held for long, and may use a shape that is out of date.
             write._may_defer_lock, started = True, time.monotonic()
@@ -470,6 +467,12 @@ def checked_mode(mode: int) -> int:
     if not 0 <= operator.index(mode) <= 0o777:
         raise ValueError(f"a mode is from 0o000 to 0o777, not {mode:#o}; write it in octal")
     return operator.index(mode)
+
+
+def _clear_own(attrs: dict[str, Any]) -> None:
+    """Leave only an array's axes' names, and what it carries for its dataset."""
+    for key in attrs.keys() - {DIMENSIONS_KEY, LAYOUT_KEY}:
+        del attrs[key]
 
 
 def _picklable(info: _native.ArrayInfo, at: int) -> _native.ArrayInfo:

@@ -13,9 +13,15 @@ class Attributes(MutableMapping[str, Any]):
     Values may be numbers, strings, bytes, NumPy scalars and arrays, and lists or dicts of those.
     """
 
-    def __init__(self, values: dict[str, Any], save: Callable[[Edit], dict[str, Any]]) -> None:
+    def __init__(
+        self,
+        values: dict[str, Any],
+        save: Callable[[Edit], dict[str, Any]],
+        clear: Edit = dict.clear,
+    ) -> None:
         self._values = values
         self._save = save
+        self._clear = clear
 
     def __getitem__(self, name: str) -> Any:
         return self._values[name]
@@ -36,6 +42,10 @@ class Attributes(MutableMapping[str, Any]):
         """Set several attributes in one atomic change."""
         changes = dict(other, **more)
         self._values = self._save(lambda values: values.update(changes))
+
+    def clear(self) -> None:
+        """Delete them in one atomic change. The axes' names, and what is the dataset's, stay."""
+        self._values = self._save(self._clear)
 
     def copy(self) -> dict[str, Any]:
         """A plain dict, whose changes are not saved."""

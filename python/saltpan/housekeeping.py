@@ -33,6 +33,8 @@ _SLAB_BYTES = 4 << 20
 """A backup's checksums depend on this."""
 _MANIFEST = "manifest.json"
 _DESCRIPTION = ("name", "shape", "dtype", "item_bytes", "attrs", "owner", "group", "mode")
+_COMMIT_STEPS, _NAME_STEPS = 16 << 20, 64
+"""As in crates/saltpan-directory/src/budget.rs."""
 
 Slab = tuple[slice, ...]
 
@@ -252,6 +254,7 @@ def _restoring(
 ) -> Iterator[list[Array]]:
     """Give an empty array like each of `infos`. If the block succeeds, they take these names."""
     with _staging.stage(pool, "restore") as stage:
+        _check_fits_a_commit(pool, stage.root, names, overwrite=overwrite)
         arrays = []
         for number, info in enumerate(infos):
             spec = {key: getattr(info, key) for key in ("shape", "dtype", "item_bytes", "attrs")}
@@ -266,7 +269,8 @@ def _restoring(
         with pool.open(stage.lockfile).read().copying() as look:
             checked_at = look.version
         _relabelling.check(pool, dict(zip(names, arrays, strict=True)))
-        _relabelling.check_restored(pool, infos, names, arrays, labels)
+        for outer in _relabelling.check_restored(pool, infos, names, arrays, labels):
+            stage.revision.expect(outer.id, outer.name, entry=checked_at)
         present = {
             name: pool._connection().open(name) for name in names if overwrite and name in pool
         }
@@ -287,6 +291,25 @@ def _restoring(
     if newer:
         advice = "they may no longer fit the restored coordinates"
         warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)
+
+
+def _check_fits_a_commit(pool: Pool, root: str, names: Sequence[str], *, overwrite: bool) -> None:
+    """Raise before hours of copying if the directory is sure to turn the commit down."""
+
+    def steps(name: str) -> int:
+        return _NAME_STEPS + len(name.encode()) // 4
+
+    def to_take_away(name: str) -> int:
+        return 2 * steps(name) + _NAME_STEPS // 4
+
+    total = sum(to_take_away(f"{root}/{n}") + steps(name) for n, name in enumerate(names))
+    if overwrite and total <= _COMMIT_STEPS < total + sum(map(to_take_away, names)):
+        total += sum(to_take_away(name) for name in names if name in pool)
+    if total > _COMMIT_STEPS:
+        raise ValueError(
+            f"{len(names)} arrays are too many to restore in one commit, so nothing was changed; "
+            "restore each dataset by its name"
+        )
 
 
 def _as_closed_as_now(pool: Pool, infos: Sequence[Any]) -> list[Any]:

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from saltpan import _native
 from saltpan._client import Client
-from saltpan._dask import without_holding_a_thread
+from saltpan._dask import check_not_given_up, without_holding_a_thread
 from saltpan._indexing import Axis, Index
 from saltpan.errors import Unavailable
 
@@ -137,6 +137,8 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self._single = single
         self._batch = batch
         self._may_defer_lock = False
+        self._is_fenced = False
+        """Whether its commit is refused anyway once another Dask task has done its work."""
         self._revision: str | None = None
         self._open: _Open | None = None
         self._begun: tuple[str, int, list[list[int]]] | None = None
@@ -265,6 +267,8 @@ class Transaction(_native.Scope, Generic[Views_co]):
         locks = any(each.intent in ("write", "update") for each in self._ranges)
         native = without_holding_a_thread(begin, self._timeout) if locks else begin(self._timeout)
         try:
+            if locks and not self._is_fenced:
+                check_not_given_up()
             begun, opened = (native.id, native.version, native.shapes), _Open(native, connection)
             # Another thread may have entered it meanwhile. Python switches threads only at calls
             # and loops, so there must be none between this test and the assignment.

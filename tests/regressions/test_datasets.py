@@ -1,5 +1,6 @@
 """Datasets: xarray, Dask, import, export and housekeeping. Each test asserts what is promised."""
 
+import asyncio
 import contextlib
 import os
 import re
@@ -568,6 +569,97 @@ def test_a_task_of_dask_array_store_that_was_given_up_overwrites_nothing(stand_i
             (tmp_path / "wake").touch()
         wait_until(ended.exists, "the task to end")
     assert array[:].tolist() == [5, 5]
+
+
+@pytest.mark.parametrize("is_given_up", [True, False], ids=["given up", "control"])
+def test_a_task_that_was_given_up_overwrites_nothing_in_any_way(
+    stand_ins, pool, tmp_path, is_given_up
+):
+    def stall(name):
+        (tmp_path / name).touch()
+        while not (tmp_path / "wake").exists():
+            time.sleep(0.02)
+
+    def assign(index):
+        array[index] = 1
+
+    def through(transaction):
+        with transaction as view:
+            view[...] = 1
+
+    def copy():
+        with array.write(2).copying() as transaction:
+            transaction.write_from(1)
+
+    def in_a_child():
+        if not (pid := os.fork()):
+            try:
+                assign(4)
+            finally:
+                os._exit(0)
+        os.waitpid(pid, 0)
+
+    def in_a_thread():
+        with ThreadPoolExecutor() as threads:
+            threads.submit(assign, 5).result()
+
+    def task():
+        stall("task")
+        region = xr.Dataset({"v": ("x", [1.0])})
+        for way in (
+            lambda: through(array.write(0)),
+            lambda: through(array.update(1)),
+            copy,
+            lambda: write_dataset(region, "d", region={"x": slice(3, 4)}, pool=pool),
+            in_a_child,
+            in_a_thread,
+        ):
+            with contextlib.suppress(saltpan.Unavailable):
+                way()
+        (tmp_path / "task ended").touch()
+
+    async def coroutine():
+        await asyncio.to_thread(stall, "coroutine")
+        with contextlib.suppress(saltpan.Unavailable):
+            assign(6)
+        (tmp_path / "coroutine ended").touch()
+
+    def have(*names):
+        return lambda: all((tmp_path / name).exists() for name in names)
+
+    write_dataset(xr.Dataset({"v": ("x", np.zeros(7))}), "d", pool=pool)
+    array = pool.open("d/v")
+    deafen = lambda dask_worker: dask_worker.periodic_callbacks["heartbeat"].stop()  # noqa: E731
+    with two_workers(stand_ins, threads=2) as client:
+        scheduler = client.cluster.scheduler
+        address = min(scheduler.workers)
+        try:
+            futures = [client.submit(each, workers=[address]) for each in (coroutine, task)]
+            wait_until(have("task", "coroutine"), "the tasks to start")
+            if is_given_up:
+                client.run(deafen, workers=[address])
+                client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+            array[:] = 5
+        finally:
+            (tmp_path / "wake").touch()
+        wait_until(have("task ended", "coroutine ended"), "the tasks to end")
+        del futures
+    assert array[:].tolist() == [5 if is_given_up else 1] * 7
+
+
+def test_the_helpers_of_a_task_write_when_the_scheduler_shares_their_loop(pool):
+    def in_a_thread():
+        with ThreadPoolExecutor() as threads:
+            threads.submit(array.__setitem__, 0, 1).result()
+
+    async def in_the_loop():
+        array[1] = 2
+
+    array = pool.create("v", 2, "i4")
+    with distributed.Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        for task in (in_a_thread, in_the_loop):
+            client.submit(task).result(60)
+    assert array[:].tolist() == [1, 2]
 
 
 def test_a_tasks_child_and_a_coroutine_can_assign(stand_ins, pool):

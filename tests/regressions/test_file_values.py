@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from saltpan.transfer import export_dataset, import_dataset
+
 VALUES = [0, 1, 25, -999]
 
 
@@ -54,6 +56,40 @@ def test_exported_dates_are_the_stored_ones(stand_ins, pool, tmp_path, dates, at
         time = file["time"]
         read = netCDF4.num2date(time[:], time.units, getattr(time, "calendar", "standard"))
     assert [each.isoformat()[:10] for each in read] == dates
+
+
+@pytest.mark.parametrize("attrs", [{}, {"_FillValue": -999}], ids=["plain", "own-fill"])
+@pytest.mark.parametrize("dtype", ["m8[D]", "m8[ms]", ">m8[s]", "m8[ns]", "M8[D]", "M8[ns]"])
+def test_an_exported_nat_is_missing(pool, tmp_path, dtype, attrs):
+    last = 2**60 + 1 if "ns" in dtype else 3  # No float holds the first.
+    values = np.array([1, "NaT", last], object).astype(dtype.lstrip(">"))
+    pool.create("ds/v", 3, dtype, dims=["x"], attrs=attrs)[:] = values
+    pool.create("ds/one", (), dtype, attrs=attrs)[...] = values[1]
+    export_dataset(pool, "ds", tmp_path / "out.nc")
+    with netCDF4.Dataset(tmp_path / "out.nc") as file:
+        assert file["v"][:].tolist() == [1, None, last]
+    import_dataset(pool, tmp_path / "out.nc", "back")
+    for ds in (
+        xr.load_dataset(tmp_path / "out.nc"),
+        xr.load_dataset("back", engine="saltpan", pool=pool),
+    ):
+        assert ds.v.dtype.kind == values.dtype.kind
+        np.testing.assert_array_equal(ds.v.values, values)
+        assert np.isnat(ds.one.values)
+
+
+@pytest.mark.parametrize("value", ["0.5", "25.0"], ids=["fraction", "control"])
+def test_an_import_takes_no_fill_value_that_its_integers_cannot_be(stand_ins, tmp_path, value):
+    """Cast, it would be 0, and mask every dry day."""
+    xr.Dataset({"rain": ("x", np.array(VALUES, "i2"))}).to_netcdf(tmp_path / "in.nc")
+    attr = f"rain:_FillValue={value}"
+    done = stand_ins.command("import", tmp_path / "in.nc", "ds", "--attr", attr, check=False)
+    pool = stand_ins.connect()
+    if value == "25.0":
+        assert pool.open("ds/rain").attrs["_FillValue"] == 25
+    else:
+        assert (done.returncode, pool.list()) == (1, [])
+        assert "cannot be" in done.stderr
 
 
 def write(path, step, fields):

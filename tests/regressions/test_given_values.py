@@ -2,6 +2,8 @@
 
 import contextlib
 import gc
+import subprocess
+import sys
 import weakref
 
 import dask
@@ -206,6 +208,17 @@ def test_assigning_attributes_keeps_the_axes_and_the_datasets_own(pool, how):
     assert (_read(pool).v.dims, _read(pool).attrs) == (("time",), {"doi": "10.1/x"})
 
 
+def test_clearing_attributes_keeps_the_axes_and_the_datasets_own(pool):
+    given = xr.Dataset({"v": ("time", [1.0], {"units": "K"})}, attrs={"doi": "10.1/x"})
+    write_dataset(given, "run", pool=pool)
+    attrs = pool.open("run/v").attrs
+    pool.open("run/v").attrs["later"] = 1
+    attrs.clear()
+    read = _read(pool)
+    assert (read.v.dims, read.v.attrs, read.attrs) == (("time",), {}, {"doi": "10.1/x"})
+    assert "units" not in attrs
+
+
 @pytest.mark.parametrize("lazy", ["temp", "height"])
 def test_a_delayed_write_changes_labels_and_values_together(pool, lazy):
     def run(start):
@@ -258,6 +271,51 @@ def test_delayed_appends_that_are_computed_together_keep_their_order(pool, sched
     jobs = _delayed_appends(pool, 9)
     dask.compute(jobs[:0:-1], scheduler=scheduler)
     assert pool.open("run/temp")[:].tolist() == [0, *range(2, 10)]
+
+
+@pytest.mark.parametrize("scheduler", ["threads", "synchronous"])
+@pytest.mark.parametrize("how", ["arguments", "one each", "some", "not optimized"])
+def test_delayed_appends_keep_their_order_in_any_graph(pool, how, scheduler):
+    jobs, report = _delayed_appends(pool, 7)[:0:-1], dask.delayed(lambda *_: None)
+    wanted = {
+        "arguments": report(*jobs),
+        "one each": [report(job) for job in jobs],
+        "some": [jobs[::2], report(*jobs[1::2])],
+    }.get(how, jobs)
+    dask.compute(wanted, scheduler=scheduler, optimize_graph=how != "not optimized")
+    assert pool.open("run/temp")[:].tolist() == [0, *range(2, 8)]
+
+
+def test_an_append_waits_for_a_thread_that_is_importing_the_module_of_turns(stand_ins):
+    """The first delayed append of a process imports it."""
+    code = """
+        import importlib.machinery, threading, xarray as xr
+        from saltpan.xarray import write_dataset
+        step = xr.Dataset({"temp": ("time", [1.0])})
+        write_dataset(step, "run", pool=pool)
+        loader, is_importing = importlib.machinery.SourceFileLoader, threading.Event()
+        run, has_ended = loader.exec_module, threading.Event()
+
+        def stall(self, module):
+            if module.__name__ == "saltpan.xarray._turns":
+                is_importing.set()
+                has_ended.wait(1)  # It runs out if the append waits, as it should.
+            run(self, module)
+
+        loader.exec_module = stall
+        threading.Thread(target=__import__, args=["saltpan.xarray._turns"]).start()
+        is_importing.wait()
+        try:
+            write_dataset(step, "run", append_dim="time", pool=pool)
+        finally:
+            has_ended.set()
+        print(len(pool.open("run/temp")))
+    """
+    done = subprocess.run(
+        [sys.executable, "-c", f"import saltpan\npool = saltpan.connect(node=0)\nif 1:{code}"],
+        env=stand_ins.env, capture_output=True, text=True, timeout=120,
+    )  # fmt: skip
+    assert done.stdout == "2\n", done.stderr
 
 
 def test_a_delayed_append_that_was_overtaken_raises(pool):

@@ -1,6 +1,7 @@
 """A restore changes only the pool that is named, and does no harm to what is there."""
 
 import contextlib
+import json
 import subprocess
 import sys
 import time
@@ -36,6 +37,14 @@ def test_a_command_changes_only_the_pool_that_it_names(start_pool, tmp_path, cas
     assert trial.status()["nodes"][0]["address"] in status.stdout
     subprocess.run([COMMAND, "--pool", trial.dir, *args], env=env, check=False)
     assert real.connect().open("ocean/temp")[:].tolist() == [2, 2, 2]
+
+
+def test_key_changes_the_pool_whose_configuration_it_is_given(start_pool):
+    named, inherited = start_pool(1), start_pool(1)
+    keys = [each.dir / "key" for each in (named, inherited)]
+    before = [key.read_text() for key in keys]
+    inherited.command("key", "rotate", "--config", named.dir / "conf/node-0.toml")
+    assert [key.read_text() != old for key, old in zip(keys, before, strict=True)] == [True, False]
 
 
 def test_a_program_that_changes_its_directory_keeps_the_pool_that_was_named(stand_ins, pool):
@@ -311,3 +320,58 @@ def test_a_user_past_half_their_quota_can_undo_a_mistake(start_pool, second_user
         stand_ins.command("restore", "--snapshot", "good")
     assert pool.open("run/x").owner == second_user
     assert (pool.open("run/x")[:] == noise(1, 8 * MIB)).all()
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("part", ["ds/g", "ds/g/h/v"])
+@pytest.mark.parametrize("case", ["before", "meanwhile", "control"])
+def test_a_restored_group_keeps_the_dates_that_it_inherits(
+    pool, tmp_path, monkeypatch, source, part, case
+):
+    def relabel():
+        pool.delete("ds/time")
+        pool.create("ds/time", 2, "i8", dims=["time"])[:] = [2050, 2051]
+
+    pool.create("ds/time", 2, "i8", dims=["time"])[:] = [2000, 2001]
+    pool.create("ds/g/h/v", 2, "i8", dims=["time"])[:] = 1
+    pool.create_snapshot("old")
+    housekeeping.back_up(pool, "ds", tmp_path / "old")
+    pool.open("ds/g/h/v")[:] = 2
+    if case == "before":
+        relabel()
+    elif case == "meanwhile":
+        monkeypatch.setattr(housekeeping._staging, "copy_access", lambda *_: relabel())
+    refusal = pytest.raises(
+        ValueError if case == "before" else saltpan.Unavailable, match="ds/time"
+    )
+    with contextlib.nullcontext() if case == "control" else refusal:
+        if source == "snapshot":
+            housekeeping.restore_snapshot(pool, "old", part)
+        else:
+            housekeeping.restore_backup(pool, tmp_path / "old", part, overwrite=True)
+    assert pool.open("ds/g/h/v")[0] == (1 if case == "control" else 2)
+
+
+def _backup_of_many(pool, folder):
+    """As if of 80,000 empty arrays, which would take minutes to make."""
+    pool.create("one", 0, "u1")
+    housekeeping.back_up(pool, "", folder)
+    (entry,) = json.loads((folder / "manifest.json").read_text())["arrays"]
+    entries = [entry | {"name": f"run-{number // 50}/{number}"} for number in range(80_000)]
+    (folder / "manifest.json").write_text(json.dumps({"format": 1, "arrays": entries}))
+    return folder
+
+
+@pytest.mark.open_bug("DS97", strict=True)
+def test_a_backup_of_very_many_arrays_is_restored_at_once(pool, tmp_path):
+    folder = _backup_of_many(pool, tmp_path / "backup")
+    assert len(housekeeping.restore_backup(pool, folder, overwrite=True)) == 80_000
+
+
+def test_a_restore_that_cannot_commit_says_so_before_it_copies(pool, tmp_path):
+    folder = _backup_of_many(pool, tmp_path / "backup")
+    (folder / "0.npy").rename(folder / "away")
+    with pytest.raises(ValueError, match="restore each dataset by its name"):
+        housekeeping.restore_backup(pool, folder, overwrite=True)
+    (folder / "away").rename(folder / "0.npy")
+    assert len(housekeeping.restore_backup(pool, folder, "run-7")) == 50

@@ -6,6 +6,7 @@ import hashlib
 import json
 import os
 import pwd
+import subprocess
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -205,6 +206,26 @@ def test_a_backup_says_what_it_left_out_and_restores_the_rest(pool, be, tmp_path
     with pytest.raises(OSError, match="all but 'a-vast-one'"):
         housekeeping.back_up(pool, "", tmp_path / "backup")
     assert housekeeping.restore_backup(pool, tmp_path / "backup", to="back") == ["back/ours"]
+
+
+@pytest.mark.parametrize("fill", [1, 0], ids=["fill", "control"])
+def test_a_strangers_fill_values_leave_a_backup_room_for_the_rest(pool, be, tmp_path, fill):
+    """They cost no quota, and are no holes in a file. These would take the disk's last page."""
+    with be(OWNER) as ours:
+        ours.create("ours", 3 << 20, "u1", fill_value=9, attrs={"a": "é" * 9000})[: 1 << 19] = 7
+    with be(STRANGER) as theirs:
+        for number, power in enumerate([*range(22, 11, -1), 24, *[20] * 8, *[16] * 17, *[12] * 17]):
+            theirs.create(f"theirs/{number}", (1 << power) - 128, "u1", fill_value=fill)
+    mount = ["mount", "-t", "tmpfs", "-o", "size=8M", "tmpfs", tmp_path]
+    if subprocess.run(mount, capture_output=True).returncode != 0:
+        pytest.skip("this user may not mount a small file system")
+    try:
+        with pytest.raises(OSError, match="all but 'theirs/") if fill else contextlib.nullcontext():
+            housekeeping.back_up(pool, "", tmp_path / "backup")
+        housekeeping.restore_backup(pool, tmp_path / "backup", "ours", to="back")
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
+    assert np.array_equal(pool.open("back")[:], pool.open("ours")[:])
 
 
 def test_an_array_that_is_purged_during_a_backup_stops_no_other(pool, be, tmp_path, monkeypatch):

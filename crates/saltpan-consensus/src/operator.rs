@@ -13,7 +13,7 @@ use crate::voter_set::VoterSet;
 use crate::{Config, Position, watermark};
 
 /// What one node's flash has of the directory.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inspection {
     /// The end of its log, if it has one. The survivor with the greatest is the one to rebuild.
     pub last: Option<Position>,

@@ -41,15 +41,22 @@ pub struct FlashDir {
 impl FlashDir {
     /// Turns down a directory that is in use or someone else's. Changes nothing.
     pub fn check(path: &Path, pool: PoolId, node: NodeId) -> Result<()> {
-        let check = || match path.try_exists()? {
+        Self::open_unchanged(path, pool, node).map(drop)
+    }
+
+    /// Holds a directory, if it exists, to read it. Its mark stays, so that the release which wrote
+    /// it can still open it.
+    pub(crate) fn open_unchanged(path: &Path, pool: PoolId, node: NodeId) -> Result<Option<Self>> {
+        let open = || match path.try_exists()? {
             true => {
                 let dir = Self::lock(path)?;
                 dir.is_marked(&owner(pool, node))?;
-                dir.check_no_file_is_another_users()
+                dir.check_no_file_is_another_users()?;
+                anyhow::Ok(Some(dir))
             }
-            false => Ok(()),
+            false => Ok(None),
         };
-        check().with_context(|| format!("cannot use the directory {}", path.display()))
+        open().with_context(|| format!("cannot use the directory {}", path.display()))
     }
 
     /// Claims a directory, which may be empty or absent.

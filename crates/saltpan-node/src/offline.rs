@@ -14,9 +14,15 @@ pub fn found(config: &Config) -> Result<()> {
     with_replica(config, saltpan_consensus::found)
 }
 
-/// What the node's flash has of the directory.
+/// What the node's flash has of the directory. Changes nothing.
 pub fn inspect(config: &Config) -> Result<Inspection> {
-    with_replica(config, saltpan_consensus::inspect)
+    let key = config.load_key()?;
+    match FlashDir::open_unchanged(&config.dir, key.pool_id(), config.id)? {
+        Some(dir) if dir.path().join(REPLICA).try_exists()? => {
+            run(&dir, &config.consensus(&key), saltpan_consensus::inspect)
+        }
+        _ => Ok(Inspection::default()),
+    }
 }
 
 /// Makes this node the one voter of a directory that goes on from its copy.
@@ -30,8 +36,14 @@ fn with_replica<T>(
 ) -> Result<T> {
     let key = config.load_key()?;
     let dir = FlashDir::claim(&config.dir, key.pool_id(), config.id)?;
+    run(&dir, &config.consensus(&key), work)
+}
+
+fn run<T>(
+    dir: &FlashDir,
+    config: &saltpan_consensus::Config,
+    work: impl AsyncFnOnce(Arc<dyn Disk>, &saltpan_consensus::Config) -> saltpan_proto::Result<T>,
+) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
-        Ok(work(dir.disk(REPLICA, &Metrics::default())?, &config.consensus(&key)).await?)
-    })
+    runtime.block_on(async { Ok(work(dir.disk(REPLICA, &Metrics::default())?, config).await?) })
 }

@@ -82,6 +82,10 @@ class _Raw:
             values = values.astype(compound.dtype_view).view(compound.dtype)
         elif values.dtype.kind == "S" and values.dtype.itemsize > 1:
             values = np.array(values, order="C")[..., None].view("S1")
+        elif values.dtype.kind in "mM":
+            with _LIBRARY:
+                missing = self._variable.getncattr("_FillValue")
+            values = np.where(np.isnat(values), missing, values.astype(self._variable.dtype))
         else:
             values = values.astype(self._variable.dtype)
         with _LIBRARY:
@@ -243,6 +247,8 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     datatype, attrs = _storable_type(variable)
     # Times are written in the units of their type, whatever the array's attributes say.
     attrs = variable.attrs | attrs if variable.dtype.kind in "mM" else attrs | variable.attrs
+    if variable.dtype.kind in "mM" and attrs.get("_FillValue") is None:
+        attrs["_FillValue"] = np.iinfo(np.int64).min  # NaT is written as the fill value.
     if variable.dtype.kind == "b":
         attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
     # These types' fills can only be given at creation, which puts them before the other attributes.
@@ -307,7 +313,8 @@ def _storable_type(variable: Variable) -> tuple[Any, dict[str, Any]]:
         unit, count = np.datetime_data(dtype)
         if count == 1 and unit in _TIME_UNITS:
             if dtype.kind == "m":
-                return "i8", {"units": _TIME_UNITS[unit]}
+                restored = "s" if unit in ("D", "h", "m") else unit  # xarray has none coarser.
+                return "i8", {"units": _TIME_UNITS[unit], "dtype": f"timedelta64[{restored}]"}
             units = f"{_TIME_UNITS[unit]} since 1970-01-01"
             return "i8", {"units": units, "calendar": "proleptic_gregorian"}
     elif dtype.names or dtype.kind == "c" or (dtype.kind in "iuf" and dtype.itemsize <= 8):

@@ -1,6 +1,7 @@
 """Keeping delayed appends in the order of their calls, though each finds its place as it runs."""
 
 import os
+import re
 import secrets
 import threading
 from collections.abc import Callable, Hashable
@@ -8,7 +9,9 @@ from dataclasses import dataclass
 from itertools import groupby, pairwise
 from typing import Any
 
+from dask.callbacks import Callback
 from dask.delayed import Delayed
+from dask.task_spec import Task, TaskRef
 
 from saltpan._dask import wait_for_submitted
 from saltpan.errors import Error
@@ -16,6 +19,7 @@ from saltpan.pool import STAGING_PREFIX, Pool
 from saltpan.xarray._receipt import Receipt
 
 _KEY = "saltpan-append-"
+_WHOLE_KEY = re.compile(rf"{_KEY}[0-9a-f]{{32}}-\d{{9}}")
 _last_turns = threading.local()
 
 
@@ -68,6 +72,7 @@ class Turn:
     def delay(self, append: Callable[..., None]) -> Delayed:
         """A task that waits for those earlier ones that are computed with it, and for no others."""
         self.queue_up()
+        Callback.active.add(_CHAIN_AT_START)
         key = self._task(self.place.number)
         return _Append(key, {key: (append,)})  # type: ignore[no-untyped-call]
 
@@ -79,12 +84,20 @@ class Turn:
 
 
 def _chain(graph: Any, _keys: Any, **_options: Any) -> Any:
-    tasks = dict(graph)
-    keys = sorted(key for key in tasks if isinstance(key, str) and key.startswith(_KEY))
+    _chain_in_place(tasks := dict(graph))
+    return tasks
+
+
+def _chain_in_place(tasks: Any) -> None:
+    keys = sorted(key for key in tasks if isinstance(key, str) and _WHOLE_KEY.fullmatch(key))
     for _, queue in groupby(keys, key=lambda key: key.rpartition("-")[0]):
         for earlier, key in pairwise(queue):
-            tasks[key] = (getattr(tasks[key], "func", None) or tasks[key][0], earlier)
-    return tasks
+            append = getattr(tasks[key], "func", None) or tasks[key][0]
+            tasks[key] = Task(key, append, TaskRef(earlier))
+
+
+_CHAIN_AT_START: Any = (_chain_in_place, None, None, None, None)
+"""For Dask's local schedulers. An append that is another call's argument meets no optimizer."""
 
 
 class _Append(Delayed):

@@ -90,6 +90,7 @@ class _Target:
     def __setitem__(self, index: Any, values: Any) -> None:
         pool, raw = self.array.pool, self.codec.encode(np.asarray(values))
         write = pool.transaction(self.array.write(index), batch=self.batch)
+        write._is_fenced = True
         if self.batch is None:
             self.fence.attach(write)
         if self.receipt is None:

@@ -1,0 +1,13 @@
+# DS97: very many arrays cannot be restored at once (open)
+
+**Found by** an independent tester, as a suspicion that a developer then reproduced.
+
+**How it shows.** A snapshot of 55,000 arrays was restored in place. After four minutes it raised `ValueError`, of "too many separate pieces", and changed nothing.
+
+**Cause.** A restore is one log entry, which names each array three times, or five if it replaces one. An entry may take 16 million steps. With short names that is about 43,000 arrays in place, or 70,000 under free names.
+
+**What was done.** A restore that is sure to be over the limit now raises before it copies, and says to restore each dataset by its name.
+
+**Why it is open.** No full fix was built. Several commits would break the promise that a restore is atomic. A higher limit would let any user hold up everyone's commits for longer, and fewer names for each array would only move it. It needs a revision that is staged over several entries, which is a new format.
+
+**Tests.** `tests/regressions/test_restores.py`: `a_backup_of_very_many_arrays_is_restored_at_once`, which is expected to fail, and `a_restore_that_cannot_commit_says_so_before_it_copies`.
