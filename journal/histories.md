@@ -7,7 +7,7 @@ delete its own log. Comparing positions more carefully is not enough: the false 
 ## Telling them apart
 
 A history forks only where the directory goes on without a live leader's word. So the first leader after a recovery poll logs a
-*branch* with a random id, as an entry that changes the voter set in nothing else; a rebuild starts with one. The last 16 are the
+*branch* with a random id, as an entry that changes nothing else in the voter set but [its addresses](bug-REC20-a-seed-that-joins-first.md); a rebuild starts with one. The last 16 are the
 *lineage* (`lineage.rs`), and every message carries it beside the sender's newest commit. Two nodes are in different histories if
 each has a branch that the other lacks, or if one lacks a branch and knows of a commit beyond it. A node that has merely been away
 is neither. A leader's first commit comes just before its branch; that one shows by having the later term and not the later index.

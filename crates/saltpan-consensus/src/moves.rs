@@ -120,9 +120,11 @@ fn have_most_stayed(contacts: &Contacts, view: &PoolView, own: NodeId) -> bool {
 }
 
 /// Goes back to the addresses on record, if `caller` makes a quorum with the voters that were taken
-/// for moved. They may all be a copy that has started in steps.
+/// for moved. They may all be a copy that has started in steps, unless the directory has
+/// [restarted with them](PoolView::has_restarted_at).
 fn forget_moves(contacts: &mut Contacts, view: &mut PoolView, caller: NodeId) {
-    let moved = view.moved_voters();
+    let (mut kept, moved): (BTreeMap<_, _>, BTreeMap<_, _>) =
+        view.moved_voters().into_iter().partition(|(node, at)| view.has_restarted_at(*node, at));
     if moved.keys().all(|&node| node == caller)
         || !view.voter_set.is_quorum(|node| node == caller || moved.contains_key(&node))
     {
@@ -130,6 +132,9 @@ fn forget_moves(contacts: &mut Contacts, view: &mut PoolView, caller: NodeId) {
     }
     let PoolView { addresses, membership, voter_set, .. } = view;
     for (node, address) in std::mem::take(addresses) {
+        if kept.contains_key(&node) {
+            continue;
+        }
         let member = membership.members.get(&node).map(|member| &member.address);
         let on_record = member.or(voter_set.addresses.get(&node));
         addresses.extend(on_record.map(|it| (node, it.clone())));
@@ -139,6 +144,7 @@ fn forget_moves(contacts: &mut Contacts, view: &mut PoolView, caller: NodeId) {
             contacts.forgotten.insert(address);
         }
     }
+    addresses.append(&mut kept);
 }
 
 impl Shared {

@@ -84,6 +84,18 @@ impl PoolView {
         self.membership.members.get(&node).is_some_and(|member| member.address != address)
     }
 
+    /// Whether this history's directory restarted with the voter at this address, where it was last
+    /// heard too, and the voter has not joined since. It is then no copy's.
+    pub fn has_restarted_at(&self, node: NodeId, address: &str) -> bool {
+        let Self { voter_set, membership, addresses, .. } = self;
+        let joined = membership.members.get(&node).map(|member| member.incarnation.0);
+        let restarted = voter_set.lineage.last_after_by(voter_set.since);
+        joined.zip(restarted).is_some_and(|(joined, restarted)| joined <= restarted)
+            && [&voter_set.addresses, addresses]
+                .iter()
+                .all(|known| known.get(&node).is_some_and(|it| it == address))
+    }
+
     pub fn moved_voters(&self) -> BTreeMap<NodeId, String> {
         let voters = self.voter_set.all_voters();
         let heard = voters.filter_map(|node| Some((node, self.addresses.get(&node)?)));
@@ -93,5 +105,43 @@ impl PoolView {
 
     pub fn voter_addresses(&self) -> BTreeSet<String> {
         self.voter_set.all_voters().filter_map(|node| self.addresses.get(&node).cloned()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltpan_proto::Incarnation;
+    use saltpan_proto::directory::{Member, NodeState};
+
+    use super::*;
+    use crate::lineage::{Branch, Cause};
+
+    #[test]
+    fn an_address_in_a_branch_counts_only_until_the_voter_joins() {
+        let node = NodeId(1);
+        let member = |incarnation| Member {
+            address: "on record".into(),
+            domain: String::new(),
+            incarnation: Incarnation(incarnation),
+            instance: 0,
+            state: NodeState::Up,
+            capacity_bytes: 0,
+        };
+        let branch = |after| Branch { after, id: 0, cause: Cause::Restart { voters: 1 } };
+        let mut view =
+            PoolView { voter_set: VoterSet::alone(node, "logged", 51), ..PoolView::default() };
+        view.voter_set.lineage.push(branch(50));
+        view.membership.members.insert(node, member(10));
+        assert!(!view.has_restarted_at(node, "logged"), "it has not been heard there");
+        view.learn_address(node, "heard");
+        assert!(!view.has_restarted_at(node, "heard"));
+        view.learn_address(node, "logged");
+        assert!(view.has_restarted_at(node, "logged"));
+
+        view.membership.members.insert(node, member(60));
+        view.voter_set.since = 70;
+        assert!(!view.has_restarted_at(node, "logged"), "only a branch has fresh addresses");
+        view.voter_set.lineage.push(branch(80));
+        assert!(!view.has_restarted_at(node, "logged"), "that branch's addresses are not known");
     }
 }

@@ -80,7 +80,9 @@ pub(crate) fn judge(view: &PoolView, own: &Standing, other: &Standing) -> Ruling
 /// Whether it has restarted the directory at another address than the one on record. A pool that has
 /// moved looks the same, so this node learns of that only from those that it asks itself.
 pub(crate) fn may_be_copy(view: &PoolView, other: &Standing) -> bool {
-    other.history().branch_from(view.history()).is_some() && is_elsewhere(view, other)
+    other.history().branch_from(view.history()).is_some()
+        && is_elsewhere(view, other)
+        && !view.has_restarted_at(other.node, &other.address)
 }
 
 /// A copy's new nodes have no address on record. But old disks and those that a rebuild gave up must

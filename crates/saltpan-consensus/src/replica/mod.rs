@@ -343,7 +343,7 @@ impl Replica {
     fn drive_raft(&mut self) {
         if let Some(leader) = &mut self.leadership {
             if self.is_resumed && leader.scheduler.is_some() {
-                leader::log_branch(&self.cx, &mut self.raft, &self.state.voter_set);
+                leader::log_branch(&self.cx, &mut self.raft, &self.state);
             }
             leader.pipeline.propose(
                 self.cx.now(),

@@ -190,10 +190,54 @@ async fn move_with_a_seed_that_joins_first(world: World, seeds: usize) -> Pool {
 }
 
 #[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC20.
 fn the_only_seed_of_a_pool_that_moves_may_join_first() {
     for_seeds(0..4, async |world| {
         move_with_a_seed_that_joins_first(world, 1).await.await_health(seconds(20)).await;
+    });
+}
+
+#[test]
+fn two_seeds_of_a_pool_that_moves_may_both_join_first() {
+    for_seeds(0..2, async |world| {
+        let mut pool = Pool::up(world, 7).await;
+        let (all, late) = (pool.all(), pool.all_but(&[vec![0, 1], pool.voters()].concat()));
+        pool.cut_power(&all);
+        move_all(&mut pool, &all);
+        (pool.seeds, pool.slow_to_join) = (2, pool.all_but(&[0, 1]));
+        pool.start_all(pool.all_but(&late)).await;
+        let has_joined = |seed| pool.agent(seed).is_some_and(|it| it.next_txn().is_some());
+        pool.await_that(seconds(30), "the seeds join", || has_joined(0) && has_joined(1)).await;
+        pool.start_all(late).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+/// The seed is on record when it starts again, and most voters are not.
+#[test]
+fn a_move_goes_on_after_a_power_cut_that_follows_the_seeds_join() {
+    for_seeds(0..4, async |world| {
+        let mut pool = move_with_a_seed_that_joins_first(world, 1).await;
+        sleep(pool.rng.millis(0..1000)).await;
+        pool.cut_power(&pool.all());
+        pool.start_all(pool.all()).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+/// The copy has the seed's record of where the voters restarted, and runs at other addresses.
+#[test]
+fn a_seed_that_has_joined_first_does_not_join_a_copy() {
+    for_seeds(0..2, async |world| {
+        let mut pool = move_with_a_seed_that_joins_first(world, 1).await;
+        sleep(pool.rng.millis(0..1000)).await;
+        pool.cut_power(&pool.all_but(&[0]));
+        let mut copy = pool.copy();
+        (pool.ledger, copy.seeds) = (copy.ledger.clone(), 3);
+        copy.start_all(vec![1, 2]).await;
+        sleep(seconds(5)).await;
+        copy.start_all(copy.all_but(&[0, 1, 2])).await;
+        sleep(seconds(15)).await;
+        assert!(pool.write(0, seconds(2)).await.is_err(), "it writes to the copy");
     });
 }
 

@@ -134,8 +134,9 @@ impl VoterMonitor {
 }
 
 /// Logs a branch, unless there is one since the recovery poll on which this replica started. The
-/// entry makes the leader a voter, which changes nothing but the lineage.
-pub(in crate::replica) fn log_branch(cx: &Context, raft: &mut RaftNode, voter_set: &VoterSet) {
+/// entry makes the leader a voter, which changes nothing but the lineage and the addresses.
+pub(in crate::replica) fn log_branch(cx: &Context, raft: &mut RaftNode, state: &StateMachine) {
+    let voter_set = &state.voter_set;
     if voter_set.lineage.last_after() > Some(raft.min_last.index)
         || voter_set.is_joint()
         || raft.raw.raft.has_pending_conf()
@@ -148,6 +149,14 @@ pub(in crate::replica) fn log_branch(cx: &Context, raft: &mut RaftNode, voter_se
         id: cx.shared.host.random() as u32,
         cause,
     });
+    // Voters that have moved may join much later. Until then, only this tells them from a copy's.
+    for (&node, address) in &mut next.addresses {
+        let takes_part = node == cx.node() || raft.match_index(node) > 0;
+        let heard_at = cx.shared.address_of(node).filter(|_| takes_part);
+        if let Some(at) = heard_at.or_else(|| state.member(node).map(|it| it.address.clone())) {
+            *address = at;
+        }
+    }
     let (change_type, node_id) = (ConfChangeType::AddNode, raft_id(cx.node()));
     let mut change = ConfChangeV2::default();
     change.changes.push(ConfChangeSingle { change_type, node_id, ..Default::default() });
