@@ -623,7 +623,6 @@ def test_damaged_scratch_bytes_do_not_cost_an_aborted_transaction_its_other_view
     assert ends_within(program, 60) == "True"
 
 
-@pytest.mark.open_bug("ST40", strict=False)
 @pytest.mark.parametrize("is_cancelled", [True, False], ids=["control", "started"])
 def test_starting_a_retired_node_heals_the_lost_bytes_that_it_holds(start_pool, is_cancelled):
     """Its disk still has the shards from before its retirement."""

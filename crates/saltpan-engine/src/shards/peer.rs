@@ -213,6 +213,30 @@ async fn wait_for_credit(
     }
 }
 
+/// Gives `holder` a shard of `len` bytes that is on this node's flash, unless it has it already.
+pub(crate) async fn hand_over(
+    node: &Node,
+    holder: NodeId,
+    key: ShardKey,
+    len: u64,
+) -> Result<(), Failure> {
+    match confirm(node, holder, key).await {
+        Err(Failure::Absent) => {}
+        answer => return answer.map(drop),
+    }
+    for offset in (0..len).step_by(PART_BYTES as usize) {
+        let _room = node.outbox.reserve(Payer::Repair, PART_BYTES).await;
+        let bytes = offset..len.min(offset + PART_BYTES);
+        let part = read(node, node.config.node, key.name, bytes, Urgency::Ahead).await?;
+        if len <= PART_BYTES {
+            put(node, holder, key, part, true, Payer::Repair).await?;
+        } else {
+            put_part(node, holder, (key, len), offset, part).await?;
+        }
+    }
+    Ok(())
+}
+
 /// The incarnation in which a node now vouches for a shard.
 pub(super) async fn confirm(
     node: &Node,
@@ -239,7 +263,7 @@ fn acknowledgement(
 }
 
 /// Part of a shard, checked by its holder.
-pub(super) async fn read(
+pub(crate) async fn read(
     node: &Node,
     holder: NodeId,
     name: ShardName,
