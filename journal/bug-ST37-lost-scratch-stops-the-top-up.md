@@ -11,6 +11,6 @@ Two more nodes were drained and switched off. Reading the saved array's view the
 
 **Test.** `test_storage.py::test_lost_scratch_bytes_do_not_cost_an_aborted_transaction_its_other_view`.
 
-**What it does not change.** An extent that cannot be read although enough of its holders serve, as when a scratch shard is damaged, still ends the top-up for those after it. That is [ST39](bug-ST39-damaged-scratch-stops-the-top-up.md).
+**What it does not change.** An extent that cannot be read although enough of its holders serve, as when a scratch shard is damaged, still ended the top-up for those after it. That was [ST39](bug-ST39-damaged-scratch-stops-the-top-up.md).
 
 **Cost.** None.

@@ -577,7 +577,6 @@ def test_switching_a_drained_node_off_does_not_refuse_an_open_update(start_pool,
         transaction.write_from(row)
 
 
-@pytest.mark.open_bug("ST39", strict=False)
 @pytest.mark.parametrize("is_damaged", [False, True], ids=["control", "damaged"])
 def test_damaged_scratch_bytes_do_not_cost_an_aborted_transaction_its_other_view(
     start_pool, is_damaged

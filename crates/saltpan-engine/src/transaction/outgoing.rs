@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use saltpan_proto::directory::{Applied, Command, Membership, NodeState};
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Incarnation, NodeId, Result, ShardKey, TxnId, Version};
+use saltpan_proto::{Error, Incarnation, NodeId, Result, ShardKey, TxnId, Version};
 use tokio::sync::watch;
 use tokio::time::{Duration, timeout};
 
@@ -135,26 +135,47 @@ impl Outgoing {
         // Weak, so that the work ends when the view is dropped.
         let extents = self.extents().into_iter().filter(needs_it).map(|it| Arc::downgrade(&it));
         let (readable, lost): (Vec<_>, Vec<_>) = extents.partition(is_readable);
-        let repair = |extents: Vec<Weak<OpenExtent>>| {
-            let repairs = stream::iter(extents).map(|extent| async move {
-                let Some(extent) = extent.upgrade() else { return Ok(()) };
-                extent.repair(doubt).await.map_err(|error| (error, extent.is_lost()))
-            });
-            repairs.buffer_unordered(REPAIRED_AT_ONCE).try_collect::<()>()
+        let repair = |extent: Weak<OpenExtent>| async move {
+            let Some(extent) = extent.upgrade() else { return Ok(()) };
+            extent.repair(doubt).await.map_err(|error| (error, extent.is_lost()))
         };
-        // The first failure ends the work, so those that are likely to fail come last.
-        match repair(readable).and_then(|()| repair(lost)).await {
-            Err((error, false)) if self.needs_any(&leaving, now) => return Err(error),
-            Err(_) => *self.given_up_for.lock() = now.changed,
-            Ok(()) => {}
+        // A disk may have damaged one whose holders are there. That says nothing about the others.
+        let mut has_lost_any = false;
+        let mut repairs = stream::iter(readable).map(repair).buffer_unordered(REPAIRED_AT_ONCE);
+        while let Some(repaired) = repairs.next().await {
+            match repaired {
+                Ok(()) => {}
+                Err((_, true)) => has_lost_any = true,
+                Err((error, false)) => return self.give_up_unless_needed(error, now),
+            }
         }
+        // Each of the rest may take a minute to fail, so only one does, and none does so twice.
+        let has_failed =
+            |extent: &Weak<OpenExtent>| extent.upgrade().is_some_and(|it| it.is_lost());
+        let (failed, untried): (Vec<_>, Vec<_>) = lost.into_iter().partition(has_failed);
+        let repairs = stream::iter(untried).map(repair).buffer_unordered(REPAIRED_AT_ONCE);
+        match repairs.try_collect().await {
+            Err((error, false)) => return self.give_up_unless_needed(error, now),
+            Ok(()) if !has_lost_any && failed.is_empty() => {}
+            _ => *self.given_up_for.lock() = now.changed,
+        }
+        Ok(())
+    }
+
+    /// After a top-up that could not place an extent: lets drains pass, unless that would cost bytes.
+    fn give_up_unless_needed(&self, error: Error, now: &Membership) -> Result<()> {
+        if self.needs_any(&leaving(now), now) {
+            return Err(error);
+        }
+        *self.given_up_for.lock() = now.changed;
         Ok(())
     }
 
     /// Whether some extent can be read only with the help of these nodes.
     fn needs_any(&self, nodes: &[NodeId], now: &Membership) -> bool {
         let serves = |id| serves(now, id);
-        let extents = self.extents().into_iter().filter(|it| it.lies_on_any(nodes));
+        let extents =
+            self.extents().into_iter().filter(|it| it.lies_on_any(nodes) && !it.is_lost());
         extents.filter_map(|it| it.placed()).any(|Placed { extent, .. }| {
             extent.spares(|id| serves(id) || nodes.contains(&id)) >= 0
                 && extent.spares(|id| serves(id) && !nodes.contains(&id)) < 0
