@@ -22,6 +22,7 @@ It deletes its own shard only when the directory calls that garbage, as before.
 
 **Tests.** `test_storage.py::test_starting_a_retired_node_heals_the_lost_bytes_that_it_holds`. Those in the engine's `retired.rs` demand that as much heals as with `drain --cancel`,
 that the node stays drained, and that the bytes outlast its being switched off: for stripes, copies, parts of stripes, two retired nodes, and extents that are too large for the node's memory.
+Another cuts its power while it heals and the lost nodes return. That passes on 100 seeds.
 
 **Cost.** No format or message has changed. A drained node that still has shards asks about each of their series every 2 s. The bytes heal one extent at a time, and only as far as the nodes in service can take them:
 if those are too few or too full, it still takes `drain --cancel`.

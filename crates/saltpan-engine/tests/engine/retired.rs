@@ -144,3 +144,39 @@ fn a_retired_node_gives_back_its_part_of_a_stripe_that_cannot_be_decoded() {
 fn a_retired_node_heals_extents_that_are_too_large_for_its_memory() {
     check(Case { shard_mib: 2, returns_small: true, ..CASE });
 }
+
+/// It loses power again and again while it heals, and the lost nodes return meanwhile.
+#[test]
+fn a_retired_node_that_keeps_stopping_costs_no_byte_that_the_lost_nodes_still_have() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let rng = world.rng();
+            let (pool, mut nodes) = Pool::found(world, 9 + rng.index(4), |config| config).await;
+            let (voters, others): (Vec<_>, Vec<_>) =
+                (0..nodes.len()).partition(|&node| nodes[node].control.role().voter);
+            let (engine, retired) = (nodes[voters[0]].engine.clone(), others[0]);
+            let data: Vec<_> = (0..24 * MIB).map(|at| (at % 251 + at / MIB) as u8).collect();
+            create(&engine, data.len()).await;
+            let txn = begin(&nodes[retired].engine, Intent::Write, 0..data.len()).await.unwrap();
+            txn.write(0, &[(0, &data)]).await.unwrap();
+            txn.commit(Duration::from_secs(9)).await.unwrap();
+            nodes[retired].host.kill();
+            engine.drain(&operator(), NodeId(retired as u32)).await.unwrap();
+            wait_s(30).await;
+            others.iter().for_each(|&node| nodes[node].host.kill());
+            wait_s(15).await;
+            pool.limit_bandwidth(8 << 20);
+            for &lost in &others[1..] {
+                nodes[retired] = pool.start(retired).await;
+                sleep(rng.millis(2000..4000)).await;
+                nodes[lost] = pool.start(lost).await;
+                sleep(rng.millis(0..2000)).await;
+                nodes[retired].host.kill();
+                pool.disks[retired].cut_power();
+            }
+            wait_s(60).await;
+            others[1..3].iter().for_each(|&node| nodes[node].host.kill());
+            assert_eq!(unreadable_mib(&engine, &data).await, 0, "seed {seed}");
+        });
+    }
+}
