@@ -1,4 +1,4 @@
-# CL54: a wild pointer to a list gets SIGSEGV, and not EFAULT (open)
+# CL54: a wild pointer to a list got SIGSEGV, and not EFAULT
 
 **How it showed.** Under `saltpan exec`, `sendmmsg` and `writev` killed a program that gave them the address 8 as their list. The kernel would have returned `EFAULT`. A null list is passed on.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A wrapper reads the list, to see whether its buffers lie in a span (`preload/syscalls.rs`).
 
-**Why it is open.** No fix has been tried. To test the address first would take another system call in each of these, in every process of a job. No correct program meets it, and no value is wrong.
+**Fix.** A process that has never had a span does not read the list. Any other first asks the kernel whether each of its pages can be read, by an `rt_sigprocmask` that changes nothing. A list that cannot is passed on.
+The same goes for the header of a message. A list of messages is served as far as it can be read, as by the kernel.
 
-**Test.** `test_a_call_with_a_wild_pointer_fails_with_efault`.
+**Tests.** `test_a_call_with_a_wild_pointer_fails_with_efault`, `test_lists_that_cannot_be_read_do_as_without_the_library`.
+
+**Cost.** In a process that has had a view or a spill, one more system call of 0.15 µs for each page of a list, and one for a message's header. A good list with a buffer in a span is still copied by the program's own loads and stores, so its other buffers must be good too.

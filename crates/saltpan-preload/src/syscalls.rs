@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_uint, c_void};
 use libc::{iovec, mmsghdr, msghdr, off_t, sockaddr, socklen_t, timespec};
 
 use crate::next::interpose;
-use crate::support::{pthread_testcancel, socket_option, uncancelled};
+use crate::support::{keeping_errno, pthread_testcancel, socket_option, uncancelled};
 use crate::{bounce, spans, writeback};
 
 type Buffer = *mut c_void;
@@ -15,16 +15,45 @@ pub fn in_view(iov_base: Buffer, iov_len: usize) -> Option<[iovec; 1]> {
     Some([iovec { iov_base, iov_len }]).filter(|parts| bounce::is_needed(parts))
 }
 
+/// As many of `count` items as can be read, or none if there has never been a span. The kernel answers
+/// a wild pointer with `EFAULT`, so looking at a list must not raise a signal.
+///
+/// # Safety
+/// No other thread may change them.
+unsafe fn readable<'a, T>(first: *const T, count: usize) -> &'a [T] {
+    const PAGE: usize = saltpan_proto::PAGE_BYTES as usize;
+    if first.is_null() || !spans::were_ever_added() {
+        return &[];
+    }
+    // The kernel reads the mask before it finds that -1 is no way to change one. Null is no mask.
+    let is_wild = |&page: &usize| {
+        !spans::contain(page as *const c_void, 1)
+            && keeping_errno(|| {
+                // SAFETY: the call changes nothing, and `errno` is this thread's own.
+                unsafe {
+                    libc::syscall(libc::SYS_rt_sigprocmask, -1isize, page + 8, 0usize, 8usize) != 0
+                        && *libc::__errno_location() == libc::EFAULT
+                }
+            })
+    };
+    let (start, end) = (first.addr(), first.addr().saturating_add(count * size_of::<T>()));
+    let end = (start / PAGE * PAGE..end).step_by(PAGE).find(is_wild).unwrap_or(end);
+    match end.saturating_sub(start) / size_of::<T>() {
+        0 => &[],
+        // SAFETY: the caller's promise, and their pages can be read.
+        count => unsafe { std::slice::from_raw_parts(first, count) },
+    }
+}
+
 /// A list of parts, if some need bouncing.
 ///
 /// # Safety
-/// There must be `count` parts, if that is a count that the kernel takes.
+/// No other thread may change it.
 unsafe fn any_in_view<'a>(parts: *const iovec, count: impl TryInto<c_int>) -> Option<&'a [iovec]> {
     let count = count.try_into().ok().filter(|count| (1..=libc::UIO_MAXIOV).contains(count))?;
     // SAFETY: the caller's promise.
-    let parts =
-        (!parts.is_null()).then(|| unsafe { std::slice::from_raw_parts(parts, count as usize) });
-    parts.filter(|parts| bounce::is_needed(parts))
+    let parts = unsafe { readable(parts, count as usize) };
+    Some(parts).filter(|parts| parts.len() == count as usize && bounce::is_needed(parts))
 }
 
 /// Whether reading again cannot wait for ever: it is a file or a device, not a pipe or a socket.
@@ -296,7 +325,7 @@ interpose! {
         })
     }
     ["sendmsg"] next(socket: c_int, message: *const msghdr, flags: c_int) -> isize {
-        let parts = message.as_ref().and_then(|it| any_in_view(it.msg_iov, it.msg_iovlen));
+        let parts = readable(message, 1).first().and_then(|it| any_in_view(it.msg_iov, it.msg_iovlen));
         let Some(parts) = parts else { return next(socket, message, flags) };
         bounce::send(socket, flags, parts, |from, len, done| {
             next(socket, &piece_of(*message, &mut one(from, len), done), flags)
@@ -316,7 +345,8 @@ unsafe fn receive_message(
 ) -> isize {
     // SAFETY: the caller's promise.
     unsafe {
-        let parts = message.as_ref().and_then(|it| any_in_view(it.msg_iov, it.msg_iovlen));
+        let parts =
+            readable(message, 1).first().and_then(|it| any_in_view(it.msg_iov, it.msg_iovlen));
         let parts = parts.filter(|_| !discards(socket, flags));
         let Some(parts) = parts else { return receive(message) };
         bounce::receive(socket, parts, waits_for_all(flags), |to, len, done| {
@@ -332,18 +362,17 @@ unsafe fn receive_message(
     }
 }
 
-/// A list of messages, if some of their parts need bouncing.
+/// A list of messages as far as it can be read, if some of their parts need bouncing.
 ///
 /// # Safety
-/// It must be null, or have `count` messages.
+/// No other thread may use it.
 unsafe fn messages_in_view<'a>(list: *mut mmsghdr, count: c_uint) -> Option<&'a mut [mmsghdr]> {
-    let may_be = !list.is_null() && spans::were_ever_added();
     // SAFETY: the caller's promise.
     unsafe {
         let has_part =
             |it: &mmsghdr| any_in_view(it.msg_hdr.msg_iov, it.msg_hdr.msg_iovlen).is_some();
-        let list = may_be.then(|| std::slice::from_raw_parts_mut(list, count as usize));
-        list.filter(|list| list.iter().any(has_part))
+        let messages = readable(list, count as usize);
+        messages.iter().any(has_part).then(|| std::slice::from_raw_parts_mut(list, messages.len()))
     }
 }
 
