@@ -9,13 +9,12 @@
 **Fix.** The calls that open, test, make, remove, rename, link or change a file by name get a copy of a path that lies in a span (`preload/paths.rs`). It is on the stack, so no lock is taken. `sendmmsg` and `recvmmsg` go
 message by message if a buffer lies in a span (`preload/syscalls.rs`).
 
-**What is left.** These still fail with EFAULT, which is an error and never a wrong value.
+The `stat` family, `statx`, `statfs`, `readlink` and `getcwd` take their result on the stack too, and copy it if they succeed (`preload/results.rs`). Some versions of glibc lack `stat`, `statx`, `mknod` or `renameat2`, and others hide
+`__xstat` and its relatives from `dlsym`. A wrapper that finds nothing behind it makes the system call itself.
 
-| Calls | Why they are not wrapped |
-|---|---|
-| The `stat` family, `statx`, `mknod`, `renameat2` | Older versions of glibc lack these symbols, and newer ones hide `__xstat` and its relatives from `dlsym`. A wrapper with nothing behind it would stop every program under `saltpan exec`, and only glibc 2.36 was there to test with. |
-| `readlink`, `getcwd`, `getdents64`, `poll`, `epoll_wait`, `ioctl`, `execve`, socket addresses, and others | Each has its own shape of argument and needs its own wrapper. They have not been written. |
+**What is left.** `getdents64`, `poll`, `epoll_wait`, `ioctl`, `execve`, the calls that set a file's times, socket addresses, and others still fail with EFAULT, which is an error and never a wrong value.
+Each has its own shape of argument and needs its own wrapper, which has not been written. For `ioctl` the shape depends on the driver.
 
-**Tests.** `tests/regressions/test_paths.py`. What is left is the case `stat` of `test_calls_take_memory_that_has_spilled`.
+**Tests.** `tests/regressions/test_paths.py`. Only glibc 2.36 was there to test with, so the lack of those functions is simulated. What is left is the case `poll` of `test_calls_take_memory_that_has_spilled`.
 
-**Cost.** Each process looks up 41 more names as it starts. A path in a span takes 4 KiB of stack. If `recvmmsg` goes message by message and meets an error after the first, it returns those that it has, and the error is not kept for the next call.
+**Cost.** Each process looks up 75 more names as it starts. A path or a result in a span takes 4 KiB of stack. If `recvmmsg` goes message by message and meets an error after the first, it returns those that it has, and the error is not kept for the next call.

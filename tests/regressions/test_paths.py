@@ -7,6 +7,7 @@ import pytest
 from regressions.test_programs import run_c  # noqa: F401 (a fixture)
 
 _RECORDS = r"""
+    #include <poll.h>
     #include <sys/socket.h>
     #include <sys/stat.h>
     struct record { char path[256]; struct stat status; char data[(1 << 20) - 400]; };
@@ -24,6 +25,7 @@ _RECORDS = r"""
             case 'a': failed += access(all[i].path, F_OK) != 0; break;
             case 'f': (file = fopen(all[i].path, "r")) ? fclose(file) : failed++; break;
             case 's': failed += stat("/", &all[i].status) != 0; break;
+            case 'p': failed += poll((struct pollfd *)all[i].data, 1, 0) < 0; break;
             case 'r': send(pair[0], "x", 1, 0), failed += recvmmsg(pair[1], &message, 1, 0, 0) != 1;
             }
         }
@@ -38,7 +40,8 @@ _RECORDS = r"""
         ("access", 400),
         ("fopen", 400),
         ("recvmmsg", 400),
-        pytest.param("stat", 400, marks=pytest.mark.open_bug("CL48")),
+        ("stat", 400),
+        pytest.param("poll", 400, marks=pytest.mark.open_bug("CL48")),
         pytest.param("stat", 20, id="control"),
     ],
 )
@@ -111,6 +114,98 @@ def test_each_call_on_a_path_does_as_in_ordinary_memory(run_c, public_dir, fault
     assert printed == ""
 
 
+_RESULTS = r"""
+    #include <dlfcn.h>
+    #include <sys/stat.h>
+    #include <sys/statvfs.h>
+    #include <sys/syscall.h>
+    #include <sys/vfs.h>
+    enum { PLACES = 96, APART = 1 << 20 };
+    static char *all, *to;
+    static int used;
+    /* Each place is used once, since a call brings it into memory. All hold a link's name. */
+    #define LINK (all + used++ * (long)APART)
+    #define TO ((void *)(to = LINK + 8))
+    #define IS(kind, room) (kind(((struct stat *)to)->st_mode) && to[room] == 'x')
+    #define OLD(name) ((int (*)())dlsym(RTLD_DEFAULT, name))
+    static void ask(void) {
+        volatile size_t room = 5000, little = 2;
+        int here = open(".", O_RDONLY), bytes = sizeof(struct stat);
+        char own[5000];
+        EXPECT(stat(LINK, TO) == -1 && errno == ENOENT && to[0] == 'x');
+        EXPECT(mknod(LINK, S_IFIFO | 0600, 0) == 0 && stat(LINK, TO) == 0 && IS(S_ISFIFO, bytes));
+        EXPECT(unlink("l") == 0 && mknodat(here, LINK, S_IFIFO | 0600, 0) == 0);
+        EXPECT(unlink("l") == 0 && mkfifo(LINK, 0600) == 0 && unlink("l") == 0 && mkfifoat(here, LINK, 0600) == 0);
+        EXPECT(symlink("/dev", "m") == 0 && renameat2(here, "m", here, LINK, RENAME_NOREPLACE) == -1 && errno == EEXIST);
+        EXPECT(renameat2(here, LINK, here, "n", 0) == 0 && rename("m", "l") == 0);
+        EXPECT(stat(LINK, TO) == 0 && IS(S_ISDIR, bytes) && !stat("/dev", own) && !memcmp(own, to, 16));
+        EXPECT(lstat(LINK, TO) == 0 && IS(S_ISLNK, bytes) && fstat(here, TO) == 0 && IS(S_ISDIR, bytes));
+        EXPECT(fstatat(here, LINK, TO, AT_SYMLINK_NOFOLLOW) == 0 && IS(S_ISLNK, bytes));
+        EXPECT(OLD("__xstat")(0, LINK, TO) == 0 && IS(S_ISDIR, bytes));
+        EXPECT(OLD("__lxstat")(0, LINK, TO) == 0 && IS(S_ISLNK, bytes));
+        EXPECT(OLD("__fxstat")(0, here, TO) == 0 && IS(S_ISDIR, bytes));
+        EXPECT(OLD("__fxstatat")(0, here, LINK, TO, AT_SYMLINK_NOFOLLOW) == 0 && IS(S_ISLNK, bytes));
+        EXPECT(statx(here, LINK, 0, STATX_TYPE, TO) == 0 && S_ISDIR(((struct statx *)to)->stx_mode) && to[256] == 'x');
+        EXPECT(statfs(LINK, TO) == 0 && !statfs("/dev", own) && !memcmp(own, to, 16) && to[sizeof(struct statfs)] == 'x');
+        EXPECT(fstatfs(here, TO) == 0 && !statfs(".", own) && !memcmp(own, to, 16) && statvfs(LINK, TO) == 0);
+        EXPECT(readlink(LINK, TO, room) == 4 && !memcmp(to, "/devx", 5));
+        EXPECT(readlinkat(here, LINK, TO, little) == 2 && !memcmp(to, "/dx", 3));
+        EXPECT(readlink(LINK, own, room) == 4 && readlinkat(here, LINK, own, room) == 4);
+        EXPECT(readlink(".", TO, room) == -1 && errno == EINVAL && to[0] == 'x');
+        EXPECT(getcwd(TO, room) != NULL && !strcmp(to, getcwd(own, room)) && to[strlen(to) + 1] == 'x');
+        EXPECT(getcwd(TO, little) == NULL && errno == ERANGE && !strcmp(own, getcwd(NULL, 0)));
+        EXPECT(stat("/", NULL) == -1 && errno == EFAULT && fstat(-1, TO) == -1 && errno == EBADF);
+        EXPECT(unlink("l") == 0 && unlink("n") == 0);
+    }
+    static void fill(void) {
+        for (long at = 0; at < PLACES; at++) memset(all + at * APART, 'x', APART), strcpy(all + at * APART, "l");
+        used = 0;
+    }
+    #ifdef LACKING
+    /* As where the C library has none of these. It ends in a jump, so RTLD_NEXT keeps its meaning. */
+    void *dlsym(void *library, const char *name) {
+        static void *(*real)(void *, const char *);
+        const char *versions[] = {"GLIBC_2.34", "GLIBC_2.17", "GLIBC_2.2.5"};
+        for (int nth = 0; nth < 3 && !real; nth++) real = dlvsym(RTLD_NEXT, "dlsym", versions[nth]);
+        int is_stat = strstr(name, "stat") && !strstr(name, "statf") && !strstr(name, "statv") && !strstr(name, "state");
+        int is_lacking = is_stat || strstr(name, "mknod") || strstr(name, "renameat2");
+        return real(library, library == RTLD_NEXT && is_lacking ? "no such name" : name);
+    }
+    #endif
+    /* This runs before the preloaded library has been initialized. */
+    static void early(int count, char **words) {
+        static char plain[PLACES * APART];
+        EXPECT(chdir(words[1]) == 0);
+        all = plain, fill(), ask();
+    }
+    __attribute__((section(".preinit_array"), used)) static void *run_early = early;
+    int main(void) {
+        connect_without_privilege();
+        EXPECT(mkdir("own", 0700) == 0 && chdir("own") == 0);
+        all = malloc(400 * APART), fill();
+        memset(all + PLACES * APART, 1, (400 - PLACES) * APART);
+        ask();
+        char *long_path = all + used * (long)APART, name[251] = {0};
+        for (int depth = 0; depth < 20; depth++) mkdir(memset(name, 'd', 250), 0700), chdir(name);
+        EXPECT(getcwd(long_path, 8000) == long_path && strlen(long_path) > 5000);
+        for (int depth = 0; depth < 20; depth++) chdir(".."), rmdir(name);
+    }
+"""
+
+
+@pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.parametrize(
+    "options",
+    [[], ["-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"], ["-DLACKING", "-O2", "-rdynamic"]],
+    ids=["plain", "fortified", "lacking"],
+)
+def test_each_call_with_a_small_result_does_as_in_ordinary_memory(
+    run_c, public_dir, faults, options
+):
+    source, options = _EXPECT + _RESULTS, [*options, "-ldl"]
+    assert run_c(source, public_dir, seconds=60, options=options, SALTPAN_FAULTS=faults) == ""
+
+
 @pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
 def test_lists_of_messages_do_as_in_ordinary_memory(run_c, heap):
     source = r"""
@@ -162,10 +257,8 @@ def test_lists_of_messages_do_as_in_ordinary_memory(run_c, heap):
 @pytest.mark.parametrize(
     "call",
     [
-        pytest.param(
-            "sendmmsg(file, wild, 1, 0)", id="sendmmsg", marks=pytest.mark.open_bug("CL54")
-        ),
-        pytest.param("writev(file, wild, 1)", id="writev", marks=pytest.mark.open_bug("CL54")),
+        pytest.param("sendmmsg(file, wild, 1, 0)", id="sendmmsg"),
+        pytest.param("writev(file, wild, 1)", id="writev"),
         pytest.param("write(file, wild, 1)", id="control"),
     ],
 )
@@ -183,3 +276,44 @@ def test_a_call_with_a_wild_pointer_fails_with_efault(run_c, call):
         }
     """
     assert run_c(_EXPECT + source, options=[f"-DCALL={call}"], SALTPAN_HEAP="0") == ""
+
+
+@pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "plain"])
+def test_lists_that_cannot_be_read_do_as_without_the_library(run_c, heap, faults):
+    source = r"""
+        #include <sys/socket.h>
+        #include <sys/uio.h>
+        #define FAILS(call) EXPECT(call == -1 && errno == EFAULT)
+        int main(void) {
+            connect_without_privilege();
+            char *spill = calloc(64 << 20, 1), got[8];
+            char *wall = mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + 4096;
+            mprotect(wall, 4096, PROT_NONE);
+            int pair[2], zero = open("/dev/zero", O_RDWR);
+            socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, pair);
+            /* The last of these has one good part, and then runs into the wall. */
+            struct iovec part = {spill, 5}, *last = (struct iovec *)wall - 1;
+            void *lists[] = {NULL, (void *)8, (void *)-8, wall, last};
+            *last = part;
+            for (int nth = 0; nth < 5; nth++) {
+                void *list = lists[nth];
+                struct mmsghdr message = {{.msg_iov = list, .msg_iovlen = 2}};
+                FAILS(readv(zero, list, 2)); FAILS(preadv(zero, list, 2, 0)); FAILS(preadv2(zero, list, 2, 0, 0));
+                FAILS(writev(zero, list, 2)); FAILS(pwritev(zero, list, 2, 0)); FAILS(pwritev2(zero, list, 2, 0, 0));
+                FAILS(sendmsg(pair[0], list, 0)); FAILS(sendmsg(pair[0], &message.msg_hdr, 0));
+                FAILS(recvmsg(pair[1], list, 0)); FAILS(recvmsg(pair[1], &message.msg_hdr, 0));
+                FAILS(sendmmsg(pair[0], list, 2, 0)); FAILS(sendmmsg(pair[0], &message, 1, 0));
+                FAILS(recvmmsg(pair[1], list, 2, 0, NULL)); FAILS(recvmmsg(pair[1], &message, 1, 0, NULL));
+            }
+            errno = EDOM;
+            EXPECT(writev(zero, last, 1) == 5 && errno == EDOM);
+            /* Messages go as far as the list can be read. */
+            struct mmsghdr *messages = (struct mmsghdr *)wall - 1;
+            *messages = (struct mmsghdr){{.msg_iov = &part, .msg_iovlen = 1}};
+            EXPECT(sendmmsg(pair[0], messages, 2, 0) == 1 && recv(pair[1], got, 8, 0) == 5);
+            /* A list in a part of a spill that is not in memory is not wild. */
+            EXPECT(writev(zero, (struct iovec *)(spill + (60 << 20)), 1) == 0);
+        }
+    """
+    assert run_c(_EXPECT + source, SALTPAN_HEAP=heap, SALTPAN_FAULTS=faults) == ""

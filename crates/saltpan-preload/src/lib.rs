@@ -3,8 +3,8 @@
 //! The kernel does not wait for a view's pages on behalf of an unprivileged user, and cannot pin
 //! them for a device or another process. So `syscalls`, `stdio`, `aio` and `mpi` copy a view's bytes
 //! through `staging` buffers of ordinary memory. `heap` sends large allocations to the node, and
-//! `waits`, `advice` and `paths` let those be used like any others. `signals` and `timers` serve the
-//! fallback on SIGSEGV.
+//! `waits`, `advice`, `paths` and `results` let those be used like any others. `signals` and `timers`
+//! serve the fallback on SIGSEGV.
 //!
 //! The library is in every process that a job starts, shells and compilers included. It does nothing
 //! until the client library, in the same process, tells it of `spans` or starts it spilling.
@@ -20,6 +20,7 @@ mod loaded;
 mod mpi;
 mod next;
 mod paths;
+mod results;
 mod signals;
 mod spans;
 mod staging;

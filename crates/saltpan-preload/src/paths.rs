@@ -1,4 +1,4 @@
-//! Calls that hand the kernel a path, and take nothing back but their result.
+//! Calls that hand the kernel a path, and take nothing back from it but their result.
 //!
 //! A path in a span is copied to the stack, which is safe in a signal handler and after `vfork`. Every
 //! argument is an integer or a pointer, and is passed on as a machine word. Only functions that every
@@ -17,7 +17,7 @@ const MAX_PATH_BYTES: usize = libc::PATH_MAX as usize;
 /// # Safety
 /// It must be a C string, if it lies in a span.
 #[inline]
-unsafe fn reachable(path: usize, call: impl FnOnce(usize) -> usize) -> usize {
+pub unsafe fn reachable(path: usize, call: impl FnOnce(usize) -> usize) -> usize {
     match spans::contain(path as *const c_void, 1) {
         // SAFETY: the caller's promise.
         true => unsafe { with_copy(path as *const u8, call) },
@@ -40,14 +40,14 @@ interpose! {
     [
         "open", "open64", "__open_2", "__open64_2", "creat", "creat64", "fopen", "fopen64", "freopen",
         "freopen64", "opendir", "access", "eaccess", "euidaccess", "mkdir", "rmdir", "chdir", "unlink",
-        "remove", "chmod", "chown", "lchown", "truncate", "truncate64"
+        "remove", "chmod", "chown", "lchown", "truncate", "truncate64", "mkfifo", "statvfs", "statvfs64"
     ]
     next(path: usize, b: usize, c: usize) -> usize {
         reachable(path, |path| next(path, b, c))
     }
     [
         "openat", "openat64", "__openat_2", "__openat64_2", "faccessat", "mkdirat", "unlinkat",
-        "fchmodat", "fchownat"
+        "fchmodat", "fchownat", "mkfifoat"
     ]
     next(dir: usize, path: usize, c: usize, d: usize, e: usize) -> usize {
         reachable(path, |path| next(dir, path, c, d, e))
