@@ -167,3 +167,10 @@ Seeds 9912 and 9914 [left two results unsettled](../bench/results/record-check.t
 `tests/test_record_judge.py` has both, on records that are written by hand: four that must pass, which the old judge failed, and 18 that must not.
 
 **Not yet checked by someone else.**
+
+## An `mprotect` that was no longer behind the library's back
+
+`test_mprotect_behind_the_librarys_back_opens_no_zeros` took `mprotect` from the C library's own handle, to pass the wrapper by. That is a route of [CL51](bug-CL51-mprotect-does-not-last.md), and now leads to the wrapper.
+The test takes the same function by its other name, `__mprotect`, and wants the same outcome as before.
+
+**Not yet checked by someone else.**

@@ -8,6 +8,7 @@ import signal
 import pytest
 
 from regressions.test_programs import run_c  # noqa: F401 (a fixture)
+from regressions.test_signals import WITHOUT_EXEC
 
 _PROGRAM = """
 import ctypes
@@ -85,7 +86,7 @@ def test_mprotect_behind_the_librarys_back_opens_no_zeros(
 ):
     code = f"""
         import ctypes
-        mprotect = ctypes.CDLL("libc.so.6").mprotect  # This is not the wrapper.
+        mprotect = ctypes.CDLL("libc.so.6")["__mprotect"]  # This name has no wrapper.
         x = np.zeros(400 << 20, "u1")
         x[: {written_mib} << 20] = 1
         assert mprotect(ctypes.c_void_p(x.ctypes.data), ctypes.c_size_t(x.size), 3) == 0
@@ -100,9 +101,7 @@ def test_mprotect_behind_the_librarys_back_opens_no_zeros(
     "library",
     [
         pytest.param("RTLD_DEFAULT", id="wrapped"),
-        pytest.param(
-            'dlopen("libc.so.6", RTLD_NOW)', id="unwrapped", marks=pytest.mark.open_bug("CL51")
-        ),
+        pytest.param('dlopen("libc.so.6", RTLD_NOW)', id="unwrapped"),
     ],
 )
 def test_a_spill_that_mprotect_has_made_read_only_reports_every_store(run_c, library):
@@ -127,6 +126,132 @@ def test_a_spill_that_mprotect_has_made_read_only_reports_every_store(run_c, lib
     """
     options = [f"-DLIBRARY={library}", "-ldl"]
     assert run_c(source, seconds=60, options=options, SALTPAN_FAULTS="user") == "0 missed"
+
+
+@pytest.mark.parametrize("binding", ["now", "lazy"])
+def test_mprotect_says_if_it_has_not_protected_a_view_without_exec(run_c, pool, binding):
+    source = r"""
+        #include <dlfcn.h>
+        #include <sys/syscall.h>
+        static int by_name(void *start, size_t bytes, int rights) { return mprotect(start, bytes, rights); }
+        static int by_syscall(void *start, size_t bytes, int rights) {
+            return syscall(SYS_mprotect, start, bytes, rights);
+        }
+        static int without_key(void *start, size_t bytes, int rights) {
+            return pkey_mprotect(start, bytes, rights, -1);
+        }
+        static void *idle(void *unused) { return NULL; }
+        int main(void) {
+            saltpan_array *array;
+            saltpan_txn *txn;
+            void *view;
+            connect_without_privilege();
+            CHECK(saltpan_open(pool, "a", &array));
+            saltpan_range range = saltpan_write(array, 0, SALTPAN_END);
+            CHECK(saltpan_begin(pool, &range, 1, NULL, &txn));
+            CHECK(saltpan_view(txn, 0, &view, NULL));
+            int (*calls[])(void *, size_t, int) = {
+                by_name, by_syscall, without_key, dlsym(RTLD_DEFAULT, "mprotect"),
+                dlsym(dlopen("libc.so.6", RTLD_NOW), "mprotect")};
+            char *plain = mmap(NULL, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            for (int nth = 0; nth < 5; nth++) {
+                if (calls[nth](view, 4096, PROT_READ) != -1 || errno != EACCES) printf("view %d\n", nth);
+                if (calls[nth](plain, 4096, PROT_READ) || getcwd(plain, 4096)) printf("closed %d\n", nth);
+                if (calls[nth](plain, 4096, 3) || !getcwd(plain, 4096)) printf("open %d\n", nth);
+            }
+            pthread_t thread; /* Its stack has a guard page. */
+            return pthread_create(&thread, NULL, idle, NULL) || pthread_join(thread, NULL);
+        }
+    """
+    pool.create("a", 64 << 20, "u1", mode=0o666)
+    options = [f"-Wl,-z,{binding}", "-ldl"]
+    assert run_c(WITHOUT_EXEC + source, options=options, SALTPAN_FAULTS="user") == ""
+
+
+# Protects a spill by a call that passes no wrapper, and counts the signals that it does not get.
+_UNSEEN = r"""
+    #include <dlfcn.h>
+    #include <linux/filter.h>
+    #include <linux/seccomp.h>
+    #include <sys/syscall.h>
+    static int (*protect)(void *, size_t, int);
+    static volatile int reported;
+    static void note(int signal, siginfo_t *info, void *context) {
+        reported++;
+        protect((void *)((long)info->si_addr & -4096L), 4096, PROT_READ | PROT_WRITE);
+    }
+    /* As before Linux 6.11. */
+    static void forbid_queries(void) {
+        struct sock_filter rules[] = {
+            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_ioctl, 0, 3),
+            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 24), BPF_JUMP(BPF_JMP | BPF_JEQ, 0xC0686611, 0, 1),
+            BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | ENOTTY), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+        prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+        if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, rules})) exit(1);
+    }
+    static int missed(const char *use) {
+        connect_without_privilege();
+        protect = dlsym(RTLD_DEFAULT, "__mprotect"); /* This name has no wrapper. */
+        volatile char *spill = aligned_alloc(4096, 400 << 20);
+        sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = note, .sa_flags = SA_SIGINFO}, NULL);
+        int status;
+        switch (use[0]) {
+        case 't': /* It tracks its stores. */
+            memset(spill, 1, 400 << 20), protect(spill, 400 << 20, PROT_READ);
+            for (long at = 0; at < 400; at++) spill[at << 20] = 2;
+            return reported < 400;
+        case 'e': /* One read-only page is evicted. */
+            memset(spill, 1, 4 << 20), protect(spill + 8192, 4096, PROT_READ);
+            memset(spill + (4 << 20), 1, 396 << 20), spill[8192] = 2;
+            return reported < 1;
+        case 'g': /* A guard page lies in a block that is filled later. */
+            protect(spill + (9 << 20) - 4096, 4096, PROT_NONE);
+            memset(spill, 1, (9 << 20) - 4096), memset(spill + (9 << 20), 1, 391 << 20);
+            spill[(9 << 20) - 1] = 2;
+            return reported < 1;
+        case 'f': /* A child inherits a guard page. */
+            protect(spill + 8192, 4096, PROT_NONE);
+            if (fork() == 0) spill[8192] = 2, _exit(reported < 1);
+            return wait(&status) < 0 || status;
+        default: /* It takes no right away. */
+            protect(spill, 400 << 20, PROT_READ | PROT_WRITE), memset(spill, 1, 400 << 20);
+            return 0;
+        }
+    }
+    int main(int count, char **words) {
+        int status;
+        dup2(1, 2);
+        if (fork() == 0) {
+            if (!strcmp(words[2], "old")) forbid_queries();
+            _exit(missed(words[1]));
+        }
+        wait(&status);
+        puts(status == 0 ? "right" : WTERMSIG(status) == SIGBUS ? "stopped" : "wrong");
+    }
+"""
+
+
+@pytest.mark.parametrize(
+    ("use", "faults", "kernel"),
+    [
+        ("tracking", "user", "new"),
+        ("evicted", "user", "new"),
+        ("guard", "user", "new"),
+        ("fork", "user", "new"),
+        ("tracking", "signal", "new"),
+        ("evicted", "signal", "new"),
+        pytest.param("nothing", "user", "new", id="control"),
+        pytest.param("tracking", "user", "old", marks=pytest.mark.open_bug("CL51")),
+        pytest.param("guard", "signal", "new", marks=pytest.mark.open_bug("CL51")),
+    ],
+)
+def test_mprotect_behind_the_librarys_back_lasts_or_stops_the_program(run_c, use, faults, kernel):
+    if tuple(map(int, platform.release().split(".")[:2])) < (6, 11):
+        pytest.skip("the kernel cannot be asked for the rights to an address")
+    settings = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": faults}
+    printed = run_c(_UNSEEN, use, kernel, seconds=60, options=["-ldl"], **settings)
+    has_stopped = "has used `mprotect`" in printed and printed.endswith("stopped")
+    assert printed == "right" or (has_stopped and use != "nothing"), printed
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="it steps by the processor's trap flag")

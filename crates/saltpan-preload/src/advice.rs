@@ -27,6 +27,12 @@ pub extern "C" fn wrap() {
     }
 }
 
+/// Likewise for the calls that change rights, which the kernel never reports and no registration
+/// cache patches. Even a preloaded library is passed by if a program asks the C library for them.
+pub fn wrap_protection() {
+    next::wrap_direct_calls(&[c"mprotect", c"pkey_mprotect", c"syscall"]);
+}
+
 /// The result of a call that the kernel must not see.
 ///
 /// # Safety

@@ -50,6 +50,7 @@ pub static INTERFACE: Interface = Interface {
 extern "C" fn connect(client: Client) {
     if client::remember(client) {
         stdio::install();
+        advice::wrap_protection();
     }
     mpi::rebind();
 }

@@ -20,6 +20,18 @@ pub fn wrap_late(names: &[&CStr]) {
     crate::loaded::rebind(|_| true, |name, _| wrapper_of(name));
 }
 
+/// Leads to the wrappers those calls that would go straight to the functions behind them, however
+/// this library was loaded. Calls that go to another library's wrapper still do.
+pub fn wrap_direct_calls(names: &[&CStr]) {
+    let wrapper_of = |name: &CStr| names.contains(&name).then(|| crate::loaded::own(name))?;
+    crate::loaded::redirect(wrapper_of, note_redirection);
+    let if_direct = |name: &CStr, reference: crate::loaded::Reference| {
+        let function = |wrapper| behind_wrapper(wrapper as *mut c_void) as usize;
+        wrapper_of(name).filter(|&wrapper| reference.bound_to == function(wrapper))
+    };
+    crate::loaded::rebind(|_| true, if_direct);
+}
+
 pub fn behind_wrapper(found: *mut c_void) -> *mut c_void {
     let redirected = lock(&REDIRECTED);
     redirected.iter().find(|it| it.0 == found as usize).map_or(found, |it| it.1 as *mut c_void)

@@ -320,6 +320,8 @@ impl PagedView {
 
     /// Stops the program's stores, if it can make any. See [`Hold`].
     pub(super) fn start_hold(&mut self, until: Instant) {
+        // The child's span will have all its rights.
+        self.backing.span.check_rights(self.backing.span.addresses());
         if !self.backing.is_writable() {
             return;
         }

@@ -5,6 +5,7 @@
 
 mod drops;
 mod kernel_faults;
+mod protection;
 mod signal;
 mod span;
 mod userfault;

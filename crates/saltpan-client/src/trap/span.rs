@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use rustix::io::Result as SystemResult;
 
-use super::{Fault, Mechanism, Trap};
+use super::{Fault, Mechanism, Trap, protection};
 use crate::descriptor::PrivateFd;
 use crate::fork::{self, InChild};
 use crate::mapping::{self, Locking, Mapping, Rights};
-use crate::{Error, Result, interposer, lock, system_error};
+use crate::{Error, Result, background, interposer, lock, system_error};
 
 /// Some addresses, and the file and offset that they show, unless that is zeros.
 pub(crate) type Shown<'a> = (Range<usize>, Option<(&'a PrivateFd, u64)>);
@@ -82,6 +82,25 @@ impl Span {
         self.rights == Rights::ReadWrite
     }
 
+    /// Stops the program if it has taken rights from a part, by a call that passed no wrapper. This
+    /// must come before whatever would give them back, or needs them.
+    pub(crate) fn check_rights(&self, part: Range<usize>) {
+        let is_changed = |entry: protection::Entry| {
+            let lacks_writes = self.is_writable() && !entry.is_writable;
+            match self.trap.mechanism {
+                Mechanism::Userfault(_) => lacks_writes || !entry.is_readable,
+                // The pager itself takes all rights from absent parts, and stops stores to copies.
+                Mechanism::Signal(_) => lacks_writes && entry.is_readable && entry.has_file,
+            }
+        };
+        if protection::any(part, is_changed) {
+            background::die(
+                "the program has used `mprotect` on a view or a spilled array, where it cannot \
+                 last; protect only memory from `mmap`",
+            );
+        }
+    }
+
     /// Shows parts of files, or zeros, at parts of the span that are in order.
     pub(crate) fn show(&self, mut parts: Vec<Shown<'_>>) -> SystemResult<()> {
         parts.dedup_by(|(next, next_source), (part, source)| {
@@ -92,6 +111,8 @@ impl Span {
             continues
         });
         for adjacent in parts.chunk_by(|(part, _), (next, _)| part.end == next.start) {
+            let all = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
+            self.check_rights(all.clone());
             for (part, source) in adjacent {
                 let source =
                     source.map(|(file, at)| file.get().map(|file| (file, at))).transpose()?;
@@ -100,7 +121,6 @@ impl Span {
                     mapping::place(self.own(part.clone()), source, self.rights, self.locking)
                 }?;
             }
-            let all = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
             mapping::hide_from_children(all.clone())?;
             mapping::ignore_recency(all.clone());
             self.trap.drops.iter().for_each(|drops| drops.watch_blocks(all.clone(), adjacent));
@@ -112,6 +132,7 @@ impl Span {
     /// what was there.
     pub(crate) fn hide(&self, part: Range<usize>) -> SystemResult<()> {
         let part = self.own(part);
+        self.check_rights(part.clone());
         match &self.empty {
             // A mapping made in place would read as zeros until it was registered. So it is made
             // and registered elsewhere, and moved here in one step.
@@ -159,6 +180,7 @@ impl Span {
                 .try_for_each(|at| userfault.copy(at, &ZEROS[..ZEROS.len().min(part.end - at)])),
             (Mechanism::Signal(_), None) => self.show(vec![(part, None)]),
             (Mechanism::Signal(_), Some(bytes)) => {
+                self.check_rights(part.clone());
                 let copy = Mapping::anonymous_with(part.len(), Rights::ReadWrite, self.locking)?;
                 mapping::hide_from_children(copy.addresses())?;
                 // SAFETY: the copy is as long as the bytes and is nobody else's; the part is this span's.
@@ -174,6 +196,7 @@ impl Span {
 
     /// Makes stores to an installed part trap, so that it can be saved and then uninstalled.
     pub(crate) fn stop_stores(&self, part: Range<usize>) -> SystemResult<()> {
+        self.check_rights(part.clone());
         match &self.trap.mechanism {
             Mechanism::Userfault(userfault) => userfault.write_protect(self.own(part), true),
             // SAFETY: the part is this span's.
