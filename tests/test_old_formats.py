@@ -33,8 +33,8 @@ def flash_of(pool_dir: Path) -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in files}
 
 
-def unpacked(start_pool, archive: str):
-    stand_ins = start_pool(NODES)
+def unpacked(start_pool, archive: str, nodes: int = NODES):
+    stand_ins = start_pool(nodes)
     stand_ins.command("down")
     # Its key and its nodes' flash take the place of the new pool's.
     unpack = ["tar", "xf", FORMATS / archive, "--recursive-unlink", "--no-same-owner"]
@@ -85,6 +85,14 @@ def test_a_pool_of_format_3_opens_with_its_data(start_pool):
     stand_ins = unpacked(start_pool, "0.2-format-3.tar.xz")
     stand_ins.up()
     assert stand_ins.connect().open("kept")[:].tolist() == list(range(1000))
+
+
+@pytest.mark.open_bug("REC22", strict=True)
+def test_a_pool_from_before_format_6_was_complete_keeps_its_data_or_is_refused(start_pool):
+    """f799dc8 wrote it, after a retired node had gone back into service."""
+    stand_ins = unpacked(start_pool, "0.2-early-format-6.tar.xz", nodes=6)
+    if stand_ins.command("up", check=False).returncode == 0:
+        assert (stand_ins.connect().open("kept")[:] == range(100_000)).all()
 
 
 @pytest.mark.parametrize("format", [3, 4, 5, 6])
