@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -143,3 +144,21 @@ def test_bytes_that_tcp_discards_do_not_put_old_ones_into_a_view(
             print(y[:700].max())
     """
     assert stand_ins.run(0, code, uid=unprivileged).strip() == "0"
+
+
+_TWO_CLIENTS = """
+import ctypes, os, numpy as np, saltpan
+c = ctypes.CDLL(os.path.join(os.path.dirname(saltpan.__file__), "lib", "libsaltpan.so"))
+assert c.saltpan_connect(ctypes.byref(ctypes.c_void_p())) == 0
+pool = saltpan.connect()
+x = np.full(1 << 20, 5)
+assert saltpan.views.view_behind(x)
+print(ctypes.CDLL(None).madvise(ctypes.c_void_p(x.ctypes.data), ctypes.c_size_t(1 << 20), 4))
+print(x[0], x[-1])
+"""
+
+
+@pytest.mark.usefixtures("all_spilled")
+def test_dropped_pages_of_a_spill_are_zeros_after_an_extension_has_connected(stand_ins):
+    command = [COMMAND, "exec", "--node", "0", "--", sys.executable, "-c", _TWO_CLIENTS]
+    assert subprocess.check_output(command, env=stand_ins.env, text=True) == "0\n0 5\n"

@@ -170,3 +170,14 @@ def test_a_datatype_may_cover_two_views(run_neighbours):
 def test_both_views_of_a_datatype_are_lent_where_code_is_fixed(run_neighbours):
     assert run_neighbours("irecv", "fixed").splitlines().count("0 wrong") == 2
     assert "the upper view was refused" in run_neighbours("unwaited", "fixed")
+
+
+@pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)
+def test_tiles_are_gathered_into_a_view_and_scattered_from_it(stand_ins, public_dir, library):
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    command = [library.cc, "-O1", "-w", HERE / "tiles.c", *flags, "-o", "tiles"]
+    subprocess.run(command, cwd=public_dir, check=True)
+    job = library.run(stand_ins, public_dir, public_dir / "tiles", ranks=4)
+    assert job.stdout.splitlines().count("0 wrong") == 4, job.stdout

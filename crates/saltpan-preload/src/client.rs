@@ -6,11 +6,25 @@ use std::sync::OnceLock;
 
 use saltpan_proto::preload::Client;
 
-static CLIENT: OnceLock<Client> = OnceLock::new();
+/// A process may have several copies of the client: Python's, and that of an extension in C. Each
+/// knows only its own spans.
+static CLIENTS: [OnceLock<Client>; 16] = [const { OnceLock::new() }; 16];
+static CLIENT: &OnceLock<Client> = &CLIENTS[0];
 
 /// Returns whether it is the first.
 pub fn remember(client: Client) -> bool {
-    CLIENT.set(client).is_ok()
+    for (nth, slot) in CLIENTS.iter().enumerate() {
+        if slot.set(client).is_ok() {
+            return nth == 0;
+        } else if slot.get().is_some_and(|known| std::ptr::fn_addr_eq(known.pin, client.pin)) {
+            return false;
+        }
+    }
+    crate::support::die("the program has too many copies of libsaltpan; link it dynamically")
+}
+
+fn clients() -> impl Iterator<Item = &'static Client> {
+    CLIENTS.iter().map_while(OnceLock::get)
 }
 
 /// False if the client has loaded this library itself, too late to come before the C library.
@@ -27,7 +41,7 @@ pub fn staging_bytes() -> usize {
 /// The program must have given up the bytes at these addresses, which lie in one span.
 pub unsafe fn discard(addresses: Range<usize>) {
     // SAFETY: the caller's promise.
-    CLIENT.get().inspect(|client| unsafe { (client.discard)(addresses.start, addresses.end) });
+    clients().for_each(|client| unsafe { (client.discard)(addresses.start, addresses.end) });
 }
 
 /// Keeps part of a view in memory until it is dropped.
@@ -38,9 +52,10 @@ unsafe impl Send for Pin {}
 
 /// `None` if the node has no room.
 pub fn pin(addresses: Range<usize>) -> Option<Pin> {
-    let client = CLIENT.get()?;
-    let handle = (client.pin)(addresses.start, addresses.end);
-    (!handle.is_null()).then(|| Pin(handle, client))
+    clients().find_map(|client| {
+        let handle = (client.pin)(addresses.start, addresses.end);
+        (!handle.is_null()).then(|| Pin(handle, client))
+    })
 }
 
 impl Drop for Pin {

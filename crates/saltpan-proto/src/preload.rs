@@ -32,7 +32,7 @@ pub struct Client {
     /// Undoes that, given its result.
     pub unpin: unsafe extern "C" fn(pin: *mut c_void),
     /// Does to some pages of a span what `MADV_DONTNEED` would: a spill's become zeros, and a view's
-    /// keep their bytes, as a mapped file's do.
+    /// keep their bytes, as a mapped file's do. It leaves another client's spans alone.
     pub discard: unsafe extern "C" fn(start: usize, end: usize),
     /// The node's memory budget.
     pub node_memory_bytes: usize,

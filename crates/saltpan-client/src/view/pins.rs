@@ -15,7 +15,9 @@ pub(crate) extern "C" fn pin(start: usize, end: usize) -> *mut c_void {
 }
 
 pub(crate) unsafe extern "C" fn discard(start: usize, end: usize) {
-    if view_before(start).is_some_and(|view| view.0.opened.is_none()) {
+    let is_spill =
+        |view: super::View| view.0.opened.is_none() && start < view.0.address + view.len();
+    if view_before(start).is_some_and(is_spill) {
         // SAFETY: these pages are a spill's, and the program has given up their bytes.
         unsafe { crate::mapping::pointer(start).write_bytes(0, end - start) };
     }

@@ -90,12 +90,14 @@ impl Mirror {
             let shadow = stage(bounds.len(), bytes.saturating_mul(PAGE / 4));
             Layout::Shadowed { shadow, start: bounds.start }
         };
-        let first_item = parts.iter().map(|part| part.first_item).min().unwrap_or(0);
+        let has_own_displs = is_typed || is_interleaved(buffer, &parts);
+        let first_item = parts.iter().map(|part| part.first_item).min();
+        let first_item = first_item.filter(|_| !has_own_displs).unwrap_or(0);
         let mut end = 0;
         let place = |part: Part| {
             let start = match layout {
                 Layout::Dense => part.bounds().start - bounds.start,
-                _ if is_typed => end,
+                _ if has_own_displs => end,
                 _ => (part.first_item - first_item) as usize * part.datatype.size,
             };
             end = end.max(start + part.bytes());
@@ -152,9 +154,23 @@ impl Mirror {
             let size = part.datatype.size;
             by_size.entry(size).or_insert_with(|| OwnType::contiguous(size, abi().packed)).0
         };
+        let comm = call.comm.map(|at| super::library::Communicator(arguments.0[at]));
+        let count_of = |peers| comm.and_then(|comm| comm.count(peers)).unwrap_or(0);
+        let first = self.entries[0].part;
+        if let Shape::Listed { displs, peers, .. } = buffer.shape
+            && is_interleaved(buffer, &[first])
+        {
+            let mut starts = vec![0; count_of(peers)];
+            for Entry { part, in_image, .. } in &self.entries {
+                starts[part.index] = in_image.start / part.datatype.size;
+            }
+            if !call.has_long_counts && starts.iter().any(|&start| start > c_int::MAX as usize) {
+                die("MPI was given more items of a view than an int counts; exchange it in parts");
+            }
+            arguments.0[displs] = self.keep_list(&starts, call.has_long_counts);
+        }
         if let Shape::Typed { displs, peers, .. } = buffer.shape {
-            let comm = call.comm.map(|at| super::library::Communicator(arguments.0[at]));
-            let count = comm.and_then(|comm| comm.count(peers)).unwrap_or(0);
+            let count = count_of(peers);
             let given = |nth| arguments.listed_handle(buffer.datatype, nth);
             let (mut starts, mut types) =
                 (vec![0; count], (0..count).map(given).collect::<Vec<_>>());
@@ -168,7 +184,7 @@ impl Mirror {
             arguments.0[displs] = self.keep_list(&starts, is_long);
             arguments.0[buffer.datatype] = self.keep_list(&types, !abi().has_int_handles);
         } else {
-            arguments.0[buffer.datatype] = packed(&self.entries[0].part);
+            arguments.0[buffer.datatype] = packed(&first);
         }
         self.types.extend(by_size.into_values());
     }
@@ -332,6 +348,13 @@ impl Layout {
         let Self::Shadowed { shadow, start } = self else { return None };
         Some(part.address.wrapping_sub(*start).wrapping_add(shadow.address()))
     }
+}
+
+/// Whether the items reach into each other, as tiles do whose type was resized to one element. At the
+/// program's displacements, their packed copies would lie very far apart.
+fn is_interleaved(buffer: &Buffer, parts: &[Part]) -> bool {
+    let overlaps = |part: &Part| part.datatype.extent.unsigned_abs() < part.datatype.size;
+    matches!(buffer.shape, Shape::Listed { .. }) && parts.iter().any(overlaps)
 }
 
 pub fn hull(ranges: impl Iterator<Item = Range<usize>>) -> Range<usize> {
