@@ -5,6 +5,7 @@ import os
 import sys
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
@@ -19,6 +20,8 @@ _TRIES = 3
 _UNFINISHED = ("waiting", "queued", "no-worker", "processing")
 _NO_BATCH = "batches open"
 """In the error of crates/saltpan-directory/src/commands/staging.rs."""
+_LEAVING: weakref.WeakSet[Any] = weakref.WeakSet()
+"""The workers of this process that have decided to close."""
 
 
 @contextlib.contextmanager
@@ -35,12 +38,19 @@ def moving_off_a_dead_node(pool: Client) -> Iterator[None]:
         if worker is None or pool._is_reachable():
             raise
         distributed = sys.modules["distributed"]
-        answers = distributed.get_client().run(Client._is_reachable, pool, on_error="ignore")
-        if not any(answers.values()):
+        answers = distributed.get_client().run(_will_serve, pool, on_error="ignore")
+        answers.pop(worker.address, None)
+        # If nodes have come back meanwhile, two workers could each close on the other's word.
+        if not any(answers.values()) or pool._is_reachable():
             raise
+        _LEAVING.add(worker)
         print(f"saltpan: closing this Dask worker: {error}", file=sys.stderr)
         worker.loop.add_callback(worker.close, executor_wait=False, reason="saltpan-node-gone")
         raise distributed.Reschedule from error
+
+
+def _will_serve(pool: Client, dask_worker: Any) -> bool:
+    return pool._is_reachable() and dask_worker not in _LEAVING
 
 
 def is_in_a_task() -> bool:

@@ -104,6 +104,17 @@ class Dataset:
         attrs = (self.bounded_by(variable) or variable).attrs
         return {key: attrs[key] for key in ("units", "calendar") if key in attrs}
 
+    def hand_down_units(self, dropped: Mapping[str, Mapping[str, Any]]) -> None:
+        """Give bounds what they would inherit from coordinates that were left out, by path."""
+        variables = {each.path: each for each in self.variables}
+        for path, attrs in dropped.items():
+            names = [attrs.get(key) for key in ("bounds", "climatology")]
+            for name in (each for each in names if isinstance(each, str)):
+                found = resolve(name, path.rpartition("/")[0], variables).lstrip("/")
+                for key in ("units", "calendar") if found in variables else ():
+                    if key in attrs:
+                        variables[found].attrs.setdefault(key, attrs[key])
+
     @cached_property
     def _parents(self) -> dict[str, Variable]:
         paths = {each.path for each in self.variables}

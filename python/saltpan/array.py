@@ -25,7 +25,7 @@ from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Error, NoSpace, NotFound, Refused, Unavailable
-from saltpan.transaction import Intent, Range, Transaction, checked_scalar
+from saltpan.transaction import Intent, Range, Transaction, checked_scalar, may_be_masked
 
 # "random" is off by default, since a sweep needs blocks fetched ahead and the pager finds most
 # orders by itself. It saves fetching blocks that are never used; the gain was not measured. Use it
@@ -287,7 +287,11 @@ class Array:
         Masked values become its `_FillValue`, if it has one, as in netCDF4.
         """
         write = self.write(index)
-        if np.ma.is_masked(values) and "_FillValue" in (attrs := self.attrs):
+        if (
+            may_be_masked(values)
+            and np.ma.is_masked(values)
+            and "_FillValue" in (attrs := self.attrs)
+        ):
             values = np.ma.filled(values.astype(self.dtype), attrs["_FillValue"])
         elif isinstance(values, np.generic | np.ndarray):
             values = checked_scalar(values, self.dtype)

@@ -23,7 +23,7 @@ from saltpan import _backups, _dataset, _owners, _relabelling, _staging
 from saltpan._encoding import decode_attrs, has_descr
 from saltpan._indexing import slabs
 from saltpan._revision import Revision
-from saltpan.array import Array
+from saltpan.array import LAYOUT_KEY, Array
 from saltpan.errors import AlreadyExists, NotFound, PermissionDenied, RangeLost
 from saltpan.pool import Pool
 
@@ -90,8 +90,8 @@ def restore_snapshot(
     """Put a snapshot's arrays back, all at once, in place of those that have their names now.
 
     Your own share the snapshot's flash, so no data is copied. Arrays that it lacks stay, and so do
-    the present permissions of those that are replaced, if their owner is the same. Programs must
-    open the arrays again.
+    the present permissions of those that are replaced, if their owner is the same. A group in which
+    any variable stays keeps its present attributes. Programs must open the arrays again.
 
     Args:
         pool: The pool.
@@ -104,6 +104,7 @@ def restore_snapshot(
     """
     fixed = pool.open_snapshot(snapshot)
     infos = _owners.to_restore(pool, [old._describe() for old in fixed.under(prefix.rstrip("/"))])
+    fixed._warn_of_purged(prefix.rstrip("/"))
     olds = [fixed[info.name] for info in infos]
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
     labels = {name: partial(_relabelling.differs, pool, restored=it) for name, it in fixed.items()}
@@ -148,9 +149,7 @@ def back_up(
         raise FileExistsError(f"{str(path)!r} exists; a backup goes into a new folder")
     with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
         arrays = [each for each in fixed.under(name) if not each.scratch]
-        purged = () if snapshot is None else pool._connection().purged_from(snapshot)
-        start = f"{name}/".lstrip("/")
-        lacking = [each for each in purged if f"{each}/".startswith(start) and each not in fixed]
+        lacking = fixed._purged_under(name)
         groups = _owners.memberships(pool, [each._describe() for each in arrays])
 
         def save(array: Array, file: Path) -> dict[str, Any]:
@@ -271,6 +270,7 @@ def _restoring(
         _relabelling.check(pool, dict(zip(names, arrays, strict=True)))
         for outer in _relabelling.check_restored(pool, infos, names, arrays, labels):
             stage.revision.expect(outer.id, outer.name, entry=checked_at)
+        _keep_group_attrs(pool, stage.revision, dict(zip(names, arrays, strict=True)), checked_at)
         present = {
             name: pool._connection().open(name) for name in names if overwrite and name in pool
         }
@@ -289,8 +289,41 @@ def _restoring(
         stage.revision.replace(present.values())
         stage.revision.commit()
     if newer:
-        advice = "they may no longer fit the restored coordinates"
+        advice = (
+            "they may no longer fit the restored coordinates, and keep their group's attributes"
+        )
         warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)
+
+
+def _keep_group_attrs(
+    pool: Pool, revision: Revision, copies: Mapping[str, Array], since: int | None
+) -> None:
+    """Each variable carries its group's attributes. While any stays, the present ones hold."""
+    by_group: dict[str, list[Array]] = {}
+    for name, copy in copies.items():
+        by_group.setdefault(name.rpartition("/")[0], []).append(copy)
+    for name in by_group.keys() - {""}:
+        listed = [it for it in _owners.members(pool, name) if it.name.rpartition("/")[0] == name]
+        if all(it.name in copies for it in listed):
+            continue
+        readable = [Array(pool, it) for it in listed if _has_layout(Array(pool, it))]
+        if not (staying := [each for each in readable if each.name not in copies]):
+            continue
+        try:
+            group = _dataset.from_arrays(name, readable, {it.owner for it in listed}).groups[""]
+        except (AttributeError, KeyError, TypeError):  # Any program can write attributes.
+            continue
+        revision.expect(staying[0]._id, staying[0].name, entry=since)
+        for copy in filter(_has_layout, by_group[name]):
+            copy._edit_attrs(partial(_dataset.put_group, group=group))
+
+
+def _has_layout(array: Array) -> bool:
+    """Whether it carries the attributes of its group, and the caller can read them."""
+    with contextlib.suppress(KeyError, NotFound, PermissionDenied, TypeError, ValueError):
+        layout = array.attrs[LAYOUT_KEY]
+        return layout["group"] in layout["groups"]
+    return False
 
 
 def _check_fits_a_commit(pool: Pool, root: str, names: Sequence[str], *, overwrite: bool) -> None:

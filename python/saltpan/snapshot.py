@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Self
 
@@ -68,6 +69,17 @@ class Snapshot(Mapping[str, Array]):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _purged_under(self, prefix: str) -> list[str]:
+        """The arrays that it had there, until their owners purged them."""
+        purged = () if self.name is None else self.pool._connection().purged_from(self.name)
+        start = f"{prefix}/".lstrip("/")
+        return [each for each in purged if f"{each}/".startswith(start) and each not in self]
+
+    def _warn_of_purged(self, prefix: str) -> None:
+        if lacking := self._purged_under(prefix):
+            what = f"the snapshot lacks {lacking[0]!r} ({len(lacking)} in all)"
+            warnings.warn(f"{what}, which its owner has purged", stacklevel=3)
 
     def _repr_html_(self) -> str:
         title = f"{self.name or 'nameless'} at version {self.version}"

@@ -339,9 +339,14 @@ class _Copying(_native.Scope, Generic[Views_co]):
         return self._transaction
 
 
+def may_be_masked(values: Any) -> bool:
+    """Ask before `np.ma`, whose first use imports it. A child that is forked then would hang."""
+    return hasattr(values, "_mask")
+
+
 def checked_scalar(values: Any, dtype: np.dtype[Any]) -> Any:
     """A cast lets a NumPy scalar wrap round, where assigning it to an element raises."""
-    if not (isinstance(values, np.generic) or values is np.ma.masked):
+    if not (isinstance(values, np.generic) or (may_be_masked(values) and values is np.ma.masked)):
         return values
     element = np.zeros(1, dtype)
     element[0] = values

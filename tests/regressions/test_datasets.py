@@ -1074,3 +1074,32 @@ def test_delayed_appends_that_are_submitted_one_by_one_keep_their_order(stand_in
         jobs = [write_dataset(step(day), "run", **options) for day in range(1, 13)]
         client.gather([client.compute(job) for job in jobs])
     assert pool.open("run/temp")[:].tolist() == list(range(13))
+
+
+def test_a_restart_of_every_workers_node_leaves_a_worker(start_pool):
+    stand_ins = start_pool(5)
+    (array := stand_ins.connect().create("ocean", 2))[:] = 1
+    with two_workers(stand_ins, threads=1) as client:
+        client.run(lambda: array[0])  # Each attaches to its node.
+        scheduler = client.cluster.scheduler
+        broadcast, asked, restarts = scheduler.handlers["broadcast"], [], []
+
+        async def broadcast_late(**message):
+            """The nodes are back before the scheduler passes either question on."""
+            asked.append(message)
+            while len(asked) < 2:
+                await asyncio.sleep(0.01)
+            if not restarts:
+                restarts.append(stand_ins.up())
+            return await broadcast(**message)
+
+        scheduler.handlers["broadcast"] = broadcast_late
+        stand_ins.kill(1, 2)
+        reads = [
+            client.submit(array.__getitem__, at, workers=[address])
+            for at, address in enumerate(list(scheduler.workers))
+        ]
+        for read in reads:
+            with pytest.raises(saltpan.Unavailable):
+                read.result(30)
+        assert len(client.nthreads()) == 2

@@ -9,7 +9,8 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from saltpan.transfer import export_dataset, import_dataset
+from saltpan.transfer import export_dataset, import_dataset, import_files
+from saltpan.xarray import write_dataset
 
 VALUES = [0, 1, 25, -999]
 
@@ -198,3 +199,50 @@ with _processes(2) as executor:
 
 def test_an_import_ends_although_its_processes_die_while_a_large_task_is_sent():
     subprocess.run([sys.executable, "-c", _BROKEN_POOL_WITH_A_FULL_PIPE], check=True, timeout=60)
+
+
+@pytest.mark.parametrize("maker", ["write_dataset", "create"])
+@pytest.mark.parametrize(("dtype", "value"), [("u2", 65535), ("i2", -32767)])
+def test_a_recode_keeps_a_number_that_netcdf_would_take_for_unwritten(
+    pool, tmp_path, maker, dtype, value
+):
+    stored = np.array([value, 1], dtype)
+    if maker == "create":
+        pool.create("ds/v", 2, dtype, dims=["time"])[:] = stored
+    else:
+        write_dataset(xr.Dataset({"v": ("time", stored)}), "ds", pool=pool)
+    xr.Dataset({"v": ("time", np.array([70000], "i4"))}).to_netcdf(tmp_path / "more.nc")
+    import_files(pool, [tmp_path / "more.nc"], "ds", along="time", append=True, recode="v")
+    assert xr.load_dataset("ds", engine="saltpan", pool=pool).v.values.tolist() == [value, 1, 70000]
+
+
+def test_bounds_keep_their_dates_when_their_time_is_dropped(pool, tmp_path):
+    files = [tmp_path / "1.nc", tmp_path / "2.nc"]
+    for month, file in enumerate(files, 1):
+        time = ("t", [1.0], {"units": f"days since 2000-0{month}-01", "bounds": "tb"})
+        xr.Dataset({"tb": (("t", "b"), [[0.0, 2.0]])}, {"t": time}).to_netcdf(file)
+    import_files(pool, files, "ds", along="t", drop="t")
+    assert pool.open("ds/tb")[:].tolist() == [[0, 2], [31, 33]]
+    assert pool.open("ds/tb").attrs["units"] == "days since 2000-01-01"
+
+
+@pytest.mark.parametrize("second", [{"experiment": "ssp585"}, {}], ids=["other", "none"])
+def test_files_that_differ_in_a_global_attribute_get_a_warning(pool, tmp_path, second):
+    files = [tmp_path / "1.nc", tmp_path / "2.nc"]
+    for step, attrs in enumerate([{"experiment": "ssp126"}, second]):
+        attrs = attrs | {"history": f"made on day {step}", "model": "m"}
+        xr.Dataset({"v": ("t", [1.0])}, {"t": [step]}, attrs).to_netcdf(files[step])
+    with pytest.warns(UserWarning, match="differ in :experiment;"):
+        import_files(pool, files, "ds", along="t")
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "file"),
+    [("v", "a\0b", "out.nc"), ("a\\b", "ab", "out.zarr")],
+    ids=["nul", "slash"],
+)
+def test_an_export_refuses_what_its_format_would_change(pool, tmp_path, name, text, file):
+    pool.create(f"ds/{name}", 1, "U3", dims=["x"])[:] = [text]
+    with pytest.raises(ValueError, match="export to"):
+        export_dataset(pool, "ds", tmp_path / file)
+    assert not any(tmp_path.iterdir())

@@ -1417,3 +1417,22 @@ def test_a_large_view_is_written_back_as_it_goes_to_a_file(stand_ins, pool, publ
         pytest.skip("this kernel does not count a file's dirty pages")
     assert dirty_bytes <= 16 * MIB
     assert (public_dir / "log").read_bytes() == bytes([7]) * (40 * MIB)
+
+
+def test_a_child_that_is_forked_during_the_first_assignment_can_assign(stand_ins, pool):
+    """What that call sets up on first use would stay locked in the child."""
+    pool.create("v", 1000, "i4")
+    code = """
+        import signal, threading
+        array, children = pool.open("v"), []
+        sys.setswitchinterval(1e-6)
+        (first := threading.Thread(target=array.__setitem__, args=(0, 1))).start()
+        while first.is_alive() and len(children) < 12:
+            if not (pid := os.fork()):
+                signal.alarm(30)
+                array[1 + len(children)] = 1
+                os._exit(0)
+            children.append(pid)
+        print({os.waitpid(pid, 0)[1] for pid in children} - {0})
+    """
+    assert [stand_ins.run(0, code) for _ in range(3)] == ["set()"] * 3

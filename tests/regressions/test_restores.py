@@ -5,6 +5,7 @@ import json
 import subprocess
 import sys
 import time
+import warnings
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ import xarray as xr
 import saltpan
 from regressions.support import as_user
 from saltpan import housekeeping
+from saltpan.transfer import export_dataset
 from saltpan.xarray import write_dataset
 from standins import COMMAND, MIB, noise, wait_until
 
@@ -375,3 +377,36 @@ def test_a_restore_that_cannot_commit_says_so_before_it_copies(pool, tmp_path):
         housekeeping.restore_backup(pool, folder, overwrite=True)
     (folder / "away").rename(folder / "0.npy")
     assert len(housekeeping.restore_backup(pool, folder, "run-7")) == 50
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("case", ["in place", "beside", "control"])
+def test_restoring_one_variable_keeps_the_datasets_attributes(pool, tmp_path, source, case):
+    old, new = {"status": "draft"}, {"status": "final", "doi": "10.1/x"}
+    write_dataset(xr.Dataset({"v": ("x", [1]), "w": ("x", [2])}, attrs=old), "ds", pool=pool)
+    pool.create_snapshot("old")
+    housekeeping.back_up(pool, "ds", tmp_path / "old")
+    write_dataset(xr.Dataset(attrs=new), "ds", mode="a", pool=pool)
+    part, to = "ds" if case == "control" else "ds/w", "ds/w_old" if case == "beside" else None
+    with warnings.catch_warnings(action="ignore"):
+        if source == "snapshot":
+            housekeeping.restore_snapshot(pool, "old", part, to=to)
+        else:
+            housekeeping.restore_backup(pool, tmp_path / "old", part, to=to, overwrite=True)
+    attrs = xr.open_dataset("ds", engine="saltpan", pool=pool).attrs
+    assert attrs == (old if case == "control" else new)
+
+
+@pytest.mark.parametrize("call", ["export", "restore"])
+def test_what_was_purged_from_a_snapshot_is_named(stand_ins, pool, tmp_path, second_user, call):
+    write_dataset(xr.Dataset({"v": ("x", [1]), "w": ("x", [2])}), "ds", pool=pool)
+    for name in pool.list("ds"):
+        pool.chown(name, second_user)
+    pool.create_snapshot("paper", "ds")
+    stand_ins.run(0, "pool.purge('ds/w')", uid=second_user)
+    calls = {
+        "export": lambda: export_dataset(pool, "ds", tmp_path / "out.nc", snapshot="paper"),
+        "restore": lambda: housekeeping.restore_snapshot(pool, "paper", "ds", to="copy"),
+    }
+    with pytest.warns(UserWarning, match="'ds/w'.* purged"):
+        calls[call]()

@@ -31,6 +31,7 @@ fn default_mode() -> u16 {
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     saltpan_client::set_interrupt_check(call::interrupted);
+    transaction::RangeArg::prepare(module.py())?;
     module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<catalog::ArrayInfo>()?;
     module.add_class::<connection::Connection>()?;

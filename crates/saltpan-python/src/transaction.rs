@@ -39,6 +39,14 @@ pub struct RangeArg {
 }
 
 impl RangeArg {
+    /// Interns the attributes' names. PyO3 would at their first use, under a lock that stays held
+    /// in a child that another thread forks meanwhile.
+    pub fn prepare(py: Python<'_>) -> PyResult<()> {
+        let sample = c"__import__('types').SimpleNamespace(\
+            array_id=0, intent='', axes=[], rows=0, sweeps=0, random=False)";
+        py.eval(sample, None, None)?.extract::<Self>().map(drop)
+    }
+
     /// The declaration that it stands for.
     pub fn declare(self) -> PyResult<(Declared, Hints)> {
         let intent = match self.intent.as_str() {

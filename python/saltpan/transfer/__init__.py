@@ -142,6 +142,7 @@ def export_dataset(
         raise PermissionError(f"you cannot write in {str(path.parent)!r}; pick another directory")
     with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
         arrays = _owners.of_dataset(fixed.under(name))
+        fixed._warn_of_purged(name)
         whole = _dataset.from_arrays(name, arrays, {each.owner for each in arrays})
         _formats.drop_misfit_fills(whole)
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)

@@ -420,9 +420,10 @@ class Join:
 
         def convert(array: Array, raw: NDArray[Any]) -> NDArray[Any]:
             old = olds[array.name]
-            return self._convert(
-                raw, repr(self.name), old.path, Coding.of(old, stored), codings[old.path]
-            )
+            pair = [Coding.of(old, stored), codings[old.path]]
+            if "chunks" not in old.storage:  # No file gave it, so netCDF's defaults are numbers.
+                pair = [replace(each, has_default_fill=False) for each in pair]
+            return self._convert(raw, repr(self.name), old.path, *pair)
 
         pairs = [(each.data, new) for each, new in zip(layout.variables, longer, strict=True)]
         with stage.copying_in(pairs, convert) as replaced, self._lengthening(stage, stored):

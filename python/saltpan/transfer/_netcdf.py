@@ -46,7 +46,7 @@ class _Raw:
         if self.chunks and not any(self._unlimited):
             # Tiles are whole chunks, so the cache (tens of MiB for each variable) would never hit.
             variable.set_var_chunk_cache(size=1)
-        self._variable, self._written = variable, written
+        self._variable, self._name, self._written = variable, variable.name, written
 
     def __getitem__(self, tile: Any) -> Any:
         with _LIBRARY:
@@ -76,6 +76,9 @@ class _Raw:
         is_text = self._variable.dtype is str
         if is_text:
             values = values.astype(str).astype(object)
+            if any("\0" in text for text in values.flat):
+                problem = "has a string with a NUL in it, at which netCDF would end it"
+                raise ValueError(f"{self._name!r} {problem}; export to *.zarr")
         elif values.dtype.names:
             # A string field is an array of letters in the file. A cast would repeat its first.
             compound = self._variable.datatype
@@ -125,10 +128,18 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
     problems |= {name: why for name, each in found.items() if (why := _problem(each))}
     for name in problems.keys() - set(drop):
         raise ValueError(f"{name!r} of {path} {problems[name]}; pass `--drop {name}`")
-    return Dataset(
+    dataset = Dataset(
         [_variable(name, each) for name, each in found.items() if name not in drop],
         {at: _group(group) for at, group in groups.items()},
     )
+    dataset.hand_down_units({name: _inheritable(found[name]) for name in drop if name in found})
+    return dataset
+
+
+def _inheritable(variable: Any) -> dict[str, Any]:
+    """Its other attributes may be why it is left out."""
+    names = {"bounds", "climatology", "units", "calendar"}.intersection(variable.ncattrs())
+    return {name: variable.getncattr(name) for name in names}
 
 
 def _open(path: Path) -> Any:

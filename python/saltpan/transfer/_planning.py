@@ -28,7 +28,7 @@ class Summary:
     codings: dict[str, Coding] = field(default_factory=dict)
     enums: dict[str, dict[str, int] | None] = field(default_factory=dict)
     descriptions: dict[tuple[str, str], Any] = field(default_factory=dict)
-    """The attributes that are no part of a coding, by variable and name."""
+    """The attributes that are no part of a coding, by variable or group, and name."""
     checksums: dict[str, bytes] = field(default_factory=dict)
     """Of the variables that lack the dimension."""
     labels: dict[str, NDArray[Any]] = field(default_factory=dict)
@@ -54,6 +54,8 @@ class Summary:
                 summary.checksums[path] = _checksum(variable)
             elif len(sizes) == 1 and (variable.name == dim or summary.codings[path].is_time):
                 summary.labels[path] = variable.read((slice(None),))
+        for at, group in dataset.groups.items():  # Each file has a history of its own.
+            summary.descriptions |= {(at, k): v for k, v in group.attrs.items() if k != "history"}
         if len(lengths) != 1:
             problem = "several lengths for the" if lengths else "no variable with a"
             raise ValueError(f"{source} has {problem} dimension {dim!r}")
@@ -121,8 +123,9 @@ def check(summaries: Sequence[Summary], dim: str, *, append: bool, allow_repeats
     if varying := {
         f"{path}:{key}"
         for each in summaries[1:]
-        for (path, key), value in each.descriptions.items()
-        if not same(value, first.descriptions.get((path, key)))
+        # A stored dataset may have been given more since.
+        for path, key in each.descriptions | ({} if append else first.descriptions)
+        if not same(each.descriptions.get((path, key)), first.descriptions.get((path, key)))
     }:
         names = ", ".join(sorted(varying))
         warnings.warn(f"the files differ in {names}; keeping {first.source}'s", stacklevel=1)

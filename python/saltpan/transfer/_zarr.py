@@ -57,13 +57,16 @@ def _describe(path: Path, held: Path, drop: Collection[str]) -> Dataset:
     if is_group:
         _check_whole(path, dict(members) | {"": root}, drop)
     members.append(("" if is_group else path.stem, root))
+    dropped = {at: dict(node.attrs) for at, node in members if at in drop}
     members = [(at, node) for at, node in members if at not in drop]
     types = root.attrs.get(_TYPES_KEY, {})
     attrs = {at: _typed(dict(node.attrs), types.get(at, {})) for at, node in members}
-    return Dataset(
+    dataset = Dataset(
         [_variable(at, it, attrs[at]) for at, it in members if isinstance(it, zarr.Array)],
         {at: Group(attrs[at]) for at, it in members if isinstance(it, zarr.Group)},
     )
+    dataset.hand_down_units(dropped)
+    return dataset
 
 
 def _check_links(path: Path, arrays: Collection[str], drop: Collection[str]) -> None:
@@ -221,6 +224,8 @@ def writing(path: Path, dataset: Dataset) -> Iterator[list[Any]]:
 
 def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     attrs, storage, dtype = dict(variable.attrs), variable.storage, variable.dtype
+    if "\\" in variable.path:
+        raise ValueError(f"Zarr takes the backslash in {variable.path!r} for a `/`; export to *.nc")
     if dtype.names:
         # Zarr would store big-endian fields as they are, and read them back as little-endian.
         dtype = dtype.newbyteorder("<")
