@@ -215,6 +215,9 @@ class Transaction(_native.Scope, Generic[Views_co]):
         """Copy `values` into a range, beginning at its element `start`, counted in C order."""
         dtype = self._ranges[range].array.dtype
         data = np.ascontiguousarray(checked_scalar(values, dtype), dtype)
+        # A cast to no unit keeps the values' own, which would be recorded nowhere.
+        if dtype.kind in "mM" and np.datetime_data(data.dtype) != np.datetime_data(dtype):
+            raise ValueError(f"the array's dtype has no unit; create it as {str(data.dtype)!r}")
         self._opened().native.write_from(
             range, operator.index(start) * data.itemsize, _as_bytes(data)
         )

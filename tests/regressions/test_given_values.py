@@ -461,3 +461,16 @@ def test_a_delayed_append_that_is_done_with_keeps_no_connection(stand_ins):
     del pool
     gc.collect()
     assert connection() is None
+
+
+@pytest.mark.parametrize(
+    ("dtype", "times"),
+    [("M8", np.array(["2020-01-01"] * 2, "M8[D]")), ("M8", "2020"), ("m8", np.ones(2, "m8[s]"))],
+)
+def test_an_array_with_no_unit_refuses_times_that_have_one(pool, dtype, times):
+    array = pool.create("times", 2, dtype)
+    with pytest.raises(ValueError, match="unit"):
+        array[:] = times
+    assert not array[:].view("i8").any()
+    array[:] = "NaT"
+    assert np.isnat(array[:]).all()

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from mpi_jobs import HERE, MPICH, OPEN_MPI, spy
+from mpi_jobs import HERE, MPICH, OPEN_MPI, STANDARD_ABI, spy
 from standins import COMMAND
 
 
@@ -181,3 +181,15 @@ def test_tiles_are_gathered_into_a_view_and_scattered_from_it(stand_ins, public_
     subprocess.run(command, cwd=public_dir, check=True)
     job = library.run(stand_ins, public_dir, public_dir / "tiles", ranks=4)
     assert job.stdout.splitlines().count("0 wrong") == 4, job.stdout
+
+
+@pytest.mark.parametrize("library", [MPICH, STANDARD_ABI, OPEN_MPI], ids=str)
+def test_a_receive_refuses_the_commits_of_its_own_views_alone(stand_ins, public_dir, library):
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    command = [library.cc, "-O1", "-w", HERE / "between.c", *flags, "-o", "between"]
+    subprocess.run(command, cwd=public_dir, check=True)
+    for args in [(), ("fixed",)]:
+        job = library.run(stand_ins, public_dir, public_dir / "between", *args, ranks=1)
+        assert "0 wrong" in job.stdout.splitlines(), job.stdout

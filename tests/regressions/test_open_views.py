@@ -332,3 +332,21 @@ def test_a_signal_handler_that_is_installed_under_an_open_view_kills_nothing(
             print(x.sum())
     """
     assert stand_ins.run(0, code) == str(64 << 20)
+
+
+_READER_OF_A_STOPPED_POOL = """
+    with pool.open("a").read() as x:
+        input("open\\n")
+        x.sum()
+"""
+
+
+@pytest.mark.open_bug("CL63")
+def test_a_view_waits_about_a_minute_for_a_pool_that_has_stopped(start_pool):
+    stand_ins = start_pool(5, memory="128MiB")
+    stand_ins.connect(1).create("a", 300 * MIB, "u1")[:] = noise(0, 300 * MIB)
+    program = stand_ins.start(0, _READER_OF_A_STOPPED_POOL)
+    program.hear()
+    stand_ins.kill(2, 3, 4)
+    program.tell()
+    assert program.wait(100) == -signal.SIGBUS

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use super::arguments::Part;
 use super::mirror::hull;
+use super::places::places;
 use super::windows::{has_remote_access, only_this_process_touches_buffers};
 use crate::client::{self, Pin};
 use crate::spans;
@@ -12,7 +13,7 @@ use crate::support::die;
 
 /// A buffer that MPI has been given itself.
 pub struct Loan {
-    addresses: Range<usize>,
+    pieces: Vec<Range<usize>>,
     is_received: bool,
     /// As far as the wrappers have seen.
     pub is_under_way: bool,
@@ -21,8 +22,8 @@ pub struct Loan {
 
 impl Loan {
     pub fn is_receiving(&self, addresses: &Range<usize>) -> bool {
-        let overlaps = self.addresses.start < addresses.end && addresses.start < self.addresses.end;
-        self.is_received && self.is_under_way && overlaps
+        let overlaps = |it: &Range<usize>| it.start < addresses.end && addresses.start < it.end;
+        self.is_received && self.is_under_way && self.pieces.iter().any(overlaps)
     }
 }
 
@@ -31,7 +32,9 @@ impl Loan {
 /// otherwise only if whatever cannot wait fails loudly.
 pub fn lend(name: &str, parts: &[Part], is_received: bool, may_have_proxy: bool) -> Option<Loan> {
     let bounds = hull(parts.iter().map(Part::bounds));
-    let pieces = spans::pieces(&bounds);
+    let places: Vec<_> = parts.iter().flat_map(places).collect();
+    let mut pieces = spans::pieces(&bounds);
+    pieces.retain(|piece| places.iter().any(|it| it.start < piece.end && piece.start < it.end));
     let pins: Option<Vec<_>> = pieces.iter().cloned().map(client::pin).collect();
     if pins.is_none() && may_have_proxy && !only_this_process_touches_buffers() {
         return None;
@@ -46,5 +49,5 @@ pub fn lend(name: &str, parts: &[Part], is_received: bool, may_have_proxy: bool)
             pieces.iter().map(Range::len).sum::<usize>()
         ));
     }
-    Some(Loan { addresses: bounds, is_received, is_under_way: true, _pins: pins })
+    Some(Loan { pieces, is_received, is_under_way: true, _pins: pins })
 }

@@ -9,6 +9,7 @@ use saltpan_proto::PAGE_BYTES;
 use super::abi::abi;
 use super::arguments::{Arguments, Part, has_long_displs};
 use super::library::OwnType;
+use super::places::places;
 use super::signature::{Buffer, Shape, Signature, User};
 use super::status::end_of_element;
 use crate::spans;
@@ -31,6 +32,8 @@ pub struct Mirror {
     pub is_received: bool,
     may_split_item: bool,
     reach: Reach,
+    /// Where each entry has bytes in views, if it receives after its call has returned.
+    places: Vec<Vec<Range<usize>>>,
     /// The items with gaps that a receive has beyond the end of its view. They follow the one entry in
     /// the image. They may lie nowhere, so only those that the message has are ever touched.
     overrun: Option<Part>,
@@ -103,6 +106,8 @@ impl Mirror {
             end = end.max(start + part.bytes());
             Entry { part, in_image: start..start + part.bytes(), reached: 0, is_loaded: false }
         };
+        let is_due_later = buffer.is_received && outlives_call;
+        let places = parts.iter().filter(|_| is_due_later).map(places).collect();
         let mut entries: Vec<_> = parts.into_iter().map(place).collect();
         let is_only_received =
             buffer.is_received && signature.has_length && !signature.is_replacing;
@@ -127,6 +132,7 @@ impl Mirror {
             is_received: buffer.is_received,
             may_split_item: signature.may_split_item,
             reach,
+            places,
             overrun,
             types: Vec::new(),
             lists: Vec::new(),
@@ -302,10 +308,9 @@ impl Mirror {
 
     /// Whether it may have bytes that have yet to be stored at some of these addresses.
     pub fn is_receiving(&self, addresses: &Range<usize>) -> bool {
-        let loaded = self.entries.iter().filter(|it| it.is_loaded);
-        let mut due =
-            loaded.flat_map(|it| [Some(it.part), self.overrun]).flatten().map(|it| it.bounds());
-        self.is_received && due.any(|it| it.start < addresses.end && addresses.start < it.end)
+        let loaded = self.entries.iter().zip(&self.places).filter(|(entry, _)| entry.is_loaded);
+        let mut due = loaded.flat_map(|(_, places)| places);
+        due.any(|it| it.start < addresses.end && addresses.start < it.end)
     }
 
     /// Whether MPI may be using some of it.

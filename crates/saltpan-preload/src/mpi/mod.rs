@@ -16,6 +16,7 @@ mod lending;
 mod library;
 mod mirror;
 mod pending;
+mod places;
 mod prologue;
 mod proxies;
 mod signature;
