@@ -8,10 +8,10 @@ import os
 import shutil
 import warnings
 import zlib
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import islice, pairwise
+from itertools import compress, islice, pairwise
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -92,6 +92,8 @@ def restore_snapshot(
     Your own share the snapshot's flash, so no data is copied. Arrays that it lacks stay, and so do
     the present permissions of those that are replaced, if their owner is the same. A group in which
     any variable stays keeps its present attributes. Programs must open the arrays again.
+    A scratch array that has lost bytes cannot be copied, so another user's is left out, with a
+    warning.
 
     Args:
         pool: The pool.
@@ -108,10 +110,19 @@ def restore_snapshot(
     olds = [fixed[info.name] for info in infos]
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
     labels = {name: partial(_relabelling.differs, pool, restored=it) for name, it in fixed.items()}
-    lost = []
-    with _restoring(pool, infos, names, labels, overwrite=not to, is_snapshot=True) as arrays:
+    lost, left_out = [], set[str]()
+    with _restoring(
+        pool, infos, names, labels, overwrite=not to, is_snapshot=True, left_out=left_out
+    ) as arrays:
         for old, new, name in zip(olds, arrays, names, strict=True):
-            _reflink(old, new, range(old.size))
+            try:
+                _reflink(old, new, range(old.size))
+            except RangeLost:
+                # A copy would show its fill value for what was lost.
+                left_out.add(name)
+                if not old.scratch or name in pool or len(left_out) == len(names):
+                    raise
+                continue
             try:
                 if name in pool:
                     _check_not_lost(new, name)
@@ -123,7 +134,10 @@ def restore_snapshot(
     if lost:
         what = f"the snapshot has lost bytes of the scratch array {lost[0]!r} ({len(lost)} in all)"
         warnings.warn(f"{what}; compute them again", stacklevel=2)
-    return names
+    if left_out:
+        what = f"the snapshot has lost bytes of the scratch array {min(left_out)!r}"
+        warnings.warn(f"{what}, so it is left out ({len(left_out)} in all)", stacklevel=2)
+    return [name for name in names if name not in left_out]
 
 
 def back_up(
@@ -250,8 +264,12 @@ def _restoring(
     *,
     overwrite: bool,
     is_snapshot: bool = False,
+    left_out: Container[str] = (),
 ) -> Iterator[list[Array]]:
-    """Give an empty array like each of `infos`. If the block succeeds, they take these names."""
+    """Give an empty array like each of `infos`. If the block succeeds, they take these names.
+
+    Those whose names it has put into `left_out` are dropped.
+    """
     with _staging.stage(pool, "restore") as stage:
         _check_fits_a_commit(pool, stage.root, names, overwrite=overwrite)
         arrays = []
@@ -265,6 +283,9 @@ def _restoring(
             arrays.append(Array(pool, pool._connection().create(json.dumps(spec), 0o600)))
         _relabelling.write_zeros(infos, arrays)
         yield arrays
+        kept = [name not in left_out for name in names]
+        infos, names = [*compress(infos, kept)], [*compress(names, kept)]
+        arrays = [*compress(arrays, kept)]
         with pool.open(stage.lockfile).read().copying() as look:
             checked_at = look.version
         _relabelling.check(pool, dict(zip(names, arrays, strict=True)))

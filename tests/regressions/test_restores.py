@@ -107,10 +107,7 @@ def test_a_lost_scratch_array_stops_no_restore(start_pool):
     assert pool.open("run/tmp")[:].tolist() == [3, 3, 3]
 
 
-@pytest.mark.parametrize(
-    "case", [pytest.param("lost", marks=pytest.mark.open_bug("DS90", strict=False)), "control"]
-)
-@pytest.mark.filterwarnings("ignore:.*lost bytes of the scratch array")
+@pytest.mark.parametrize("case", ["lost", "control"])
 def test_a_lost_scratch_array_stops_no_restore_by_a_colleague(start_pool, second_user, case):
     stand_ins = start_pool(6)
     stand_ins.wait_for_health()
@@ -136,8 +133,14 @@ def test_a_lost_scratch_array_stops_no_restore_by_a_colleague(start_pool, second
         wait_until(is_lost, "the loss to be known")
     with as_user(second_user):
         housekeeping.restore_snapshot(colleague, "old", "run/x", to="alone")
-        housekeeping.restore_snapshot(colleague, "old", "run", to="mine")
+        warning = pytest.warns(UserWarning, match="scratch array 'mine/tmp', so it is left out")
+        with warning if case == "lost" else contextlib.nullcontext():
+            restored = housekeeping.restore_snapshot(colleague, "old", "run", to="mine")
+        if case == "lost":
+            with pytest.raises(saltpan.RangeLost):
+                housekeeping.restore_snapshot(colleague, "old", "run/tmp", to="nothing")
     assert colleague.open("mine/x")[:].tolist() == [1, 1, 1]
+    assert restored == colleague.list("mine") == ["mine/tmp", "mine/x"][case == "lost" :]
 
 
 @pytest.mark.parametrize("case", ["beside", "after-a-move", "deleted", "control"])
