@@ -309,7 +309,6 @@ def test_a_deleted_array_that_was_open_is_restored_open(pool):
     assert pool.open("a").mode == 0o644
 
 
-@pytest.mark.open_bug("DS62", strict=True)
 @pytest.mark.parametrize("case", ["by-the-owner", "control-by-an-operator"])
 def test_a_user_past_half_their_quota_can_undo_a_mistake(start_pool, second_user, case):
     stand_ins = start_pool(3)
@@ -413,3 +412,37 @@ def test_what_was_purged_from_a_snapshot_is_named(stand_ins, pool, tmp_path, sec
     }
     with pytest.warns(UserWarning, match="'ds/w'.* purged"):
         calls[call]()
+
+
+@pytest.mark.parametrize("mistake", ["overwrite", "delete", "truncate"])
+def test_a_dataset_that_nearly_fills_a_quota_is_restored_but_not_doubled(
+    start_pool, second_user, mistake
+):
+    stand_ins = start_pool(3)
+    stand_ins.command("quota", second_user, "12MiB")
+    variables = {name: (("t", "x"), noise(ord(name), 3 * MIB).reshape(3, -1)) for name in "abc"}
+    good = xr.Dataset(variables, {"t": [0, 1, 2]})
+    with as_user(second_user):
+        pool = stand_ins.connect()
+        write_dataset(good, "run", pool=pool)
+        pool.create_snapshot("good", "run")
+        with pytest.raises(saltpan.NoSpace, match="their quota"):
+            housekeeping.restore_snapshot(pool, "good", "run", to="twin")
+        assert not pool.list("twin")
+        for name in pool.list("run"):
+            if mistake == "overwrite":
+                pool.open(name)[:] = noise(0, pool.open(name).size).reshape(pool.open(name).shape)
+            elif mistake == "delete":
+                pool.delete(name)
+            else:
+                pool.open(name).truncate(1)
+
+    def is_charged() -> bool:
+        return stand_ins.status()["users"][str(second_user)]["old_version_bytes"] >= 6 * MIB
+
+    wait_until(is_charged, "the snapshot to pay for what it keeps")
+    with as_user(second_user):
+        for _ in range(2):
+            housekeeping.restore_snapshot(pool, "good")
+            xr.testing.assert_identical(xr.load_dataset("run", engine="saltpan", pool=pool), good)
+        pool.open("run/a")[0] = 1

@@ -51,6 +51,9 @@ pub struct Directory {
     /// A snapshot of format 6 lacks this.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) member_changes: MemberChanges,
+    /// The hidden arrays of restores that a quota had no room for, each with its source. Likewise.
+    #[serde(deserialize_with = "empty_if_absent")]
+    pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
@@ -178,6 +181,7 @@ impl Directory {
             outliners: self.outliners.clone(),
             purged: self.purged.clone(),
             member_changes: self.member_changes.clone(),
+            overdrawn: self.overdrawn.clone(),
             replays_format_4: false,
             replays_format_5: false,
             replays_format_6: false,

@@ -120,7 +120,7 @@ impl Array {
         self.overlay.live.entries() > 0
     }
 
-    fn stored_bytes(&self) -> u64 {
+    pub fn stored_bytes(&self) -> u64 {
         self.map.live.bytes().saturating_sub(self.overlaid_bytes) + self.overlay.live.bytes()
     }
 

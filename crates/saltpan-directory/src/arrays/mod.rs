@@ -191,6 +191,12 @@ impl Arrays {
         }
     }
 
+    /// What a user's snapshots are charged for the bytes of an array's old versions.
+    pub fn snapshots_bytes(&self, id: ArrayId, uid: u32) -> u64 {
+        let cost = self.charged.get(&id).and_then(|it| it.get(&(uid, Account::Snapshots)));
+        cost.map_or(0, |it| it.data_bytes)
+    }
+
     /// From now on, a collection with an older horizon does nothing.
     pub fn raise_horizon(&mut self, horizon: Version) {
         self.horizon = self.horizon.max(horizon);

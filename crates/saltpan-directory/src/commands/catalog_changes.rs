@@ -152,6 +152,7 @@ impl Directory {
             // Its readers are not given them, and a snapshot has its own copy.
             array.attrs = String::new();
         });
+        self.overdrawn.remove(&id);
         self.locks.mark_stale(id);
     }
 
@@ -203,6 +204,7 @@ impl Directory {
         if sources.len() != names.len() || !sources.is_disjoint(&replacing) {
             return Err(Error::BadValue("an array is named twice; name each once".into()));
         }
+        self.check_quota_to_restore(&targets, &replacing)?;
         self.shares().check_room_to_describe(
             user,
             user.uid,
@@ -226,6 +228,9 @@ impl Directory {
         for (to, id) in targets {
             self.catalog.names.insert(to.clone(), id);
             self.catalog.touch(to, self.version);
+            if !to.starts_with(STAGING_PREFIX) {
+                self.overdrawn.remove(&id);
+            }
             let version = self.version;
             self.edit_entry(id, |array| {
                 if array.spec.name.starts_with(STAGING_PREFIX) && !to.starts_with(STAGING_PREFIX) {

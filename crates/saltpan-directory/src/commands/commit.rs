@@ -143,6 +143,7 @@ impl Directory {
     ) -> Result<()> {
         let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
         array.check_may_write(&commit.user)?;
+        self.check_not_overdrawn(array)?;
         self.shares().check_may_overwrite(&commit.user, array)?;
         let (mut appended_rows, mut in_place) = (0u64, Vec::new());
         for write in writes {

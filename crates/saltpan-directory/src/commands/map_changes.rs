@@ -125,7 +125,9 @@ impl Directory {
         target.map.charge_for(&write.pieces, true, budget)?;
         let owner = target.access.owner;
         let memory_bytes = weight_of(pieces, tiles.count(), &[]);
-        self.shares().check_flash(user, owner, added_bytes)?;
+        let is_overdrawn =
+            self.check_flash_to_share(user, (source, version), target, added_bytes)?;
+        let overdraft = is_overdrawn.then_some((target.id, source.id));
         self.shares().check_catalog_room(user, owner, 0, memory_bytes)?;
         let exists = |array| self.arrays.get(array).is_some();
         if !write
@@ -137,6 +139,7 @@ impl Directory {
             return Err(Error::BadValue("too many arrays share these bytes; copy them".into()));
         }
         self.write_all(user, &[write], budget)?;
+        self.overdrawn.extend(overdraft);
         if let Some(target) = self.arrays.get(on_top.array).filter(|_| has_overlay) {
             // It is too late to fail, so the count has a bound of its own.
             let bound =

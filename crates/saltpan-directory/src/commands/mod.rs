@@ -15,6 +15,7 @@ pub(crate) mod overlays;
 pub(crate) mod publishing;
 pub(crate) mod purge;
 pub(crate) mod relocate;
+mod restores;
 pub(crate) mod revisions;
 pub(crate) mod shard_reports;
 pub(crate) mod staging;

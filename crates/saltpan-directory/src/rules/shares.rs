@@ -277,7 +277,13 @@ impl Shares<'_> {
     /// Whether `uid` may store `added_bytes` more. A snapshot adds none at first. What it comes to
     /// keep later is never refused, since that would stop the writer, who may be someone else.
     pub fn check_flash(self, user: &User, uid: u32, added_bytes: u64) -> Result<()> {
-        let used_bytes = self.quota_used_bytes(uid);
+        self.check_quota(uid, 0, added_bytes)?;
+        self.check_share_of_flash(user, uid)
+    }
+
+    /// Whether a user's quota has room for `added_bytes`, in place of `uncounted_bytes` of what they use.
+    pub fn check_quota(self, uid: u32, uncounted_bytes: u64, added_bytes: u64) -> Result<()> {
+        let used_bytes = self.quota_used_bytes(uid).saturating_sub(uncounted_bytes);
         match self.quota(uid) {
             Some(quota) if used_bytes.saturating_add(added_bytes) > quota => {
                 Err(Error::NoSpace(format!(
@@ -288,9 +294,25 @@ impl Shares<'_> {
                     Size(added_bytes)
                 )))
             }
-            _ if user.operator || self.has_flash(uid, 0) => Ok(()),
-            _ => Err(Error::NoSpace(Limit::Flash.reached_by(uid))),
+            _ => Ok(()),
         }
+    }
+
+    pub fn check_share_of_flash(self, user: &User, uid: u32) -> Result<()> {
+        if user.operator || self.has_flash(uid, 0) {
+            return Ok(());
+        }
+        Err(Error::NoSpace(Limit::Flash.reached_by(uid)))
+    }
+
+    /// Whether a restore's `added_bytes` are too many for a quota, but might fit once it has replaced
+    /// all of the user's arrays.
+    pub fn needs_overdraft(self, uid: u32, added_bytes: u64) -> bool {
+        let stored_bytes = self.arrays.usage.of(uid, Account::Arrays).data_bytes;
+        self.quota(uid).is_some_and(|quota| {
+            self.quota_used_bytes(uid).saturating_add(added_bytes) > quota
+                && stored_bytes.saturating_add(added_bytes) <= quota.saturating_mul(2)
+        })
     }
 
     /// A batch's user pays for what it stages. Their quota allows for the `replaced_bytes` of their own
@@ -306,8 +328,7 @@ impl Shares<'_> {
             Some(quota) if wanted_bytes.saturating_sub(replaced_bytes) > quota => {
                 self.check_flash(user, user.uid, added_bytes)
             }
-            _ if user.operator || self.has_flash(user.uid, 0) => Ok(()),
-            _ => Err(Error::NoSpace(Limit::Flash.reached_by(user.uid))),
+            _ => self.check_share_of_flash(user, user.uid),
         }
     }
 

@@ -344,3 +344,90 @@ fn an_old_version_that_overfills_the_flash_stops_no_user_who_holds_little() {
     assert!(fill(&mut pool, 1, small, 2..1024) <= 2, "the rest is for repair");
     assert_eq!(pool.status().users[&1].at_limit, [Limit::Flash]);
 }
+
+/// User 1 has a quota of 1,200 bytes, and a snapshot of the 800 in "x".
+struct Restorer {
+    pool: Pool,
+    source: ArrayId,
+    version: Version,
+}
+
+impl Restorer {
+    fn new() -> Self {
+        let mut pool = Pool::new(3);
+        pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(1200) }).expect("it may");
+        let source = pool.create(spec("x", &[800]));
+        pool.write(source, 0..800);
+        pool.catalog(1, snapshot("s", "x")).expect("it fits");
+        Self { version: pool.version(), pool, source }
+    }
+
+    fn reflink(&self, name: &str) -> CatalogChange {
+        let Self { source, version, .. } = *self;
+        CatalogChange::Reflink { source, version, name: name.into(), bytes: 0..800 }
+    }
+
+    fn share(&mut self, name: &str) -> Result<ArrayId> {
+        let id = self.pool.create(spec(name, &[800]));
+        self.pool.catalog(1, self.reflink(name)).map(|_| id)
+    }
+
+    fn rename(&mut self, names: &[(&str, &str)], replacing: &[&str]) -> Result<ArrayId> {
+        let names = names.iter().map(|&(from, to)| (from.into(), to.into())).collect();
+        let replacing = replacing.iter().map(|&name| name.into()).collect();
+        self.pool.catalog(1, CatalogChange::Rename { names, replacing, unchanged_since: None })
+    }
+}
+
+fn is_over_quota<T>(result: Result<T>) -> bool {
+    matches!(result, Err(Error::NoSpace(why)) if why.contains("their quota"))
+}
+
+#[test]
+fn a_restore_that_is_over_a_quota_holds_nothing_new_and_must_replace_as_much() {
+    let mut it = Restorer::new();
+    it.pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(1000) }).unwrap();
+    assert!(is_over_quota(it.share("visible")));
+    let hidden = it.share(".staging/r/0").unwrap();
+    it.pool.restore();
+    assert!(is_over_quota(it.share(".staging/r/1")), "no rename could make room for both");
+    let txn = it.pool.lock(0, &[update(hidden, 0..800)]);
+    let extent = it.pool.extent(txn, 800, 1, &[0, 1, 2]);
+    let overwrite = Command::Commit(it.pool.record(txn, hidden, 0, &extent));
+    assert!(is_over_quota(it.pool.apply(overwrite)));
+
+    it.rename(&[(".staging/r/0", ".staging/other/0")], &[]).unwrap();
+    assert!(is_over_quota(it.rename(&[(".staging/other/0", "beside")], &[])));
+    it.rename(&[(".staging/other/0", "x")], &["x"]).unwrap();
+    it.pool.write(hidden, 0..800);
+}
+
+#[test]
+fn a_deleted_array_is_restored_once_for_what_its_snapshot_pays() {
+    let mut it = Restorer::new();
+    it.pool.catalog(1, CatalogChange::Delete { name: "x".into() }).unwrap();
+    it.pool.collect(&[]);
+    for name in [".staging/r/0", ".staging/r/1", ".staging/r/2"] {
+        it.share(name).unwrap();
+    }
+    assert!(is_over_quota(it.rename(&[(".staging/r/0", "x")], &[".staging/r/1"])));
+    it.pool.catalog(1, CatalogChange::Delete { name: ".staging/r/2".into() }).unwrap();
+    assert!(is_over_quota(it.rename(&[(".staging/r/0", "x"), (".staging/r/1", "y")], &[])));
+    it.pool.catalog(1, CatalogChange::Delete { name: ".staging/r/1".into() }).unwrap();
+    it.rename(&[(".staging/r/0", "x")], &[]).unwrap();
+    it.share(".staging/r/0").unwrap();
+    assert!(is_over_quota(it.rename(&[(".staging/r/0", "y")], &[])));
+}
+
+#[test]
+fn only_a_snapshot_is_restored_over_a_quota_and_not_by_an_old_log() {
+    let mut it = Restorer::new();
+    it.pool.create(spec(".staging/r/0", &[800]));
+    let (txn, change) = (it.pool.txn(0), it.reflink(".staging/r/0"));
+    let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(0) };
+    let (mut old, next) = (it.pool.directory.clone(), Version(it.pool.version().0 + 1));
+    assert!(is_over_quota(old.replay_format_6(next, command.clone(), u64::MAX).0));
+    it.pool.directory.clone().apply(next, command).0.unwrap();
+    it.pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
+    assert!(is_over_quota(it.share(".staging/r/1")));
+}

@@ -1,0 +1,85 @@
+//! Restoring a snapshot within a quota.
+//!
+//! A restore makes hidden arrays share a snapshot's bytes, and then gives them their names. Until then
+//! each is charged beside the array that it is to replace. So one may be *overdrawn*: it takes its owner
+//! past their quota, which is checked when it gets its name instead. Meanwhile it cannot be written, so it
+//! holds no bytes that a snapshot did not.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::{ArrayId, Result, STAGING_PREFIX, User, Version};
+
+use crate::Directory;
+use crate::arrays::Array;
+
+/// What a rename does to an owner of overdrawn arrays.
+#[derive(Default)]
+struct Exchange {
+    restored_bytes: u64,
+    replaced_bytes: u64,
+    /// What their snapshots pay for, of the bytes that the restored arrays share with them.
+    paid_twice_bytes: u64,
+}
+
+impl Directory {
+    /// Checks that `target` may share so many bytes of `source`. Says whether it is then overdrawn.
+    pub(crate) fn check_flash_to_share(
+        &self,
+        user: &User,
+        (source, version): (&Array, Version),
+        target: &Array,
+        added_bytes: u64,
+    ) -> Result<bool> {
+        let (shares, owner) = (self.shares(), target.access.owner);
+        let is_overdrawn = !self.replays_format_6
+            && target.spec.name.starts_with(STAGING_PREFIX)
+            && source.access.owner == owner
+            && source.snapshots.contains_key(&version)
+            && shares.needs_overdraft(owner, added_bytes);
+        let checked = match is_overdrawn {
+            true => shares.check_share_of_flash(user, owner),
+            false => shares.check_flash(user, owner, added_bytes),
+        };
+        checked.map(|()| is_overdrawn)
+    }
+
+    /// An overdrawn array may be written only while its owner's quota covers it after all.
+    pub(crate) fn check_not_overdrawn(&self, array: &Array) -> Result<()> {
+        match self.overdrawn.contains_key(&array.id) {
+            true => self.shares().check_quota(array.access.owner, 0, 0),
+            false => Ok(()),
+        }
+    }
+
+    /// Checks the quotas of those whose overdrawn arrays are to leave their hidden names. Like a
+    /// commit, a restore that replaces as much as it adds always passes.
+    pub(crate) fn check_quota_to_restore(
+        &self,
+        targets: &BTreeMap<&String, ArrayId>,
+        replacing: &BTreeSet<&String>,
+    ) -> Result<()> {
+        let (mut exchanges, mut sources) = (BTreeMap::<u32, Exchange>::new(), BTreeSet::new());
+        for (_, id) in targets.iter().filter(|(to, _)| !to.starts_with(STAGING_PREFIX)) {
+            let Some((&source, array)) = self.overdrawn.get(id).zip(self.arrays.get(*id)) else {
+                continue;
+            };
+            let (owner, bytes) = (array.access.owner, array.stored_bytes());
+            let exchange = exchanges.entry(owner).or_default();
+            exchange.restored_bytes += bytes;
+            if sources.insert(source) {
+                exchange.paid_twice_bytes += self.arrays.snapshots_bytes(source, owner).min(bytes);
+            }
+        }
+        let replaced = replacing.iter().flat_map(|name| self.names().named(name));
+        for array in replaced.filter(|it| !self.overdrawn.contains_key(&it.id)) {
+            let exchange = exchanges.entry(array.access.owner);
+            exchange.and_modify(|it| it.replaced_bytes += array.stored_bytes());
+        }
+        let mut growing = exchanges.iter().filter(|(_, it)| it.restored_bytes > it.replaced_bytes);
+        growing.try_for_each(|(&owner, it)| {
+            let added_bytes =
+                (it.restored_bytes - it.replaced_bytes).saturating_sub(it.paid_twice_bytes);
+            self.shares().check_quota(owner, it.restored_bytes, added_bytes)
+        })
+    }
+}
