@@ -212,14 +212,12 @@ def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_p
     assert ends_within(program, 150) == str(noise(0, 64 * MIB).sum(dtype="u8"))
 
 
-@pytest.mark.parametrize(
-    "limit", ["quota", pytest.param("attributes", marks=pytest.mark.open_bug("DIR27"))]
-)
+@pytest.mark.parametrize("limit", ["quota", "attributes"])
 def test_a_change_that_is_refused_in_any_case_takes_no_directory_memory_from_a_paused_node(
     start_pool, second_user, limit
 ):
     """The user is at their share of that memory. A release gives them a little more of it, but no
-    larger quota (DIR26), and not enough for these attributes."""
+    larger quota (DIR26), and not enough for these attributes (DIR27)."""
     stand_ins = start_pool(5, memory="64MiB")
     node = (stand_ins.leader() + 1) % 5
     comb = stand_ins.connect((node + 1) % 5).create("comb", 6000, "u1")

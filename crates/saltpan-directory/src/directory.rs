@@ -18,7 +18,7 @@ use crate::outcomes::{Attempt, Outcomes};
 use crate::rules::losses::Losses;
 use crate::rules::names::Names;
 use crate::rules::protection::Protection;
-use crate::rules::shares::{Shares, Shortage};
+use crate::rules::shares::{Shares, Shortage, Unmet};
 use crate::rules::verdicts::Verdicts;
 use crate::series::SeriesTable;
 use crate::usage::Cost;
@@ -66,6 +66,9 @@ pub struct Directory {
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
+    /// What its checks have lacked so far, while they are [deferred](Self::deferring).
+    #[serde(skip)]
+    pub(crate) unmet: Option<Unmet>,
 }
 
 impl Serialize for Directory {
@@ -146,6 +149,7 @@ impl Directory {
             added_to_backup: (!self.replays_format_4).then_some(0),
             ignored: Cost::default(),
             replays_format_5: self.replays_format_5,
+            unmet: self.unmet.as_ref(),
         }
     }
 
@@ -186,6 +190,7 @@ impl Directory {
             replays_format_5: false,
             replays_format_6: false,
             shortages: Vec::new(),
+            unmet: None,
         })
     }
 

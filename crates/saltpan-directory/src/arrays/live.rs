@@ -236,6 +236,25 @@ impl LiveMap {
         split
     }
 
+    /// About how many entries it adds to split along these cutters, each of which is counted as if it were
+    /// the first. Too few if the budget runs out.
+    pub fn entries_to_split(&self, cutters: &[Tile], budget: &StepBudget) -> usize {
+        let weight = |tile: &Tile| self.grid.as_run(tile).map_or(ENTRIES_PER_TILE, |_| 1);
+        let steps_per_split = TILE_STEPS * self.grid.lengths().len() as u64;
+        let mut added = 0;
+        for cutter in cutters.iter().take_while(|_| !budget.is_spent()) {
+            let (touched, search_steps) = self.touched_by(cutter);
+            let cut = touched.iter().filter(|(_, is_covered)| !is_covered);
+            for (whole, _) in cut.take_while(|_| budget.try_spend(steps_per_split)) {
+                let Some((inside, rest)) = self.grid.split(&whole.tile, cutter) else { continue };
+                let parts: usize = rest.iter().chain([&inside]).map(weight).sum();
+                added += parts.saturating_sub(weight(&whole.tile));
+            }
+            budget.try_spend(search_steps);
+        }
+        added.max(1)
+    }
+
     /// Takes exactly the bytes of `cutter` out of the tiles, and out of the segments too unless it is
     /// a run. Stops as [`Self::split_along`] does, and says whether it is done.
     pub fn cut_tile(&mut self, cutter: &Tile, budget: &StepBudget) -> (Vec<TileSegment>, bool) {

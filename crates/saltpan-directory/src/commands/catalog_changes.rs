@@ -50,6 +50,7 @@ impl Directory {
             }
             CatalogChange::Create { spec, mode } => {
                 self.check_create(user, &spec, mode, fresh_id)?;
+                self.check_deferred(user)?;
                 self.apply_create(user, spec, mode, fresh_id);
                 Ok(())
             }
@@ -176,6 +177,7 @@ impl Directory {
             }
         }
         let targets = self.check_rename(user, &names, replacing)?;
+        self.check_deferred(user)?;
         self.apply_rename(&names, replacing, targets);
         Ok(())
     }
@@ -267,6 +269,7 @@ impl Directory {
         let id = array.id;
         let (old_bytes, new_bytes) = (weight_of_text(&array.attrs), weight_of_text(&spec.attrs));
         self.shares().check_room_to_describe(user, array.access.owner, old_bytes, new_bytes)?;
+        self.check_deferred(user)?;
         self.edit_entry(id, |array| array.attrs = spec.attrs);
         self.catalog.touch(name, self.version);
         Ok(())
@@ -297,6 +300,7 @@ impl Directory {
                 "there is no readable array under {prefix:.80}; `saltpan ls` lists the arrays"
             )));
         }
+        self.check_deferred(user)?;
         let (version, created_s) = (self.version, self.arrays.unix_s);
         let snapshot =
             SnapshotInfo { name: name.clone(), owner: user.uid, version, created_s, arrays };

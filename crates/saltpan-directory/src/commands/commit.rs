@@ -56,7 +56,9 @@ impl Directory {
         });
         let cuts = self.prepare_cuts(in_maps.iter().copied(), &commit.user, budget)?;
         let Some(cuts) = cuts else { return Ok(Attempt::Crowded) };
-        if !self.shares().has_room_to_commit(&commit, budget)? {
+        if !self.shares().has_room_to_commit(&commit, budget)?
+            || self.check_deferred(&commit.user).is_err()
+        {
             return Ok(Attempt::Crowded);
         }
 

@@ -14,6 +14,7 @@ use crate::Directory;
 use crate::arrays::{Array, Edit, LiveMap, Split, Under, VersionedMap};
 use crate::batches::Phase;
 use crate::budget::{MERGE_STEPS, StepBudget, TILE_STEPS};
+use crate::rules::shares::Level;
 
 /// What is written to an array, where tiles or an overlay are involved.
 pub(crate) struct Cut {
@@ -145,12 +146,10 @@ impl Directory {
         Ok(Some(cuts))
     }
 
-    /// How many entries a write may add to a layer of an array by splitting.
-    fn room_to_cut(&self, array: &Array, is_operator: bool) -> usize {
-        if array.has_overlay() && !self.replays_format_5 {
-            return self.shares().room_to_split_under_overlay(array.access.owner, is_operator);
-        }
-        self.shares().room_to_split(array.access.owner, is_operator)
+    /// How far a write may fill the directory by splitting the entries of a layer of an array.
+    fn level_to_cut(&self, array: &Array) -> Level {
+        let is_overlaid = array.has_overlay() && !self.replays_format_5;
+        if is_overlaid { Level::SplittingUnderOverlay } else { Level::Splitting }
     }
 
     /// Does the same for one overlay. False if there is no memory for that.
@@ -174,12 +173,15 @@ impl Directory {
         let hidden_bytes = array.hidden_within(&cut.outline, &counting);
         cut.hidden_bytes = Some(hidden_bytes.unwrap_or(covered_bytes));
         budget.spend(counting.used())?;
-        let room = self.room_to_cut(array, is_operator);
-        let (_, split) =
+        let level = self.level_to_cut(array);
+        let room = self.shares().room_to_split_up_to(level, owner, is_operator);
+        let (done, split) =
             self.split_layer((cut.array, |it| &mut it.overlay), &cut.outline, room, budget);
         budget.check()?;
         let Split::Done { steps_to_unmap } = split else {
-            self.note_no_room_to_split(owner, is_operator);
+            let (layer, rest) =
+                (&self.arrays.existing(cut.array)?.overlay.live, &cut.outline[done..]);
+            self.shortages.extend(self.shortage_to_split((owner, is_operator), level, layer, rest));
             return Ok(false);
         };
         budget.spend(steps_to_unmap).map(|()| true)
@@ -208,10 +210,12 @@ impl Directory {
     ) -> (usize, Split) {
         let Some(array) = self.arrays.get(id) else { return (0, Split::OutOfRoom) };
         let owner = array.access.owner;
-        let room = self.room_to_cut(array, is_operator);
+        let level = self.level_to_cut(array);
+        let room = self.shares().room_to_split_up_to(level, owner, is_operator);
         let (done, split) = self.split_layer((id, |it| &mut it.map), cutters, room, budget);
-        if split == Split::OutOfRoom {
-            self.note_no_room_to_split(owner, is_operator);
+        if let Some(array) = self.arrays.get(id).filter(|_| split == Split::OutOfRoom) {
+            let (layer, rest) = (&array.map.live, &cutters[done..]);
+            self.shortages.extend(self.shortage_to_split((owner, is_operator), level, layer, rest));
         }
         (done, split)
     }

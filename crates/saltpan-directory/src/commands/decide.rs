@@ -8,7 +8,7 @@ use crate::Directory;
 use crate::budget::StepBudget;
 use crate::outcomes::{Attempt, TxnState};
 
-/// Few changes to the catalog take more of the directory's memory than this.
+/// Up to format 6, every change to the catalog was taken to need this much of the directory's memory.
 const CHANGE_BYTES: u64 = 64 << 10;
 
 impl Directory {
@@ -24,7 +24,7 @@ impl Directory {
             Some(revised) => directory.commit_revised(commit, revised, budget),
             None => directory.commit(commit, budget),
         };
-        let attempt = |directory: &mut Self| match publish(directory) {
+        let attempt = |directory: &mut Self| match directory.deferring(publish) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             Err(_) if budget.is_spent() => Ok(Attempt::TooCostly),
             attempt => directory.awaiting_release(shortages, attempt),
@@ -84,13 +84,14 @@ impl Directory {
                 self.refuse(txn, Error::NoSpace(Limit::DirectoryMemory.reached_by(owner)));
             }
         }
-        let applied =
-            self.decide(txn, |it| match it.change_catalog(user, change, fresh_id, budget) {
-                Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-                changed => {
-                    it.awaiting_release(shortages, changed.map(|()| Attempt::Published(Vec::new())))
-                }
-            });
+        let attempt = |it: &mut Self| {
+            it.change_catalog(user, change, fresh_id, budget)
+                .map(|()| Attempt::Published(Vec::new()))
+        };
+        let applied = self.decide(txn, |it| match it.deferring(attempt) {
+            Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+            attempt => it.awaiting_release(shortages, attempt),
+        });
         match applied {
             Ok(Applied::OverBudget) => return applied,
             Ok(Applied::Crowded) => return Ok(Applied::Busy),

@@ -5,13 +5,15 @@ use std::collections::BTreeSet;
 
 use saltpan_proto::directory::Commit;
 use saltpan_proto::share::Limit;
-use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, User, Version};
+use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, Tile, User, Version};
 
 use crate::Directory;
+use crate::arrays::LiveMap;
+use crate::budget::{MERGE_STEPS, StepBudget};
 use crate::footprint::weight_of;
 use crate::nodes::Lapse;
 use crate::outcomes::Attempt;
-use crate::rules::shares::Shortage;
+use crate::rules::shares::{Level, Need, Shortage, Unmet};
 
 impl Directory {
     pub(crate) fn lapse(&mut self, node: NodeId, incarnation: Incarnation) {
@@ -37,9 +39,9 @@ impl Directory {
         self.set_lapse(node, Some(Lapse { keeps_shards_from: Incarnation(lapse.at.0), ..lapse }));
     }
 
-    /// What a record may lack, that a release may give it.
+    /// What a record of format 6 or earlier was taken to lack, that a release might give it.
     pub(crate) fn record_shortages(&self, commit: &Commit) -> Vec<Shortage> {
-        if self.arrays.kept_through.is_none() {
+        if self.arrays.kept_through.is_none() || !self.replays_format_6 {
             return Vec::new();
         }
         let pieces = commit.writes.iter().flat_map(|write| &write.pieces);
@@ -55,25 +57,67 @@ impl Directory {
         arrays: impl Iterator<Item = ArrayId>,
         added_bytes: u64,
     ) -> Vec<Shortage> {
-        if self.arrays.kept_through.is_none() {
+        if self.arrays.kept_through.is_none() || !self.replays_format_6 {
             return Vec::new();
         }
         let owners = arrays.filter_map(|id| Some(self.arrays.get(id)?.access.owner));
         let payers = BTreeSet::from_iter(owners.chain([user.uid])).into_iter();
-        let (is_operator, added_bytes) = (user.operator, Some(added_bytes));
-        let all = payers.map(|uid| Shortage { uid, is_operator, added_bytes });
-        all.filter(|&it| self.shares().may_need_release(it)).collect()
+        let waited =
+            |&uid: &u32| self.shares().waited_in_format_6(uid, user.operator, Some(added_bytes));
+        payers.filter(waited).map(|uid| Shortage { uid, needs: BTreeSet::new() }).collect()
     }
 
-    /// Notes that there was no room to split an owner's entries.
-    pub(crate) fn note_no_room_to_split(&mut self, uid: u32, is_operator: bool) {
-        let shortage = Shortage { uid, is_operator, added_bytes: None };
-        if self.shares().may_need_release(shortage) {
-            self.shortages.push(shortage);
+    /// What there was no room for, if a layer of an owner's array is still to be split along `cutters`.
+    pub(crate) fn shortage_to_split(
+        &self,
+        (uid, is_operator): (u32, bool),
+        level: Level,
+        layer: &LiveMap,
+        cutters: &[Tile],
+    ) -> Option<Shortage> {
+        self.arrays.kept_through?;
+        if self.replays_format_6 {
+            let waited = self.shares().waited_in_format_6(uid, is_operator, None);
+            return waited.then_some(Shortage { uid, needs: BTreeSet::new() });
         }
+        let entries = layer.entries_to_split(cutters, &StepBudget::of_steps(MERGE_STEPS));
+        let needs = BTreeSet::from([Need::Split { uid, is_operator, level, entries }]);
+        Some(Shortage { uid, needs }).filter(|it| self.shares().may_need_release(it))
     }
 
-    /// Has an attempt that found no room wait, if it has `shortages`. The leader hears of them.
+    /// Makes an attempt at a user's change, so as to learn all that it lacks. A check that a release
+    /// may satisfy passes for now, and notes its need. So the attempt must call
+    /// [`Self::check_deferred`] after its last check, and before it changes anything that can be seen.
+    pub(crate) fn deferring(
+        &mut self,
+        attempt: impl FnOnce(&mut Self) -> Result<Attempt>,
+    ) -> Result<Attempt> {
+        if self.arrays.kept_through.is_none() || self.replays_format_6 {
+            return attempt(self);
+        }
+        self.unmet = Some(Unmet::default());
+        let attempt = attempt(self);
+        let unmet = self.unmet.take().unwrap_or_default().needs().clone();
+        debug_assert!(
+            unmet.is_empty() || !matches!(attempt, Ok(Attempt::Published(_) | Attempt::Staged))
+        );
+        let mut shortages = std::mem::take(&mut self.shortages);
+        shortages.iter_mut().for_each(|it| it.needs.extend(&unmet));
+        shortages.retain(|it| self.shares().may_need_release(it));
+        self.shortages = shortages;
+        attempt
+    }
+
+    /// Fails if a check has passed only for now. That is then all that `user`'s change lacks.
+    pub(crate) fn check_deferred(&mut self, user: &User) -> Result<()> {
+        let unmet = self.unmet.as_ref().map(|it| it.needs().clone());
+        let Some(needs) = unmet.filter(|it| !it.is_empty()) else { return Ok(()) };
+        self.shortages = vec![Shortage { uid: user.uid, needs }];
+        Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))
+    }
+
+    /// Has an attempt that found no room wait, if it has noted shortages or has these from an old
+    /// format. The leader hears of them.
     pub(crate) fn awaiting_release(
         &mut self,
         shortages: Vec<Shortage>,

@@ -162,9 +162,10 @@ impl Directory {
 
     fn write_all(&mut self, user: &User, writes: &[ArrayWrite], budget: &StepBudget) -> Result<()> {
         let cuts = self.prepare_cuts(writes.iter(), user, budget)?;
-        self.unmap(
-            &cuts.ok_or_else(|| Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))?,
-        );
+        let cuts =
+            cuts.ok_or_else(|| Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))?;
+        self.check_deferred(user)?;
+        self.unmap(&cuts);
         writes.iter().for_each(|write| _ = self.write(write));
         Ok(())
     }

@@ -19,6 +19,7 @@ use crate::budget::{MERGE_STEPS, PUBLISHING, StepBudget};
 use crate::commands::cuts::{LayerOf, by_array, outline};
 use crate::index::spans::length;
 use crate::outcomes::{Attempt, TxnState};
+use crate::rules::shares::Level;
 
 /// A write is overlaid if each box of its outline would cut this many entries.
 const MANY_CUTS: usize = 16;
@@ -148,20 +149,28 @@ impl Directory {
         let (above, budget) = (&array.overlay.live, StepBudget::new(MERGE_STEPS, PUBLISHING));
         let runs = above.within(0..u64::MAX).map(|segment| segment.piece());
         let tiles = above.tiles().iter().map(|it| it.tile.clone()).collect();
-        for cutter in outline(above.grid(), runs, tiles) {
+        let all = outline(above.grid(), runs, tiles);
+        for (done, cutter) in all.iter().enumerate() {
             let has_room = uses_reserve || self.shares().has_room_to_merge(owner);
             let room = if has_room { self.shares().room_to_split(owner, false) } else { 0 };
-            let (cutters, map): (_, LayerOf) = (std::slice::from_ref(&cutter), |it| &mut it.map);
+            let (cutters, map): (_, LayerOf) = (std::slice::from_ref(cutter), |it| &mut it.map);
             match self.split_layer((id, map), cutters, room, &budget).1 {
                 Split::Done { .. } => {}
                 Split::OutOfSteps => break,
                 Split::OutOfRoom => {
-                    self.note_no_room_to_split(owner, false);
+                    self.shortages.extend(self.arrays.get(id).and_then(|it| {
+                        self.shortage_to_split(
+                            (owner, false),
+                            Level::Splitting,
+                            &it.map.live,
+                            &all[done..],
+                        )
+                    }));
                     return Attempt::Crowded;
                 }
             }
             let mut edit = Edit::new(id, self.version, &mut self.series, self.replays_format_5);
-            self.arrays.update(id, |array| array.merge(&mut edit, &cutter, &budget));
+            self.arrays.update(id, |array| array.merge(&mut edit, cutter, &budget));
             if budget.is_spent() {
                 break;
             }

@@ -44,9 +44,11 @@ impl Directory {
         let shortages = self.batches.get(txn).map_or(Vec::new(), |batch| {
             self.shortages(&batch.user, batch.staging.iter().map(|it| it.target), 0)
         });
-        let applied = self.decide(txn, |it| match it.start_publishing(txn, revised, budget) {
-            Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-            attempt => it.awaiting_release(shortages, attempt),
+        let applied = self.decide(txn, |it| {
+            match it.deferring(|it| it.start_publishing(txn, revised, budget)) {
+                Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+                attempt => it.awaiting_release(shortages, attempt),
+            }
         });
         match applied? {
             Applied::Committed(_) if self.outcomes.answer(txn).is_none() => {
@@ -152,6 +154,7 @@ impl Directory {
         budget.check()?;
 
         let (version, owner, staging) = (self.version, batch.owner, batch.staging.clone());
+        self.check_deferred(&user)?;
         // A transaction that staged itself must keep its locks even if its node is lost now.
         self.locks.hand_to_batch(txn, (txn, owner), claims);
         staging.iter().for_each(|it| self.arrays.update(it.target, |it| it.hide_changes(version)));

@@ -56,6 +56,7 @@ impl Directory {
         if !lengths.is_empty() {
             self.truncate(user, lengths, budget)?;
         }
+        self.check_deferred(user)?;
         self.apply_revision(user, checked);
         Ok(())
     }

@@ -68,10 +68,12 @@ impl Directory {
     /// Stages a part, which decides it, or one of the records of a large transaction, which does not.
     pub(crate) fn decide_stage(&mut self, stage: Stage, budget: &StepBudget) -> Result<Applied> {
         let (txn, shortages) = (stage.commit.txn, self.record_shortages(&stage.commit));
-        self.decide_exactly(txn, |directory| match directory.stage_record(stage, budget) {
-            Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-            Err(Error::NotFound(why)) => Err(Error::Refused(why)),
-            attempt => directory.awaiting_release(shortages, attempt),
+        self.decide_exactly(txn, |directory| {
+            match directory.deferring(|it| it.stage_record(stage, budget)) {
+                Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+                Err(Error::NotFound(why)) => Err(Error::Refused(why)),
+                attempt => directory.awaiting_release(shortages, attempt),
+            }
         })
     }
 
@@ -116,6 +118,9 @@ impl Directory {
         else {
             return Ok(Attempt::Crowded);
         };
+        if self.check_deferred(&commit.user).is_err() {
+            return Ok(Attempt::Crowded);
+        }
 
         self.unmap(&cuts);
         let Commit { txn, user, series, lengths, .. } = commit;

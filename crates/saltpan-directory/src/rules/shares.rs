@@ -4,6 +4,7 @@
 //! Operators are bound by the pool's room and by their quota, but have no share to keep to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
@@ -44,8 +45,8 @@ const ASSURED_VERSIONS: usize = 2;
 const ASSURED_BATCHES: usize = 2;
 
 /// How far something may fill the directory, in sixteenths of its room. Compaction may fill it all.
-#[derive(Clone, Copy)]
-enum Level {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Level {
     /// For splitting entries, which is not undone if the write that needed it is refused.
     Splitting = 12,
     /// Likewise under an overlay, whose merge may have taken all of that and still not have ended.
@@ -55,14 +56,73 @@ enum Level {
     Reserve = 15,
 }
 
-/// What a change has lacked, and might get if nothing were kept for silent nodes.
+/// What one check asks of a user's share. Old versions that are freed may help with any of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    Memory {
+        uid: u32,
+        is_operator: bool,
+        added_bytes: u64,
+        level: Level,
+        added_to_backup: Option<u64>,
+    },
+    /// For what the pool holds already, and another user has paid for.
+    Takeover {
+        uid: u32,
+        memory_bytes: u64,
+    },
+    Split {
+        uid: u32,
+        is_operator: bool,
+        level: Level,
+        entries: usize,
+    },
+    Flash {
+        uid: u32,
+    },
+    /// To overwrite an array whose owner's readers keep old versions.
+    Overwrite {
+        uid: u32,
+    },
+    /// To keep one more version of another user's array.
+    Pin {
+        uid: u32,
+        is_assured: bool,
+    },
+}
+
+/// The needs that checks have noted. It has a lock only because they do not otherwise change the directory.
+#[derive(Debug, Default)]
+pub(crate) struct Unmet(Mutex<BTreeSet<Need>>);
+
+impl Unmet {
+    pub fn needs(&self) -> MutexGuard<'_, BTreeSet<Need>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Clone for Unmet {
+    fn clone(&self) -> Self {
+        Self(self.needs().clone().into())
+    }
+}
+
+impl PartialEq for Unmet {
+    fn eq(&self, other: &Self) -> bool {
+        let needs = self.needs().clone();
+        needs == *other.needs()
+    }
+}
+
+impl Eq for Unmet {}
+
+/// What a change has lacked, and might get if nothing were kept for silent nodes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Shortage {
-    /// Who would pay for it.
+    /// Whose change it is, or whose entries it has to split.
     pub(crate) uid: u32,
-    pub(crate) is_operator: bool,
-    /// The memory that it adds. `None` if it has entries to split.
-    pub(crate) added_bytes: Option<u64>,
+    /// It needs them all. There are none for an entry of format 6 or earlier.
+    pub(crate) needs: BTreeSet<Need>,
 }
 
 /// The parts of the directory that say what each user holds.
@@ -79,6 +139,8 @@ pub(crate) struct Shares<'a> {
     pub ignored: Cost,
     /// Format 5 assured nobody of flash.
     pub replays_format_5: bool,
+    /// Where checks note what they lack, if they are [deferred](crate::Directory::deferring).
+    pub unmet: Option<&'a Unmet>,
 }
 
 impl Shares<'_> {
@@ -92,23 +154,78 @@ impl Shares<'_> {
         self.series.all_held_bytes().saturating_sub(self.ignored.flash_bytes)
     }
 
-    /// Whether a release may end a shortage. It goes by all that silent nodes keep, whoever else does.
-    pub fn may_need_release(self, shortage: Shortage) -> bool {
-        self.arrays.kept_through.is_some() && {
-            let after = Self { ignored: self.arrays.usage.of(LAPSES.0, LAPSES.1), ..self };
-            // Either way round, since that is how the entries of old logs were answered.
-            self.lifts_limit(after, shortage) || after.lifts_limit(self, shortage)
+    /// As if all that silent nodes keep were freed, whoever else keeps it.
+    fn released(self) -> Self {
+        Self { ignored: self.arrays.usage.of(LAPSES.0, LAPSES.1), ..self }
+    }
+
+    /// Whether a release may end a shortage.
+    pub fn may_need_release(self, shortage: &Shortage) -> bool {
+        shortage.needs.iter().all(|&need| self.released().meets(need))
+    }
+
+    /// Whether a release ends a shortage, if that is all that it frees.
+    pub fn needs_release(self, shortage: &Shortage, freed: Cost) -> bool {
+        let data_bytes = self.arrays.usage.of(LAPSES.0, LAPSES.1).data_bytes;
+        let after = Self { ignored: Cost { data_bytes, ..freed }, ..self };
+        let meets_all = |it: Self| shortage.needs.iter().all(|&need| it.meets(need));
+        meets_all(after) && !meets_all(self)
+    }
+
+    /// Whether a check passes. One that is deferred does if a release may meet its need.
+    fn allows(self, need: Need) -> bool {
+        self.meets(need)
+            || self.unmet.is_some_and(|unmet| {
+                unmet.needs().insert(need);
+                self.released().meets(need)
+            })
+    }
+
+    fn allows_memory(self, uid: u32, is_operator: bool, added_bytes: u64, level: Level) -> bool {
+        let added_to_backup = self.added_to_backup;
+        self.allows(Need::Memory { uid, is_operator, added_bytes, level, added_to_backup })
+    }
+
+    fn meets(self, need: Need) -> bool {
+        match need {
+            Need::Memory { uid, is_operator, added_bytes, level, added_to_backup } => {
+                Self { added_to_backup, ..self }.has_memory(uid, is_operator, added_bytes, level)
+            }
+            Need::Takeover { uid, memory_bytes } => {
+                let held_bytes = self.arrays.usage.total_of(uid).memory_bytes + memory_bytes;
+                let room_bytes = self.room_bytes(Level::Reserve);
+                is_within_share(held_bytes, self.footprint_bytes(), room_bytes, MEMORY_FACTOR)
+            }
+            Need::Split { uid, is_operator, level, entries } => {
+                self.room_to_split_up_to(level, uid, is_operator) >= entries
+            }
+            Need::Flash { uid } => self.has_flash(uid, 0),
+            // Their memory is part of the owner's share, for which a commit waits instead of failing.
+            Need::Overwrite { uid } => self.may_keep(
+                uid,
+                Cost { memory_bytes: 0, ..self.arrays.usage.of(uid, Account::Pins) },
+            ),
+            Need::Pin { uid, is_assured } => {
+                (self.may_pin_more(uid) || is_assured) && self.has_room_to_keep_more(uid)
+            }
         }
     }
 
-    /// Whether a release lifts a limit, if that is all that it frees.
-    pub fn needs_release(self, shortage: Shortage, freed: Cost) -> bool {
-        let data_bytes = self.arrays.usage.of(LAPSES.0, LAPSES.1).data_bytes;
-        self.lifts_limit(Self { ignored: Cost { data_bytes, ..freed }, ..self }, shortage)
+    /// Up to format 6, a change waited if a release would move any limit of a user who paid for it.
+    /// `added_bytes` is the memory that it was taken to add, or `None` if it had entries to split.
+    pub fn waited_in_format_6(self, uid: u32, is_operator: bool, added_bytes: Option<u64>) -> bool {
+        let lifts = |from: Self, to| from.lifts_limit(to, uid, is_operator, added_bytes);
+        self.arrays.kept_through.is_some()
+            && (lifts(self, self.released()) || lifts(self.released(), self))
     }
 
-    fn lifts_limit(self, after: Self, shortage: Shortage) -> bool {
-        let Shortage { uid, is_operator, added_bytes } = shortage;
+    fn lifts_limit(
+        self,
+        after: Self,
+        uid: u32,
+        is_operator: bool,
+        added_bytes: Option<u64>,
+    ) -> bool {
         let Some(added_bytes) = added_bytes else {
             let room = |it: Self| it.room_to_split(uid, is_operator);
             return room(after) > room(self) + FEW_PIECES;
@@ -145,7 +262,7 @@ impl Shares<'_> {
         let level = if user.operator { Level::Reserve } else { Level::Ordinary };
         if added_bytes == 0
             || self.catalog_bytes() + added_bytes <= self.nodes.room_bytes / 32
-            || self.has_memory(uid, user.operator, added_bytes, level)
+            || self.allows_memory(uid, user.operator, added_bytes, level)
         {
             return Ok(());
         }
@@ -174,9 +291,14 @@ impl Shares<'_> {
         let fits = |level| {
             arrays().all(|it| self.has_memory(it.access.owner, user.operator, added_bytes, level))
         };
-        let replaced = || self.entries_replaced(writes, budget);
         let has_room = fits(Level::Ordinary)
-            || (fits(Level::Reserve) && replaced() >= pieces().count() + tiles);
+            || ((self.unmet.is_some() || fits(Level::Reserve)) && {
+                let adds_none = self.entries_replaced(writes, budget) >= pieces().count() + tiles;
+                let level = if adds_none { Level::Reserve } else { Level::Ordinary };
+                arrays().all(|it| {
+                    self.allows_memory(it.access.owner, user.operator, added_bytes, level)
+                })
+            });
         budget.check().map(|()| has_room)
     }
 
@@ -191,12 +313,8 @@ impl Shares<'_> {
         self.room_to_split_up_to(Level::Splitting, owner, is_operator)
     }
 
-    /// Likewise for a write to an array that has an overlay.
-    pub fn room_to_split_under_overlay(self, owner: u32, is_operator: bool) -> usize {
-        self.room_to_split_up_to(Level::SplittingUnderOverlay, owner, is_operator)
-    }
-
-    fn room_to_split_up_to(self, most: Level, owner: u32, is_operator: bool) -> usize {
+    /// Likewise up to another level.
+    pub fn room_to_split_up_to(self, most: Level, owner: u32, is_operator: bool) -> usize {
         let fits = |entries: usize, level| {
             self.has_memory(owner, is_operator, entries as u64 * ENTRY_BYTES, level)
         };
@@ -299,7 +417,7 @@ impl Shares<'_> {
     }
 
     pub fn check_share_of_flash(self, user: &User, uid: u32) -> Result<()> {
-        if user.operator || self.has_flash(uid, 0) {
+        if user.operator || self.allows(Need::Flash { uid }) {
             return Ok(());
         }
         Err(Error::NoSpace(Limit::Flash.reached_by(uid)))
@@ -333,7 +451,7 @@ impl Shares<'_> {
     }
 
     pub fn has_room_to_stage(self, user: &User, added_bytes: u64) -> bool {
-        self.has_memory(user.uid, user.operator, added_bytes, Level::Ordinary)
+        self.allows_memory(user.uid, user.operator, added_bytes, Level::Ordinary)
     }
 
     /// Whether the `owner` of arrays can take over what another user's batch has staged for them.
@@ -347,12 +465,7 @@ impl Shares<'_> {
         if data_bytes > 0 {
             self.check_flash(user, owner, data_bytes as u64)?;
         }
-        // The pool holds that memory already.
-        let held_bytes = self.arrays.usage.total_of(owner).memory_bytes + memory_bytes;
-        let room_bytes = self.room_bytes(Level::Reserve);
-        if !user.operator
-            && !is_within_share(held_bytes, self.footprint_bytes(), room_bytes, MEMORY_FACTOR)
-        {
+        if !user.operator && !self.allows(Need::Takeover { uid: owner, memory_bytes }) {
             return Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(owner)));
         }
         Ok(())
@@ -378,9 +491,9 @@ impl Shares<'_> {
     /// is stopped from writing, and never from reading.
     pub fn check_may_overwrite(self, user: &User, array: &Array) -> Result<()> {
         let owner = array.access.owner;
-        // Their memory is part of the owner's share, for which a commit waits instead of failing.
-        let pinned = Cost { memory_bytes: 0, ..self.arrays.usage.of(owner, Account::Pins) };
-        if user.operator || self.catalog.operators.contains(&owner) || self.may_keep(owner, pinned)
+        if user.operator
+            || self.catalog.operators.contains(&owner)
+            || self.allows(Need::Overwrite { uid: owner })
         {
             return Ok(());
         }
@@ -393,12 +506,12 @@ impl Shares<'_> {
         let uid = user.uid;
         let pinned = || array.epochs_kept_by((uid, Account::Pins));
         let kept = || pinned().chain(array.epochs_kept_by((uid, Account::Batches)));
-        let is_within_limit = || self.may_pin_more(uid) || pinned().count() < ASSURED_VERSIONS;
+        let is_assured = || pinned().nth(ASSURED_VERSIONS - 1).is_none();
         if user.operator
             || uid == array.access.owner
             || kept().next().is_none()
             || kept().any(|from| from == epoch.from)
-            || (is_within_limit() && self.has_room_to_keep_more(uid))
+            || self.allows(Need::Pin { uid, is_assured: is_assured() })
         {
             return Ok(());
         }

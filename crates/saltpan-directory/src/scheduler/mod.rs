@@ -159,7 +159,7 @@ impl Scheduler {
     /// Takes note of a command that `directory` has just applied.
     pub fn handle_applied(&mut self, now: Duration, directory: &Directory, effects: &Effects) {
         let clock = self.advance(now, directory);
-        effects.shortages.iter().for_each(|&it| self.lapses.note_awaited(clock, it));
+        effects.shortages.iter().for_each(|it| self.lapses.note_awaited(clock, it.clone()));
         self.awaits_reports = self.awaits_reports || directory.arrays.awaits_horizon();
         effects.garbage.iter().for_each(|(node, garbage)| {
             self.leases.queue_garbage(*node, directory.version(), garbage)

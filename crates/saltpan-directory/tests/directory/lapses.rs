@@ -6,6 +6,7 @@ use saltpan_proto::*;
 
 use crate::leader::Leader;
 use crate::pool::*;
+use crate::tiles::write_tile;
 
 const NODE: NodeId = NodeId(3);
 
@@ -293,4 +294,163 @@ fn nothing_is_given_up_for_a_commit_that_is_over_its_quota_too() {
     assert!(matches!(refusal, Some(Error::NoSpace(why)) if why.contains("their quota")));
     leader.run_ms(10_000);
     assert!(leader.pool.map(array, version, 0..1).is_ok(), "it was given up for nothing");
+}
+
+/// Node 3 is silent, and keeps the old version of an array that was in so many pieces.
+fn keeping(mut pool: Pool, pieces: u64) -> (Leader, Pin) {
+    let array = pool.create(spec("kept", &[pieces]));
+    (0..pieces).for_each(|at| drop(pool.write(array, at..at + 1)));
+    let pin = Pin { array, version: pool.version(), uid: 1 };
+    let mut leader = Leader::new(pool);
+    leader.working = false;
+    leader.silent.insert(3);
+    leader.run_ms(5000);
+    leader.pool.write(array, 0..pieces);
+    leader.run_ms(1000);
+    (leader, pin)
+}
+
+fn limit_room_to_percent(pool: &mut Pool, percent: u64) {
+    let (mut join, footprint_bytes) = (pool.join_command(2), pool.directory.footprint_bytes());
+    let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
+    *directory_bytes = footprint_bytes * percent / 100;
+    pool.must(join);
+    pool.must(Command::Ready { node: NodeId(2), incarnation: pool.incarnation(2) });
+}
+
+/// Whether a command gets through, and whether the silent node's version was given up meanwhile.
+fn passes_and_releases(leader: &mut Leader, pin: Pin, command: &Command) -> (bool, bool) {
+    let answer = (0..50).find_map(|_| {
+        leader.run_ms(100);
+        let applied = leader.pool.log(command.clone());
+        (!matches!(applied, Ok(Applied::Crowded | Applied::Busy))).then_some(applied)
+    });
+    let passes =
+        matches!(answer, Some(Ok(Applied::Done | Applied::Committed(_) | Applied::Staged(_))));
+    (passes, leader.pool.map(pin.array, pin.version, 0..1).is_err())
+}
+
+fn with_attrs(name: &str, attrs_bytes: usize) -> ArraySpec {
+    ArraySpec { attrs: "x".repeat(attrs_bytes), ..spec(name, &[1]) }
+}
+
+#[test]
+fn kept_versions_go_for_a_change_to_the_catalog_only_if_it_then_fits() {
+    for (kind, fits) in (0..5).flat_map(|kind| [(kind, true), (kind, false)]) {
+        let (mut pool, bytes) = (Pool::new(4), if fits { 50_000 } else { 500_000 });
+        pool.create(with_attrs("a", if kind == 3 { bytes } else { 2 }));
+        pool.create(with_attrs("too much to be assured of more", 50_000));
+        let (mut leader, pin) = keeping(pool, 2000);
+        limit_room_to_percent(&mut leader.pool, 110);
+        let attrs = "x".repeat(bytes);
+        let change = match kind {
+            0 => CatalogChange::Create { spec: with_attrs("b", bytes), mode: 0o600 },
+            1 => CatalogChange::SetAttrs { name: "a".into(), attrs, replacing: None },
+            2 | 4 => {
+                let edit =
+                    AttrsEdit { places: vec![("a".into(), 0)], old: "xx".into(), new: attrs };
+                let revision = Box::new(Revision { attrs: vec![edit], ..Revision::default() });
+                let lengths = Vec::from_iter((kind == 4).then(|| ("a".into(), 0)));
+                CatalogChange::Revise { revision, lengths }
+            }
+            _ => CatalogChange::CreateSnapshot { name: "s".into(), prefix: "a".into() },
+        };
+        let txn = leader.pool.txn(0);
+        let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(1 << 40) };
+        let (mut now, next) = (leader.pool.directory.clone(), Version(leader.pool.version().0 + 1));
+        let mut old = now.clone();
+        let first = now.apply(next, command.clone()).0;
+        assert!(
+            if fits { first == Ok(Applied::Busy) } else { first.is_err() },
+            "{kind}: {first:?}"
+        );
+        assert_eq!(now.footprint_bytes(), old.footprint_bytes(), "{kind}: it was made too soon");
+        if kind == 0 {
+            let then = old.replay_format_6(next, command.clone(), u64::MAX).0;
+            assert_eq!(then, Ok(Applied::Busy), "an old log must mean what it did");
+        }
+        assert_eq!(passes_and_releases(&mut leader, pin, &command), (fits, fits), "{kind}");
+    }
+}
+
+#[test]
+fn kept_versions_go_for_a_split_only_if_it_then_fits() {
+    for (rows, fits) in [(600, true), (3000, false)] {
+        let mut pool = Pool::new(4);
+        let array = pool.create(spec("a", &[2 * rows, 8]));
+        for row in (0..2 * rows as i64).step_by(2) {
+            let block = Index(vec![Axis::range(row, row + 2), Axis::range(0, 7)]);
+            write_tile(&mut pool, array, &block, 0..14, false);
+        }
+        let (mut leader, pin) = keeping(pool, 6000);
+        let pool = &mut leader.pool;
+        limit_room_to_percent(pool, 105);
+        let column = Index(vec![Axis::range(0, 2 * rows as i64), Axis::range(3, 5)]);
+        let txn = pool.lock(0, &[Declared { array, intent: Intent::Write(column.clone()) }]);
+        let commit = Command::Commit(pool.tile_record(txn, array, &column, 0..4 * rows, false));
+        assert_eq!(passes_and_releases(&mut leader, pin, &commit), (fits, fits));
+    }
+}
+
+/// The release would bring it within its share of flash, but not of the directory.
+#[test]
+fn nothing_is_given_up_for_one_of_two_limits() {
+    let mut pool = Pool::new(4);
+    let (array, other) = (pool.create(spec("a", &[600 << 20])), pool.create(spec("b", &[0])));
+    pool.create(with_attrs("large", 500_000));
+    pool.write(array, 0..600 << 20);
+    let (pin, mut leader) = (Pin { array, version: pool.version(), uid: 1 }, Leader::new(pool));
+    leader.working = false;
+    leader.silent.insert(3);
+    leader.run_ms(5000);
+    leader.pool.write(array, 0..600 << 20);
+    leader.run_ms(10_000);
+    limit_room_to_percent(&mut leader.pool, 100);
+    let append = Command::Commit(leader.pool.append_record(other, 1));
+    assert_eq!(passes_and_releases(&mut leader, pin, &append), (false, false));
+}
+
+/// Their checks pass for the time being, and that must not let them through.
+#[test]
+fn a_change_that_a_release_makes_room_for_waits_for_it() {
+    for kind in 0..4 {
+        let mut pool = Pool::new(4);
+        let (source, log) = (pool.create(spec("a", &[10])), pool.create(spec("log", &[0])));
+        pool.write(source, 0..10);
+        pool.create(spec("b", &[10]));
+        pool.create(with_attrs("too much to be assured of more", 50_000));
+        let (mut leader, pin) = keeping(pool, 2000);
+        let pool = &mut leader.pool;
+        let staged = pool.append_record(log, 1);
+        let batch = staged.txn;
+        if kind == 3 {
+            pool.must(stage_command(batch, staged));
+        }
+        limit_room_to_percent(pool, 110);
+        let (txn, version, fresh_id) = (pool.txn(0), pool.version(), ArrayId(1 << 40));
+        let catalog = |change| Command::Catalog { txn, user: user(1), change, fresh_id };
+        let command = match kind {
+            0 => {
+                catalog(CatalogChange::Reflink { source, version, name: "b".into(), bytes: 0..10 })
+            }
+            1 => catalog(CatalogChange::Rename {
+                names: vec![("b".into(), "longer".into())],
+                replacing: Vec::new(),
+                unchanged_since: None,
+            }),
+            2 => {
+                let record = pool.append_record(log, 1);
+                stage_command(record.txn, record)
+            }
+            _ => {
+                let revision =
+                    Revision { receipt: Some(spec("receipt", &[0])), ..Revision::default() };
+                Command::PublishRevised {
+                    txn: batch,
+                    revised: Revised { revision, fresh_id }.into(),
+                }
+            }
+        };
+        assert_eq!(passes_and_releases(&mut leader, pin, &command), (true, true), "{kind}");
+    }
 }
