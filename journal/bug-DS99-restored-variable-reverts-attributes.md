@@ -10,4 +10,10 @@
 
 **Test.** `tests/regressions/test_restores.py`: `restoring_one_variable_keeps_the_datasets_attributes`.
 
-**Cost.** Such a restore reads the attributes of the group's arrays. A whole dataset that has gained a variable keeps its present attributes too, as it did before, and the warning now says so. A snapshot does not tell whether it had the whole group, and the old attributes can still be read from it, while newer ones would be lost.
+**Cost.** Such a restore reads the attributes of the group's arrays.
+
+## What is left
+
+A whole dataset that has gained a variable since keeps its present attributes, as it did before, and the warning now says so. To bring the old ones back, the restore would have to
+overwrite those of the variable that stays. But neither a snapshot nor a backup records whether it had the whole group, so that would lose newer attributes whenever it had one variable.
+No such fix was built. The old ones can still be read from the snapshot. `restoring_a_dataset_that_has_gained_a_variable_*` is expected to fail.

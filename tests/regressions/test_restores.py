@@ -446,3 +446,13 @@ def test_a_dataset_that_nearly_fills_a_quota_is_restored_but_not_doubled(
             housekeeping.restore_snapshot(pool, "good")
             xr.testing.assert_identical(xr.load_dataset("run", engine="saltpan", pool=pool), good)
         pool.open("run/a")[0] = 1
+
+
+@pytest.mark.open_bug("DS99", strict=True)
+def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_back(pool):
+    write_dataset(xr.Dataset({"v": ("x", [1])}, attrs={"run": "old"}), "ds", pool=pool)
+    pool.create_snapshot("old", "ds")
+    write_dataset(xr.Dataset({"z": ("x", [2])}, attrs={"run": "new"}), "ds", mode="a", pool=pool)
+    with pytest.warns(UserWarning, match="keep their group's attributes"):
+        housekeeping.restore_snapshot(pool, "old")
+    assert xr.open_dataset("ds", engine="saltpan", pool=pool).attrs == {"run": "old"}
