@@ -155,16 +155,17 @@ Both of its cases now run with the third append in another thread, where no orde
 
 Someone who had not changed it read it, and found the old test wrong and the new one as strict.
 
-## Two gaps in the record checker's judge
+## Three gaps in the record checker's judge
 
-Seeds 9912 and 9914 [left two results unsettled](../bench/results/record-check.txt). In both the pool was right and the judge wrong. Seed 10001 showed both again with the old judge. No limit, timing, workload or seed changed.
+Seeds 9912 and 9914 [left two results unsettled](../bench/results/record-check.txt). In both the pool was right and the judge wrong. Seed 10001 showed both again with the old judge, and seed 10027 a third gap. No limit, timing, workload or seed changed.
 
 | The judge | Why that was wrong | Now |
 |---|---|---|
 | Took "has no version" in a lull for a violation of promise 60, from anyone but the spy | A nameless snapshot is an open transaction of its node. Promise 65 lets a restart cost those, and promise 60 speaks of jobs on *other* nodes. The check of promise 44 already allowed it. In seed 10001 all 30 such errors followed a kill of the reader's own node. | It is accepted only from a nameless snapshot whose own node's process ended between the snapshot and the error. A pause, another node's end, an earlier or later end, and a named snapshot excuse nothing. |
 | Raised `TypeError`, or reported a violation of promise 16, when a batch was refused because an array "had another length for one part than for another" | It did not know those words, which came with [DIR21](bug-DIR21-batch-with-two-lengths.md). An update that runs past the end depends on the length, and so does its batch. | The refusal needs two staged parts of that batch that ran past the end of that very array, at lengths that can differ, and an append or a cut in that direction between their begins. Words that it does not know are a violation. |
+| Took "transaction T has ended" in a lull for a violation of promise 60 | The meddler had asked about or unlocked T while it waited for its locks, which ends it (promises 23 and 70). A begin that fails notes no id, so the judge did not connect the two. | It is accepted only from a begin, and only if the meddler's call on that very id started during it. |
 
-`tests/test_record_judge.py` has both, on records that are written by hand: four that must pass, which the old judge failed, and 18 that must not.
+`tests/test_record_judge.py` has all three, on records that are written by hand: five that must pass, which the old judge failed, and 20 that must not. With the first two mended, `--mutate` caught all 30 spoilings of seed 10020's record.
 
 **Not yet checked by someone else.**
 

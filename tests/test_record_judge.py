@@ -51,6 +51,18 @@ def test_a_snapshot_loses_its_version_only_with_its_own_node(judge, harm, node, 
     assert found == [] if is_due else "60: Unavailable in a whole pool" in found
 
 
+@pytest.mark.parametrize(
+    ("target", "at", "is_due"),
+    [("0.1.2", 60.5, True), ("0.1.3", 60.5, False), ("0.1.2", 62, False)],
+    ids=["by its id", "another's id", "afterwards"],
+)
+def test_a_wait_for_locks_ends_early_only_if_somebody_ended_it(judge, target, at, is_due):
+    error = "transaction 0.1.2 has ended, or its node has lost its lease; begin again"
+    waiter = call(1, "txn", 60, result="Unavailable", error=error)
+    found = judge({"lull": 50, "t": 70, "slowed": 1}, waiter, call(2, "meddle", at, target=target))
+    assert found == ["60: Unavailable in a whole pool"] * (not is_due)
+
+
 def part(number, t0, rows, key="shelf#1"):
     """An update of the rows from 20 to 30, in an array of this length."""
     past_ends = [[key, "shelf/a", [20, 30, 1], rows - 20]]

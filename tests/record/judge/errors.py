@@ -19,6 +19,7 @@ ENTITLED = {
 FILLERS = ("glutton", "hog", "hoarder")
 FAULTS_MAY_CAUSE = ("Unavailable", "Refused", "OutcomeUnknown", "NoSpace")
 BROKEN = "broke its locks"
+ENDED = r"transaction (\S+) has ended, or its node has lost its lease"
 BATCH_IS_GONE = "its batch|no open batch"
 # A user may have two thirds of the directory, and a split of tiles a little less.
 FULL = 0.55
@@ -125,6 +126,14 @@ class Errors(Claims):
         ids = {op.get("id"), self.unit(op).get("id")} - {None}
         return any(each.get("target") in ids for each in self.ops.values())
 
+    def was_meddled_with_waiting(self, op):
+        """A begin that fails has noted no id, but its error gives one."""
+        named = "tb" not in op and re.search(ENDED, op.get("error", ""))
+        return named and any(
+            each.get("target") == named[1] and op["t0"] < each["t0"] < op["t1"]
+            for each in self.ops.values()
+        )
+
     def has_batch_ended(self, part):
         batch = self.unit(part)
         return batch.get("te", math.inf) < part["t1"] or batch.get("result") != "ok"
@@ -144,6 +153,7 @@ class Errors(Claims):
         causes = {
             OUTGROWN: True,  # Judged by itself.
             BROKEN: self.was_meddled_with(op) or self.unit(op).get("result") == "Abort",
+            ENDED: self.was_meddled_with_waiting(op),
             "nothing changed in": op["kind"] == "wait",
             "has been deleted": role in USERS_OF_DELETED_ARRAYS,
             BATCH_IS_GONE: "part_of" in op and self.has_batch_ended(op),
