@@ -6,7 +6,7 @@
 
 **Cause.** The file had no fill value for it, nor the attribute `dtype`, by which xarray knows spans of time.
 
-**Fix.** NaT is written as the variable's `_FillValue`, which is that number unless the array has its own. Spans get a `dtype`.
+**Fix.** NaT is written as the variable's `_FillValue`, which is that number ([always](bug-DS102-exported-time-of-zero.md)). Spans get a `dtype`.
 
 **Test.** `tests/regressions/test_file_values.py`: `an_exported_nat_is_missing`.
 

@@ -35,6 +35,10 @@ _MANIFEST = "manifest.json"
 _DESCRIPTION = ("name", "shape", "dtype", "item_bytes", "attrs", "owner", "group", "mode")
 _COMMIT_STEPS, _NAME_STEPS = 16 << 20, 64
 """As in crates/saltpan-directory/src/budget.rs."""
+_REQUEST_BYTES = 16 << 20
+"""`MAX_FRAME_BYTES` in crates/saltpan-proto/src/local.rs."""
+_TOO_LARGE = ("too many separate pieces", "the request is over")
+"""In the errors for those two limits."""
 
 Slab = tuple[slice, ...]
 
@@ -308,7 +312,12 @@ def _restoring(
         for group in groups:
             stage.revision.expect_no_others(group, checked_at)
         stage.revision.replace(present.values())
-        stage.revision.commit()
+        try:
+            stage.revision.commit()
+        except ValueError as error:
+            if any(words in str(error) for words in _TOO_LARGE):
+                raise _too_many(names) from error
+            raise
     if newer:
         advice = (
             "they may no longer fit the restored coordinates, and keep their group's attributes"
@@ -348,22 +357,26 @@ def _has_layout(array: Array) -> bool:
 
 
 def _check_fits_a_commit(pool: Pool, root: str, names: Sequence[str], *, overwrite: bool) -> None:
-    """Raise before hours of copying if the directory is sure to turn the commit down."""
+    """Raise before hours of copying if the commit is sure to be turned down."""
 
-    def steps(name: str) -> int:
-        return _NAME_STEPS + len(name.encode()) // 4
+    def fits(replaced: Sequence[str]) -> bool:
+        # The commit names what it takes away twice: it expects that too.
+        taken = [*(f"{root}/{number}" for number in range(len(names))), *replaced]
+        sizes = [len(name.encode()) for name in (*names, *taken, *taken)]
+        steps = sum(_NAME_STEPS + size // 4 for size in sizes) + len(taken) * _NAME_STEPS // 4
+        return steps <= _COMMIT_STEPS and sum(sizes) <= _REQUEST_BYTES
 
-    def to_take_away(name: str) -> int:
-        return 2 * steps(name) + _NAME_STEPS // 4
+    if overwrite and fits(names):  # Whichever of them exist.
+        return
+    if not fits([]) or (overwrite and not fits([name for name in names if name in pool])):
+        raise _too_many(names)
 
-    total = sum(to_take_away(f"{root}/{n}") + steps(name) for n, name in enumerate(names))
-    if overwrite and total <= _COMMIT_STEPS < total + sum(map(to_take_away, names)):
-        total += sum(to_take_away(name) for name in names if name in pool)
-    if total > _COMMIT_STEPS:
-        raise ValueError(
-            f"{len(names)} arrays are too many to restore in one commit, so nothing was changed; "
-            "restore each dataset by its name"
-        )
+
+def _too_many(names: Sequence[str]) -> ValueError:
+    return ValueError(
+        f"{len(names)} arrays are too many to restore in one commit, so nothing was changed; "
+        "restore each dataset by its name"
+    )
 
 
 def _as_closed_as_now(pool: Pool, infos: Sequence[Any]) -> list[Any]:

@@ -3,11 +3,13 @@
 import json
 import subprocess
 import sys
+import warnings
 
 import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 from saltpan.transfer import export_dataset, import_dataset, import_files
 from saltpan.xarray import write_dataset
@@ -77,6 +79,46 @@ def test_an_exported_nat_is_missing(pool, tmp_path, dtype, attrs):
         assert ds.v.dtype.kind == values.dtype.kind
         np.testing.assert_array_equal(ds.v.values, values)
         assert np.isnat(ds.one.values)
+
+
+@pytest.mark.parametrize("fill", [0, 6, pytest.param("NaT", id="control")])
+@pytest.mark.parametrize("dtype", ["m8[h]", "M8[D]"])
+def test_an_exported_time_that_equals_its_stores_fill_is_not_missing(pool, tmp_path, dtype, fill):
+    """Zarr 2 gives every array the fill value 0 unless it is told otherwise."""
+    values = np.array([0, 6, "NaT"], dtype)
+    store = zarr.open_group(tmp_path / "in.zarr", mode="w", zarr_format=2)
+    options = {"fill_value": np.array(fill, dtype)[()], "attributes": {"_ARRAY_DIMENSIONS": ["x"]}}
+    store.create_array("v", shape=(3,), dtype=dtype, **options)[:] = values
+    import_dataset(pool, tmp_path / "in.zarr", "ds")
+    export_dataset(pool, "ds", tmp_path / "out.nc")
+    for ds in (
+        xr.load_dataset(tmp_path / "in.zarr", consolidated=False),
+        xr.load_dataset("ds", engine="saltpan", pool=pool),
+        xr.load_dataset(tmp_path / "out.nc"),
+    ):
+        np.testing.assert_array_equal(ds.v.values, values)
+
+
+@pytest.mark.parametrize(
+    "attrs",
+    [
+        *({key: 6} for key in ("_FillValue", "missing_value", "valid_min", "valid_max")),
+        *({"valid_range": [0, 1]}, {"scale_factor": 2}, {"add_offset": 1}, {"_Unsigned": "true"}),
+    ],
+    ids=lambda attrs: next(iter(attrs)),
+)
+def test_an_export_neither_masks_nor_unpacks_numpys_times(pool, tmp_path, attrs):
+    """These attributes do nothing to such an array, but would to the file's integers."""
+    values = np.array([-1, 6, 12], "m8[s]")
+    pool.create("ds/v", 3, values.dtype, dims=["x"], attrs=attrs)[:] = values
+    np.testing.assert_array_equal(xr.load_dataset("ds", engine="saltpan", pool=pool).v, values)
+    with warnings.catch_warnings(record=True, action="always") as warned:
+        export_dataset(pool, "ds", tmp_path / "out.nc")
+    with netCDF4.Dataset(tmp_path / "out.nc") as file:
+        assert file["v"][:].tolist() == [-1, 6, 12]
+    np.testing.assert_array_equal(xr.load_dataset(tmp_path / "out.nc").v, values)
+    for key in attrs.keys() - {"_FillValue"}:
+        assert any(key in str(each.message) for each in warned)
 
 
 @pytest.mark.parametrize("value", ["0.5", "25.0"], ids=["fraction", "control"])

@@ -14,6 +14,7 @@ import xarray as xr
 import saltpan
 from regressions.support import as_user
 from saltpan import housekeeping
+from saltpan._revision import Revision
 from saltpan.transfer import export_dataset
 from saltpan.xarray import write_dataset
 from standins import COMMAND, MIB, noise, wait_until
@@ -356,12 +357,12 @@ def test_a_restored_group_keeps_the_dates_that_it_inherits(
     assert pool.open("ds/g/h/v")[0] == (1 if case == "control" else 2)
 
 
-def _backup_of_many(pool, folder):
-    """As if of 80,000 empty arrays, which would take minutes to make."""
+def _backup_of_many(pool, folder, count=80_000, padding=""):
+    """As if of that many empty arrays, which would take minutes to make."""
     pool.create("one", 0, "u1")
     housekeeping.back_up(pool, "", folder)
     (entry,) = json.loads((folder / "manifest.json").read_text())["arrays"]
-    entries = [entry | {"name": f"run-{number // 50}/{number}"} for number in range(80_000)]
+    entries = [entry | {"name": f"run-{n // 50}/{padding}{n}"} for n in range(count)]
     (folder / "manifest.json").write_text(json.dumps({"format": 1, "arrays": entries}))
     return folder
 
@@ -456,3 +457,30 @@ def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_ba
     with pytest.warns(UserWarning, match="keep their group's attributes"):
         housekeeping.restore_snapshot(pool, "old")
     assert xr.open_dataset("ds", engine="saltpan", pool=pool).attrs == {"run": "old"}
+
+
+def test_a_restore_whose_names_fit_no_request_says_so_before_it_copies(pool, tmp_path):
+    folder = _backup_of_many(pool, tmp_path / "backup", 34_000, "x" * 490)
+    (folder / "0.npy").rename(folder / "away")
+    with pytest.raises(ValueError, match="restore each dataset by its name"):
+        housekeeping.restore_backup(pool, folder, overwrite=True)
+    (folder / "away").rename(folder / "0.npy")
+    assert len(housekeeping.restore_backup(pool, folder, "run-7")) == 50
+
+
+@pytest.mark.parametrize("count", [40_000, 260_000], ids=["bytes", "steps"])
+def test_a_restore_that_is_only_just_too_large_gives_the_same_advice(pool, monkeypatch, count):
+    """Conditions that are added after the copying take it over. These stand in for them."""
+
+    def replace(revision, olds, real=Revision.replace):
+        for number in range(count):
+            revision.expect_absent(f"{number}".ljust(500 if count == 40_000 else 8, "x"))
+        real(revision, olds)
+
+    pool.create("ds/v", 1, "u1")
+    pool.create_snapshot("old")
+    pool.open("ds/v")[0] = 1
+    monkeypatch.setattr(Revision, "replace", replace)
+    with pytest.raises(ValueError, match="restore each dataset by its name"):
+        housekeeping.restore_snapshot(pool, "old")
+    assert pool.open("ds/v")[0] == 1

@@ -23,14 +23,14 @@ _LIMITS = ("valid_range", "valid_min", "valid_max")
 _PACKING = ("scale_factor", "add_offset")
 RAW_ATTRS = (*_MARKS, *_LIMITS)
 """These hold raw values, and so have their variable's type."""
-_CONVERTIBLE = (*RAW_ATTRS, *_PACKING, "_Unsigned")
+CONVERTIBLE = (*RAW_ATTRS, *_PACKING, "_Unsigned")
 _MEANING = (
     *("units", "units_metadata", "calendar", "month_lengths", "leap_year", "leap_month"),
     *("standard_name", "positive", "cell_methods", "formula_terms", "grid_mapping", "compress"),
     *("flag_values", "flag_masks", "flag_meanings", "_Encoding", "dtype"),
 )
 """No conversion makes up for a difference in these, except in the units of times."""
-ATTRS = (*_CONVERTIBLE, *_MEANING)
+ATTRS = (*CONVERTIBLE, *_MEANING)
 
 _CALENDARS = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
 _GREGORIAN_START_NS = 2299161 * 86400 * 10**9
@@ -137,7 +137,7 @@ class Coding:
         return f"{value!s}{', which is outside its valid range,' * int(state == _OUT_OF_RANGE)}"
 
     def __str__(self) -> str:
-        keys = [key for key in (*_CONVERTIBLE, *["units"] * self.is_time) if key in self.attrs]
+        keys = [key for key in (*CONVERTIBLE, *["units"] * self.is_time) if key in self.attrs]
         how = ", ".join(f"{key}={self.attrs[key]!s}" for key in keys)
         return f"{self.dtype} with {how}" if how else str(self.dtype)
 

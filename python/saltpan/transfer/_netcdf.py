@@ -17,6 +17,7 @@ import numpy as np
 
 from saltpan._dataset import Dataset, Group, Variable
 from saltpan.transfer import _classic, _libnetcdf
+from saltpan.transfer._coding import CONVERTIBLE
 from saltpan.transfer._copying import fixed_width, write_back
 
 _LIBRARY = threading.RLock()
@@ -257,9 +258,7 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     group, name = _group_at(file, variable.group), variable.path.rpartition("/")[2]
     datatype, attrs = _storable_type(variable)
     # Times are written in the units of their type, whatever the array's attributes say.
-    attrs = variable.attrs | attrs if variable.dtype.kind in "mM" else attrs | variable.attrs
-    if variable.dtype.kind in "mM" and attrs.get("_FillValue") is None:
-        attrs["_FillValue"] = np.iinfo(np.int64).min  # NaT is written as the fill value.
+    attrs = _time_attrs(variable) | attrs if variable.dtype.kind in "mM" else attrs | variable.attrs
     if variable.dtype.kind == "b":
         attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
     # These types' fills can only be given at creation, which puts them before the other attributes.
@@ -293,6 +292,15 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     )
     _set_attrs(created, attrs, variable.storage)
     return created
+
+
+def _time_attrs(variable: Variable) -> dict[str, Any]:
+    """Nothing masks or unpacks NumPy's times, but it would the integers that stand for them."""
+    attrs = {key: value for key, value in variable.attrs.items() if key not in CONVERTIBLE}
+    if left_out := sorted(variable.attrs.keys() - attrs.keys() - {"_FillValue"}):
+        problem = f"{variable.path!r} holds {variable.dtype}, so the file lacks its"
+        warnings.warn(f"{problem} {', '.join(left_out)}", stacklevel=1)
+    return attrs | {"_FillValue": np.iinfo(np.int64).min}  # NaT is written as the fill value.
 
 
 def _user_type(group: Any, dtype: Any, variable: Variable) -> Any:
