@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import signal
 import sys
 import time
@@ -263,6 +264,46 @@ def test_a_write_that_needs_the_flash_gets_what_is_kept_for_a_silent_node(start_
         array[:] = noise(sweep, size)[::step]
     stand_ins.signal(signal.SIGCONT, node)
     assert np.array_equal(array[:], noise(2, size)[::step])
+
+
+# ---- An end call that is cut short
+
+
+def test_a_childs_view_outlasts_a_parent_that_is_killed_in_its_end_call(start_pool):
+    stand_ins = start_pool(5, memory="128MiB")
+    leader = stand_ins.leader()
+    node, pool = (leader + 1) % 5, stand_ins.connect((leader + 2) % 5)
+    array = pool.create("a", (150, MIB), "u1")
+    code = """
+        with pool.open("a").write() as y:
+            for i, row in enumerate(y):
+                row[:] = np.frombuffer(np.random.default_rng(i).bytes(len(row)), "u1")
+            gone, here = os.pipe()
+            if not os.fork():
+                os.close(here)
+                os.read(gone, 1)
+                input("orphaned\\n")
+                print(y.sum(dtype="u8"))
+                os._exit(0)
+            input(f"{os.getpid()}\\n")
+        time.sleep(1000)
+    """
+    program = stand_ins.start(node, code)
+    parent = int(program.hear())
+    time.sleep(2)  # So that the end call has only its record to send. Any other order is right too.
+    followers = set(range(5)) - {leader, node}
+    stand_ins.signal(signal.SIGSTOP, *followers)  # To keep the answer back.
+    program.tell()
+    time.sleep(0.3)
+    os.kill(parent, signal.SIGKILL)
+    time.sleep(0.2)
+    stand_ins.signal(signal.SIGCONT, *followers)
+    assert program.hear() == "orphaned"
+    stand_ins.wait_for_health()
+    array[:] = 1
+    time.sleep(3)  # For the collection.
+    program.tell()
+    assert program.hear() == str(sum(int(noise(i, MIB).sum(dtype="u8")) for i in range(150)))
 
 
 # ---- MPI that the wrappers do not see

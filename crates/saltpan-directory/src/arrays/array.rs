@@ -298,6 +298,11 @@ impl Array {
         self.epochs.range(..=last).map(|(&from, _)| from)
     }
 
+    /// The starts of the epochs that began after `version`.
+    pub fn epochs_after(&self, version: Version) -> impl Iterator<Item = Version> {
+        self.epochs.range(version..).map(|(&from, _)| from).filter(move |&from| from > version)
+    }
+
     /// Ends the newest epoch.
     pub fn close_epoch(&mut self, version: Version) {
         if let Some(mut newest) = self.epochs.last_entry() {

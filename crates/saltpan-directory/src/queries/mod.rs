@@ -6,7 +6,7 @@ mod shown;
 pub(crate) mod status;
 
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{ArrayId, Index, Result, SeriesId, User, Version};
+use saltpan_proto::{ArrayId, Index, Result, SeriesId, TxnId, User, Version};
 
 use crate::Directory;
 use crate::budget::{ANSWERING, StepBudget};
@@ -70,6 +70,9 @@ impl Directory {
                 ids.iter().map(|&id| self.arrays.get(id).map(|it| it.access)).collect(),
             ),
             Query::Purged { snapshot, after } => Answer::Purged(self.purged_from(snapshot, after)?),
+            Query::Landed { txn, arrays, since } => {
+                Answer::Landed(self.landed(*txn, arrays, *since))
+            }
             Query::Status => Answer::Status(self.status()),
         })
     }
@@ -88,6 +91,14 @@ impl Directory {
             extents += u64::from(count) + 4;
             before < most
         })
+    }
+
+    fn landed(&self, txn: TxnId, arrays: &[ArrayId], since: Version) -> Vec<(ArrayId, Version)> {
+        if let Some(Ok(committed)) = self.outcomes.answer(txn) {
+            return arrays.iter().map(|&id| (id, committed.version)).collect();
+        }
+        let arrays = arrays.iter().filter_map(|&id| self.arrays.get(id));
+        arrays.flat_map(|array| array.epochs_after(since).map(|from| (array.id, from))).collect()
     }
 
     fn written(&self, user: &User, id: ArrayId, index: &Index) -> Result<Answer> {

@@ -41,6 +41,7 @@ impl Directory {
                 | Query::Membership
                 | Query::Status
                 | Query::Bloated { .. }
+                | Query::Landed { .. }
                 | Query::Locks { .. },
                 _,
             ) => Version(0),

@@ -198,6 +198,22 @@ fn a_repeated_commit_is_never_told_a_later_version_than_its_own() {
 }
 
 #[test]
+fn a_node_is_told_what_to_pin_for_a_commit_even_if_its_answer_is_forgotten() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[7]));
+    let txn = pool.lock(0, &[update(array, 0..7)]);
+    let (extent, since) = (pool.extent(txn, 7, 1, &[0, 1, 2]), pool.directory.version());
+    pool.must(Command::Commit(pool.record(txn, array, 0, &extent)));
+    let own = (array, pool.directory.version());
+    let query = Query::Landed { txn, arrays: vec![array], since };
+    pool.write(array, 0..7);
+    assert_eq!(pool.directory.query(&query), Ok(Answer::Landed(vec![own])));
+    (0..3000).for_each(|_| _ = pool.write(array, 0..1));
+    let Ok(Answer::Landed(versions)) = pool.directory.query(&query) else { panic!() };
+    assert_eq!((versions[0], versions.len()), (own, 3002));
+}
+
+#[test]
 fn loss_is_exact_to_the_byte_and_heals() {
     let mut pool = Pool::new(6);
     let array = pool.create(spec("a", &[20_000]));

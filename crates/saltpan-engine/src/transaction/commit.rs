@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltpan_proto::directory::{
-    Applied, ArrayWrite, Command, Commit, Pin, Revised, SeenLength, Stage,
+    Answer, Applied, ArrayWrite, Command, Commit, Pin, Query, Revised, SeenLength, Stage,
 };
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
@@ -21,8 +21,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::deferred_lock::{DeferredLock, await_grant};
 use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
-use crate::calls::unexpected;
+use crate::calls::{Backoff, unexpected};
 use crate::membership::{Job, LowWatermark, Pinned, refresh_membership};
+use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::shards::incarnations_of;
 
 /// The end of the time allowed is kept for getting the directory's last word.
@@ -53,7 +54,14 @@ pub(super) async fn commit(
     };
     let revised = revision
         .map(|revision| Revised { revision, fresh_id: ArrayId(txn.node.host.random()) }.into());
-    let mut held = Held { low_watermark: None, staged: None, is_costly: false, revised };
+    let mut held = Held {
+        txn,
+        low_watermark: None,
+        staged: None,
+        sent: Sent::Whole,
+        is_costly: false,
+        revised,
+    };
     let stop_at = deadline - LAST_WORD.min(within / 2);
     let work = txn.hasten(stop_at, protect_and_publish(txn, job, &mut held, stop_at));
     let published = timeout_at(stop_at, work).await;
@@ -75,8 +83,8 @@ pub(super) async fn commit(
     if txn.is_lock_deferred() {
         txn.node.recent_arrays.note(&txn.opened[0].array);
     }
-    let batch = if let Role::Part(batch, _) = txn.role { Some(batch) } else { None };
-    txn.pins.lock().push(pin_written(txn, batch, committed.version));
+    txn.pins.lock().push(pin_written(txn, batch_of(txn), committed.version));
+    held.low_watermark = None;
     if let Some(staged) = held.staged.take() {
         keep_if_lapsed(txn, staged, committed.version);
     }
@@ -95,25 +103,96 @@ fn check_revision(txn: &Transaction, revision: &Revision) -> Result<()> {
 }
 
 /// What keeps a transaction's extents from being collected while it ends.
-struct Held {
+struct Held<'a> {
+    txn: &'a Transaction,
     /// A view that outlives the transaction goes on reading its extents, at the commit's version. This
     /// is taken only once they are protected, which may have to wait for a collection.
     low_watermark: Option<LowWatermark>,
     /// The records of a large transaction that have been staged so far.
     staged: Option<Pinned>,
+    sent: Sent,
     /// The directory has found its one record too costly, so it is staged in small ones.
     is_costly: bool,
     /// Goes with the last record.
     revised: Option<Box<Revised>>,
 }
 
-/// Pins the arrays that a transaction has written, or else their staging arrays in `batch`.
-fn pin_written(txn: &Transaction, batch: Option<TxnId>, version: Version) -> Pinned {
-    let pins = txn.ranges.iter().filter(|range| range.intent.writes()).map(|range| {
-        let (target, appends) = (range.opened.array.id, !range.intent.locks());
-        let array = batch.map_or(target, |batch| ArrayId::staging(batch, target, appends));
-        Pin { array, version, uid: txn.user.uid }
+/// How far a transaction has got with its records.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sent {
+    /// At most one that has all its writes.
+    Whole,
+    /// Some that it stages for itself.
+    Staging,
+    /// All of those, and each has been answered.
+    Publish,
+}
+
+/// An end call may fail or be dropped although a record has landed. The directory then lists its extents,
+/// and only a pin keeps them for the views and forks.
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        self.txn.pins.lock().extend(self.staged.take());
+        let may_have_landed = match self.sent {
+            Sent::Whole => self.txn.outgoing.outcome() != Some(Outcome::Refused),
+            Sent::Staging => true,
+            Sent::Publish => false,
+        };
+        if let Some(low_watermark) = self.low_watermark.take().filter(|_| may_have_landed) {
+            pin_what_landed(self.txn, low_watermark);
+        }
+    }
+}
+
+/// Keeps the `low_watermark` until the directory has said what to pin instead, or no view is left.
+fn pin_what_landed(txn: &Transaction, low_watermark: LowWatermark) {
+    let (node, pins) = (txn.node.clone(), Arc::downgrade(&txn.pins));
+    let (id, uid, pid, since) = (txn.id, txn.user.uid, txn.pid, low_watermark.version);
+    let written = BTreeSet::from_iter(written_arrays(txn, batch_of(txn)));
+    let staged = BTreeSet::from_iter(written_arrays(txn, Some(id)));
+    let find = async move |node: &Node| {
+        // Nothing lands once this has been answered, even if only with the news that it is forgotten.
+        let last_word = node.control.submit(Command::Refuse { txn: id }, DIRECTORY_TIMEOUT).await;
+        let arrays = match last_word.ok()? {
+            Ok(Applied::Outcome(Outcome::Refused)) => staged.iter().copied().collect(),
+            Ok(Applied::Outcome(Outcome::Committed)) => written.iter().copied().collect(),
+            Err(Error::NotFound(_)) => written.union(&staged).copied().collect(),
+            _ => return None,
+        };
+        match node.ask(Query::Landed { txn: id, arrays, since }).await {
+            Ok(Answer::Landed(versions)) => Some(versions),
+            _ => None,
+        }
+    };
+    txn.node.host.spawn(async move {
+        let mut backoff = Backoff::new();
+        while pins.strong_count() > 0 {
+            if let Some((versions, pins)) = find(&node).await.zip(pins.upgrade()) {
+                let found =
+                    versions.into_iter().map(|(array, version)| Pin { array, version, uid });
+                pins.lock().push(node.pins.pin(found, pid));
+                break;
+            }
+            backoff.wait().await;
+        }
+        drop(low_watermark);
     });
+}
+
+fn batch_of(txn: &Transaction) -> Option<TxnId> {
+    if let Role::Part(batch, _) = txn.role { Some(batch) } else { None }
+}
+
+/// The arrays that a transaction has written, or else their staging arrays in `batch`.
+fn written_arrays(txn: &Transaction, batch: Option<TxnId>) -> impl Iterator<Item = ArrayId> {
+    txn.ranges.iter().filter(|range| range.intent.writes()).map(move |range| {
+        let (target, appends) = (range.opened.array.id, !range.intent.locks());
+        batch.map_or(target, |batch| ArrayId::staging(batch, target, appends))
+    })
+}
+
+fn pin_written(txn: &Transaction, batch: Option<TxnId>, version: Version) -> Pinned {
+    let pins = written_arrays(txn, batch).map(|array| Pin { array, version, uid: txn.user.uid });
     txn.node.pins.pin(pins, txn.pid)
 }
 
@@ -163,7 +242,7 @@ pub(super) fn abort_now(txn: &Transaction) -> impl Future<Output = ()> + use<> {
 async fn protect_and_publish(
     txn: &Transaction,
     job: &Job,
-    held: &mut Held,
+    held: &mut Held<'_>,
     stop_at: Instant,
 ) -> Result<Committed> {
     if job.has_surrendered() {
@@ -200,6 +279,11 @@ async fn protect_and_publish(
         held.low_watermark.get_or_insert_with(|| txn.node.pins.low_watermark());
         let next_low_watermark = Some(txn.node.pins.low_watermark());
         txn.outgoing.mark_proposed();
+        held.sent = match &command {
+            Command::Stage(stage) if stage.batch == txn.id => Sent::Staging,
+            Command::Publish { .. } | Command::PublishRevised { .. } => Sent::Publish,
+            _ => held.sent,
+        };
         let command = match (command, txn.deferred_lock.clone()) {
             (Command::Commit(commit), Some(DeferredLock { request, rows })) => {
                 Command::LockAndCommit { request, rows, commit }
@@ -284,7 +368,7 @@ async fn give_up(
     txn: &Transaction,
     job: &Job,
     error: Error,
-    held: &Held,
+    held: &Held<'_>,
     deadline: Instant,
 ) -> Result<Committed> {
     txn.node.count("commits_failed", 1);

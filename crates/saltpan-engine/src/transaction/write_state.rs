@@ -143,6 +143,10 @@ impl WriteState {
         self.state.lock().outcome = Some(outcome);
     }
 
+    pub fn outcome(&self) -> Option<Outcome> {
+        self.state.lock().outcome
+    }
+
     /// From then on the directory lists its shards, and has them repaired and drained.
     pub fn has_committed(&self) -> bool {
         self.state.lock().outcome == Some(Outcome::Committed)

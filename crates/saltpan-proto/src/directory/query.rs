@@ -69,6 +69,9 @@ pub enum Query {
     Accesses(Vec<ArrayId>),
     /// The next few names of arrays that were purged from a snapshot, scratch arrays apart. None at the end.
     Purged { snapshot: String, after: String },
+    /// The versions of these arrays to pin, so as to keep what a decided transaction put there after `since`:
+    /// that of its commit if it is remembered, and otherwise one for each state that they have had.
+    Landed { txn: TxnId, arrays: Vec<ArrayId>, since: Version },
 }
 
 /// The answer to a [`Query`].
@@ -103,6 +106,7 @@ pub enum Answer {
     OfMembers(Vec<ArrayId>),
     Accesses(Vec<Option<Access>>),
     Purged(Vec<String>),
+    Landed(Vec<(ArrayId, Version)>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
