@@ -162,8 +162,10 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
         }
         _ => {
             let locks = count(locks, "lock");
+            let is_down = report.nodes.iter().any(|it| it.state == NodeState::Down);
+            let silent = if is_down { " (a silent node's are kept for five minutes)" } else { "" };
             format!(
-                "waiting for its open transactions ({locks}), and for others' to move their writes"
+                "waiting for its open transactions ({locks}), and for others' to move their writes{silent}"
             )
         }
     };

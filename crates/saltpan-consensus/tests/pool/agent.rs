@@ -84,6 +84,7 @@ impl Agent {
                 },
                 has_lapsed_writers: false,
                 flash_need: None,
+                holds_writes_of: Some(Vec::new()),
                 topped_up_for: Version(u64::MAX),
                 membership: self.control.last_membership().changed,
                 most_extent_bytes: u64::MAX,

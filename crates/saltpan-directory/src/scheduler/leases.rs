@@ -109,7 +109,9 @@ impl Leases {
                 (self.leases.get(&node), directory.nodes.last_incarnation(node));
             // Only a node that knows of its drain has stopped taking transactions.
             let is_idle = |report: &Heartbeat| {
-                report.open_writers == 0 && Some(report.membership) >= record.drain
+                report.open_writers == 0
+                    && Some(report.membership) >= record.drain
+                    && !self.may_hold_kept_writes(report, directory)
             };
             let decision = if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
                 Maintenance::Expire { node, incarnation }
@@ -129,6 +131,20 @@ impl Leases {
             }
         }
         maintenance
+    }
+
+    /// Whether a draining node may have uncommitted shards that are kept for a silent one. Only their writer
+    /// can move them, and it speaks for itself once it has a lease again.
+    fn may_hold_kept_writes(&self, report: &Heartbeat, directory: &Directory) -> bool {
+        let mut silent = directory.nodes.lapses().filter(|(node, lapse)| {
+            !self.leases.contains_key(node) && lapse.keeps_shards_from.0 < lapse.at.0
+        });
+        silent.any(|(node, lapse)| {
+            let held = report.holds_writes_of.as_ref().filter(|_| report.membership >= lapse.at);
+            held.is_none_or(|it| {
+                it.iter().any(|&(id, last)| id == node && last >= lapse.keeps_shards_from)
+            })
+        })
     }
 
     /// The least [`Heartbeat::topped_up_for`]. Nothing until every node with a lease has reported.

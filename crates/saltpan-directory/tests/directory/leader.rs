@@ -70,6 +70,7 @@ impl Leader {
             membership: self.pool.directory.membership().changed,
             has_lapsed_writers: self.has_lapsed_writers,
             flash_need: None,
+            holds_writes_of: Some(Vec::new()),
             topped_up_for: if self.topping_up.contains(&node) {
                 Version(0)
             } else {

@@ -4,14 +4,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::{SeriesKey, ShardKey};
+use saltpan_proto::{Incarnation, NodeId, SeriesKey, ShardKey};
 
 /// Most series are committed by then, so one question settles them.
 const FIRST_ASKED_AFTER: Duration = Duration::from_secs(1);
 
 /// What to ask the directory about, each with when. It is, or lately was, on this flash.
 #[derive(Default)]
-pub(crate) struct GarbageCandidates(Mutex<BTreeMap<SeriesKey, Duration>>);
+pub(crate) struct GarbageCandidates(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    waiting: BTreeMap<SeriesKey, Duration>,
+    /// Those that were last taken. The undecided ones are put back before more are.
+    being_asked: Vec<SeriesKey>,
+}
 
 impl GarbageCandidates {
     /// For shards that have just arrived. A series is not asked about while it keeps growing.
@@ -21,10 +28,23 @@ impl GarbageCandidates {
 
     pub(super) fn ask_at(&self, keys: impl IntoIterator<Item = SeriesKey>, when: Duration) {
         let known_to_the_directory = keys.into_iter().filter(|key| !key.placed_by.is_read_only());
-        self.0.lock().extend(known_to_the_directory.map(|key| (key, when)));
+        self.0.lock().waiting.extend(known_to_the_directory.map(|key| (key, when)));
     }
 
     pub(super) fn take_due(&self, now: Duration) -> Vec<SeriesKey> {
-        self.0.lock().extract_if(.., |_, when| *when <= now).map(|(key, _)| key).collect()
+        let mut state = self.0.lock();
+        let due = state.waiting.extract_if(.., |_, when| *when <= now);
+        state.being_asked = due.map(|(key, _)| key).collect();
+        state.being_asked.clone()
+    }
+
+    /// The nodes that have placed any of them, each with its last incarnation that did.
+    pub fn writers(&self) -> BTreeMap<NodeId, Incarnation> {
+        let (state, mut writers) = (self.0.lock(), BTreeMap::new());
+        for SeriesKey { placed_by, .. } in state.waiting.keys().chain(&state.being_asked) {
+            let last = writers.entry(placed_by.node).or_insert(placed_by.incarnation);
+            *last = placed_by.incarnation.max(*last);
+        }
+        writers
     }
 }

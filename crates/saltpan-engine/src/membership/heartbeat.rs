@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltpan_consensus::Freshness;
-use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Query};
-use saltpan_proto::{Incarnation, Result};
+use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Membership, NodeState, Query};
+use saltpan_proto::{Incarnation, NodeId, Result};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
@@ -107,6 +107,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             flash_need: node.lease.flash_need(node.host.now()),
             membership: membership.changed,
             topped_up_for: node.open_writes.topped_up_for(&membership),
+            holds_writes_of: holds_writes_of(node, &membership),
             coding: node.config.coding(),
             most_extent_bytes: node.config.most_extent_bytes(),
             flash_latency: node.store.latency(),
@@ -163,6 +164,16 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             () = new_pins => {}
         }
     }
+}
+
+/// See [`Heartbeat::holds_writes_of`]. A node knows what it holds only once it is in service.
+fn holds_writes_of(node: &Node, membership: &Membership) -> Option<Vec<(NodeId, Incarnation)>> {
+    let state = |id| membership.members.get(&id).map(|member| member.state);
+    let is_draining = state(node.config.node) == Some(NodeState::Draining);
+    (is_draining && node.lease.incarnation().is_some()).then(|| {
+        let writers = node.garbage_candidates.writers().into_iter();
+        writers.filter(|&(id, _)| !state(id).is_some_and(NodeState::serves)).collect()
+    })
 }
 
 fn publish_flash_health(node: &Node) {

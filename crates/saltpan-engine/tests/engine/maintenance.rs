@@ -204,6 +204,54 @@ fn a_transaction_that_has_not_committed_stays_readable_through_drains_and_single
 }
 
 #[test]
+fn a_drain_waits_for_the_open_writes_of_a_silent_node() {
+    for is_restarted in [false, true] {
+        World::run(0, async |world| {
+            let (pool, mut nodes) = Pool::found(world, 8, uncompressed).await;
+            let (txn, data) = write_everywhere(&nodes).await;
+            (0..7).for_each(|other| pool.cut(7, other));
+            wait_s(8).await;
+            for node in 4..7 {
+                nodes[0].engine.drain(&operator(), NodeId(node as u32)).await.unwrap();
+                if is_restarted {
+                    nodes[node].host.kill();
+                    nodes[node] = pool.start(node).await;
+                }
+                wait_s(60).await;
+                assert_eq!(state(&nodes[0], node).await, NodeState::Draining);
+            }
+            pool.heal();
+            wait_s(10).await;
+            retire(&nodes, 4..7).await;
+            assert!(read(&txn).await.is_ok_and(|it| it == data));
+        });
+    }
+}
+
+#[test]
+fn a_drain_waits_for_a_silent_node_only_while_writes_are_kept_for_it() {
+    for (is_committed, wait) in [(true, 20), (false, 320)] {
+        World::run(0, async |world| {
+            let (pool, nodes) = Pool::found(world, 8, uncompressed).await;
+            let (txn, _) = write_everywhere(&nodes).await;
+            if is_committed {
+                txn.commit(WITHIN).await.unwrap();
+            }
+            (0..7).for_each(|other| pool.cut(7, other));
+            wait_s(8).await;
+            for node in [7, 6] {
+                nodes[0].engine.drain(&operator(), NodeId(node)).await.unwrap();
+            }
+            wait_s(20).await;
+            assert_eq!(state(&nodes[0], 7).await, NodeState::Drained);
+            assert_eq!(state(&nodes[0], 6).await == NodeState::Drained, is_committed);
+            wait_s(wait).await;
+            assert_eq!(state(&nodes[0], 6).await, NodeState::Drained);
+        });
+    }
+}
+
+#[test]
 fn an_aborted_transaction_whose_bytes_are_lost_holds_no_drain_up_for_good() {
     World::run(0, async |world| {
         let (_pool, nodes) = Pool::found(world, 8, uncompressed).await;

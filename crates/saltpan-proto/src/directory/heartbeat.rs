@@ -84,6 +84,9 @@ pub struct Heartbeat {
     /// Its open transactions have no shard, and will place none, on a node whose drain began by this
     /// version. A drain waits for every node to say so.
     pub topped_up_for: Version,
+    /// Set while it is draining: the nodes out of service that may have uncommitted shards on it, each with
+    /// the last incarnation that placed any. The drain waits while those are kept for a silent node.
+    pub holds_writes_of: Option<Vec<(NodeId, Incarnation)>>,
     /// How it cuts extents.
     pub coding: Coding,
     /// The largest extent, as stored, that it can spare the memory to repair.
