@@ -53,6 +53,14 @@ def _will_serve(pool: Client, dask_worker: Any) -> bool:
     return pool._is_reachable() and dask_worker not in _LEAVING
 
 
+def has_a_worker() -> bool:
+    """Whether a Dask worker runs in this process."""
+    with contextlib.suppress(AttributeError, KeyError):  # It may be half imported.
+        workers = list(sys.modules["distributed"].Worker._instances)
+        return any(each.status.name not in ("closed", "failed") for each in workers)
+    return False
+
+
 def is_in_a_task() -> bool:
     """Whether this thread runs a task that Dask may give up, and run again elsewhere."""
     worker = _current_worker()

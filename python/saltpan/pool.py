@@ -18,7 +18,7 @@ from typing import Any, Literal, SupportsIndex
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _encoding, _html, _native, _owners
+from saltpan import _dask, _encoding, _html, _native, _owners
 from saltpan._client import Client
 from saltpan.account import Account
 from saltpan.array import DIMENSIONS_KEY, Array, Pin, checked_mode
@@ -377,7 +377,41 @@ class Pool(Client):
         return [info for info in listed if prefix or not info.name.startswith(f"{STAGING_PREFIX}/")]
 
 
+class _Unattached(Pool):
+    """A pickled pool that could not be reached when it was loaded. Each use tries again."""
+
+    def __init__(self, id: str, dir: str | None) -> None:
+        self.id, self._dir = id, dir
+
+    @property
+    def node(self) -> int:
+        return _reach(self.id, self._dir).node
+
+    def _connection(self) -> _native.Connection:
+        return _reach(self.id, self._dir)._connection()
+
+    def _is_reachable(self) -> bool:
+        try:
+            return _reach(self.id, self._dir)._is_reachable()
+        except Error:
+            return False
+
+    def __repr__(self) -> str:
+        return f"<saltpan.Pool {self.id}>"
+
+
 def _attach(id: str, dir: str | None) -> Pool:
+    """What a pickled pool becomes in this process."""
+    try:
+        return _reach(id, dir)
+    except Unavailable:
+        # A Dask worker unpickles outside its tasks, and after an error there they wait for ever.
+        if not _dask.has_a_worker():
+            raise
+        return _Unattached(id, dir)
+
+
+def _reach(id: str, dir: str | None) -> Pool:
     """The connection through which this process reaches a pool that was pickled."""
     if (known := _connected.get(id)) is not None:
         return known

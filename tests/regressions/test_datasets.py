@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import pickle
 import re
 import shutil
 import signal
@@ -1074,6 +1075,77 @@ def test_delayed_appends_that_are_submitted_one_by_one_keep_their_order(stand_in
         jobs = [write_dataset(step(day), "run", **options) for day in range(1, 13)]
         client.gather([client.compute(job) for job in jobs])
     assert pool.open("run/temp")[:].tolist() == list(range(13))
+
+
+@pytest.mark.parametrize("is_attached", [False, True], ids=["new worker", "control"])
+def test_a_worker_whose_node_died_before_its_first_task_hangs_no_job(
+    start_pool, monkeypatch, is_attached
+):
+    stand_ins = start_pool(5)
+    monkeypatch.delenv("SALTPAN_POOL", raising=False)  # As on real machines.
+    monkeypatch.setenv("SALTPAN_SOCKET", f"{stand_ins.dir}/run/node-0.sock")
+    array = saltpan.connect().create("ocean", (200, 10))
+    array[:] = 1
+    worker = """
+        del os.environ["SALTPAN_POOL"]
+        os.environ["SALTPAN_SOCKET"] = sys.argv.pop(1)
+        os.execv(sys.executable, [sys.executable, *sys.argv[1:]])
+    """
+    options = ["--no-nanny", "--no-dashboard", "--nthreads=1", "--host=127.0.0.1"]
+    with (
+        distributed.LocalCluster(n_workers=0, dashboard_address=":0", host="127.0.0.1") as cluster,
+        distributed.Client(cluster) as client,
+    ):
+        for node in (3, 4):
+            words = (
+                "-m",
+                "distributed.cli.dask_worker",
+                cluster.scheduler_address,
+                f"--name=n{node}",
+            )
+            stand_ins.start(node, worker, f"{stand_ins.dir}/run/node-{node}.sock", *words, *options)
+        client.wait_for_workers(2, timeout=120)
+        if is_attached:
+            client.run(lambda each: each[0, 0], array)
+        stand_ins.kill(4)
+        held = client.submit(lambda each: each, array, workers=["n3"])
+        held.result()
+        reads = [client.submit(lambda each, row: each[row].sum(), held, row) for row in range(40)]
+        reads += [
+            client.submit(
+                lambda each: each[0].sum(), held, workers=["n4"], allow_other_workers=True
+            )
+        ]
+        assert client.submit(sum, reads).result(timeout=12) == 410
+
+
+def test_an_array_that_reached_a_worker_while_its_node_was_down_works_later(
+    start_pool, monkeypatch
+):
+    stand_ins = start_pool(5)
+    monkeypatch.delenv("SALTPAN_POOL", raising=False)
+    monkeypatch.setenv("SALTPAN_SOCKET", f"{stand_ins.dir}/run/node-0.sock")
+    (array := saltpan.connect().create("ocean", 2))[:] = 1
+    worker = """
+        del os.environ["SALTPAN_POOL"]
+        os.environ["SALTPAN_SOCKET"] = sys.argv.pop(1)
+        os.execv(sys.executable, [sys.executable, *sys.argv[1:]])
+    """
+    options = ["--no-nanny", "--no-dashboard", "--nthreads=1", "--host=127.0.0.1"]
+    with (
+        distributed.LocalCluster(n_workers=0, dashboard_address=":0", host="127.0.0.1") as cluster,
+        distributed.Client(cluster) as client,
+    ):
+        words = ("-m", "distributed.cli.dask_worker", cluster.scheduler_address, *options)
+        stand_ins.start(4, worker, f"{stand_ins.dir}/run/node-4.sock", *words)
+        client.wait_for_workers(1, timeout=120)
+        stand_ins.kill(4)
+        held = client.submit(pickle.loads, pickle.dumps(array))
+        assert held.exception(30) is None
+        with pytest.raises(saltpan.Unavailable):  # It is the last worker, so it stays.
+            client.submit(lambda each: each[0], held).result(30)
+        stand_ins.up()
+        assert client.submit(lambda it: (it.pool.node, it[1]), held).result(30) == (4, 1)
 
 
 def test_a_restart_of_every_workers_node_leaves_a_worker(start_pool):
