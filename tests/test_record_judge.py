@@ -79,6 +79,13 @@ _CHANGES = {
     "the first got no rows": ({"first": part(2, 10, 20)}, True),
     "one length": ({"second": part(3, 20, 23)}, False),
     "one part": ({"second": call(3, "txn", 20, part_of=1)}, False),
+    "two ranges of one part": (
+        {
+            "first": part(2, 15, 23) | {"past_ends": part(2, 15, 20)["past_ends"] * 2},
+            "second": call(3, "txn", 20, part_of=1),
+        },
+        False,
+    ),
     "a part was not staged": ({"second": part(3, 20, 27) | {"result": "Abort"}}, False),
     "another batch's part": ({"second": part(3, 20, 27) | {"part_of": 5}}, False),
     "two arrays": ({"second": part(3, 20, 27, "shelf#2")}, False),

@@ -18,3 +18,34 @@ def test_the_slurm_files_work_under_a_real_slurm():
     namespaces = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
     command = [sys.executable, "-m", "pytest", "-xq", "-p", "no:cacheprovider", scenarios]
     assert subprocess.run([*namespaces, "sh", "-c", NETWORK, "-", *command]).returncode == 0
+
+
+# The operator's command takes effect while the hook waits for its own call of `saltpan drain`.
+_TOOLS = {
+    "scontrol": 'if [ "$1" = show ]; then cat facts; else echo "$@" >>updates; fi',
+    "saltpan": """if [ "$1" = ping ]; then echo node 3 answers; exit; fi
+cp later facts; echo node 3 can be switched off""",
+}
+_DRAINED = " State=IDLE+DRAIN\n Comment="
+
+
+@pytest.mark.parametrize(
+    ("facts", "later", "written"),
+    [
+        (f"{_DRAINED}old", f"{_DRAINED}old", ["old saltpan: node 3 can be switched off"]),
+        (f"{_DRAINED}old", f"{_DRAINED}new", []),
+        (f"{_DRAINED}old", " State=IDLE\n Comment=new", []),
+        (*[f"{_DRAINED}saltpan: node 3 can be switched off"] * 2, []),
+        (*[" State=IDLE\n Comment=old saltpan: KEEP ON"] * 2, ["old"]),
+        (" State=IDLE\n Comment=old saltpan: KEEP ON", " State=IDLE\n Comment=new", []),
+    ],
+)
+def test_the_hook_never_writes_an_outdated_comment_back(tmp_path, facts, later, written):
+    for name, text in (_TOOLS | {"facts": facts, "later": later, "updates": ""}).items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}" if name in _TOOLS else text)
+        (tmp_path / name).chmod(0o755)
+    env = {"PATH": str(tmp_path), "SLURMD_NODENAME": "m3", "SALTPAN_DRAINS": "drains"}
+    hook = Path(__file__).parents[1] / "deploy/slurm/drain-hook"
+    subprocess.run([hook], cwd=tmp_path, env=env, check=True, timeout=60)
+    updates = (tmp_path / "updates").read_text().splitlines()
+    assert updates == [f"update NodeName=m3 Comment={each}" for each in written]

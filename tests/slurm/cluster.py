@@ -1,7 +1,6 @@
 """A Slurm of real daemons, with one machine for each stand-in, and a SlurmUser that is not root."""
 
 import contextlib
-import fcntl
 import re
 import shutil
 import subprocess
@@ -44,7 +43,7 @@ exec {command} "$@"
 """
 HEALTH_CHECK = """#!/bin/sh
 export PATH={dir}/bin SLURM_CONF={dir}/slurm.conf SALTPAN_DRAINS={dir}/drains
-exec /usr/bin/flock --shared {dir}/health-check {hook} >>{dir}/health-check.log 2>&1
+exec {hook} >>{dir}/health-check.log 2>&1
 """
 
 
@@ -64,12 +63,6 @@ class Slurm:
         value = ".*" if field in ("Reason", "Comment") else r"\S*"
         found = re.search(rf"\b{field}=({value})", self.run("scontrol", "show", kind, name))
         return found[1].strip() if found else ""
-
-    @contextlib.contextmanager
-    def without_health_checks(self) -> Iterator[None]:
-        with open(self.dir / "health-check") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            yield
 
     def submit(self, machines: int, *program: object) -> str:
         options = ["--parsable", f"--nodes={machines}", "--output=%j.out"]

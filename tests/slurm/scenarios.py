@@ -97,9 +97,7 @@ def test_a_drain_keeps_the_operators_words_waits_for_nothing_and_is_undone(stand
 def test_a_resume_that_replaces_the_comment_ends_the_drain_too(stand_ins, slurm):
     slurm.run("scontrol", "update", "NodeName=m3", "State=DRAIN", "Reason=bad fan")
     wait_until(lambda: "switched off" in slurm.show("node", "m3", "Comment"), "the drain to end")
-    # A run of the hook that is under way would write its words back.
-    with slurm.without_health_checks():
-        slurm.run("scontrol", "update", "NodeName=m3", "State=RESUME", "Comment=new fan")
+    slurm.run("scontrol", "update", "NodeName=m3", "State=RESUME", "Comment=new fan")
     wait_until(lambda: stand_ins.counters("state")[3] == "up", "the hook to resume it")
     assert slurm.show("node", "m3", "Comment") == "new fan"
     wait_until(lambda: not any((slurm.dir / "drains").iterdir()), "the hook to forget the drain")
