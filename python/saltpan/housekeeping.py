@@ -19,11 +19,11 @@ from typing import Any
 import numpy as np
 from numpy.lib import format as npy
 
-from saltpan import _backups, _dataset, _owners, _relabelling, _staging
+from saltpan import _backups, _dataset, _group_attrs, _owners, _relabelling, _staging
 from saltpan._encoding import decode_attrs, has_descr
 from saltpan._indexing import slabs
 from saltpan._revision import Revision
-from saltpan.array import LAYOUT_KEY, Array
+from saltpan.array import Array
 from saltpan.errors import AlreadyExists, NotFound, PermissionDenied, RangeLost
 from saltpan.pool import Pool
 
@@ -94,8 +94,8 @@ def restore_snapshot(
     """Put a snapshot's arrays back, all at once, in place of those that have their names now.
 
     Your own share the snapshot's flash, so no data is copied. Arrays that it lacks stay, and so do
-    the present permissions of those that are replaced, if their owner is the same. A group in which
-    any variable stays keeps its present attributes. Programs must open the arrays again.
+    the present permissions of those that are replaced, if their owner is the same. A group gets its
+    old attributes back unless only a part of it is restored. Programs must open the arrays again.
     A scratch array that has lost bytes cannot be copied, so another user's is left out, with a
     warning.
 
@@ -115,8 +115,9 @@ def restore_snapshot(
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
     labels = {name: partial(_relabelling.differs, pool, restored=it) for name, it in fixed.items()}
     lost, left_out = [], set[str]()
+    scope = _group_attrs.Scope(prefix.strip("/"), fixed, fixed._purged_under(""), snapshot=fixed)
     with _restoring(
-        pool, infos, names, labels, overwrite=not to, is_snapshot=True, left_out=left_out
+        pool, infos, names, labels, scope, overwrite=not to, is_snapshot=True, left_out=left_out
     ) as arrays:
         for old, new, name in zip(olds, arrays, names, strict=True):
             try:
@@ -169,10 +170,12 @@ def back_up(
         arrays = [each for each in fixed.under(name) if not each.scratch]
         lacking = fixed._purged_under(name)
         groups = _owners.memberships(pool, [each._describe() for each in arrays])
+        # By this a restore knows which groups are whole. A snapshot may have had only a part.
+        extent = {} if snapshot else {"depth": len(name.split("/")) if name else 0}
 
         def save(array: Array, file: Path) -> dict[str, Any]:
             note = {"member_of": groups[array.name]} if array.name in groups else {}
-            return _save(array, file, jobs=jobs) | note
+            return _save(array, file, jobs=jobs) | note | extent
 
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
@@ -222,7 +225,9 @@ def restore_backup(
     _backups.check_author(pool, author, infos, names)
     differs = partial(_differs_from_backup, pool, Path(path), author)
     labels = {it["name"]: partial(differs, it) for it in manifest["arrays"]}
-    with _restoring(pool, infos, names, labels, overwrite=overwrite) as arrays:
+    depth = entries[0].get("depth")
+    scope = _group_attrs.Scope(prefix.strip("/"), labels, manifest.get("left_out", ()), depth)
+    with _restoring(pool, infos, names, labels, scope, overwrite=overwrite) as arrays:
         for info, array in zip(infos, arrays, strict=True):
             with _backups.open_file(Path(path), info.file, author) as file:
                 load = partial(_load_slab, array, file, info.offset)
@@ -265,6 +270,7 @@ def _restoring(
     infos: Sequence[Any],
     names: Sequence[str],
     labels: _relabelling.OldLabels,
+    scope: _group_attrs.Scope,
     *,
     overwrite: bool,
     is_snapshot: bool = False,
@@ -295,7 +301,11 @@ def _restoring(
         _relabelling.check(pool, dict(zip(names, arrays, strict=True)))
         for outer in _relabelling.check_restored(pool, infos, names, arrays, labels):
             stage.revision.expect(outer.id, outer.name, entry=checked_at)
-        _keep_group_attrs(pool, stage.revision, dict(zip(names, arrays, strict=True)), checked_at)
+        is_in_place = overwrite and names == [info.name for info in infos]
+        copies = dict(zip(names, arrays, strict=True))
+        unchanged = _group_attrs.settle(
+            pool, stage.revision, copies, scope if is_in_place else None, checked_at
+        )
         present = {
             name: pool._connection().open(name) for name in names if overwrite and name in pool
         }
@@ -307,7 +317,8 @@ def _restoring(
             _staging.copy_access(pool, array.name, [model if is_trusted else info])
             stage.revision.rename(array._id, array.name, name)
         groups = {name.rpartition("/")[0] for name in present} - {""}
-        beside = (_owners.members(pool, group) for group in groups)
+        homes = {name.rpartition("/")[0] for name in names if is_in_place} - {""}
+        beside = (_owners.members(pool, group) for group in groups | homes)
         newer = sorted({each.name for listed in beside for each in listed} - set(names))
         for group in groups:
             stage.revision.expect_no_others(group, checked_at)
@@ -319,41 +330,9 @@ def _restoring(
                 raise _too_many(names) from error
             raise
     if newer:
-        advice = (
-            "they may no longer fit the restored coordinates, and keep their group's attributes"
-        )
+        advice = "they may no longer fit the restored coordinates"
+        advice += f", and {unchanged[0]!r} keeps its present attributes" if unchanged else ""
         warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)
-
-
-def _keep_group_attrs(
-    pool: Pool, revision: Revision, copies: Mapping[str, Array], since: int | None
-) -> None:
-    """Each variable carries its group's attributes. While any stays, the present ones hold."""
-    by_group: dict[str, list[Array]] = {}
-    for name, copy in copies.items():
-        by_group.setdefault(name.rpartition("/")[0], []).append(copy)
-    for name in by_group.keys() - {""}:
-        listed = [it for it in _owners.members(pool, name) if it.name.rpartition("/")[0] == name]
-        if all(it.name in copies for it in listed):
-            continue
-        readable = [Array(pool, it) for it in listed if _has_layout(Array(pool, it))]
-        if not (staying := [each for each in readable if each.name not in copies]):
-            continue
-        try:
-            group = _dataset.from_arrays(name, readable, {it.owner for it in listed}).groups[""]
-        except (AttributeError, KeyError, TypeError):  # Any program can write attributes.
-            continue
-        revision.expect(staying[0]._id, staying[0].name, entry=since)
-        for copy in filter(_has_layout, by_group[name]):
-            copy._edit_attrs(partial(_dataset.put_group, group=group))
-
-
-def _has_layout(array: Array) -> bool:
-    """Whether it carries the attributes of its group, and the caller can read them."""
-    with contextlib.suppress(KeyError, NotFound, PermissionDenied, TypeError, ValueError):
-        layout = array.attrs[LAYOUT_KEY]
-        return layout["group"] in layout["groups"]
-    return False
 
 
 def _check_fits_a_commit(pool: Pool, root: str, names: Sequence[str], *, overwrite: bool) -> None:

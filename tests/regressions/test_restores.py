@@ -15,7 +15,7 @@ import saltpan
 from regressions.support import as_user
 from saltpan import housekeeping
 from saltpan._revision import Revision
-from saltpan.transfer import export_dataset
+from saltpan.transfer import export_dataset, import_dataset
 from saltpan.xarray import write_dataset
 from standins import COMMAND, MIB, noise, wait_until
 
@@ -449,12 +449,11 @@ def test_a_dataset_that_nearly_fills_a_quota_is_restored_but_not_doubled(
         pool.open("run/a")[0] = 1
 
 
-@pytest.mark.open_bug("DS99", strict=True)
 def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_back(pool):
     write_dataset(xr.Dataset({"v": ("x", [1])}, attrs={"run": "old"}), "ds", pool=pool)
     pool.create_snapshot("old", "ds")
     write_dataset(xr.Dataset({"z": ("x", [2])}, attrs={"run": "new"}), "ds", mode="a", pool=pool)
-    with pytest.warns(UserWarning, match="keep their group's attributes"):
+    with pytest.warns(UserWarning, match="ds/z stayed as they were"):
         housekeeping.restore_snapshot(pool, "old")
     assert xr.open_dataset("ds", engine="saltpan", pool=pool).attrs == {"run": "old"}
 
@@ -484,3 +483,142 @@ def test_a_restore_that_is_only_just_too_large_gives_the_same_advice(pool, monke
     with pytest.raises(ValueError, match="restore each dataset by its name"):
         housekeeping.restore_snapshot(pool, "old")
     assert pool.open("ds/v")[0] == 1
+
+
+def _write_run(pool, variables, run, name="ds", **options):
+    data = xr.Dataset(dict.fromkeys(variables, ("x", [1])), attrs={"run": run, run: 1})
+    write_dataset(data, name, pool=pool, **options)
+
+
+def _run_of(pool, name="ds", **options):
+    attrs = xr.open_dataset(name, engine="saltpan", pool=pool, **options).attrs
+    assert attrs["run"] == "new" or attrs == {"run": "old", "old": 1}
+    return attrs["run"]
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize("source", ["snapshot", "backup", "backup of a snapshot"])
+def test_attributes_go_back_only_with_the_whole_dataset(pool, tmp_path, source):
+    cases = [
+        # The variables, what is saved, how the dataset is written again, and what is restored.
+        ("vw", "{}", "a", "", "old"),
+        ("vw", "{}", "w", "", "old"),
+        ("vw", "{}", "a", "{}", "old"),
+        ("v", "{}", "a", "{}", "old"),
+        ("v", "{}", "w", "{}", "old"),
+        ("v", "{}", "a", "{}/v", "new"),
+        ("vw", "{}", "a", "{}/w", "new"),
+        ("vw", "{}/v", "a", "", "new"),
+        ("vw", "{}/w", "a", "", "new"),
+        ("vw", "{}/v", "w", "", "new"),
+    ]
+    cases += [("v", "{}", "w", "", "old")] * (source == "backup")
+    cases += [("vw", "{}/w", "a", "{}", "new")] * (source != "backup of a snapshot")
+    for number, case in enumerate(cases):
+        name = f"ds{number}"
+        variables, saved, mode, restored, wanted = (each.format(name) for each in case)
+        _write_run(pool, variables, "old", name)
+        pool.create_snapshot(name, saved)
+        snapshot = name if source == "backup of a snapshot" else None
+        housekeeping.back_up(pool, saved, tmp_path / name, snapshot=snapshot)
+        _write_run(pool, f"{variables}z", "new", name, mode=mode)
+        if source == "snapshot":
+            housekeeping.restore_snapshot(pool, name, restored)
+        else:
+            housekeeping.restore_backup(pool, tmp_path / name, restored, overwrite=True)
+        assert _run_of(pool, name) == wanted, case
+        pool.delete(f"{name}/z")
+        assert _run_of(pool, name) == wanted, case
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+def test_a_newer_coordinate_outlasts_the_old_attributes(pool):
+    _write_run(pool, "vw", "old")
+    pool.create_snapshot("old")
+    more = xr.Dataset(coords={"depth": ("y", [5])}, attrs={"run": "new"})
+    write_dataset(more, "ds", mode="a", unlimited_dims=["y"], pool=pool)
+    housekeeping.restore_snapshot(pool, "old")
+    found = xr.open_dataset("ds", engine="saltpan", pool=pool)
+    assert (_run_of(pool), [*found.coords]) == ("old", ["depth"])
+    assert found.encoding["unlimited_dims"] == {"y"}
+
+
+@pytest.mark.parametrize(("part", "wanted"), [("", "old"), ("ds/a", "new")])
+def test_a_root_without_variables_gets_its_attributes_back(pool, tmp_path, part, wanted):
+    groups = {at: xr.Dataset({"v": ("x", [1])}) for at in "ab"}
+    tree = xr.DataTree.from_dict({"/": xr.Dataset(attrs={"run": "old", "old": 1}), **groups})
+    tree.to_netcdf(tmp_path / "tree.nc")
+    import_dataset(pool, tmp_path / "tree.nc", "ds")
+    pool.create_snapshot("old")
+    _write_run(pool, "z", "new", mode="a")
+    housekeeping.restore_snapshot(pool, "old", part)
+    assert _run_of(pool) == wanted
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize(("part", "wanted"), [("", "old"), ("ds", "old"), ("ds/g/w", "new")])
+def test_a_root_that_never_had_variables_goes_back_only_as_a_whole(pool, tmp_path, part, wanted):
+    for run, variables in ("old", "vw"), ("new", "vwz" if wanted == "old" else "vw"):
+        groups = {"/": xr.Dataset(attrs={"run": run, run: 1})}
+        groups |= {at: xr.Dataset(dict.fromkeys(variables, ("x", [1]))) for at in "fg"}
+        xr.DataTree.from_dict(groups).to_netcdf(tmp_path / f"{run}.nc")
+    import_dataset(pool, tmp_path / "old.nc", "ds")
+    pool.create_snapshot("old")
+    for name in pool.list("ds"):
+        pool.delete(name)
+    import_dataset(pool, tmp_path / "new.nc", "ds")
+    housekeeping.restore_snapshot(pool, "old", part)
+    assert _run_of(pool) == wanted
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("case", ["overwritten", "moved in"])
+def test_a_restored_dataset_does_not_take_a_stray_variables_attributes(
+    pool, tmp_path, source, case
+):
+    _write_run(pool, "vw", "old")
+    pool.create_snapshot("old")
+    housekeeping.back_up(pool, "ds", tmp_path / "old")
+    if case == "moved in":
+        _write_run(pool, "z", "new", "other")
+        pool.move("other/z", "ds/z")
+        pool.delete("ds/v"), pool.delete("ds/w")
+    else:
+        _write_run(pool, "z", "new", mode="w")
+    calls = {
+        "snapshot": lambda: housekeeping.restore_snapshot(pool, "old", "ds"),
+        "backup": lambda: housekeeping.restore_backup(pool, tmp_path / "old", "ds", overwrite=True),
+    }
+    with pytest.warns(UserWarning, match="ds/z stayed as they were"):
+        calls[source]()
+    assert _run_of(pool) == "old"
+    pool.delete("ds/z")
+    assert _run_of(pool) == "old"
+
+
+@pytest.mark.parametrize(("mode", "wanted"), [(0o666, "old"), (0o644, "new")])
+def test_a_variable_that_the_user_may_not_write_does_not_stop_a_restore(
+    stand_ins, pool, second_user, mode, wanted
+):
+    with as_user(second_user):
+        theirs = stand_ins.connect()
+        _write_run(theirs, "vw", "old")
+        theirs.create_snapshot("old")
+    _write_run(pool, "z", "new", mode="a")
+    pool.chown("ds/z", 0)
+    pool.chmod("ds/z", mode)
+    with as_user(second_user), pytest.warns(UserWarning, match="stayed as they were") as said:
+        housekeeping.restore_snapshot(theirs, "old")
+    with as_user(second_user):
+        assert _run_of(theirs) == wanted
+    assert ("'ds' keeps its present attributes" in str(said[0].message)) == (wanted == "new")
+
+
+@pytest.mark.open_bug("DS99", strict=True)
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+def test_a_replaced_dataset_of_one_array_gets_its_attributes_back_without_being_named(pool):
+    _write_run(pool, "v", "old")
+    pool.create_snapshot("old", "ds")
+    _write_run(pool, "vz", "new", mode="w")
+    housekeeping.restore_snapshot(pool, "old")
+    assert _run_of(pool) == "old"

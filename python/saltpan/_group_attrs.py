@@ -1,0 +1,243 @@
+"""Which attributes a group has after a restore that leaves some of its variables in place.
+
+Each variable carries a copy of them. The old ones come back if the whole group is restored, and the
+present ones hold if only a part of it is.
+"""
+
+import contextlib
+import os
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import asdict, dataclass, replace
+from functools import partial
+from types import SimpleNamespace
+from typing import Any
+
+from saltpan import _dataset, _encoding, _native, _owners
+from saltpan._dataset import Group
+from saltpan._revision import Revision
+from saltpan.array import LAYOUT_KEY, Array
+from saltpan.errors import NoSpace, NotFound, PermissionDenied, Unavailable
+from saltpan.pool import Pool
+from saltpan.snapshot import Snapshot
+
+_MALFORMED = (AttributeError, KeyError, TypeError)
+"""Any program can write attributes."""
+
+_Edits = dict[str, list[Callable[[dict[str, Any]], None]]]
+"""What is to change in the attributes of the arrays that stay. A revision names each once."""
+
+
+@dataclass
+class Scope:
+    """What a restore in place was asked for, and what its snapshot or backup was taken of."""
+
+    prefix: str
+    names: Collection[str]
+    """All the arrays of the snapshot or the backup."""
+    lacking: Collection[str]
+    """Those that were purged from it, or left out of it."""
+    depth: int | None = None
+    """How many parts the name had that it was taken of. A snapshot does not record that."""
+    snapshot: Snapshot | None = None
+
+    def __post_init__(self) -> None:
+        parts = [name.split("/") for name in (*self.names, *self.lacking)]
+        common = os.path.commonprefix(parts)[: self.depth]  # noqa: RUF071 (whole parts)
+        self._common = "/".join(common)
+
+    def is_whole(self, pool: Pool, group: str, listed: _owners.Infos) -> bool:
+        """Whether the restore is of all that a group had. `listed` is what it has now."""
+        if not _is_under(group, self.prefix):
+            return False
+        if _is_under(group, self._common):
+            return True
+        if self.depth is not None or not _is_under(self._common, group):
+            return False
+        # It has one variable or subgroup of the group, and may have been taken of that alone.
+        if (fixed := self.snapshot) is None:
+            return self.prefix == group
+        is_the_same = any(it.name in fixed and fixed[it.name]._id == it.id for it in listed)
+        others = (it for it in listed if it.name not in fixed)
+        return (is_the_same or self.prefix == group) and all(
+            _is_newer(pool, it, fixed.version) for it in others
+        )
+
+
+def settle(
+    pool: Pool,
+    revision: Revision,
+    copies: Mapping[str, Array],
+    scope: Scope | None,
+    since: int | None,
+) -> list[str]:
+    """Make the hidden copies, by their future names, agree with the variables that stay.
+
+    Returns the groups that have such variables, and keep their present attributes.
+    """
+    carriers: dict[str, dict[str, Array]] = {}
+    for name, copy in copies.items():
+        carriers.setdefault(name.rpartition("/")[0], {})[name] = copy
+    spoken_for = {at: group for name, it in copies.items() for at, group in _others(name, it)}
+    edits: _Edits = {}
+    kept = _settle_bare(pool, revision, copies, scope, since, edits) if spoken_for else []
+    for name in sorted({*carriers, *(spoken_for if scope else ())} - {""}):
+        under = _owners.members(pool, name)
+        listed = [it for it in under if it.name.rpartition("/")[0] == name]
+        if all(it.name in copies for it in listed):
+            continue
+        readable = {it.name: each for it in listed if _has_layout(each := Array(pool, it))}
+        staying = [each for at, each in readable.items() if at not in copies]
+        if not staying or (group := _groups_of(name, readable).get("")) is None:
+            continue
+        restored = {at: it for at, it in carriers.get(name, {}).items() if _has_layout(it)}
+        old = _groups_of(name, restored).get("") if restored else None
+        # A variable's copy of another group is current only if that group had no arrays.
+        if scope and name not in carriers and not any(it.scratch for it in staying):
+            is_bare = all(each.rpartition("/")[0] != name for each in scope.lacking)
+            old = spoken_for[name] if is_bare else None
+        revision.expect(staying[0]._id, staying[0].name, entry=since)
+        if scope and old and _may_edit(pool, staying) and scope.is_whole(pool, name, under):
+            with contextlib.suppress(*_MALFORMED):
+                group = _with_room_for(staying, old, group)
+            for each in staying:
+                edits.setdefault(each.name, []).append(partial(_dataset.put_group, group=group))
+            revision.expect_no_others(name, since)
+        else:
+            kept.append(name)
+        for copy in restored.values():
+            copy._edit_attrs(partial(_dataset.put_group, group=group))
+    for name, changes in edits.items():
+        info = pool._connection().open(name)
+        attrs = _encoding.decode_attrs(info.attrs)
+        for change in changes:
+            change(attrs)
+        if (text := _encoding.encode_attrs(attrs)) != info.attrs:
+            revision.set_attrs(info, text, since)
+    return kept
+
+
+def _settle_bare(
+    pool: Pool,
+    revision: Revision,
+    copies: Mapping[str, Array],
+    scope: Scope | None,
+    since: int | None,
+    edits: _Edits,
+) -> list[str]:
+    """The same for groups that have no arrays, whose attributes all the other variables carry."""
+    by_root: dict[str, dict[str, Array]] = {}
+    for name, copy in copies.items():
+        if root := _root_of(name, copy):
+            by_root.setdefault(root, {})[name] = copy
+    kept = []
+    for root, restored in by_root.items():
+        olds = {name: dict(_others(name, copy)) for name, copy in restored.items()}
+        listed = _owners.members(pool, root) if any(olds.values()) else []
+        held = {name.rpartition("/")[0] for name in (*restored, *(it.name for it in listed))}
+        bare = {at: it for each in olds.values() for at, it in each.items() if at not in held}
+        if not bare or all(it.name in copies for it in listed):
+            continue
+        live = {it.name: each for it in listed if _has_layout(each := Array(pool, it))}
+        staying = [it for at, it in live.items() if at not in copies and _root_of(at, it) == root]
+        carried = {each.name: dict(_others(each.name, each)) for each in staying}
+        presents = _groups_of(root, live)
+        for name, old in bare.items():
+            path = name[len(root) + 1 :]
+            bearers = [each for each in staying if name in carried[each.name]]
+            if not bearers or path not in presents:
+                continue
+            revision.expect(bearers[0]._id, bearers[0].name, entry=since)
+            if scope and _may_edit(pool, bearers) and scope.is_whole(pool, name, listed):
+                for each in bearers:
+                    edits.setdefault(each.name, []).append(partial(_put_other, path, old))
+                continue
+            kept.append(name)
+            for at in (at for at in restored if name in olds[at]):
+                restored[at]._edit_attrs(partial(_put_other, path, presents[path]))
+    return kept
+
+
+def _put_other(path: str, group: Group, attrs: dict[str, Any]) -> None:
+    attrs[LAYOUT_KEY]["groups"][path] = asdict(group)
+
+
+def _is_under(name: str, prefix: str) -> bool:
+    return f"{name}/".startswith(f"{prefix}/".lstrip("/"))
+
+
+def _with_room_for(staying: Sequence[Array], old: Group, present: Group) -> Group:
+    """The variables that stay keep their dimensions, and those that are coordinates remain so."""
+    dims = {dim for each in staying for dim in each.dims or ()}
+    names = {each.name.rpartition("/")[2] for each in staying}
+    listed = str(old.attrs.get("coordinates", "")).split()
+    added = sorted(names & {*str(present.attrs.get("coordinates", "")).split()} - {*listed})
+    unlimited = [it for it in present.unlimited if it in dims and it not in old.unlimited]
+    return replace(
+        old,
+        attrs=old.attrs | ({"coordinates": " ".join([*listed, *added])} if added else {}),
+        dims=old.dims | {dim: n for dim, n in present.dims.items() if dim not in old.dims},
+        unlimited=[*old.unlimited, *unlimited],
+    )
+
+
+def _groups_of(name: str, arrays: Mapping[str, Array]) -> dict[str, Group]:
+    """By path, as a reader would find them if these arrays had these names."""
+    facts = ("attrs", "dims", "shape", "dtype", "fill_value", "scratch")
+    named: Any = [
+        SimpleNamespace(name=at, owner=0, **{key: getattr(array, key) for key in facts})
+        for at, array in arrays.items()
+    ]
+    with contextlib.suppress(*_MALFORMED):
+        return _dataset.from_arrays(name, named, {0}).groups
+    return {}
+
+
+def _root_of(name: str, array: Array) -> str:
+    """The dataset that an array of this name is in, if it lies where its attributes say."""
+    with contextlib.suppress(*_MALFORMED, ValueError):
+        group, home = array.attrs[LAYOUT_KEY]["group"], name.rpartition("/")[0]
+        if not group or home.endswith(f"/{group}"):
+            return home.removesuffix(group).rstrip("/")
+    return ""
+
+
+def _others(name: str, array: Array) -> list[tuple[str, Group]]:
+    """The groups other than its own whose attributes it carries, each with its full name."""
+    with contextlib.suppress(*_MALFORMED, ValueError):
+        layout = array.attrs[LAYOUT_KEY]
+        paths = [path for path in layout["groups"] if path != layout["group"]]
+        if paths and (root := _root_of(name, array)):
+            return [(f"{root}/{at}".rstrip("/"), Group(**layout["groups"][at])) for at in paths]
+    return []
+
+
+def _has_layout(array: Array) -> bool:
+    """Whether it carries the attributes of its group, and the caller can read them."""
+    with contextlib.suppress(KeyError, NotFound, PermissionDenied, TypeError, ValueError):
+        layout = array.attrs[LAYOUT_KEY]
+        return layout["group"] in layout["groups"]
+    return False
+
+
+def _may_edit(pool: Pool, arrays: Sequence[Array]) -> bool:
+    """Only a user who may change the attributes of all its variables may change a group's."""
+    groups = {os.getegid(), *os.getgroups()}
+    return _owners.is_operator(pool) or all(
+        it.owner == os.geteuid() or it.mode >> (3 if it.group in groups else 0) & _owners.WRITE
+        for it in (each._describe() for each in arrays)
+    )
+
+
+def _is_newer(pool: Pool, info: _native.ArrayInfo, version: int) -> bool:
+    """Whether an array is known to have appeared after a version."""
+    try:
+        if fixed := pool._pin([info], version):
+            fixed.close()
+    except NotFound:
+        return True
+    except Unavailable as error:
+        if "has no version" not in str(error):
+            raise
+    except (NoSpace, PermissionDenied):
+        pass
+    return False
