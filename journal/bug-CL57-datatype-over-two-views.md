@@ -12,4 +12,5 @@ received into other memory beyond them. A loan pins every view that the buffer s
 
 **Tests.** `test_a_datatype_may_cover_two_views` and `test_both_views_of_a_datatype_are_lent_where_code_is_fixed`, in `tests/regressions/test_mpi_copies.py`.
 
-**Cost.** A file's read with a generous count also copies what it spans of the next view. A send or a broadcast whose count runs past the end of mapped memory now gets SIGSEGV, as it does without saltpan.
+**Cost.** A file's read with a generous count also copies what it spans of the next view. Where MPI's code cannot be changed, a receive with a generous count has the commit of the next view refused, as it had elsewhere.
+The fix caused [CL65](bug-CL65-send-to-nobody.md).

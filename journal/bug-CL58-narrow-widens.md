@@ -6,7 +6,7 @@
 
 **Cause.** The new slice replaced the dimension's old one, and an argument that was left out meant the whole dimension.
 
-**Fix.** The result has only indices that the range had already, and an argument that is left out is the range's own. A second step on one dimension stops the program.
+**Fix.** The result has only indices that the range had already, and an argument that is left out is the range's own. A step of zero, or a second step on one dimension, stops the program.
 
 **Test.** `test_a_narrowed_range_never_grows`, in `tests/regressions/test_fortran_ranges.py`.
 

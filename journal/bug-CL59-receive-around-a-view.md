@@ -10,4 +10,5 @@
 
 **Test.** `test_a_receive_refuses_the_commits_of_its_own_views_alone`, in `tests/regressions/test_mpi_copies.py`.
 
-**Cost.** A few more calls into MPI when such a receive starts. A type of over 4,096 blocks, or from a constructor with large counts, is still taken whole, which errs on the side of refusing.
+**Cost.** Some calls into MPI for each block when such a receive starts. Beyond about 16,000 blocks a type is taken whole, which errs on the side of refusing.
+The fix caused [CL66](bug-CL66-slow-start-of-a-receive.md), and missed [CL67](bug-CL67-types-with-large-counts.md).

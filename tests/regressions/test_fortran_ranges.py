@@ -35,6 +35,7 @@ _CASES = {
     "twice": (["1, first=2_8", "1, last=3_8"], np.s_[2:8, 1:3]),
     "outside": (["2, first=10_8"], np.s_[0:0]),
     "two steps": (["2, step=2_8", "2, step=3_8"], None),
+    "no step": (["1, last=0_8, step=0_8"], None),
     "control": (["1, step=2_8"], np.s_[2:8, ::2]),
 }
 

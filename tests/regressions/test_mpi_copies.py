@@ -193,3 +193,58 @@ def test_a_receive_refuses_the_commits_of_its_own_views_alone(stand_ins, public_
     for args in [(), ("fixed",)]:
         job = library.run(stand_ins, public_dir, public_dir / "between", *args, ranks=1)
         assert "0 wrong" in job.stdout.splitlines(), job.stdout
+
+
+_THREE_VIEWS = """
+import time, numpy as np, saltpan
+from mpi4py import MPI
+comm, array = MPI.COMM_SELF, saltpan.connect().create("a", (3, 1 << 20), "f8")
+writes = [array.write(row) for row in range(3)]
+(low, x), (middle, y), (high, z) = sorted(
+    [(write, write.__enter__()) for write in writes], key=lambda each: each[1].ctypes.data
+)
+def struct(*views):
+    at = [view.ctypes.data - x.ctypes.data for view in views]
+    return MPI.Datatype.Create_struct([1] * len(at), at, [MPI.DOUBLE] * len(at))
+"""
+_CASES = {
+    "many blocks": """
+chosen = struct(x, y, z).Create_hindexed_block(1, range(0, 320_000, 80)).Commit()
+began = time.thread_time()
+request = comm.Irecv([x, 1, chosen], 0)
+assert time.thread_time() - began < 1
+comm.Send(np.ones(12_000), 0)
+request.Wait()
+assert x.sum() + y.sum() + z.sum() == 12_000
+""",
+    "between": """
+request = comm.Irecv([x, 1, struct(x, z).Commit()], 0)
+middle.__exit__(None, None, None)
+try:
+    high.__exit__(None, None, None)
+    raise AssertionError("committed too early")
+except saltpan.Refused:
+    request.Cancel(), request.Wait()
+""",
+}
+
+
+@pytest.mark.parametrize("case", _CASES)
+@pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)
+def test_buffers_from_python_may_reach_beyond_a_view(stand_ins, public_dir, library, case):
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    code = _THREE_VIEWS + _CASES[case] + "print('done')"
+    job = library.run(stand_ins, public_dir, sys.executable, "-c", code, ranks=1)
+    assert "done" in job.stdout.splitlines(), job.stdout
+
+
+@pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)
+def test_a_send_to_nobody_may_lie_past_the_end(stand_ins, public_dir, library):
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    command = [library.cc, "-O1", "-w", HERE / "nobody.c", *flags, "-o", "nobody"]
+    subprocess.run(command, cwd=public_dir, check=True)
+    job = library.run(stand_ins, public_dir, public_dir / "nobody", ranks=1)
+    assert "done" in job.stdout.splitlines(), job.stdout

@@ -272,6 +272,9 @@ contains
     axis = size(saltpan_shape(saltpan_array(range%c%array))) + 1 - dim
     if (dim < 1 .or. axis < 1 .or. axis > indexed_axes) &
       call fail("only one of an array's last 8 dimensions can be narrowed")
+    if (present(step)) then
+      if (step == 0) call fail("a step cannot be zero")
+    end if
     narrowed = range
     narrowed%c%index(axis) = within(range%c%index(axis), first, last, step)
   end function

@@ -20,7 +20,7 @@ pub fn in_view(iov_base: Buffer, iov_len: usize) -> Option<[iovec; 1]> {
 ///
 /// # Safety
 /// No other thread may change them.
-unsafe fn readable<'a, T>(first: *const T, count: usize) -> &'a [T] {
+pub unsafe fn readable<'a, T>(first: *const T, count: usize) -> &'a [T] {
     const PAGE: usize = saltpan_proto::PAGE_BYTES as usize;
     if first.is_null() || !spans::were_ever_added() {
         return &[];

@@ -15,6 +15,7 @@ use super::status::end_of_element;
 use crate::spans;
 use crate::staging::Staging;
 use crate::support::die;
+use crate::syscalls::readable;
 
 const PAGE: usize = PAGE_BYTES as usize;
 /// What the image has in place of the items of an overrun, until they are received. It only serves to
@@ -56,7 +57,7 @@ enum Layout {
 /// end of an array, but one datatype may also cover two arrays that happen to be neighbours.
 #[derive(Clone, Copy)]
 enum Reach {
-    /// It may be sent, so all of it is there.
+    /// It may be sent, so all that is mapped. What is sent to nobody may lie nowhere.
     Whole,
     /// The length of the message will say what is stored beyond the first view.
     FirstView,
@@ -340,7 +341,11 @@ impl Reach {
         let first = spans::end_of(bounds.start);
         let next = |&end: &usize| spans::end_of(end).filter(|_| end < bounds.end);
         let end = match self {
-            Self::Whole => None,
+            Self::Whole => {
+                let end = first.map_or(bounds.start, |end| end.min(bounds.end));
+                // SAFETY: only its length is used.
+                Some(end + unsafe { readable(end as *const u8, bounds.end - end) }.len())
+            }
             Self::FirstView => first,
             Self::Neighbours => std::iter::successors(first, next).last(),
         };

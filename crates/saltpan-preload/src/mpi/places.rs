@@ -3,21 +3,29 @@
 
 use std::ffi::c_int;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use super::abi::abi;
 use super::arguments::Part;
 use super::library::{Datatype, OwnType, mpi};
+use super::mirror::hull;
 use crate::{loaded, spans};
 
-/// A type with more blocks than this is taken to have all that lies between them.
-const MAX_BLOCKS: usize = 4096;
+/// Once this many of its constructors' numbers have been read, the rest of a type is taken to have all
+/// that lies between its blocks.
+const MAX_NUMBERS: usize = 1 << 15;
 
 /// Ranges that cover all of a part's bytes that lie in views, and as a rule touch no other view.
 pub fn places(part: &Part) -> Vec<Range<usize>> {
-    within(&part.datatype, part.address, part.count)
+    within(&part.datatype, part.address, part.count, &mut { MAX_NUMBERS })
 }
 
-fn within(datatype: &Datatype, address: usize, count: usize) -> Vec<Range<usize>> {
+fn within(
+    datatype: &Datatype,
+    address: usize,
+    count: usize,
+    left: &mut usize,
+) -> Vec<Range<usize>> {
     let bounds = datatype.bounds(address, count);
     if count == 0 || datatype.size == 0 {
         return Vec::new();
@@ -26,70 +34,93 @@ fn within(datatype: &Datatype, address: usize, count: usize) -> Vec<Range<usize>
     }
     let first = datatype.bounds(address, 1);
     if count > 1 && datatype.extent.unsigned_abs() >= first.len() {
-        if !spans::overlap(&bounds) {
+        if *left == 0 || !spans::overlap(&bounds) {
             return vec![bounds];
         }
+        *left -= 1;
         let middle = address.wrapping_add_signed((count / 2) as isize * datatype.extent);
         let halves = [(address, count / 2), (middle, count - count / 2)];
-        return halves.into_iter().flat_map(|(at, count)| within(datatype, at, count)).collect();
+        return halves
+            .into_iter()
+            .flat_map(|(at, count)| within(datatype, at, count, left))
+            .collect();
     }
     // Each later item has the first one's blocks, a little further on.
     let (before, after) = (first.start - bounds.start, bounds.end - first.end);
-    let blocks = of_blocks(datatype, address).unwrap_or_else(|| vec![first]);
+    let blocks = of_blocks(datatype, address, left).unwrap_or_else(|| vec![first]);
     blocks.into_iter().map(|block| block.start - before..block.end + after).collect()
 }
 
 /// For one item of a type that counts in bytes. The libraries number their constructors differently,
-/// so each is known by how many arguments it has.
-fn of_blocks(datatype: &Datatype, address: usize) -> Option<Vec<Range<usize>>> {
-    let [ints, addresses, 0, types] = envelope(datatype.handle)? else { return None };
-    if types == 0 || ints.max(addresses).max(types) > MAX_BLOCKS {
-        return None;
-    }
-    let (mut numbers, mut offsets): (Vec<c_int>, Vec<isize>) = (vec![0; ints], vec![0; addresses]);
-    let mut handles = vec![0usize; types];
-    let (n, o, h) = (numbers.as_mut_ptr(), offsets.as_mut_ptr(), handles.as_mut_ptr());
-    mpi!(Type_get_contents(datatype.handle, ints, addresses, types, n, o, h)).then_some(())?;
-    if abi().has_int_handles {
-        // SAFETY: the call has stored this many there.
-        let narrow = unsafe { std::slice::from_raw_parts(h.cast::<u32>(), types) };
-        handles = narrow.iter().map(|&handle| handle as usize).collect();
-    }
+/// so each is known by how many arguments it has, and by whether its blocks then have its bounds.
+fn of_blocks(datatype: &Datatype, address: usize, left: &mut usize) -> Option<Vec<Range<usize>>> {
+    let (arguments, handles) = contents(datatype.handle, left)?;
     let is_derived = |&handle: &usize| envelope(handle).is_some_and(|[.., types]| types > 0);
     let _copies: Vec<_> = handles.iter().copied().filter(is_derived).map(OwnType).collect();
-    let count = numbers.first().map_or(1, |&count| count as usize);
     // The offset and the length of each.
-    let blocks: Vec<(isize, c_int)> = match (&numbers[..], &offsets[..]) {
-        // A copy, a resized type, or a contiguous one.
-        ([], [] | [_, _]) | ([_], []) => vec![(0, count as c_int)],
+    let blocks: Vec<(isize, isize)> = match arguments[..] {
+        // A copy or a resized type, a contiguous one, and one block of any kind.
+        [] | [_, _] => vec![(0, 1)],
+        [length] | [1, length, _] => vec![(0, length)],
         // A struct, or an indexed type.
-        ([_, lengths @ ..], _) if [lengths.len(), addresses] == [count; 2] => {
+        [count, ref rest @ ..] if rest.len() as isize == count.checked_mul(2)? => {
+            let (lengths, offsets) = rest.split_at(count as usize);
             offsets.iter().copied().zip(lengths.iter().copied()).collect()
         }
-        ([_, length], _) if addresses == count => offsets.iter().map(|&at| (at, *length)).collect(),
-        ([_, length], [stride]) if count <= MAX_BLOCKS => {
-            (0..count as isize).map(|nth| (nth.wrapping_mul(*stride), *length)).collect()
+        [count, length, ref offsets @ ..] if offsets.len() as isize == count => {
+            offsets.iter().map(|&offset| (offset, length)).collect()
+        }
+        [count, length, stride] => {
+            *left = left.checked_sub(count as usize)?;
+            (0..count).map(|nth| (nth.wrapping_mul(stride), length)).collect()
         }
         _ => return None,
     };
-    // One block of a vector starts at zero, where that of an indexed type has an offset.
-    let only = |inner: Datatype, length| {
-        datatype.bounds(0, 1).start.wrapping_sub(inner.bounds(0, length).start) as isize
-    };
-    let mut found = Vec::new();
-    for (nth, &(offset, length)) in blocks.iter().enumerate() {
-        let (inner, length) = (Datatype::of(handles[nth % types])?, length as usize);
-        let offset = if blocks.len() == 1 { only(inner, length) } else { offset };
-        found.extend(within(&inner, address.wrapping_add_signed(offset), length));
+    let types: Vec<_> = handles.iter().map(|&it| Datatype::of(it)).collect::<Option<_>>()?;
+    let whole = datatype.bounds(address, 1);
+    let placed = blocks.iter().zip(types.iter().cycle()).map(|(&(offset, length), inner)| {
+        let start = match blocks.len() {
+            1 => whole.start.wrapping_sub(inner.bounds(0, length as usize).start),
+            _ => address.wrapping_add_signed(offset),
+        };
+        (inner, start, length as usize)
+    });
+    let placed = placed.filter(|&(inner, _, length)| length > 0 && inner.size > 0);
+    let is_right =
+        hull(placed.clone().map(|(inner, at, length)| inner.bounds(at, length))) == whole;
+    is_right
+        .then(|| placed.flat_map(|(inner, at, length)| within(inner, at, length, left)).collect())
+}
+
+/// The numbers that a type's constructor was given, in their order, and its types.
+fn contents(handle: usize, left: &mut usize) -> Option<(Vec<isize>, Vec<usize>)> {
+    let [ints, addresses, large, types] = envelope(handle)?;
+    // Only subarrays mix the widths. They lie in one array.
+    (types > 0 && (large == 0 || ints + addresses == 0)).then_some(())?;
+    *left = left.checked_sub(1 + ints + addresses + large)?;
+    let (mut narrow, mut wide): (Vec<c_int>, Vec<isize>) =
+        (vec![0; ints], vec![0; addresses + large]);
+    let mut handles = vec![0usize; types];
+    let (n, w, h) = (narrow.as_mut_ptr(), wide.as_mut_ptr(), handles.as_mut_ptr());
+    match large {
+        0 => mpi!(Type_get_contents(handle, ints, addresses, types, n, w, h)),
+        _ => mpi!(Type_get_contents_c(handle, 0, 0, large, types, n, w, w, h)),
     }
-    Some(found)
+    .then_some(())?;
+    if abi().has_int_handles {
+        // SAFETY: the call has stored this many there.
+        let stored = unsafe { std::slice::from_raw_parts(h.cast::<u32>(), types) };
+        handles = stored.iter().map(|&handle| handle as usize).collect();
+    }
+    Some((narrow.into_iter().map(|it| it as isize).chain(wide).collect(), handles))
 }
 
 /// How many integers, addresses, large counts and types its constructor was given.
 fn envelope(handle: usize) -> Option<[usize; 4]> {
+    static HAS_LARGE_COUNTS: OnceLock<bool> = OnceLock::new();
     let mut constructor: c_int = 0;
     // The older call is an error for a type with large counts, and errors are fatal.
-    if loaded::find(c"PMPI_Type_get_envelope_c").is_some() {
+    if *HAS_LARGE_COUNTS.get_or_init(|| loaded::find(c"PMPI_Type_get_envelope_c").is_some()) {
         let mut counts = [0usize; 4];
         let [a, b, c, d] = counts.each_mut().map(std::ptr::from_mut);
         return mpi!(Type_get_envelope_c(handle, a, b, c, d, &raw mut constructor))
