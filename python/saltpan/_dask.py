@@ -22,6 +22,8 @@ _NO_BATCH = "batches open"
 """In the error of crates/saltpan-directory/src/commands/staging.rs."""
 _LEAVING: weakref.WeakSet[Any] = weakref.WeakSet()
 """The workers of this process that have decided to close."""
+_forking = threading.local()
+"""Its `worker` was responsible for this thread when it last forked."""
 
 
 @contextlib.contextmanager
@@ -185,7 +187,31 @@ def _responsible_worker() -> Any:
         for worker in list(sys.modules["distributed"].Worker._instances):
             if worker.thread_id == main != threading.get_ident() and worker.active_threads:
                 return worker
+    return _inherited_worker
+
+
+def _note_worker() -> None:
+    _forking.worker = _responsible_worker()
+
+
+def _inherit_worker() -> None:
+    global _inherited_worker
+    _inherited_worker = getattr(_forking, "worker", None)
+
+
+def _worker_of_an_earlier_fork() -> Any:
+    """If this module is first imported in a child, its copy of a worker shows a running task."""
+    with contextlib.suppress(AttributeError, KeyError):
+        for worker in list(sys.modules["distributed"].Worker._instances):
+            is_a_copy = worker.monitor.proc.pid != os.getpid()
+            if is_a_copy and worker.active_threads and worker.status.name != "closed":
+                return worker
     return None
+
+
+_inherited_worker = _worker_of_an_earlier_fork()
+"""The one whose task forked this process. It is responsible for all of its threads."""
+os.register_at_fork(before=_note_worker, after_in_child=_inherit_worker)
 
 
 def _current_worker() -> Any:

@@ -20,7 +20,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from saltpan import _encoding, _html, _indexing, _memory, _native
 from saltpan._client import Client
-from saltpan._dask import may_be_given_up, moving_off_a_dead_node
+from saltpan._dask import check_not_given_up, may_be_given_up, moving_off_a_dead_node
 from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
@@ -417,6 +417,7 @@ class Array:
             values = _encoding.decode_attrs(old.attrs)
             edit(values)
             revision.set_attrs(old, new := _encoding.encode_attrs(values))
+            check_not_given_up()  # Any edit that comes after this refuses the commit.
             try:
                 revision.commit()
             except Unavailable:

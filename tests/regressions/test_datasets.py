@@ -648,6 +648,58 @@ def test_a_task_that_was_given_up_overwrites_nothing_in_any_way(
     assert array[:].tolist() == [5 if is_given_up else 1] * 7
 
 
+@pytest.mark.parametrize("is_given_up", [True, False], ids=["given up", "control"])
+def test_a_task_that_was_given_up_changes_nothing_by_nested_helpers_or_attrs(
+    stand_ins, pool, tmp_path, is_given_up
+):
+    def in_a_thread(work, *args):
+        with ThreadPoolExecutor() as threads:
+            threads.submit(work, *args).result()
+
+    def in_a_child(work, *args):
+        if (pid := os.fork()) == 0:
+            try:
+                work(*args)
+            finally:
+                os._exit(0)
+        os.waitpid(pid, 0)
+
+    def load_and_assign():
+        pickle.loads(pickled)[3] = 1
+
+    def task():
+        (tmp_path / "begun").touch()
+        while not (tmp_path / "wake").exists():
+            time.sleep(0.02)
+        assert "saltpan" not in sys.modules
+        in_a_child(in_a_thread, load_and_assign)
+        array, errors = pickle.loads(pickled), sys.modules["saltpan"]
+        in_a_child(in_a_thread, array.__setitem__, 0, 1)
+        in_a_thread(in_a_child, array.__setitem__, 1, 1)
+        in_a_child(in_a_thread, in_a_child, array.__setitem__, 2, 1)
+        with contextlib.suppress(errors.Unavailable):
+            array.attrs["run"] = 1
+        (tmp_path / "ended").touch()
+
+    pickled = pickle.dumps(array := pool.create("v", 4, "i4"))
+    deafen = lambda dask_worker: dask_worker.periodic_callbacks["heartbeat"].stop()  # noqa: E731
+    with two_workers(stand_ins, threads=1) as client:
+        scheduler = client.cluster.scheduler
+        address = min(scheduler.workers)
+        try:
+            future = client.submit(task, workers=[address])
+            wait_until((tmp_path / "begun").exists, "the task to start")
+            if is_given_up:
+                client.run(deafen, workers=[address])
+                client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+            array[:] = array.attrs["run"] = 5
+        finally:
+            (tmp_path / "wake").touch()
+        wait_until((tmp_path / "ended").exists, "the task to end")
+        del future
+    assert [*array[:].tolist(), array.attrs["run"]] == [5 if is_given_up else 1] * 5
+
+
 def test_the_helpers_of_a_task_write_when_the_scheduler_shares_their_loop(pool):
     def in_a_thread():
         with ThreadPoolExecutor() as threads:
