@@ -30,7 +30,7 @@ class NoFileError(OSError):
 def save_all(
     arrays: Sequence[Array], save: Callable[[Array, Path], Any], folder: Path, *, is_named: bool
 ) -> tuple[list[Any], dict[str, str]]:
-    """What `save` returns for each array, and by name why other users' arrays were left out.
+    """What `save` returns for each array, and by name why the others were left out.
 
     Arrays that were asked for by name, and have one owner, can hold up nobody else's.
     """
@@ -39,7 +39,8 @@ def save_all(
     for info in infos:
         allowed_bytes[info.owner] += info.written_bytes * _UNWRITTEN_FOR_A_BYTE
     unwritten_bytes = [a.nbytes - it.written_bytes for a, it in zip(arrays, infos, strict=True)]
-    needed = {os.geteuid(), *(allowed_bytes if is_named and len(allowed_bytes) == 1 else ())}
+    is_one_owners = is_named and len(allowed_bytes) == 1
+    needed = {os.geteuid(), *(allowed_bytes if is_one_owners else ())}
     entries, left_out, fill_shares = {}, {}, {}
     for number in sorted(range(len(arrays)), key=unwritten_bytes.__getitem__):
         info = infos[number]
@@ -62,7 +63,7 @@ def save_all(
             with _if_there_is_room() if fill_shares[number] else contextlib.nullcontext():
                 entries[number] = save(arrays[number], file)
         except (NoFileError, NotFound, PermissionDenied, RangeLost, ValueError) as error:
-            if is_needed and not isinstance(error, NoFileError):
+            if is_one_owners and not isinstance(error, NoFileError):
                 raise
             file.unlink(missing_ok=True)
             left_out[info.name] = str(error)

@@ -159,9 +159,10 @@ def back_up(
     checksums. Scratch arrays are left out. The folder appears once it is synced, and only its owner
     can read it. Returns the arrays' names.
 
-    Another user's array that cannot be saved, or is vast and hardly written, does not stop the
-    rest: the folder appears without it, and then `OSError` names it. The same goes for one that has
-    been purged from the snapshot.
+    An array that cannot be saved, or is another user's and vast and hardly written, does not stop
+    the rest: the folder appears without it, and then `OSError` names it. The same goes for one that
+    has been purged from the snapshot. But if the arrays under a `name` have one owner, lost bytes
+    raise `RangeLost`, and no folder appears.
     """
     path, name = Path(path), name.rstrip("/")
     if path.exists():

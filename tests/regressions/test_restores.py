@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import sys
 import time
@@ -73,6 +74,29 @@ def test_a_restore_of_lost_bytes_keeps_what_is_there(start_pool, lost):
     wait_until(lambda: lost < 3 or stand_ins.status()["lost_versions"], "the loss to be known")
     done = stand_ins.command("restore", "--snapshot", "old", check=False)
     assert (pool.open("run/x")[:] == noise(2 if done.returncode else 1, 24 * MIB)).all()
+
+
+def test_an_operators_lost_array_stops_no_backup_of_the_rest(start_pool, tmp_path):
+    stand_ins = start_pool(8)
+    stand_ins.wait_for_health()
+    others = [node["id"] for node in stand_ins.status()["nodes"] if not node["voter"]]
+    pool = stand_ins.connect(stand_ins.leader())
+    pool.create("run/input", 24 * MIB, "u1")[:] = noise(1, 24 * MIB)
+    stand_ins.kill(*others[:3], wipe=True)
+    wait_until(lambda: stand_ins.status()["lost_bytes"], "the loss to be known")
+    pool.create("run/results", 4, "u1")[:] = 7
+    # What one owner asks for by name is saved whole or not at all, so it can be tried again.
+    with pytest.raises(saltpan.RangeLost):
+        housekeeping.back_up(pool, "run", tmp_path / "whole")
+    assert not (tmp_path / "whole").exists()
+
+    for name, owner in ("", os.geteuid()), ("run", 60001):
+        pool.chown("run/results", owner)
+        with pytest.raises(OSError, match="has all but 'run/input'"):
+            housekeeping.back_up(pool, name, folder := tmp_path / str(owner))
+        with pytest.warns(match="lacks 'run/input'"):
+            [restored] = housekeeping.restore_backup(pool, folder, to=folder.name)
+        assert pool.open(restored)[:].tolist() == [7] * 4
 
 
 def test_a_lost_scratch_array_stops_no_restore(start_pool):
