@@ -58,6 +58,8 @@ class Variable:
     """If it is a stored array, what that says of its place in the dataset."""
     joins: list[int] = field(default_factory=list)
     """If it is new, the colleagues whose dataset it is added to. See `_owners`."""
+    handed_down: dict[str, Any] = field(default_factory=dict)
+    """Those of its attributes that it has from a coordinate which was left out."""
 
     @property
     def group(self) -> str:
@@ -112,8 +114,8 @@ class Dataset:
             for name in (each for each in names if isinstance(each, str)):
                 found = resolve(name, path.rpartition("/")[0], variables).lstrip("/")
                 for key in ("units", "calendar") if found in variables else ():
-                    if key in attrs:
-                        variables[found].attrs.setdefault(key, attrs[key])
+                    if key in attrs and key not in variables[found].attrs:
+                        variables[found].attrs[key] = variables[found].handed_down[key] = attrs[key]
 
     @cached_property
     def _parents(self) -> dict[str, Variable]:

@@ -268,6 +268,44 @@ def test_bounds_keep_their_dates_when_their_time_is_dropped(pool, tmp_path):
     assert pool.open("ds/tb").attrs["units"] == "days since 2000-01-01"
 
 
+def _files_with_bounds(folder, along, units):
+    files = [folder / f"{step}.nc" for step in range(len(units))]
+    for step, file in enumerate(files):
+        variables = {"v": ("t", [1.0]), "zb": ((along, "b"), [[0.1, 2.0]])}
+        z = (along, [1.0], {"units": units[step], "bounds": "zb"})
+        xr.Dataset(variables, {"t": [step], "z": z}).to_netcdf(file)
+    return files
+
+
+@pytest.mark.parametrize("along", ["t", "z"])
+@pytest.mark.parametrize("was", ["deleted", "dropped"])
+def test_files_are_appended_without_a_coordinate_that_the_dataset_lacks(pool, tmp_path, along, was):
+    files = _files_with_bounds(tmp_path, along, ["m"] * 3)
+    import_files(pool, files[:1], "ds", along="t", drop=["z"] * (was == "dropped"))
+    if was == "deleted":
+        pool.delete("ds/z")
+    import_files(pool, files[1:], "ds", along="t", drop="z", append=True)
+    assert len(pool.open("ds/v")) == 3
+    assert pool.open("ds/zb")[:].tolist() == [[0.1, 2.0]] * (3 if along == "t" else 1)
+
+
+@pytest.mark.parametrize(
+    ("was", "units"),
+    [
+        ("dropped", ["m", "km"]),
+        ("deleted", ["m", "m", "km"]),
+        ("deleted", ["days since 2000-01-01", "days since 2000-02-01"]),
+    ],
+)
+def test_bounds_that_may_be_in_other_units_are_not_appended(pool, tmp_path, was, units):
+    files = _files_with_bounds(tmp_path, "t", units)
+    import_files(pool, files[:1], "ds", along="t", drop=["z"] * (was == "dropped"))
+    if was == "deleted":
+        pool.delete("ds/z")
+    with pytest.raises(ValueError, match=f"'zb' has units '{units[-1]}'"):
+        import_files(pool, files[1:], "ds", along="t", drop="z", append=True)
+
+
 @pytest.mark.parametrize("second", [{"experiment": "ssp585"}, {}], ids=["other", "none"])
 def test_files_that_differ_in_a_global_attribute_get_a_warning(pool, tmp_path, second):
     files = [tmp_path / "1.nc", tmp_path / "2.nc"]

@@ -424,7 +424,7 @@ def test_restoring_one_variable_keeps_the_datasets_attributes(pool, tmp_path, so
     assert attrs == (old if case == "control" else new)
 
 
-@pytest.mark.parametrize("call", ["export", "restore"])
+@pytest.mark.parametrize("call", ["export", "restore", "open"])
 def test_what_was_purged_from_a_snapshot_is_named(stand_ins, pool, tmp_path, second_user, call):
     write_dataset(xr.Dataset({"v": ("x", [1]), "w": ("x", [2])}), "ds", pool=pool)
     for name in pool.list("ds"):
@@ -434,6 +434,7 @@ def test_what_was_purged_from_a_snapshot_is_named(stand_ins, pool, tmp_path, sec
     calls = {
         "export": lambda: export_dataset(pool, "ds", tmp_path / "out.nc", snapshot="paper"),
         "restore": lambda: housekeeping.restore_snapshot(pool, "paper", "ds", to="copy"),
+        "open": lambda: xr.open_dataset("ds", engine="saltpan", pool=pool, snapshot="paper"),
     }
     with pytest.warns(UserWarning, match="'ds/w'.* purged"):
         calls[call]()

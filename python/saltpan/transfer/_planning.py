@@ -33,6 +33,8 @@ class Summary:
     """Of the variables that lack the dimension."""
     labels: dict[str, NDArray[Any]] = field(default_factory=dict)
     """The raw values of the dimension's coordinate, and of the other times along it."""
+    handed_down: dict[str, dict[str, Any]] = field(default_factory=dict)
+    """What bounds that are no times have from a coordinate which was left out."""
     fingerprint: str = ""
     """Of a file, from before it was read."""
 
@@ -45,6 +47,9 @@ class Summary:
             sizes = list(zip(variable.dims or (), variable.shape, strict=False))
             summary.forms[path] = tuple(d if d == dim else (d, n) for d, n in sizes)
             summary.codings[path] = Coding.of(variable, dataset)
+            if variable.handed_down and not summary.codings[path].is_time:
+                given = variable.handed_down.items()
+                summary.handed_down[path] = {k: v for k, v in given if same(attrs.get(k), v)}
             summary.enums[path] = variable.storage.get("enum")
             summary.descriptions |= {(path, key): attrs[key] for key in attrs if key not in ATTRS}
             lengths |= {length for each, length in sizes if each == dim}
@@ -118,6 +123,11 @@ def check(summaries: Sequence[Summary], dim: str, *, append: bool, allow_repeats
     if append:  # Variables without the dimension may have been added since, and do no harm.
         for path in first.checksums.keys() - summaries[1].forms.keys():
             del first.forms[path]
+        # Stored bounds may have lost their units with their coordinate. Only times need them.
+        first = replace(first, codings=dict(first.codings))
+        for path, attrs in summaries[1].handed_down.items():
+            if coding := first.codings.get(path):
+                first.codings[path] = coding._with(attrs | coding.attrs)
     for each in summaries[1:]:
         each.check_fits(first, is_stored=append)
     if varying := {

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import os
 import sys
@@ -177,6 +178,8 @@ def _open(
         snapshot = (
             pool._snapshot(name, owners) if snapshot is None else pool.open_snapshot(snapshot)
         )
+    with contextlib.suppress(NotFound):  # It may have been deleted since it was opened.
+        snapshot._warn_of_purged(group_name(name, group))
     arrays, start = snapshot.under(name), f"{group_name(name, group)}/"
     if owners is None and (inside := [each for each in arrays if each.name.startswith(start)]):
         judged = inside if group else arrays
