@@ -474,6 +474,33 @@ def test_a_dataset_that_nearly_fills_a_quota_is_restored_but_not_doubled(
         pool.open("run/a")[0] = 1
 
 
+@pytest.mark.parametrize("mistake", ["a row left unwritten", "cut too"])
+def test_a_user_past_half_their_quota_can_undo_a_mistake_that_stored_less(
+    start_pool, second_user, mistake
+):
+    stand_ins, good = start_pool(3), noise(1, 8 * MIB).reshape(8, -1)
+    stand_ins.command("quota", second_user, "12MiB")
+    with as_user(second_user):
+        pool = stand_ins.connect()
+        array = pool.create("a", good.shape, "u1")
+        array[:] = good
+        pool.create_snapshot("good", "a")
+        with array.write() as rows:
+            rows[: 8 if mistake == "cut too" else 7] = 5
+        if mistake == "cut too":
+            array.truncate(7)
+
+    def is_charged() -> bool:
+        return stand_ins.status()["users"][str(second_user)]["old_version_bytes"] >= 8 * MIB
+
+    wait_until(is_charged, "the snapshot to pay for what it keeps")
+    with as_user(second_user):
+        housekeeping.restore_snapshot(pool, "good")
+        assert (pool.open("a")[:] == good).all()
+        with pytest.raises(saltpan.NoSpace, match="their quota"):
+            housekeeping.restore_snapshot(pool, "good", "a", to="twin")
+
+
 def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_back(pool):
     write_dataset(xr.Dataset({"v": ("x", [1])}, attrs={"run": "old"}), "ds", pool=pool)
     pool.create_snapshot("old", "ds")

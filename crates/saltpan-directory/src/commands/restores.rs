@@ -52,7 +52,8 @@ impl Directory {
     }
 
     /// Checks the quotas of those whose overdrawn arrays are to leave their hidden names. Like a
-    /// commit, a restore that replaces as much as it adds always passes.
+    /// commit, a restore that replaces as much as it adds always passes. So does one that adds only
+    /// what their snapshots pay for, if their arrays alone then fit.
     pub(crate) fn check_quota_to_restore(
         &self,
         targets: &BTreeMap<&String, ArrayId>,
@@ -79,6 +80,9 @@ impl Directory {
         growing.try_for_each(|(&owner, it)| {
             let added_bytes =
                 (it.restored_bytes - it.replaced_bytes).saturating_sub(it.paid_twice_bytes);
+            if added_bytes == 0 && self.shares().arrays_fit_quota(owner, it.replaced_bytes) {
+                return Ok(());
+            }
             self.shares().check_quota(owner, it.restored_bytes, added_bytes)
         })
     }

@@ -433,6 +433,13 @@ impl Shares<'_> {
         })
     }
 
+    /// Whether a user's arrays, without their old versions, are within their quota once so many bytes
+    /// of them are gone.
+    pub fn arrays_fit_quota(self, uid: u32, freed_bytes: u64) -> bool {
+        let stored_bytes = self.arrays.usage.of(uid, Account::Arrays).data_bytes;
+        self.quota(uid).is_none_or(|quota| stored_bytes.saturating_sub(freed_bytes) <= quota)
+    }
+
     /// A batch's user pays for what it stages. Their quota allows for the `replaced_bytes` of their own
     /// arrays that publishing it will free.
     pub fn check_flash_to_stage(
