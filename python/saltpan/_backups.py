@@ -21,6 +21,7 @@ _UNWRITTEN_BYTES = 16 << 30
 _UNWRITTEN_FOR_A_BYTE = 16
 # The most that a manifest takes for an array apart from its texts, and for a number in a list.
 _ENTRY_BYTES, _NUMBER_BYTES = 1024, 32
+_PAGE_BYTES = 4096
 
 
 class NoFileError(OSError):
@@ -41,26 +42,27 @@ def save_all(
     unwritten_bytes = [a.nbytes - it.written_bytes for a, it in zip(arrays, infos, strict=True)]
     is_one_owners = is_named and len(allowed_bytes) == 1
     needed = {os.geteuid(), *(allowed_bytes if is_one_owners else ())}
-    entries, left_out, fill_shares = {}, {}, {}
+    entries, left_out, costs = {}, {}, {}
     for number in sorted(range(len(arrays)), key=unwritten_bytes.__getitem__):
         info = infos[number]
         allowed_bytes[info.owner] -= unwritten_bytes[number]
         if allowed_bytes[info.owner] < 0 and info.owner not in needed:
             left_out[info.name] = "it is vast, and hardly written; back it up by its own name"
-        elif any(info.fill) and unwritten_bytes[number] > 0 and info.owner not in needed:
-            fill_shares[number] = unwritten_bytes[number] / arrays[number].nbytes
+        elif info.owner not in needed:
+            most_bytes = arrays[number].nbytes if info.written_bytes or any(info.fill) else 0
+            costs[number] = (_PAGE_BYTES + most_bytes) / (info.written_bytes + 1)
         else:
-            fill_shares[number] = 0
-    # A fill value other than zero takes room on the disk. Those that are most of it come last, and
-    # get what is left beside the manifest.
+            costs[number] = 0
+    # A file's header, a fill value and the zeros between scattered bytes take room on the disk, but
+    # no quota. Those that can take most for a byte come last, and get what the manifest leaves.
     spare = folder / "spare"
-    if any(fill_shares.values()):
+    if any(costs.values()):
         _keep_room_for_manifest(spare, infos)
-    for number in sorted(fill_shares, key=fill_shares.__getitem__):
+    for number in sorted(costs, key=costs.__getitem__):
         info, file = infos[number], folder / f"{number}.npy"
         is_needed = info.owner in needed
         try:
-            with _if_there_is_room() if fill_shares[number] else contextlib.nullcontext():
+            with _if_there_is_room() if costs[number] else contextlib.nullcontext():
                 entries[number] = save(arrays[number], file)
         except (NoFileError, NotFound, PermissionDenied, RangeLost, ValueError) as error:
             if is_one_owners and not isinstance(error, NoFileError):

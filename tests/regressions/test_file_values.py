@@ -258,6 +258,26 @@ def test_a_recode_keeps_a_number_that_netcdf_would_take_for_unwritten(
     assert xr.load_dataset("ds", engine="saltpan", pool=pool).v.values.tolist() == [value, 1, 70000]
 
 
+@pytest.mark.parametrize("how", [{"append_dim": "time"}, {"mode": "a"}], ids=["append", "over"])
+def test_a_recode_does_not_guess_whether_a_program_stored_a_default_fill(pool, tmp_path, how):
+    def steps(values, dtype):
+        return xr.Dataset({"v": ("time", np.array(values, dtype))})
+
+    def read():
+        return xr.load_dataset("ds", engine="saltpan", pool=pool).v.values.tolist()
+
+    steps([2, 3], "u2").to_netcdf(tmp_path / "first.nc")
+    steps([70000], "i4").to_netcdf(tmp_path / "more.nc")
+    import_files(pool, [tmp_path / "first.nc"], "ds", along="time")
+    write_dataset(steps([65535, 1], "u2"), "ds", pool=pool, **how)
+    before, options = read(), {"along": "time", "append": True, "recode": "v"}
+    with pytest.raises(OSError, match=r"65535.*--lossy v"):
+        import_files(pool, [tmp_path / "more.nc"], "ds", **options)
+    assert read() == before
+    import_files(pool, [tmp_path / "more.nc"], "ds", **options, lossy="v")
+    assert read() == [*before[:-2], -2147483647, 1, 70000]
+
+
 def test_bounds_keep_their_dates_when_their_time_is_dropped(pool, tmp_path):
     files = [tmp_path / "1.nc", tmp_path / "2.nc"]
     for month, file in enumerate(files, 1):

@@ -5,12 +5,14 @@ import gc
 import subprocess
 import sys
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 
 import dask
 import dask.array as da
 import numpy as np
 import pytest
 import xarray as xr
+from dask.graph_manipulation import checkpoint
 
 import saltpan
 from saltpan.transfer import import_files
@@ -284,6 +286,21 @@ def test_delayed_appends_keep_their_order_in_any_graph(pool, how, scheduler):
     }.get(how, jobs)
     dask.compute(wanted, scheduler=scheduler, optimize_graph=how != "not optimized")
     assert pool.open("run/temp")[:].tolist() == [0, *range(2, 8)]
+
+
+@pytest.mark.parametrize("scheduler", ["threads", "synchronous"])
+def test_persisted_appends_can_be_computed_with_later_ones(pool, scheduler):
+    jobs = _delayed_appends(pool, 6)
+    with dask.config.set(scheduler=scheduler):
+        dask.compute(*jobs[:2:-1], *dask.persist(*jobs[:3]))
+    assert pool.open("run/temp")[:].tolist() == list(range(7))
+
+
+def test_delayed_appends_keep_their_order_when_they_are_fused_with_other_tasks(pool):
+    """The scheduler "processes" fuses first. Threads stand in for its workers, which start slowly."""
+    with ThreadPoolExecutor(1) as workers:
+        checkpoint(*_delayed_appends(pool, 9)).compute(scheduler="processes", pool=workers)
+    assert pool.open("run/temp")[:].tolist() == list(range(10))
 
 
 def test_an_append_waits_for_a_thread_that_is_importing_the_module_of_turns(stand_ins):

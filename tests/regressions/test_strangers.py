@@ -228,6 +228,27 @@ def test_a_strangers_fill_values_leave_a_backup_room_for_the_rest(pool, be, tmp_
     assert np.array_equal(pool.open("back")[:], pool.open("ours")[:])
 
 
+@pytest.mark.parametrize("way", ["scattered", "empty"])
+def test_a_strangers_few_bytes_leave_a_backup_room_for_the_rest(pool, be, tmp_path, way):
+    with be(OWNER) as ours:
+        ours.create("work", 1 << 20, "u1")[:] = 7
+    with be(STRANGER) as theirs:
+        if way == "scattered":
+            theirs.create("theirs/0", 16 << 20, "u1")[:: 4 << 20] = 1
+        for number in range(400 if way == "empty" else 0):
+            theirs.create(f"theirs/{number}", 0, "u1")
+    mount = ["mount", "-t", "tmpfs", "-o", "size=2M", "tmpfs", tmp_path]
+    if subprocess.run(mount, capture_output=True).returncode != 0:
+        pytest.skip("this user may not mount a small file system")
+    try:
+        with pytest.raises(OSError, match="all but 'theirs/"):
+            housekeeping.back_up(pool, "", tmp_path / "backup")
+        housekeeping.restore_backup(pool, tmp_path / "backup", "work", to="back")
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
+    assert (pool.open("back")[:] == 7).all()
+
+
 def test_an_array_that_is_purged_during_a_backup_stops_no_other(pool, be, tmp_path, monkeypatch):
     pool.create("ours", 4, "u1")[:] = 7
     with be(STRANGER) as theirs:

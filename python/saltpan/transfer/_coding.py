@@ -105,6 +105,13 @@ class Coding:
                 )
         return converted.reshape(raw.shape)
 
+    def changed_default(self, raw: NDArray[Any], converted: NDArray[Any]) -> Any:
+        """The default fill, if it is an integer, and an element that had it no longer does."""
+        fill = self._default_fill if self.dtype.kind in "iu" else None
+        if fill is None or any(mark == fill for mark in self._marks):
+            return None
+        return fill if (converted[raw == fill] != fill).any() else None
+
     def labels(self, raw: NDArray[Any]) -> list[Any]:
         """Values that can be compared with those of other codings. Times are in nanoseconds."""
         if self.dtype.kind not in "iuf":

@@ -423,7 +423,14 @@ class Join:
             pair = [Coding.of(old, stored), codings[old.path]]
             if "chunks" not in old.storage:  # No file gave it, so netCDF's defaults are numbers.
                 pair = [replace(each, has_default_fill=False) for each in pair]
-            return self._convert(raw, repr(self.name), old.path, *pair)
+            new = self._convert(raw, repr(self.name), old.path, *pair)
+            # A program may have stored it since the import, and xarray shows it as a number.
+            if old.path not in self.lossy and (fill := pair[0].changed_default(raw, new)):
+                raise SourceError(
+                    f"{old.path!r} of {self.name!r}: {fill} may be a value, or netCDF's mark of an "
+                    f"unwritten element; pass `--lossy {old.path}` to take it for that mark"
+                )
+            return new
 
         pairs = [(each.data, new) for each, new in zip(layout.variables, longer, strict=True)]
         with stage.copying_in(pairs, convert) as replaced, self._lengthening(stage, stored):

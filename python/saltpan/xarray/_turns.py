@@ -1,7 +1,6 @@
 """Keeping delayed appends in the order of their calls, though each finds its place as it runs."""
 
 import os
-import re
 import secrets
 import threading
 from collections.abc import Callable, Hashable
@@ -19,7 +18,6 @@ from saltpan.pool import STAGING_PREFIX, Pool
 from saltpan.xarray._receipt import Receipt
 
 _KEY = "saltpan-append-"
-_WHOLE_KEY = re.compile(rf"{_KEY}[0-9a-f]{{32}}-\d{{9}}")
 _last_turns = threading.local()
 
 
@@ -33,6 +31,16 @@ class _Place:
     """Along which this append and those before it in the queue add."""
     has_landed: bool = False
     """Whether this process has seen it land. It then needs no receipt to know."""
+
+
+class _Job:
+    """An append that knows its task's key, which Dask forgets when it fuses tasks."""
+
+    def __init__(self, key: str, append: Callable[..., None]) -> None:
+        self.key, self._append = key, append
+
+    def __call__(self, *_earlier: object) -> None:
+        self._append()
 
 
 class Turn:
@@ -74,7 +82,7 @@ class Turn:
         self.queue_up()
         Callback.active.add(_CHAIN_AT_START)
         key = self._task(self.place.number)
-        return _Append(key, {key: (append,)})  # type: ignore[no-untyped-call]
+        return _Append(key, {key: (_Job(key, append),)})  # type: ignore[no-untyped-call]
 
     def _task(self, number: int) -> str:
         return f"{_KEY}{self.place.queue}-{number:09}"
@@ -89,11 +97,38 @@ def _chain(graph: Any, _keys: Any, **_options: Any) -> Any:
 
 
 def _chain_in_place(tasks: Any) -> None:
-    keys = sorted(key for key in tasks if isinstance(key, str) and _WHOLE_KEY.fullmatch(key))
-    for _, queue in groupby(keys, key=lambda key: key.rpartition("-")[0]):
-        for earlier, key in pairwise(queue):
-            append = getattr(tasks[key], "func", None) or tasks[key][0]
-            tasks[key] = Task(key, append, TaskRef(earlier))
+    """A persisted append keeps its key but is no task, and a fused one has another's key."""
+    named = (key for key in tasks if isinstance(key, str) and _KEY in key)
+    jobs = sorted((job.key, key) for key in named if (job := _job_of(key, tasks[key])))
+    for _, queue in groupby(jobs, key=lambda each: each[0].rpartition("-")[0]):
+        for (_, earlier), (_, key) in pairwise(queue):
+            task = tasks[key]
+            if isinstance(task, Task) and any(isinstance(each, Task) for each in task.args):
+                tasks[key] = Task(key, _first, task, TaskRef(earlier))
+            else:
+                tasks[key] = Task(key, _job_of(key, task), TaskRef(earlier))
+
+
+def _job_of(key: str, task: Any) -> Any:
+    """None for a copy that waits for other tasks, since they might wait for it in turn."""
+
+    def find(task: Any) -> _Job | None:
+        if isinstance(task, tuple):
+            return task[0] if len(task) == 1 and isinstance(task[0], _Job) else None
+        if not isinstance(task, Task):
+            return None
+        return (
+            task.func
+            if isinstance(task.func, _Job)
+            else next(filter(None, map(find, task.args)), None)
+        )
+
+    job = find(task)
+    return job if job and (job.key == key or not getattr(task, "dependencies", ())) else None
+
+
+def _first(result: Any, _earlier: object) -> Any:
+    return result
 
 
 _CHAIN_AT_START: Any = (_chain_in_place, None, None, None, None)
