@@ -54,13 +54,9 @@ class Scope:
         if self.depth is not None or not _is_under(self._common, group):
             return False
         # It has one variable or subgroup of the group, and may have been taken of that alone.
-        if (fixed := self.snapshot) is None:
+        if (fixed := self.snapshot) is None or self.prefix != group:
             return self.prefix == group
-        is_the_same = any(it.name in fixed and fixed[it.name]._id == it.id for it in listed)
-        others = (it for it in listed if it.name not in fixed)
-        return (is_the_same or self.prefix == group) and all(
-            _is_newer(pool, it, fixed.version) for it in others
-        )
+        return all(_is_newer(pool, it, fixed.version) for it in listed if it.name not in fixed)
 
 
 def settle(

@@ -302,7 +302,7 @@ def _restoring(
         _relabelling.check(pool, dict(zip(names, arrays, strict=True)))
         for outer in _relabelling.check_restored(pool, infos, names, arrays, labels):
             stage.revision.expect(outer.id, outer.name, entry=checked_at)
-        is_in_place = overwrite and names == [info.name for info in infos]
+        is_in_place = names == [info.name for info in infos]
         copies = dict(zip(names, arrays, strict=True))
         unchanged = _group_attrs.settle(
             pool, stage.revision, copies, scope if is_in_place else None, checked_at
@@ -319,7 +319,7 @@ def _restoring(
             stage.revision.rename(array._id, array.name, name)
         groups = {name.rpartition("/")[0] for name in present} - {""}
         homes = {name.rpartition("/")[0] for name in names if is_in_place} - {""}
-        beside = (_owners.members(pool, group) for group in groups | homes)
+        beside = (_owners.members(pool, group) for group in groups | homes | {*unchanged})
         newer = sorted({each.name for listed in beside for each in listed} - set(names))
         for group in groups:
             stage.revision.expect_no_others(group, checked_at)

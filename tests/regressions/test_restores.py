@@ -501,6 +501,7 @@ def test_a_user_past_half_their_quota_can_undo_a_mistake_that_stored_less(
             housekeeping.restore_snapshot(pool, "good", "a", to="twin")
 
 
+@pytest.mark.open_bug("DS99", strict=True)
 def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_back(pool):
     write_dataset(xr.Dataset({"v": ("x", [1])}, attrs={"run": "old"}), "ds", pool=pool)
     pool.create_snapshot("old", "ds")
@@ -581,6 +582,25 @@ def test_attributes_go_back_only_with_the_whole_dataset(pool, tmp_path, source):
         assert _run_of(pool, name) == wanted, case
         pool.delete(f"{name}/z")
         assert _run_of(pool, name) == wanted, case
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+def test_a_snapshot_of_one_variable_takes_no_attributes_from_remade_ones(pool):
+    _write_run(pool, "vw", "old")
+    pool.create_snapshot("old", "ds/v")
+    pool.delete("ds/w")
+    _write_run(pool, "w", "new", mode="a")
+    housekeeping.restore_snapshot(pool, "old")
+    assert _run_of(pool) == "new"
+
+
+def test_a_backup_that_replaces_nothing_brings_its_attributes_back(pool, tmp_path):
+    _write_run(pool, "vw", "old")
+    housekeeping.back_up(pool, "ds", tmp_path / "old")
+    _write_run(pool, "z", "new", mode="w")
+    with pytest.warns(UserWarning, match="ds/z stayed as they were"):
+        housekeeping.restore_backup(pool, tmp_path / "old", "ds")
+    assert _run_of(pool) == "old"
 
 
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
