@@ -122,11 +122,17 @@ def _ask_apart(worker: Any) -> bool:
             return worker.address in scheduler.workers
 
     async def is_known() -> bool:
-        async with distributed.rpc(address, connection_args=worker.connection_args) as scheduler:
+        numeric = distributed.comm.resolve_address(address)  # The loop would use an executor.
+        async with distributed.rpc(numeric, connection_args=worker.connection_args) as scheduler:
             return bool(await scheduler.ncores(workers=[worker.address]))
 
-    with contextlib.suppress(OSError), ThreadPoolExecutor(1) as thread:
-        return thread.submit(asyncio.run, is_known()).result()
+    with contextlib.suppress(OSError):
+        # Executors take no work once the process has begun to exit, and waits for its threads.
+        if asyncio._get_running_loop() is None:
+            with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
+                return runner.run(is_known())
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(asyncio.run, is_known()).result()
     return False
 
 
