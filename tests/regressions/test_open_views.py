@@ -250,6 +250,39 @@ def test_a_change_that_is_refused_in_any_case_takes_no_directory_memory_from_a_p
         assert kept["comb"][:].sum() == 3000
 
 
+def test_a_change_that_waits_in_vain_for_a_paused_nodes_room_raises_no_space(
+    start_pool, second_user
+):
+    """A reader on a running node keeps the same old version, so a release frees nothing (DIR30)."""
+    stand_ins = start_pool(5, memory="64MiB")
+    node = (stand_ins.leader() + 1) % 5
+    operator = stand_ins.connect((node + 1) % 5)
+    (comb := operator.create("comb", 6000, "u1"))[::2] = 1
+    with as_user(second_user):
+        hog = stand_ins.connect((node + 1) % 5)
+    names = []
+
+    def fill():
+        for turn in itertools.count():
+            names.append(f"hog/{turn}")
+            hog.create(names[-1], 1, "u1", attrs={"text": "x" * 50_000})
+
+    with operator.snapshot("comb"), stand_ins.connect(node).snapshot("comb") as kept:
+        stand_ins.signal(signal.SIGSTOP, node)
+        try:
+            time.sleep(5)
+            with operator.snapshot("comb"):  # Compaction may have made another version by now.
+                comb[:] = 2
+                time.sleep(2)  # Until the old version is charged to the silent node.
+                with pytest.raises(saltpan.NoSpace, match="directory's memory"):
+                    fill()
+        finally:
+            stand_ins.signal(signal.SIGCONT, node)
+        stand_ins.wait_for_health()
+        assert kept["comb"][:].sum() == 3000
+    assert names[-1] not in hog
+
+
 @pytest.mark.parametrize("step", [1, -1], ids=["whole", "in slabs"])
 def test_a_write_that_needs_the_flash_gets_what_is_kept_for_a_silent_node(start_pool, step):
     """Two versions fit, and three do not."""

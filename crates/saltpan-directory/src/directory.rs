@@ -280,7 +280,9 @@ impl Directory {
         let is_users = publishes && !matches!(command, Command::Remap(_));
         let applied = self.dispatch(command, &budget);
         let mut shortages = std::mem::take(&mut self.shortages);
-        shortages.retain(|_| is_users && matches!(applied, Ok(Applied::Crowded | Applied::Busy)));
+        let waits =
+            matches!(applied, Ok(Applied::Crowded | Applied::Busy | Applied::AwaitsCollection(_)));
+        shortages.retain(|_| is_users && waits);
         self.review_newly_due(&StepBudget::new(budget.left(), LOCKING));
         let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
         let changed = locks.chain(self.arrays.take_changed().into_iter().map(Topic::Array));

@@ -17,7 +17,7 @@ use saltpan_proto::{
     check_name_length, check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{Backoff, unexpected, unpack};
 use crate::maintenance::{drain_room, flatten};
@@ -29,6 +29,10 @@ use crate::{BeginRequest, Config, Transaction, maintenance, status, transaction}
 
 /// How often a question is asked again while a batch is being published.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// The pause before a change to the catalog that had no room is sent again.
+const ROOM_PAUSE: Duration = Duration::from_millis(200);
+/// The end of such a change's time is kept for getting the directory's last word.
+const LAST_WORD: Duration = Duration::from_millis(1500);
 
 /// One node's part in the pool. Clones share it.
 #[derive(Clone)]
@@ -178,7 +182,25 @@ impl Engine {
         change.check_size()?;
         let fresh_id = ArrayId(self.0.host.random());
         let command = Command::Catalog { txn: job.id(), user, change, fresh_id };
-        match self.0.control.submit(command, DIRECTORY_TIMEOUT).await {
+        let deadline = Instant::now() + DIRECTORY_TIMEOUT;
+        let left = || deadline.saturating_duration_since(Instant::now());
+        let mut answer = self.0.control.submit(command.clone(), DIRECTORY_TIMEOUT).await;
+        while let Ok(Ok(Applied::AwaitsCollection(refusal))) = answer {
+            // A copy of the command may still land, so only the directory can say that it failed.
+            let next = match left() > LAST_WORD + ROOM_PAUSE {
+                true => {
+                    sleep(ROOM_PAUSE).await;
+                    command.clone()
+                }
+                false => Command::Refuse { txn: job.id() },
+            };
+            answer = match self.0.control.submit(next, left().max(LAST_WORD)).await {
+                Ok(Ok(Applied::Outcome(Outcome::Refused))) => return Err(refusal),
+                Ok(applied) => Ok(applied),
+                Err(_) => return Err(Error::OutcomeUnknown(job.id())),
+            };
+        }
+        match answer {
             Ok(Ok(_)) => {
                 job.mark_committed();
                 Ok(())

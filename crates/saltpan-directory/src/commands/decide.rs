@@ -71,6 +71,9 @@ impl Directory {
             _ => self.replays_format_4,
         };
         let shortages = self.shortages(user, arrays.iter().map(|it| it.id), CHANGE_BYTES);
+        let forgoes_release = self.arrays.kept_through.is_some()
+            && !self.replays_format_6
+            && self.follows_overdraft(&change);
         if arrays.iter().any(|array| array.is_being_published())
             || matches!(&change, CatalogChange::Revise { revision, .. } if self.must_await_batch(revision))
         {
@@ -78,13 +81,21 @@ impl Directory {
         } else if let Some(array) = arrays.iter().find(|array| needs_merge && array.has_overlay()) {
             let (id, owner) = (array.id, array.access.owner);
             let is_stuck = matches!(self.merge_overlay(id), Attempt::Crowded);
-            if !is_stuck || !self.shortages.is_empty() || self.replays_format_4 {
+            if forgoes_release {
+                self.shortages.clear();
+            }
+            if !is_stuck || self.replays_format_4 {
                 return Ok(Applied::Busy);
+            } else if !self.shortages.is_empty() {
+                return Ok(self.answer_to_wait());
             } else if self.outcomes.state(txn) == TxnState::Undecided {
                 self.refuse(txn, Error::NoSpace(Limit::DirectoryMemory.reached_by(owner)));
             }
         }
         let attempt = |it: &mut Self| {
+            if forgoes_release {
+                it.forgo_release();
+            }
             it.change_catalog(user, change, fresh_id, budget)
                 .map(|()| Attempt::Published(Vec::new()))
         };
@@ -94,11 +105,21 @@ impl Directory {
         });
         match applied {
             Ok(Applied::OverBudget) => return applied,
-            Ok(Applied::Crowded) => return Ok(Applied::Busy),
+            Ok(Applied::Crowded) => return Ok(self.answer_to_wait()),
             _ => {}
         }
         self.outcomes.close(txn);
         applied.map(|_| Applied::Done)
+    }
+
+    /// For a change to the catalog that has shortages. A release may never come, since others may keep
+    /// the same versions, so its node is told what to give up with.
+    fn answer_to_wait(&self) -> Applied {
+        match self.shortages.iter().flat_map(|it| &it.needs).next() {
+            Some(need) => Applied::AwaitsCollection(need.refusal()),
+            // An entry of format 6 or earlier states no needs.
+            None => Applied::Busy,
+        }
     }
 
     /// Runs `attempt` if the transaction is undecided; otherwise says again what became of it.

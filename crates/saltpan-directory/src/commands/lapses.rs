@@ -97,7 +97,10 @@ impl Directory {
         }
         self.unmet = Some(Unmet::default());
         let attempt = attempt(self);
-        let unmet = self.unmet.take().unwrap_or_default().needs().clone();
+        let Some(unmet) = self.unmet.take().map(|it| it.needs().clone()) else {
+            self.shortages.clear();
+            return attempt;
+        };
         debug_assert!(
             unmet.is_empty() || !matches!(attempt, Ok(Attempt::Published(_) | Attempt::Staged))
         );
@@ -106,6 +109,11 @@ impl Directory {
         shortages.retain(|it| self.shares().may_need_release(it));
         self.shortages = shortages;
         attempt
+    }
+
+    /// Has the attempt that is under way do without a release. It must come before its first check.
+    pub(crate) fn forgo_release(&mut self) {
+        self.unmet = None;
     }
 
     /// Fails if a check has passed only for now. That is then all that `user`'s change lacks.

@@ -125,10 +125,15 @@ impl Directory {
         target.map.charge_for(&write.pieces, true, budget)?;
         let owner = target.access.owner;
         let memory_bytes = weight_of(pieces, tiles.count(), &[]);
-        let is_overdrawn =
-            self.check_flash_to_share(user, (source, version), target, added_bytes)?;
+        let is_overdrawn = self.is_overdraft((source, version), target, added_bytes);
         let overdraft = is_overdrawn.then_some((target.id, source.id));
-        self.shares().check_catalog_room(user, owner, 0, memory_bytes)?;
+        if is_overdrawn {
+            self.forgo_release();
+            self.check_room_to_overdraw(user, owner, memory_bytes)?;
+        } else {
+            self.shares().check_flash(user, owner, added_bytes)?;
+            self.shares().check_catalog_room(user, owner, 0, memory_bytes)?;
+        }
         let exists = |array| self.arrays.get(array).is_some();
         if !write
             .sources()

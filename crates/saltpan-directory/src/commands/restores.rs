@@ -3,11 +3,12 @@
 //! A restore makes hidden arrays share a snapshot's bytes, and then gives them their names. Until then
 //! each is charged beside the array that it is to replace. So one may be *overdrawn*: it takes its owner
 //! past their quota, which is checked when it gets its name instead. Meanwhile it cannot be written, so it
-//! holds no bytes that a snapshot did not.
+//! holds no bytes that a snapshot did not. And since the restore may yet be refused, nothing that is kept
+//! for a silent node is given up for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::{ArrayId, Result, STAGING_PREFIX, User, Version};
+use saltpan_proto::{ArrayId, CatalogChange, Error, Result, STAGING_PREFIX, User, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -22,25 +23,51 @@ struct Exchange {
 }
 
 impl Directory {
-    /// Checks that `target` may share so many bytes of `source`. Says whether it is then overdrawn.
-    pub(crate) fn check_flash_to_share(
+    /// Whether `target` is overdrawn once it shares so many bytes of `source`.
+    pub(crate) fn is_overdraft(
         &self,
-        user: &User,
         (source, version): (&Array, Version),
         target: &Array,
         added_bytes: u64,
-    ) -> Result<bool> {
-        let (shares, owner) = (self.shares(), target.access.owner);
-        let is_overdrawn = !self.replays_format_6
+    ) -> bool {
+        let owner = target.access.owner;
+        !self.replays_format_6
             && target.spec.name.starts_with(STAGING_PREFIX)
             && source.access.owner == owner
             && source.snapshots.contains_key(&version)
-            && shares.needs_overdraft(owner, added_bytes);
-        let checked = match is_overdrawn {
-            true => shares.check_share_of_flash(user, owner),
-            false => shares.check_flash(user, owner, added_bytes),
+            && self.shares().needs_overdraft(owner, added_bytes)
+    }
+
+    /// Checks the owner's other limits. A refusal names the quota too, which may be the next to refuse.
+    pub(crate) fn check_room_to_overdraw(
+        &self,
+        user: &User,
+        owner: u32,
+        memory_bytes: u64,
+    ) -> Result<()> {
+        let shares = self.shares();
+        let checked = shares.check_share_of_flash(user, owner);
+        match checked.and_then(|()| shares.check_catalog_room(user, owner, 0, memory_bytes)) {
+            Err(Error::NoSpace(why)) => Err(Error::NoSpace(format!(
+                "{why}. Unless this restore replaces enough, it is also over their quota"
+            ))),
+            checked => checked,
+        }
+    }
+
+    /// Whether a change prepares a hidden array of an owner whose restore is over their quota.
+    pub(crate) fn follows_overdraft(&self, change: &CatalogChange) -> bool {
+        let (CatalogChange::Reflink { name, .. } | CatalogChange::SetAttrs { name, .. }) = change
+        else {
+            return false;
         };
-        checked.map(|()| is_overdrawn)
+        let owner = self.names().named(name).ok().map(|it| it.access.owner);
+        let mut overdrawn = self.overdrawn.keys().filter_map(|&id| self.arrays.get(id));
+        name.starts_with(STAGING_PREFIX)
+            && owner.is_some_and(|owner| {
+                self.shares().check_quota(owner, 0, 0).is_err()
+                    && overdrawn.any(|it| it.access.owner == owner)
+            })
     }
 
     /// An overdrawn array may be written only while its owner's quota covers it after all.

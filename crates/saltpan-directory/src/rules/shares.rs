@@ -91,6 +91,19 @@ pub(crate) enum Need {
     },
 }
 
+impl Need {
+    /// The error for a change that does not get it.
+    pub fn refusal(self) -> Error {
+        Error::NoSpace(match self {
+            Self::Memory { uid, .. } | Self::Takeover { uid, .. } | Self::Split { uid, .. } => {
+                Limit::DirectoryMemory.reached_by(uid)
+            }
+            Self::Flash { uid } => Limit::Flash.reached_by(uid),
+            Self::Overwrite { uid } | Self::Pin { uid, .. } => Limit::OldVersions.reached_by(uid),
+        })
+    }
+}
+
 /// The needs that checks have noted. It has a lock only because they do not otherwise change the directory.
 #[derive(Debug, Default)]
 pub(crate) struct Unmet(Mutex<BTreeSet<Need>>);

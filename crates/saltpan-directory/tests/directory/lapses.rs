@@ -323,7 +323,9 @@ fn passes_and_releases(leader: &mut Leader, pin: Pin, command: &Command) -> (boo
     let answer = (0..50).find_map(|_| {
         leader.run_ms(100);
         let applied = leader.pool.log(command.clone());
-        (!matches!(applied, Ok(Applied::Crowded | Applied::Busy))).then_some(applied)
+        let waits =
+            matches!(applied, Ok(Applied::Crowded | Applied::Busy | Applied::AwaitsCollection(_)));
+        (!waits).then_some(applied)
     });
     let passes =
         matches!(answer, Some(Ok(Applied::Done | Applied::Committed(_) | Applied::Staged(_))));
@@ -360,8 +362,9 @@ fn kept_versions_go_for_a_change_to_the_catalog_only_if_it_then_fits() {
         let (mut now, next) = (leader.pool.directory.clone(), Version(leader.pool.version().0 + 1));
         let mut old = now.clone();
         let first = now.apply(next, command.clone()).0;
+        let refusal = Error::NoSpace(share::Limit::DirectoryMemory.reached_by(1));
         assert!(
-            if fits { first == Ok(Applied::Busy) } else { first.is_err() },
+            if fits { first == Ok(Applied::AwaitsCollection(refusal)) } else { first.is_err() },
             "{kind}: {first:?}"
         );
         assert_eq!(now.footprint_bytes(), old.footprint_bytes(), "{kind}: it was made too soon");
@@ -408,6 +411,39 @@ fn nothing_is_given_up_for_one_of_two_limits() {
     limit_room_to_percent(&mut leader.pool, 100);
     let append = Command::Commit(leader.pool.append_record(other, 1));
     assert_eq!(passes_and_releases(&mut leader, pin, &append), (false, false));
+}
+
+/// Only its rename will show whether the quota lets the restore through.
+#[test]
+fn nothing_is_given_up_for_a_restore_while_it_is_over_its_quota() {
+    for (kind, is_overdrawn) in (0..3).flat_map(|kind| [(kind, true), (kind, false)]) {
+        let mut pool = Pool::new(4);
+        let source = pool.create(spec("a", &[8000]));
+        pool.write(source, 0..8000);
+        let snapshot = CatalogChange::CreateSnapshot { name: "s".into(), prefix: "a".into() };
+        pool.catalog(1, snapshot).unwrap();
+        let (version, name) = (pool.version(), String::from(".staging/r/0"));
+        let lockfile = pool.create(spec(".staging/r", &[1]));
+        pool.lock(0, &[update(lockfile, 0..1)]);
+        pool.create(spec(&name, &[8000]));
+        pool.create(spec(".staging/r/1", &[1]));
+        pool.create(with_attrs("too much to be assured of more", 50_000));
+        let (mut leader, pin) = keeping(pool, 2000);
+        let pool = &mut leader.pool;
+        let bytes = Some(if is_overdrawn { 15_000 } else { 30_000 });
+        pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes }).unwrap();
+        let mut change = CatalogChange::Reflink { source, version, name, bytes: 0..8000 };
+        if kind > 0 {
+            pool.catalog(1, change).unwrap();
+            let (name, attrs) = (format!(".staging/r/{}", kind - 1), "x".repeat(1000));
+            change = CatalogChange::SetAttrs { name, attrs, replacing: None };
+        }
+        limit_room_to_percent(pool, 110);
+        let txn = pool.txn(0);
+        let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(0) };
+        let expected = (!is_overdrawn, !is_overdrawn);
+        assert_eq!(passes_and_releases(&mut leader, pin, &command), expected, "{kind}");
+    }
 }
 
 /// Their checks pass for the time being, and that must not let them through.

@@ -38,7 +38,7 @@ pub enum Command {
     /// Calls a drain off, or puts a drained node that is still running back in service.
     Undrain { node: NodeId, user: User },
     /// Changes the catalog. `fresh_id` is the id of the array that it creates, if any. `NoSpace` if
-    /// the voters have no memory for it.
+    /// the voters have no memory for it, or `AwaitsCollection` if a silent node keeps what it lacks.
     Catalog { txn: TxnId, user: User, change: CatalogChange, fresh_id: ArrayId },
     /// Takes all of a transaction's locks at once, or queues for them. Answers `Granted`, `Begun`
     /// or `Queued`.
@@ -276,7 +276,7 @@ pub enum Applied {
     OverBudget,
     /// The commit is too costly for any one entry. It is still undecided: stage it in small records.
     TooCostly,
-    /// The owner is over a limit of flash, perhaps only for garbage. The transaction is still
+    /// The owner is over a limit, perhaps only for garbage or for a silent node. The transaction is still
     /// undecided: send it again after a collection, or give up with this error.
     AwaitsCollection(crate::Error),
 }
