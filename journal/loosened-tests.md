@@ -192,3 +192,12 @@ It now wants the warning that names the variable that stays, and the same attrib
 The test takes the same function by its other name, `__mprotect`, and wants the same outcome as before.
 
 **Not yet checked by someone else.**
+
+## A line that the parent had 0.3 s to read
+
+`test_a_childs_view_outlasts_a_parent_that_is_killed_in_its_end_call`, of [DIR28](bug-DIR28-a-record-that-landed-unanswered.md), told the parent to begin its end call, and killed it 0.3 s later.
+A parent that was late left the line unread. The child, which shares its input, then took it and read the view before the overwrite, and the test failed by chance.
+The parent now says that it has the line, just before its end call, and the 0.3 s count from then. The waits, the faults and the expected sum are the same.
+With a parent that is made late on purpose, the old test fails and the new one passes.
+
+**Not yet checked by someone else.**

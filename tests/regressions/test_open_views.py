@@ -319,6 +319,7 @@ def test_a_childs_view_outlasts_a_parent_that_is_killed_in_its_end_call(start_po
                 print(y.sum(dtype="u8"))
                 os._exit(0)
             input(f"{os.getpid()}\\n")
+            print("ending")
         time.sleep(1000)
     """
     program = stand_ins.start(node, code)
@@ -327,6 +328,7 @@ def test_a_childs_view_outlasts_a_parent_that_is_killed_in_its_end_call(start_po
     followers = set(range(5)) - {leader, node}
     stand_ins.signal(signal.SIGSTOP, *followers)  # To keep the answer back.
     program.tell()
+    assert program.hear() == "ending"  # Or the child would take that line for its own.
     time.sleep(0.3)
     os.kill(parent, signal.SIGKILL)
     time.sleep(0.2)
