@@ -16,4 +16,4 @@ Nor does such an extent count as one that a drain would cost its bytes.
 
 **Test.** `test_storage.py::test_damaged_scratch_bytes_do_not_cost_an_aborted_transaction_its_other_view`.
 
-**Cost.** A drain waits until each such extent has been tried, and not only the first. A damaged one fails at once. One whose holder keeps its lease while its disk hangs takes a minute, and four are tried at a time.
+**Cost.** A drain waits until each such extent has been tried, and not only the first. A damaged one fails at once. One whose holder keeps its lease while its disk fails or hangs took a minute, four at a time: that was [ST42](bug-ST42-a-failing-disk-holds-drains-up.md).

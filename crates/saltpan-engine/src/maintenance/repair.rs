@@ -9,6 +9,7 @@ use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Extent, Layout, NodeId, Result};
 use tokio::time::Instant;
 
+use crate::calls::KEEP_TRYING_FOR;
 use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{
@@ -65,7 +66,8 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
     let fits = extent.stored_len() <= node.config.most_extent_bytes();
     let whole;
     let contents = if fits {
-        let fetched = fetch_whole(node, &location, true, (payer, protection)).await;
+        let fetched =
+            fetch_whole(KEEP_TRYING_FOR, node, &location, true, (payer, protection)).await;
         whole = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
         Contents::InMemory(&whole.0)
     } else {

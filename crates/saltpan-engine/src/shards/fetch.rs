@@ -50,7 +50,7 @@ pub(crate) async fn fetch_for(
     bytes: Range<u64>,
     route: &Route<'_>,
 ) -> Result<Encoded, FetchError> {
-    let mut retry = Retry { give_up: Instant::now() + patience, ..Retry::new(bytes.clone()) };
+    let mut retry = Retry::new(bytes.clone(), patience);
     loop {
         let extent = location.extent();
         let reader = Reader { node, location, extent: &extent, route };
@@ -90,8 +90,8 @@ struct Retry {
 }
 
 impl Retry {
-    fn new(bytes: Range<u64>) -> Self {
-        Self { bytes, give_up: Instant::now() + KEEP_TRYING_FOR, backoff: None, was_listed: false }
+    fn new(bytes: Range<u64>, patience: Duration) -> Self {
+        Self { bytes, give_up: Instant::now() + patience, backoff: None, was_listed: false }
     }
 
     /// Asks where the extent is now. Fails if the bytes cannot come, or have taken too long.
@@ -118,8 +118,10 @@ impl Retry {
 }
 
 /// All of an extent as it is stored, in one buffer, and the room in the outbox to place it again. While
-/// it waits for a part that cannot be read, it leaves that room to others.
+/// it waits for a part that cannot be read, it leaves that room to others. It makes no new attempt
+/// once it has waited for `patience`.
 pub(crate) async fn fetch_whole(
+    patience: Duration,
     node: &Arc<Node>,
     location: &Arc<Location>,
     was_listed: bool,
@@ -135,7 +137,8 @@ pub(crate) async fn fetch_whole(
             Err(unread) => unread,
         };
         drop(room);
-        let retry = retry.get_or_insert_with(|| Retry { was_listed, ..Retry::new(0..extent.len) });
+        let retry = retry
+            .get_or_insert_with(|| Retry { was_listed, ..Retry::new(0..extent.len, patience) });
         loop {
             retry.after_failure(&Reader { node, location, extent: &extent, route }).await?;
             extent = location.extent();

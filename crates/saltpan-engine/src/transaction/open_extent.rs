@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep};
 use super::begin::read_only_id;
 use super::write_state::WriteState;
 use crate::budget::Reservation;
+use crate::calls::KEEP_TRYING_FOR;
 use crate::node::Node;
 use crate::shards::peer::Failure;
 use crate::shards::{
@@ -320,12 +321,21 @@ impl OpenExtent {
 
     /// Replaces or reconfirms the holders that are in `doubt`, and replaces those that share a domain.
     pub async fn repair(&self, doubt: impl Fn(NodeId, Incarnation) -> bool) -> Result<()> {
+        self.repair_for(KEEP_TRYING_FOR, doubt).await
+    }
+
+    /// As [`Self::repair`], but it makes no new attempt to read the extent after `patience`.
+    pub async fn repair_for(
+        &self,
+        patience: Duration,
+        doubt: impl Fn(NodeId, Incarnation) -> bool,
+    ) -> Result<()> {
         let _turn = self.repairing.lock().await;
         let Some((mut placed, location)) = self.located() else { return Ok(()) };
         placed.reconfirm(&self.txn.node, doubt).await;
         let sharing = placed.sharing_holders(&self.txn.node);
         placed.vacate(|holder| sharing.contains(&holder));
-        self.top_up(placed, location, &[]).await
+        self.top_up(placed, location, &[], patience).await
     }
 
     /// Takes its shards off these nodes.
@@ -333,7 +343,7 @@ impl OpenExtent {
         let _turn = self.repairing.lock().await;
         let Some((mut placed, location)) = self.located() else { return Ok(()) };
         placed.vacate(|holder| nodes.contains(&holder));
-        self.top_up(placed, location, nodes).await
+        self.top_up(placed, location, nodes, KEEP_TRYING_FOR).await
     }
 
     /// Whether it was placed with fewer spares than the pool now asks for.
@@ -351,11 +361,13 @@ impl OpenExtent {
         mut placed: Placed,
         location: Arc<Location>,
         shun: &[NodeId],
+        patience: Duration,
     ) -> Result<()> {
         let (node, _placement) = (&self.txn.node, self.txn.note_placement());
         if !placed.is_full() || self.lacks_spares() {
             let whole =
-                fetch_whole(node, &location, false, (self.txn.payer, self.protection)).await;
+                fetch_whole(patience, node, &location, false, (self.txn.payer, self.protection))
+                    .await;
             self.is_lost.store(whole.is_err(), Ordering::Relaxed);
             let (bytes, _room) = whole.map_err(|_| {
                 Error::Refused(

@@ -1,6 +1,6 @@
 //! All the extents that one transaction has sent, or is sending.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
@@ -10,11 +10,11 @@ use saltpan_proto::directory::{Applied, Command, Membership, NodeState};
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Incarnation, NodeId, Result, ShardKey, TxnId, Version};
 use tokio::sync::watch;
-use tokio::time::{Duration, timeout};
+use tokio::time::{Duration, Instant, timeout};
 
 use super::open_extent::OpenExtent;
 use super::write_state::WriteState;
-use crate::calls::unpack;
+use crate::calls::{KEEP_TRYING_FOR, unpack};
 use crate::membership::open_writes::OpenWrite;
 use crate::node::Node;
 use crate::shards::{Placed, has_lapsed};
@@ -23,6 +23,8 @@ const REPAIRED_AT_ONCE: usize = 4;
 /// How long each new extent gives way to a top-up.
 const GIVE_WAY_FOR: Duration = Duration::from_millis(300);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// How much time one top-up may lose, in all, on holders that it has already waited for in vain.
+const ASK_AGAIN_FOR: Duration = Duration::from_secs(20);
 
 pub(super) struct Outgoing {
     state: Arc<WriteState>,
@@ -31,6 +33,8 @@ pub(super) struct Outgoing {
     topping_up: watch::Sender<bool>,
     /// It cannot commit, its top-up has failed, and the drains that began by this version need not wait.
     given_up_for: Mutex<Version>,
+    /// It cannot commit, and these hold an extent that it has waited for in vain.
+    waited_for: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Deref for Outgoing {
@@ -49,6 +53,7 @@ impl Outgoing {
             extents: Mutex::default(),
             topping_up: watch::Sender::new(false),
             given_up_for: Mutex::default(),
+            waited_for: Mutex::default(),
         })
     }
 
@@ -134,10 +139,17 @@ impl Outgoing {
         };
         // Weak, so that the work ends when the view is dropped.
         let extents = self.extents().into_iter().filter(needs_it).map(|it| Arc::downgrade(&it));
-        let (readable, lost): (Vec<_>, Vec<_>) = extents.partition(is_readable);
+        let (mut readable, lost): (Vec<_>, Vec<_>) = extents.partition(is_readable);
+        let has_failed =
+            |extent: &Weak<OpenExtent>| extent.upgrade().is_some_and(|it| it.is_lost());
+        readable.sort_by_cached_key(has_failed);
+        let unread = Vec::from_iter(self.extents().into_iter().filter(|it| it.is_lost()));
+        self.waited_for.lock().retain(|&id| unread.iter().any(|it| it.lies_on_any(&[id])));
+        drop(unread);
+        let (is_there, wasted) = (&is_there, &Mutex::default());
         let repair = |extent: Weak<OpenExtent>| async move {
             let Some(extent) = extent.upgrade() else { return Ok(()) };
-            extent.repair(doubt).await.map_err(|error| (error, extent.is_lost()))
+            self.keep_extent_readable(&extent, now, is_there, wasted).await
         };
         // A disk may have damaged one whose holders are there. That says nothing about the others.
         let mut has_lost_any = false;
@@ -150,8 +162,6 @@ impl Outgoing {
             }
         }
         // Each of the rest may take a minute to fail, so only one does, and none does so twice.
-        let has_failed =
-            |extent: &Weak<OpenExtent>| extent.upgrade().is_some_and(|it| it.is_lost());
         let (failed, untried): (Vec<_>, Vec<_>) = lost.into_iter().partition(has_failed);
         let repairs = stream::iter(untried).map(repair).buffer_unordered(REPAIRED_AT_ONCE);
         match repairs.try_collect().await {
@@ -160,6 +170,39 @@ impl Outgoing {
             _ => *self.given_up_for.lock() = now.changed,
         }
         Ok(())
+    }
+
+    /// Tops one extent up. A failure also says whether it could not be read.
+    ///
+    /// A disk that fails is waited for once. The other extents that need it get one attempt each, since
+    /// it may still give those, and none once such attempts have `wasted` too much time.
+    async fn keep_extent_readable(
+        &self,
+        extent: &OpenExtent,
+        now: &Membership,
+        is_there: &(dyn Fn(NodeId) -> bool + Sync),
+        wasted: &Mutex<Duration>,
+    ) -> Result<(), (Error, bool)> {
+        let Some(placed) = extent.placed() else { return Ok(()) };
+        let waited_for = Vec::from_iter(self.waited_for.lock().iter().copied());
+        let is_doubtful = extent.lies_on_any(&waited_for)
+            && placed.extent.spares(|id| is_there(id) && !waited_for.contains(&id)) < 0;
+        if is_doubtful && *wasted.lock() >= ASK_AGAIN_FOR {
+            return Err((Error::Unavailable("the nodes that hold it do not answer".into()), true));
+        }
+        let patience = if is_doubtful { Duration::ZERO } else { KEEP_TRYING_FOR };
+        let began = Instant::now();
+        let repaired = extent.repair_for(patience, |id, since| has_lapsed(now, id, since)).await;
+        let Err(error) = repaired else { return Ok(()) };
+        if extent.is_lost() && is_doubtful {
+            *wasted.lock() += began.elapsed();
+        } else if extent.is_lost() && began.elapsed() >= KEEP_TRYING_FOR {
+            // If too many of its holders have left, the failure says nothing about the rest.
+            let is_suspect = |&id: &NodeId| placed.extent.spares(is_there) >= 0 || !is_there(id);
+            let holders = placed.incarnations().map(|(id, _)| id);
+            self.waited_for.lock().extend(holders.filter(is_suspect));
+        }
+        Err((error, extent.is_lost()))
     }
 
     /// After a top-up that could not place an extent: lets drains pass, unless that would cost bytes.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use saltpan_engine::{Config, Engine, Transaction};
-use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Intent, NodeId};
+use saltpan_engine::{BeginRequest, Config, Engine, Transaction, Urgency};
+use saltpan_proto::directory::{LockOwner, NodeState};
+use saltpan_proto::{ArraySpec, Axis, CatalogChange, Declared, Index, Intent, NodeId};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
@@ -281,6 +281,65 @@ fn an_aborted_transaction_that_finds_no_flash_holds_up_only_the_drain_that_would
         retire(&nodes, [2]).await;
         assert!(read(&txn).await.is_ok_and(|it| it == data));
     });
+}
+
+/// An aborted transaction of node 7, which wrote `data` to a scratch array and then to a saved one.
+async fn abort_scratch_and_saved(engine: &Engine, data: &[u8]) -> Transaction {
+    let mut ranges = Vec::new();
+    for (name, scratch) in [("scratch", true), ("saved", false)] {
+        let spec = ArraySpec { scratch, ..ArraySpec::of_bytes(name, &[data.len() as u64]) };
+        engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o666 }).await.unwrap();
+        let intent = Intent::Write(Index(vec![Axis::range(0, data.len() as i64)]));
+        ranges.push(Declared { array: engine.array(name).await.unwrap().id, intent });
+    }
+    let (user, owner) = (operator(), LockOwner { pid: 1, thread: 1 });
+    let request =
+        BeginRequest { user, owner, ranges, at: None, batch: None, may_defer_lock: false };
+    let txn = engine.begin(request).await.unwrap();
+    for range in 0..2 {
+        txn.write(range, &[(0, data)]).await.unwrap();
+        wait_s(2).await;
+    }
+    txn.abort().await;
+    txn
+}
+
+#[test]
+fn a_disk_that_fails_under_an_aborted_transaction_is_waited_for_only_once() {
+    for (is_hung, is_remote) in [(false, false), (false, true), (true, false), (true, true)] {
+        World::run(0, async |world| {
+            let small_shards = |config| Config { shard_bytes: 256 << 10, ..config };
+            let (pool, nodes) = Pool::found(world, 10, small_shards).await;
+            let (writer, data) = (&nodes[7], contents(0).repeat(30));
+            let txn = abort_scratch_and_saved(&writer.engine, &data).await;
+            let drain = async |drained: &[usize], within_s| {
+                for &node in drained {
+                    writer.engine.drain(&operator(), NodeId(node as u32)).await.unwrap();
+                    wait_s(2).await;
+                }
+                wait_s(within_s).await;
+                for &node in drained {
+                    let case = format!("node {node}, hung: {is_hung}, remote: {is_remote}");
+                    assert_eq!(state(writer, node).await, NodeState::Drained, "{case}");
+                }
+            };
+            if is_remote {
+                drain(&[7], 10).await;
+            }
+            let mut others = Vec::from_iter((0..10).filter(|&node| node != 7));
+            others.sort_by_key(|&node| nodes[node].store.shard_count());
+            let failing = if is_remote { others[8] } else { 7 };
+            pool.disks[failing].set_bad_reads(100, 0);
+            pool.disks[failing].set_hung(is_hung);
+            drain(&[failing, others[6], others[7]], 110).await;
+            drain(&[others[5]], 30).await;
+
+            others[5..8].iter().for_each(|&node| nodes[node].host.kill());
+            let (plan, mut out) = (txn.plan(1, 0..data.len() as u64).await, vec![0; data.len()]);
+            txn.read(&plan.unwrap(), &mut out, Urgency::Demand).await.unwrap();
+            assert!(out == data);
+        });
+    }
 }
 
 #[test]
