@@ -42,6 +42,8 @@ struct NodeReport {
 pub(super) struct Leases {
     leases: BTreeMap<NodeId, NodeReport>,
     membership: Version,
+    /// The membership that each node last reported before its lease ended, if this leader heard it.
+    last_knew: BTreeMap<NodeId, Option<Version>>,
     /// Before when nothing more is to be proposed about a node.
     quiet_until: BTreeMap<NodeId, Duration>,
 }
@@ -53,7 +55,9 @@ impl Leases {
         if std::mem::replace(&mut self.membership, membership.changed) == membership.changed {
             return;
         }
-        self.leases.retain(|&node, it| directory.nodes.is_alive(node, it.incarnation));
+        let ended =
+            self.leases.extract_if(.., |&node, it| !directory.nodes.is_alive(node, it.incarnation));
+        self.last_knew.extend(ended.map(|(node, it)| (node, it.report.map(|it| it.membership))));
         for (&node, member) in &membership.members {
             if directory.nodes.is_alive(node, member.incarnation) {
                 let lease = NodeReport {
@@ -111,14 +115,21 @@ impl Leases {
             let is_idle = |report: &Heartbeat| {
                 report.open_writers == 0
                     && Some(report.membership) >= record.drain
-                    && !self.may_hold_kept_writes(report, directory)
+                    && !self.may_hold_kept_writes(node, Some(report), directory)
+            };
+            // One that was gone before it heard of its drain is being retired. Any other may be back in a moment.
+            let needs_no_word = || {
+                let last_knew = self.last_knew.get(&node).copied().flatten();
+                Some(record.changed) <= record.drain
+                    || (last_knew.is_some() && last_knew < record.drain)
+                    || !self.may_hold_kept_writes(node, None, directory)
             };
             let decision = if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
                 Maintenance::Expire { node, incarnation }
             } else if lease.is_some_and(|it| it.probed.is_some() || now >= it.heard + LEASE) {
                 Maintenance::Lapse { node, incarnation }
             } else if directory.is_emptied(node)
-                && lease.is_none_or(|lease| lease.report.as_ref().is_some_and(is_idle))
+                && lease.map_or_else(needs_no_word, |it| it.report.as_ref().is_some_and(is_idle))
                 && self.topped_up_for() >= record.drain
             {
                 Maintenance::Drained { node, incarnation }
@@ -134,13 +145,21 @@ impl Leases {
     }
 
     /// Whether a draining node may have uncommitted shards that are kept for a silent one. Only their writer
-    /// can move them, and it speaks for itself once it has a lease again.
-    fn may_hold_kept_writes(&self, report: &Heartbeat, directory: &Directory) -> bool {
+    /// can move them, and it speaks for itself once it has a lease again. Without a `report`, it may have any.
+    fn may_hold_kept_writes(
+        &self,
+        holder: NodeId,
+        report: Option<&Heartbeat>,
+        directory: &Directory,
+    ) -> bool {
         let mut silent = directory.nodes.lapses().filter(|(node, lapse)| {
-            !self.leases.contains_key(node) && lapse.keeps_shards_from.0 < lapse.at.0
+            *node != holder
+                && !self.leases.contains_key(node)
+                && lapse.keeps_shards_from.0 < lapse.at.0
         });
         silent.any(|(node, lapse)| {
-            let held = report.holds_writes_of.as_ref().filter(|_| report.membership >= lapse.at);
+            let report = report.filter(|it| it.membership >= lapse.at);
+            let held = report.and_then(|it| it.holds_writes_of.as_ref());
             held.is_none_or(|it| {
                 it.iter().any(|&(id, last)| id == node && last >= lapse.keeps_shards_from)
             })

@@ -229,6 +229,44 @@ fn a_drain_waits_for_the_open_writes_of_a_silent_node() {
 }
 
 #[test]
+fn a_drain_waits_for_a_silent_writer_although_its_own_node_goes_away() {
+    for ending in ["returns", "restarts", "stays away"] {
+        World::run(0, async |world| {
+            let (pool, mut nodes) = Pool::found(world, 8, uncompressed).await;
+            let (txn, data) = write_everywhere(&nodes).await;
+            let cut_off = |node| (0..8).filter(|&it| it != node).for_each(|it| pool.cut(node, it));
+            cut_off(7);
+            wait_s(8).await;
+            nodes[0].engine.drain(&operator(), NodeId(4)).await.unwrap();
+            wait_s(2).await;
+            if ending == "restarts" {
+                nodes[4].host.kill()
+            } else {
+                cut_off(4)
+            }
+            wait_s(20).await;
+            assert_eq!(state(&nodes[0], 4).await, NodeState::Down, "{ending}");
+            if ending == "stays away" {
+                wait_s(300).await;
+                return assert_eq!(state(&nodes[0], 4).await, NodeState::Drained);
+            }
+            pool.heal();
+            cut_off(7);
+            if ending == "restarts" {
+                nodes[4] = pool.start(4).await;
+            }
+            wait_s(20).await;
+            assert_eq!(state(&nodes[0], 4).await, NodeState::Draining, "{ending}");
+            pool.heal();
+            wait_s(10).await;
+            retire(&nodes, [4]).await;
+            nodes[5..7].iter().for_each(|node| node.host.kill());
+            assert!(read(&txn).await.is_ok_and(|it| it == data), "{ending}");
+        });
+    }
+}
+
+#[test]
 fn a_drain_waits_for_a_silent_node_only_while_writes_are_kept_for_it() {
     for (is_committed, wait) in [(true, 20), (false, 320)] {
         World::run(0, async |world| {
