@@ -267,6 +267,21 @@ fn a_drain_waits_for_a_silent_writer_although_its_own_node_goes_away() {
 }
 
 #[test]
+#[should_panic(expected = "bug ST44")] // Known issue ST44.
+fn a_drain_ends_within_90_s_although_a_writer_has_died_in_silence() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 8, uncompressed).await;
+        let _open = write_everywhere(&nodes).await;
+        (0..7).for_each(|other| pool.cut(7, other));
+        wait_s(8).await;
+        nodes[7].host.kill();
+        nodes[0].engine.drain(&operator(), NodeId(6)).await.unwrap();
+        wait_s(90).await;
+        assert_eq!(state(&nodes[0], 6).await, NodeState::Drained, "bug ST44: it still waits");
+    });
+}
+
+#[test]
 fn a_drain_waits_for_a_silent_node_only_while_writes_are_kept_for_it() {
     for (is_committed, wait) in [(true, 20), (false, 320)] {
         World::run(0, async |world| {
