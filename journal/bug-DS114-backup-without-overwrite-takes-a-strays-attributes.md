@@ -6,8 +6,9 @@
 
 **Cause.** Only a restore that may replace arrays counted as one in place.
 
-**Fix.** Any restore under the old names does. One with `--to` into another dataset keeps that one's attributes, and now warns of it.
+**Fix.** Without `--overwrite`, or with `--to`, the dataset keeps the attributes that it has, and the restore now warns of it. With `--overwrite` the old ones come back.
+The first fix brought them back without it too, which was [DS117](bug-DS117-restore-without-overwrite-erases-attributes.md).
 
-**Test.** `tests/regressions/test_restores.py`: `a_backup_that_replaces_nothing_brings_its_attributes_back`.
+**Test.** `tests/regressions/test_restores.py`: `a_backup_that_replaces_no_array_replaces_attributes_only_if_it_may`.
 
-**Cost.** Such a restore changes the global attributes in the variables that stay, although it replaces no array.
+**Cost.** None.

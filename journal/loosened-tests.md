@@ -191,7 +191,7 @@ It now wants the warning that names the variable that stays, and the same attrib
 `test_mprotect_behind_the_librarys_back_opens_no_zeros` took `mprotect` from the C library's own handle, to pass the wrapper by. That is a route of [CL51](bug-CL51-mprotect-does-not-last.md), and now leads to the wrapper.
 The test takes the same function by its other name, `__mprotect`, and wants the same outcome as before.
 
-**Not yet checked by someone else.**
+**Checked by someone else: the old test was wrong, and the new one is as strict.** With the fix of CL47 taken out, both of its cases fail and show zeros.
 
 ## A line that the parent had 0.3 s to read
 
@@ -199,5 +199,12 @@ The test takes the same function by its other name, `__mprotect`, and wants the 
 A parent that was late left the line unread. The child, which shares its input, then took it and read the view before the overwrite, and the test failed by chance.
 The parent now says that it has the line, just before its end call, and the 0.3 s count from then. The waits, the faults and the expected sum are the same.
 With a parent that is made late on purpose, the old test fails and the new one passes.
+
+**Not yet checked by someone else.**
+
+## The test of DS114
+
+`test_a_backup_that_replaces_nothing_brings_its_attributes_back` wanted a restore without `overwrite` to erase the attributes that were there, which is [DS117](bug-DS117-restore-without-overwrite-erases-attributes.md).
+Its replacement wants the old attributes with `overwrite`, and without it the present ones and a warning that says so.
 
 **Not yet checked by someone else.**

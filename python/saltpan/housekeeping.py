@@ -302,7 +302,8 @@ def _restoring(
         _relabelling.check(pool, dict(zip(names, arrays, strict=True)))
         for outer in _relabelling.check_restored(pool, infos, names, arrays, labels):
             stage.revision.expect(outer.id, outer.name, entry=checked_at)
-        is_in_place = names == [info.name for info in infos]
+        # Without `overwrite`, the attributes that are there must stay too.
+        is_in_place = overwrite and names == [info.name for info in infos]
         copies = dict(zip(names, arrays, strict=True))
         unchanged = _group_attrs.settle(
             pool, stage.revision, copies, scope if is_in_place else None, checked_at

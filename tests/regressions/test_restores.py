@@ -594,13 +594,20 @@ def test_a_snapshot_of_one_variable_takes_no_attributes_from_remade_ones(pool):
     assert _run_of(pool) == "new"
 
 
-def test_a_backup_that_replaces_nothing_brings_its_attributes_back(pool, tmp_path):
+@pytest.mark.parametrize(("overwrite", "wanted"), [(True, "old"), (False, "new")])
+def test_a_backup_that_replaces_no_array_replaces_attributes_only_if_it_may(
+    pool, tmp_path, overwrite, wanted
+):
     _write_run(pool, "vw", "old")
     housekeeping.back_up(pool, "ds", tmp_path / "old")
     _write_run(pool, "z", "new", mode="w")
-    with pytest.warns(UserWarning, match="ds/z stayed as they were"):
-        housekeeping.restore_backup(pool, tmp_path / "old", "ds")
-    assert _run_of(pool) == "old"
+    with pytest.warns(UserWarning, match="ds/z stayed as they were") as warned:
+        housekeeping.restore_backup(pool, tmp_path / "old", "ds", overwrite=overwrite)
+    assert ("'ds' keeps its present attributes" in str(warned[-1].message)) == (not overwrite)
+    assert _run_of(pool) == wanted
+    pool.delete("ds/v")
+    pool.delete("ds/w")
+    assert _run_of(pool) == wanted
 
 
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
