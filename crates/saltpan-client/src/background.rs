@@ -4,6 +4,8 @@
 //! views would read as zeros; if it closed the socket, the node would reuse slots that are mapped.
 
 use std::cell::RefCell;
+use std::ffi::{CString, c_void};
+use std::io;
 use std::os::fd::RawFd;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::mpsc::{self, Sender};
@@ -11,6 +13,8 @@ use std::time::Duration;
 
 use crate::fork::PerProcess;
 use crate::{Result, system_error};
+
+const STACK_BYTES: usize = 2 << 20;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -114,17 +118,49 @@ pub(crate) fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) -> 
         libc::pthread_sigmask(libc::SIG_SETMASK, &all, &mut before);
         before
     };
-    let spawned = std::thread::Builder::new().name(name.into()).spawn(|| {
+    let name = CString::new(name).unwrap_or_default();
+    let spawned = start_detached(Box::new(move || {
+        // SAFETY: the call only reads the name.
+        unsafe { libc::prctl(libc::PR_SET_NAME, name.as_ptr()) };
         // The program's threads would wait for this one for ever.
         if let Err(panic) = panic::catch_unwind(AssertUnwindSafe(body)) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let why = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given");
             die(&format!("a background thread failed ({why}); please report this bug"));
         }
-    });
+    }));
     // SAFETY: this puts back the mask that the thread had.
     unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &before, std::ptr::null_mut()) };
-    spawned.map(drop).map_err(|error| system_error("start a thread", error))
+    spawned.map_err(|error| system_error("start a thread", error))
+}
+
+/// In a Rust program, a thread of the standard library takes a lock as it starts and ends. A forked
+/// child may find that held by a thread that it does not have.
+fn start_detached(task: Task) -> io::Result<()> {
+    extern "C" fn run(task: *mut c_void) -> *mut c_void {
+        // SAFETY: this is the box from below, which is this thread's now.
+        unsafe { Box::from_raw(task.cast::<Task>())() };
+        std::ptr::null_mut()
+    }
+    let task = Box::into_raw(Box::new(task));
+    // SAFETY: the attributes are made before they are used, and the task is freed only if no thread has it.
+    unsafe {
+        let (mut attributes, mut thread) = (std::mem::zeroed(), std::mem::zeroed());
+        libc::pthread_attr_init(&mut attributes);
+        libc::pthread_attr_setdetachstate(&mut attributes, libc::PTHREAD_CREATE_DETACHED);
+        let mut create = |doublings: u32| {
+            libc::pthread_attr_setstacksize(&mut attributes, STACK_BYTES << doublings);
+            libc::pthread_create(&mut thread, &attributes, run, task.cast())
+        };
+        // The program's thread-local variables must fit in the stack too.
+        let code = (0..16).map(&mut create).find(|&code| code != libc::EINVAL);
+        libc::pthread_attr_destroy(&mut attributes);
+        if code == Some(0) {
+            return Ok(());
+        }
+        drop(Box::from_raw(task));
+        Err(io::Error::from_raw_os_error(code.unwrap_or(libc::EINVAL)))
+    }
 }
 
 /// Prints an error. It avoids the lock on `stderr`, which a thread that is stopped in a fault may

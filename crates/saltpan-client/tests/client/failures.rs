@@ -279,6 +279,28 @@ fn fork(child: impl FnOnce()) -> impl FnOnce() -> i32 {
 }
 
 #[test]
+fn a_child_can_connect_although_it_was_forked_while_threads_started_and_ended() {
+    check(|| {
+        let (node, _pool) = Node::start(16);
+        for _ in 0..8 {
+            std::thread::spawn(|| {
+                loop {
+                    std::thread::spawn(|| ()).join().unwrap();
+                }
+            });
+        }
+        for _ in 0..200 {
+            let status = fork(|| {
+                // SAFETY: it only sets a timer, whose signal fails the test.
+                unsafe { libc::alarm(30) };
+                node.connect();
+            })();
+            assert_eq!(status, 0);
+        }
+    });
+}
+
+#[test]
 fn hazard_8_a_forked_child_sees_no_zeros_keeps_no_locks_and_can_connect_anew() {
     check(|| {
         let (node, pool) = Node::start(16);
