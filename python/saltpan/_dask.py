@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import socket
 import sys
 import threading
 import time
@@ -121,15 +122,19 @@ def _ask_apart(worker: Any) -> bool:
         if scheduler.status.name == "running" and scheduler.address == address:
             return worker.address in scheduler.workers
 
+    class Loop(asyncio.SelectorEventLoop):
+        async def getaddrinfo(self, *args: Any, **options: Any) -> Any:
+            return socket.getaddrinfo(*args, **options)  # Not through an executor.
+
     async def is_known() -> bool:
-        numeric = distributed.comm.resolve_address(address)  # The loop would use an executor.
+        numeric = distributed.comm.resolve_address(address)  # Nor must Dask use its own.
         async with distributed.rpc(numeric, connection_args=worker.connection_args) as scheduler:
             return bool(await scheduler.ncores(workers=[worker.address]))
 
     with contextlib.suppress(OSError):
         # Executors take no work once the process has begun to exit, and waits for its threads.
         if asyncio._get_running_loop() is None:
-            with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
+            with asyncio.Runner(loop_factory=Loop) as runner:
                 return runner.run(is_known())
         with ThreadPoolExecutor(1) as thread:
             return thread.submit(asyncio.run, is_known()).result()

@@ -441,12 +441,14 @@ def test_a_stranger_cannot_keep_a_private_dataset_from_growing(stand_ins, pool, 
 
 
 @contextlib.contextmanager
-def two_workers(stand_ins, threads):
+def two_workers(stand_ins, threads, protocol="tcp"):
     """A Dask client with workers on nodes 1 and 2. The fixture ends them."""
     worker = "os.execv(sys.executable, [sys.executable, *sys.argv[1:]])"
     options = ["--no-nanny", "--no-dashboard", f"--nthreads={threads}", "--host=127.0.0.1"]
+    options += [f"--protocol={protocol}"]
+    place = {"dashboard_address": ":0", "host": "127.0.0.1", "protocol": f"{protocol}://"}
     with (
-        distributed.LocalCluster(n_workers=0, dashboard_address=":0", host="127.0.0.1") as cluster,
+        distributed.LocalCluster(n_workers=0, **place) as cluster,
         distributed.Client(cluster) as client,
     ):
         for node in (1, 2):

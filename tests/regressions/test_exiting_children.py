@@ -3,10 +3,13 @@
 import multiprocessing
 import threading
 
+import pytest
+
 from regressions.test_datasets import two_workers
 
 
-def test_a_thread_that_a_tasks_child_waits_for_at_its_exit_writes(stand_ins, pool):
+@pytest.mark.parametrize("protocol", ["tcp", "ws"])
+def test_a_thread_that_a_tasks_child_waits_for_at_its_exit_writes(stand_ins, pool, protocol):
     def fill():
         threading.main_thread().join()
         array[:] = 1
@@ -20,6 +23,6 @@ def test_a_thread_that_a_tasks_child_waits_for_at_its_exit_writes(stand_ins, poo
         return process.exitcode
 
     array = pool.create("v", 2, "i4")
-    with two_workers(stand_ins, threads=1) as client:
+    with two_workers(stand_ins, threads=1, protocol=protocol) as client:
         assert client.submit(task).result(60) == 0
     assert array[:].tolist() == [1, 1]
