@@ -182,7 +182,7 @@ That is [K22](bug-K22-hook-writes-an-old-comment-back.md). The hook is mended, a
 ## The warning in the test of DS99
 
 `test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_back` was expected to fail. It wanted the old attributes, and also a warning that the newer ones had been kept, so no fix could honestly pass it.
-It now wants the warning that names the variable that stays, and the same attributes. Its dataset has one array and is not named, so since [DS116](bug-DS116-one-variables-snapshot-erases-attributes.md) it is expected to fail again.
+It now wants the warning that names the variable that stays, and the same attributes. Its dataset has one array and is not named, so since [DS116](bug-DS116-one-variables-snapshot-erases-attributes.md) it was expected to fail again, until snapshots recorded what they were taken of. It passes now.
 
 **Not yet checked by someone else.**
 

@@ -10,9 +10,10 @@ import time
 from pathlib import Path
 
 import pytest
+import xarray as xr
 
 from formats import fill
-from saltpan.housekeeping import truncate
+from saltpan.housekeeping import back_up, restore_backup, restore_snapshot, truncate
 from saltpan.xarray import write_dataset
 from standins import COMMAND
 
@@ -85,6 +86,39 @@ def test_a_pool_of_format_3_opens_with_its_data(start_pool):
     stand_ins = unpacked(start_pool, "0.2-format-3.tar.xz")
     stand_ins.up()
     assert stand_ins.connect().open("kept")[:].tolist() == list(range(1000))
+
+
+def run_of(pool, name: str) -> str:
+    return xr.open_dataset(name, engine="saltpan", pool=pool).attrs["run"]
+
+
+@pytest.fixture
+def old_snapshots(start_pool):
+    stand_ins = unpacked(start_pool, "0.2-format-6-snapshots.tar.xz", nodes=1)
+    stand_ins.up()
+    return stand_ins.connect()
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize("source", ["snapshot", "backup of it"])
+def test_a_format_6_snapshot_of_one_array_counts_as_whole_only_if_named(
+    old_snapshots, tmp_path, source
+):
+    pool = old_snapshots
+    for name, prefix, wanted in ("part", "", "new"), ("whole", "whole", "old"):
+        if source == "snapshot":
+            restore_snapshot(pool, name, prefix)
+        else:
+            back_up(pool, name, tmp_path / name, snapshot=name)
+            restore_backup(pool, tmp_path / name, prefix, overwrite=True)
+        assert run_of(pool, name) == wanted
+
+
+@pytest.mark.open_bug("DS99", strict=True)
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+def test_a_format_6_snapshot_of_a_dataset_of_one_array_brings_its_attributes_back(old_snapshots):
+    restore_snapshot(old_snapshots, "whole")
+    assert run_of(old_snapshots, "whole") == "old"
 
 
 @pytest.mark.open_bug("REC22", strict=True)

@@ -37,7 +37,7 @@ class Scope:
     lacking: Collection[str]
     """Those that were purged from it, or left out of it."""
     depth: int | None = None
-    """How many parts the name had that it was taken of. A snapshot does not record that."""
+    """How many parts the name had that it was taken of. Older releases did not record that."""
     snapshot: Snapshot | None = None
 
     def __post_init__(self) -> None:

@@ -115,7 +115,8 @@ def restore_snapshot(
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
     labels = {name: partial(_relabelling.differs, pool, restored=it) for name, it in fixed.items()}
     lost, left_out = [], set[str]()
-    scope = _group_attrs.Scope(prefix.strip("/"), fixed, fixed._purged_under(""), snapshot=fixed)
+    depth = pool._connection().snapshot_depth(fixed.version)
+    scope = _group_attrs.Scope(prefix.strip("/"), fixed, fixed._purged_under(""), depth, fixed)
     with _restoring(
         pool, infos, names, labels, scope, overwrite=not to, is_snapshot=True, left_out=left_out
     ) as arrays:
@@ -172,7 +173,9 @@ def back_up(
         lacking = fixed._purged_under(name)
         groups = _owners.memberships(pool, [each._describe() for each in arrays])
         # By this a restore knows which groups are whole. A snapshot may have had only a part.
-        extent = {} if snapshot else {"depth": len(name.split("/")) if name else 0}
+        depth = pool._connection().snapshot_depth(fixed.version) if snapshot else 0
+        parts = len(name.split("/")) if name else 0
+        extent = {} if depth is None else {"depth": max(depth, parts)}
 
         def save(array: Array, file: Path) -> dict[str, Any]:
             note = {"member_of": groups[array.name]} if array.name in groups else {}

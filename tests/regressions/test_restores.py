@@ -501,7 +501,6 @@ def test_a_user_past_half_their_quota_can_undo_a_mistake_that_stored_less(
             housekeeping.restore_snapshot(pool, "good", "a", to="twin")
 
 
-@pytest.mark.open_bug("DS99", strict=True)
 def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_back(pool):
     write_dataset(xr.Dataset({"v": ("x", [1])}, attrs={"run": "old"}), "ds", pool=pool)
     pool.create_snapshot("old", "ds")
@@ -564,9 +563,11 @@ def test_attributes_go_back_only_with_the_whole_dataset(pool, tmp_path, source):
         ("vw", "{}/v", "a", "", "new"),
         ("vw", "{}/w", "a", "", "new"),
         ("vw", "{}/v", "w", "", "new"),
+        ("v", "{}", "w", "", "old"),
+        ("v", "{}", "a", "", "old"),
+        ("vw", "{}/w", "a", "{}", "new"),
+        ("vw", "{}/w", "w", "{}", "new"),
     ]
-    cases += [("v", "{}", "w", "", "old")] * (source == "backup")
-    cases += [("vw", "{}/w", "a", "{}", "new")] * (source != "backup of a snapshot")
     for number, case in enumerate(cases):
         name = f"ds{number}"
         variables, saved, mode, restored, wanted = (each.format(name) for each in case)
@@ -592,6 +593,34 @@ def test_a_snapshot_of_one_variable_takes_no_attributes_from_remade_ones(pool):
     _write_run(pool, "w", "new", mode="a")
     housekeeping.restore_snapshot(pool, "old")
     assert _run_of(pool) == "new"
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize(
+    ("taken", "saved", "wanted"),
+    [("", "", "old"), ("ds/", "", "old"), ("ds/v", "ds", "new"), ("", "ds/v", "new")],
+)
+def test_a_backup_of_a_snapshot_is_of_the_narrower_name(pool, tmp_path, taken, saved, wanted):
+    _write_run(pool, "v", "old")
+    pool.create_snapshot("old", taken)
+    housekeeping.back_up(pool, saved, tmp_path / "old", snapshot="old")
+    _write_run(pool, "z", "new", mode="a")
+    housekeeping.restore_backup(pool, tmp_path / "old", overwrite=True)
+    assert _run_of(pool) == wanted
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize(("taken", "wanted"), [("", "old"), ("ds", "old"), ("ds/g", "new")])
+def test_a_root_with_one_subgroup_goes_back_if_the_snapshot_was_of_it(
+    pool, tmp_path, taken, wanted
+):
+    groups = {"/": xr.Dataset(attrs={"run": "old", "old": 1}), "g": xr.Dataset({"v": ("x", [1])})}
+    xr.DataTree.from_dict(groups).to_netcdf(tmp_path / "tree.nc")
+    import_dataset(pool, tmp_path / "tree.nc", "ds")
+    pool.create_snapshot("old", taken)
+    _write_run(pool, "z", "new", mode="a")
+    housekeeping.restore_snapshot(pool, "old")
+    assert _run_of(pool) == wanted
 
 
 @pytest.mark.parametrize(("overwrite", "wanted"), [(True, "old"), (False, "new")])
@@ -693,7 +722,6 @@ def test_a_variable_that_the_user_may_not_write_does_not_stop_a_restore(
     assert ("'ds' keeps its present attributes" in str(said[0].message)) == (wanted == "new")
 
 
-@pytest.mark.open_bug("DS99", strict=True)
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
 def test_a_replaced_dataset_of_one_array_gets_its_attributes_back_without_being_named(pool):
     _write_run(pool, "v", "old")

@@ -101,6 +101,12 @@ impl Pool {
         }
     }
 
+    /// How many parts the prefix had that the named snapshot of this version was taken of, if that is known.
+    #[doc(hidden)]
+    pub fn snapshot_depth(&self, version: Version) -> Result<Option<u32>> {
+        unpack!(self.call(Call::SnapshotDepth { version })?, Reply::SnapshotDepth(it) => it)
+    }
+
     /// The permissions that these arrays have now, or had when they were deleted, if any version is kept.
     #[doc(hidden)]
     pub fn accesses(&self, arrays: &[ArrayId]) -> Result<Vec<Option<Access>>> {

@@ -54,6 +54,9 @@ pub struct Directory {
     /// The hidden arrays of restores that a quota had no room for, each with its source. Likewise.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
+    /// By a named snapshot's version, how many parts the prefix had that it was taken of. Likewise.
+    #[serde(deserialize_with = "empty_if_absent")]
+    pub(crate) snapshot_depths: BTreeMap<Version, u32>,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
@@ -186,6 +189,7 @@ impl Directory {
             purged: self.purged.clone(),
             member_changes: self.member_changes.clone(),
             overdrawn: self.overdrawn.clone(),
+            snapshot_depths: self.snapshot_depths.clone(),
             replays_format_4: false,
             replays_format_5: false,
             replays_format_6: false,

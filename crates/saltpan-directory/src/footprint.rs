@@ -18,6 +18,7 @@ const ARRAY_BYTES: u64 = 2560;
 const ARRAY_IN_SNAPSHOT_BYTES: u64 = 576;
 const PURGED_NAME_BYTES: u64 = 128;
 pub(crate) const MEMBER_CHANGE_BYTES: u64 = 160;
+pub(crate) const SNAPSHOT_DEPTH_BYTES: u64 = 64;
 /// While a Raft snapshot is made, a name or attributes are in the directory, its frozen copy and the encoding.
 const COPIES_OF_TEXT: u64 = 3;
 

@@ -253,6 +253,11 @@ impl Engine {
         unpack!(self.0.ask(Query::Purged { snapshot, after }).await?, Answer::Purged(it) => it)
     }
 
+    /// See [`Query::SnapshotDepth`].
+    pub async fn snapshot_depth(&self, version: Version) -> Result<Option<u32>> {
+        unpack!(self.0.ask(Query::SnapshotDepth(version)).await?, Answer::SnapshotDepth(it) => it)
+    }
+
     /// A page of the named snapshots, from after this name.
     pub async fn snapshots(&self, after: Option<String>) -> Result<Page<SnapshotSummary>> {
         after.as_deref().map_or(Ok(()), check_name_length)?;

@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// The version of this protocol.
-pub const PROTOCOL: u32 = 5;
+pub const PROTOCOL: u32 = 6;
 /// The most arrays in one [`Call::OfMembers`] or [`Call::Accesses`].
 pub const MAX_MEMBER_ARRAYS: usize = 1024;
 
@@ -249,6 +249,8 @@ pub enum Call {
     Accesses { arrays: Vec<ArrayId> },
     /// See [`Query::Purged`](crate::directory::Query::Purged). Answers `Purged`.
     Purged { snapshot: String, after: String },
+    /// See [`Query::SnapshotDepth`](crate::directory::Query::SnapshotDepth). Answers `SnapshotDepth`.
+    SnapshotDepth { version: Version },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -331,4 +333,5 @@ pub enum Reply {
     OfMembers(Vec<ArrayId>),
     Accesses(Vec<Option<Access>>),
     Purged(Vec<String>),
+    SnapshotDepth(Option<u32>),
 }

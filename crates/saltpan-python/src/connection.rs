@@ -107,6 +107,10 @@ impl Connection {
         waiting(py, || self.pool.purged_from(snapshot))
     }
 
+    fn snapshot_depth(&self, py: Python<'_>, version: u64) -> PyResult<Option<u32>> {
+        waiting(py, || self.pool.snapshot_depth(Version(version)))
+    }
+
     fn snapshot_names(&self, py: Python<'_>) -> PyResult<Vec<String>> {
         Ok(waiting(py, || self.pool.snapshots())?.into_iter().map(|it| it.name).collect())
     }

@@ -11,7 +11,8 @@ use crate::Directory;
 use crate::arrays::Array;
 use crate::budget::StepBudget;
 use crate::footprint::{
-    weight_of_array, weight_of_purged, weight_of_snapshot, weight_of_snapshot_of, weight_of_text,
+    SNAPSHOT_DEPTH_BYTES, weight_of_array, weight_of_purged, weight_of_snapshot,
+    weight_of_snapshot_of, weight_of_text,
 };
 use crate::usage::{Account, Cost};
 
@@ -285,7 +286,10 @@ impl Directory {
         let is_staged = |array: &Array| array.spec.name.starts_with(STAGING_PREFIX);
         let readable =
             || self.names().under(prefix).filter(|it| it.access.may_read(user) && !is_staged(it));
-        let weight = weight_of_snapshot_of(&name, readable().map(|it| (&it.spec, &*it.attrs)));
+        let parts = prefix.split('/').filter(|part| !part.is_empty());
+        let depth = (!self.replays_format_6).then(|| parts.count() as u32);
+        let weight = weight_of_snapshot_of(&name, readable().map(|it| (&it.spec, &*it.attrs)))
+            + depth.map_or(0, |_| SNAPSHOT_DEPTH_BYTES);
         self.shares().check_catalog_room(user, user.uid, 0, weight)?;
         self.shares().check_flash(user, user.uid, 0)?;
         // It would keep a version as a view does.
@@ -312,6 +316,7 @@ impl Directory {
             self.arrays.update(info.id, |array| _ = array.snapshots.insert(version, user.uid));
         }
         self.catalog.snapshots.insert(name, snapshot);
+        self.snapshot_depths.extend(depth.map(|depth| (version, depth)));
         Ok(())
     }
 
@@ -332,7 +337,9 @@ impl Directory {
         }
         let purged = self.purged.remove(name).unwrap_or_default();
         let names_bytes: u64 = purged.iter().map(|name| weight_of_purged(name)).sum();
-        self.recharge_snapshot(snapshot.owner, weight_of_snapshot(snapshot) + names_bytes, 0);
+        let depth = self.snapshot_depths.remove(&snapshot.version);
+        let weight = weight_of_snapshot(snapshot) + depth.map_or(0, |_| SNAPSHOT_DEPTH_BYTES);
+        self.recharge_snapshot(snapshot.owner, weight + names_bytes, 0);
         self.catalog.snapshots.remove(name);
         Ok(())
     }

@@ -70,6 +70,9 @@ impl Directory {
                 ids.iter().map(|&id| self.arrays.get(id).map(|it| it.access)).collect(),
             ),
             Query::Purged { snapshot, after } => Answer::Purged(self.purged_from(snapshot, after)?),
+            Query::SnapshotDepth(version) => {
+                Answer::SnapshotDepth(self.snapshot_depths.get(version).copied())
+            }
             Query::Landed { txn, arrays, since } => {
                 Answer::Landed(self.landed(*txn, arrays, *since))
             }

@@ -31,7 +31,13 @@ impl Directory {
             (Query::Map { .. } | Query::Losses { .. } | Query::Series(_), _) => Version(0),
             // A begin follows a grant, and `Refuse` gives the word on an outcome.
             (Query::Granted { .. } | Query::Outcome { .. }, _) => Version(0),
-            (Query::Arrays(_) | Query::Snapshots { .. } | Query::Purged { .. }, _) => Version(0),
+            (
+                Query::Arrays(_)
+                | Query::Snapshots { .. }
+                | Query::Purged { .. }
+                | Query::SnapshotDepth(_),
+                _,
+            ) => Version(0),
             // Nothing is deleted on the strength of these.
             (
                 Query::Holdings { .. }

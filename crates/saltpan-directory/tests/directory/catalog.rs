@@ -322,6 +322,36 @@ fn an_old_version_is_judged_by_the_last_change_that_it_shows() {
 }
 
 #[test]
+fn a_snapshot_keeps_and_pays_for_the_depth_of_its_prefix_unless_format_6_took_it() {
+    let mut pool = Pool::new(3);
+    pool.create(spec("a/b/c", &[1]));
+    let before = pool.directory.footprint_bytes();
+    let depth_of = |pool: &Pool, version| pool.directory.query(&Query::SnapshotDepth(version));
+    for (prefix, depth) in [("", 0), ("/", 0), ("a", 1), ("a/b/", 2), ("a/b/c", 3)] {
+        let change = CatalogChange::CreateSnapshot { name: "s".into(), prefix: prefix.into() };
+        let mut footprints = Vec::new();
+        for wanted in [None, Some(depth)] {
+            let (txn, change) = (pool.txn(0), change.clone());
+            let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(0) };
+            let version = Version(pool.version().0 + 1);
+            let (applied, _) = match wanted {
+                None => pool.directory.replay_format_6(version, command, u64::MAX),
+                Some(_) => pool.directory.apply(version, command),
+            };
+            applied.unwrap();
+            assert_eq!(codec::encode(&pool.directory.freeze()), codec::encode(&pool.directory));
+            pool.restore();
+            assert_eq!(depth_of(&pool, version), Ok(Answer::SnapshotDepth(wanted)));
+            footprints.push(pool.directory.footprint_bytes());
+            pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
+            assert_eq!(depth_of(&pool, version), Ok(Answer::SnapshotDepth(None)));
+            assert_eq!(pool.directory.footprint_bytes(), before);
+        }
+        assert_eq!(footprints[1], footprints[0] + 64);
+    }
+}
+
+#[test]
 fn a_snapshot_keeps_and_pays_for_the_names_that_were_purged_from_it() {
     let mut pool = Pool::new(3);
     let names = Vec::from_iter((100..400).map(|number| format!("a/{number}")));

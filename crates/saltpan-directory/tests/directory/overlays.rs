@@ -520,11 +520,11 @@ fn a_snapshot_of_format_4_ends_before_the_merge_waiters() {
     pool.directory.replay_format_4(version, create, u64::MAX).0.unwrap();
     let encoded = codec::encode(&pool.directory);
     // Format 5 ends after them, and format 6 after the groups, the outliners and the purged names.
-    for lacking in [&[0; 6][..], &[0; 5], &[0; 2]] {
+    for lacking in [&[0; 7][..], &[0; 6], &[0; 3]] {
         let old = codec::decode(encoded.strip_suffix(lacking).expect("there are none"));
         assert!(old.as_ref() == Ok(&pool.directory));
     }
-    let shorter = codec::decode::<Directory>(&encoded[..encoded.len() - 7]);
+    let shorter = codec::decode::<Directory>(&encoded[..encoded.len() - 8]);
     assert!(shorter.is_err(), "there is a new table, so the cuts above are in the wrong places");
 }
 

@@ -33,6 +33,7 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::OfMembers { .. }
             | Call::Accesses { .. }
             | Call::Purged { .. }
+            | Call::SnapshotDepth { .. }
     )
 }
 
@@ -163,6 +164,9 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         }
         Call::Accesses { arrays } => engine.accesses(arrays).await.map(Reply::Accesses),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),
+        Call::SnapshotDepth { version } => {
+            engine.snapshot_depth(version).await.map(Reply::SnapshotDepth)
+        }
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
             Ok(Reply::Jobs(engine.jobs(user, name).await))

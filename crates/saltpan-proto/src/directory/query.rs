@@ -72,6 +72,9 @@ pub enum Query {
     /// The versions of these arrays to pin, so as to keep what a decided transaction put there after `since`:
     /// that of its commit if it is remembered, and otherwise one for each state that they have had.
     Landed { txn: TxnId, arrays: Vec<ArrayId>, since: Version },
+    /// How many parts the prefix had that the named snapshot of this version was taken of. `None` if
+    /// it has been deleted, or is from before format 7.
+    SnapshotDepth(Version),
 }
 
 /// The answer to a [`Query`].
@@ -107,6 +110,7 @@ pub enum Answer {
     Accesses(Vec<Option<Access>>),
     Purged(Vec<String>),
     Landed(Vec<(ArrayId, Version)>),
+    SnapshotDepth(Option<u32>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
