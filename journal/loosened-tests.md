@@ -208,3 +208,14 @@ With a parent that is made late on purpose, the old test fails and the new one p
 Its replacement wants the old attributes with `overwrite`, and without it the present ones and a warning that says so.
 
 **Not yet checked by someone else.**
+
+## Older snapshots of one array, a backup's error, and an old greeting
+
+`a_format_6_snapshot_of_one_array_counts_as_whole_only_if_named` wanted the name in a restore to be believed, which is [DS118](bug-DS118-named-restore-erases-attributes.md). Its replacement wants no attributes
+erased, named or not. The case that it no longer passes is now a second case of DS99's marked test.
+
+`test_an_operators_lost_array_stops_no_backup_of_the_rest` wanted `OSError` from its backup by name, which is [DS120](bug-DS120-stranger-changes-a-backups-error.md). It now wants `RangeLost` there, with the same words and the same arrays saved.
+
+`test_garbage_on_a_socket` and the record checker's intruder greeted with protocol 4, so they had been turned away before their garbage. They now greet with 6, and the former checks that it is let in.
+
+**Not yet checked by someone else.**

@@ -12,8 +12,8 @@ import pytest
 
 from standins import COMMAND
 
-# A frame with the call Hello { protocol: 4 }.
-HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 4])
+# A frame with the call Hello { protocol: 6 }.
+HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 6])
 
 
 def refusal(*args, env=None):
@@ -179,7 +179,8 @@ def test_garbage_on_a_socket(unharmed, door):
             stranger.connect((host, int(port)) if door == "peers" else local)
             if door == "programs after hello":
                 stranger.sendall(HELLO)
-                assert stranger.recv(4096)
+                assert (answer := stranger.recv(4096))
+                assert b"protocol" not in answer
             with contextlib.suppress(ConnectionError):
                 stranger.sendall(data)
                 if door == "peers" and len(data) >= 48:

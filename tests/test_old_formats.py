@@ -101,23 +101,26 @@ def old_snapshots(start_pool):
 
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
 @pytest.mark.parametrize("source", ["snapshot", "backup of it"])
-def test_a_format_6_snapshot_of_one_array_counts_as_whole_only_if_named(
-    old_snapshots, tmp_path, source
+@pytest.mark.parametrize("prefix", ["", "part"], ids=["all", "named"])
+def test_a_format_6_snapshot_of_one_variable_erases_no_attributes(
+    old_snapshots, tmp_path, source, prefix
 ):
     pool = old_snapshots
-    for name, prefix, wanted in ("part", "", "new"), ("whole", "whole", "old"):
-        if source == "snapshot":
-            restore_snapshot(pool, name, prefix)
-        else:
-            back_up(pool, name, tmp_path / name, snapshot=name)
-            restore_backup(pool, tmp_path / name, prefix, overwrite=True)
-        assert run_of(pool, name) == wanted
+    if source == "snapshot":
+        restore_snapshot(pool, "part", prefix)
+    else:
+        back_up(pool, "part", tmp_path / "part", snapshot="part")
+        restore_backup(pool, tmp_path / "part", prefix, overwrite=True)
+    assert run_of(pool, "part") == "new"
 
 
 @pytest.mark.open_bug("DS99", strict=True)
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
-def test_a_format_6_snapshot_of_a_dataset_of_one_array_brings_its_attributes_back(old_snapshots):
-    restore_snapshot(old_snapshots, "whole")
+@pytest.mark.parametrize("prefix", ["", "whole"], ids=["all", "named"])
+def test_a_format_6_snapshot_of_a_dataset_of_one_array_brings_its_attributes_back(
+    old_snapshots, prefix
+):
+    restore_snapshot(old_snapshots, "whole", prefix)
     assert run_of(old_snapshots, "whole") == "old"
 
 

@@ -30,8 +30,9 @@ class NoFileError(OSError):
 
 def save_all(
     arrays: Sequence[Array], save: Callable[[Array, Path], Any], folder: Path, *, is_named: bool
-) -> tuple[list[Any], dict[str, str]]:
-    """What `save` returns for each array, and by name why the others were left out.
+) -> tuple[list[Any], dict[str, str], RangeLost | None]:
+    """What `save` returns for each array, by name why the others were left out, and the loss if one
+    of the caller's own, asked for by name, was among those.
 
     Arrays that were asked for by name, and have one owner, can hold up nobody else's.
     """
@@ -42,7 +43,7 @@ def save_all(
     unwritten_bytes = [a.nbytes - it.written_bytes for a, it in zip(arrays, infos, strict=True)]
     is_one_owners = is_named and len(allowed_bytes) == 1
     needed = {os.geteuid(), *(allowed_bytes if is_one_owners else ())}
-    entries, left_out, costs = {}, {}, {}
+    entries, left_out, costs, own_loss = {}, {}, {}, None
     for number in sorted(range(len(arrays)), key=unwritten_bytes.__getitem__):
         info = infos[number]
         allowed_bytes[info.owner] -= unwritten_bytes[number]
@@ -67,6 +68,8 @@ def save_all(
         except (NoFileError, NotFound, PermissionDenied, RangeLost, ValueError) as error:
             if is_one_owners and not isinstance(error, NoFileError):
                 raise
+            if is_named and is_needed and isinstance(error, RangeLost):
+                own_loss = error
             file.unlink(missing_ok=True)
             left_out[info.name] = str(error)
         except Unavailable as error:
@@ -78,8 +81,8 @@ def save_all(
             left_out[info.name] = str(error)
     spare.unlink(missing_ok=True)
     if left_out and not entries:
-        raise OSError(f"nothing was backed up, because of {describe(left_out)}")
-    return [entries[number] for number in sorted(entries)], left_out
+        raise own_loss or OSError(f"nothing was backed up, because of {describe(left_out)}")
+    return [entries[number] for number in sorted(entries)], left_out, own_loss
 
 
 def _keep_room_for_manifest(spare: Path, infos: Sequence[Any]) -> None:

@@ -12,13 +12,12 @@ from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
-from saltpan import _dataset, _encoding, _native, _owners
+from saltpan import _dataset, _encoding, _owners
 from saltpan._dataset import Group
 from saltpan._revision import Revision
 from saltpan.array import LAYOUT_KEY, Array
-from saltpan.errors import NoSpace, NotFound, PermissionDenied, Unavailable
+from saltpan.errors import NotFound, PermissionDenied
 from saltpan.pool import Pool
-from saltpan.snapshot import Snapshot
 
 _MALFORMED = (AttributeError, KeyError, TypeError)
 """Any program can write attributes."""
@@ -38,25 +37,15 @@ class Scope:
     """Those that were purged from it, or left out of it."""
     depth: int | None = None
     """How many parts the name had that it was taken of. Older releases did not record that."""
-    snapshot: Snapshot | None = None
 
     def __post_init__(self) -> None:
         parts = [name.split("/") for name in (*self.names, *self.lacking)]
         common = os.path.commonprefix(parts)[: self.depth]  # noqa: RUF071 (whole parts)
         self._common = "/".join(common)
 
-    def is_whole(self, pool: Pool, group: str, listed: _owners.Infos) -> bool:
-        """Whether the restore is of all that a group had. `listed` is what it has now."""
-        if not _is_under(group, self.prefix):
-            return False
-        if _is_under(group, self._common):
-            return True
-        if self.depth is not None or not _is_under(self._common, group):
-            return False
-        # It has one variable or subgroup of the group, and may have been taken of that alone.
-        if (fixed := self.snapshot) is None or self.prefix != group:
-            return self.prefix == group
-        return all(_is_newer(pool, it, fixed.version) for it in listed if it.name not in fixed)
+    def is_whole(self, group: str) -> bool:
+        """Whether the restore is known to be of all that a group had."""
+        return _is_under(group, self.prefix) and _is_under(group, self._common)
 
 
 def settle(
@@ -92,7 +81,7 @@ def settle(
             is_bare = all(each.rpartition("/")[0] != name for each in scope.lacking)
             old = spoken_for[name] if is_bare else None
         revision.expect(staying[0]._id, staying[0].name, entry=since)
-        if scope and old and _may_edit(pool, staying) and scope.is_whole(pool, name, under):
+        if scope and old and _may_edit(pool, staying) and scope.is_whole(name):
             with contextlib.suppress(*_MALFORMED):
                 group = _with_room_for(staying, old, group)
             for each in staying:
@@ -143,7 +132,7 @@ def _settle_bare(
             if not bearers or path not in presents:
                 continue
             revision.expect(bearers[0]._id, bearers[0].name, entry=since)
-            if scope and _may_edit(pool, bearers) and scope.is_whole(pool, name, listed):
+            if scope and _may_edit(pool, bearers) and scope.is_whole(name):
                 for each in bearers:
                     edits.setdefault(each.name, []).append(partial(_put_other, path, old))
                 continue
@@ -222,18 +211,3 @@ def _may_edit(pool: Pool, arrays: Sequence[Array]) -> bool:
         it.owner == os.geteuid() or it.mode >> (3 if it.group in groups else 0) & _owners.WRITE
         for it in (each._describe() for each in arrays)
     )
-
-
-def _is_newer(pool: Pool, info: _native.ArrayInfo, version: int) -> bool:
-    """Whether an array is known to have appeared after a version."""
-    try:
-        if fixed := pool._pin([info], version):
-            fixed.close()
-    except NotFound:
-        return True
-    except Unavailable as error:
-        if "has no version" not in str(error):
-            raise
-    except (NoSpace, PermissionDenied):
-        pass
-    return False

@@ -116,7 +116,7 @@ def restore_snapshot(
     labels = {name: partial(_relabelling.differs, pool, restored=it) for name, it in fixed.items()}
     lost, left_out = [], set[str]()
     depth = pool._connection().snapshot_depth(fixed.version)
-    scope = _group_attrs.Scope(prefix.strip("/"), fixed, fixed._purged_under(""), depth, fixed)
+    scope = _group_attrs.Scope(prefix.strip("/"), fixed, fixed._purged_under(""), depth)
     with _restoring(
         pool, infos, names, labels, scope, overwrite=not to, is_snapshot=True, left_out=left_out
     ) as arrays:
@@ -162,8 +162,8 @@ def back_up(
 
     An array that cannot be saved, or is another user's and vast and hardly written, does not stop
     the rest: the folder appears without it, and then `OSError` names it. The same goes for one that
-    has been purged from the snapshot. But if the arrays under a `name` have one owner, lost bytes
-    raise `RangeLost`, and no folder appears.
+    has been purged from the snapshot. Under a `name`, the caller's own lost bytes raise `RangeLost`
+    instead. So do anyone's if all the arrays have one owner, and then no folder appears.
     """
     path, name = Path(path), name.rstrip("/")
     if path.exists():
@@ -183,7 +183,7 @@ def back_up(
 
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
-            entries, left_out = _backups.save_all(arrays, save, hidden, is_named=bool(name))
+            entries, left_out, lost = _backups.save_all(arrays, save, hidden, is_named=bool(name))
             left_out |= dict.fromkeys(lacking, "its owner has purged it from the snapshot")
             manifest = {"format": 2, "checksum": _checksum_entries(entries), "arrays": entries}
             manifest |= {"left_out": [*left_out]} if left_out else {}
@@ -194,7 +194,10 @@ def back_up(
         finally:
             shutil.rmtree(hidden, ignore_errors=True)
     if left_out:
-        raise OSError(f"{str(path)!r} has all but {_backups.describe(left_out)}")
+        problem = f"{str(path)!r} has all but {_backups.describe(left_out)}"
+        if lost:
+            raise RangeLost(problem, lost.array, lost.bytes.start, lost.bytes.stop)
+        raise OSError(problem)
     return [each.name for each in arrays]
 
 

@@ -90,9 +90,9 @@ def test_an_operators_lost_array_stops_no_backup_of_the_rest(start_pool, tmp_pat
         housekeeping.back_up(pool, "run", tmp_path / "whole")
     assert not (tmp_path / "whole").exists()
 
-    for name, owner in ("", os.geteuid()), ("run", 60001):
+    for name, owner, error in ("", os.geteuid(), OSError), ("run", 60001, saltpan.RangeLost):
         pool.chown("run/results", owner)
-        with pytest.raises(OSError, match="has all but 'run/input'"):
+        with pytest.raises(error, match="has all but 'run/input'"):
             housekeeping.back_up(pool, name, folder := tmp_path / str(owner))
         with pytest.warns(match="lacks 'run/input'"):
             [restored] = housekeeping.restore_backup(pool, folder, to=folder.name)
@@ -729,3 +729,19 @@ def test_a_replaced_dataset_of_one_array_gets_its_attributes_back_without_being_
     _write_run(pool, "vz", "new", mode="w")
     housekeeping.restore_snapshot(pool, "old")
     assert _run_of(pool) == "old"
+
+
+def test_a_backup_of_ones_own_lost_array_raises_range_lost_beside_a_strangers(
+    start_pool, second_user, tmp_path
+):
+    stand_ins = start_pool(8)
+    stand_ins.connect(0).create("days/u", 32 * MIB, "u1")[:] = noise(0, 32 * MIB)
+    with as_user(second_user):
+        stand_ins.connect(0).create("days/stray", 1, "u1")
+    others = [node for node in stand_ins.status()["nodes"] if node["id"]]
+    voters = [node["id"] for node in others if node["voter"]]
+    stand_ins.kill(*voters[:2], *[node["id"] for node in others if not node["voter"]])
+    wait_until(lambda: stand_ins.status().get("lost_bytes"), "the loss")
+    with pytest.raises(saltpan.RangeLost, match="days/u") as raised:
+        housekeeping.back_up(stand_ins.connect(voters[2]), "days", tmp_path / "saved")
+    assert raised.value.array == "days/u"
