@@ -16,6 +16,9 @@ put a shard there. So one log has two true outcomes, and nothing in it says whic
 | Refuse a log in which a commit was turned down, and not sent again | Sound pools that lose power leave that too. It covers only one of the changed rules. |
 | Log a digest of the answers | It does nothing for the logs that exist. |
 
+**Format 7 is kept from this.** Its rules changed in the same way while it was built. So the commit that completes it marks directories as 7.1, and refuses those with a plain 7, untouched:
+`a_directory_from_before_format_7_was_complete_is_refused`. The mark is all that tells them apart.
+
 **What to do.** Move such a pool by `saltpan backup` under its own version, and `saltpan restore` into a new pool.
 
 **Test.** `test_a_pool_from_before_format_6_was_complete_keeps_its_data_or_is_refused`, in `tests/test_old_formats.py`, is expected to fail.

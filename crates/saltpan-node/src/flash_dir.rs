@@ -18,13 +18,17 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::wear;
 
-const FORMAT: &str = "saltpan format 7";
+/// The rules of format 7 changed while it was marked as plain 7, so those logs cannot be replayed.
+const FORMAT: &str = "saltpan format 7.1";
 /// A node reads these too. It marks the directory anew first, so that no older release opens it again.
 const READ_FORMATS: [&str; 4] =
     ["saltpan format 3", "saltpan format 4", "saltpan format 5", "saltpan format 6"];
 /// Each with what wrote it.
-const OLD_FORMATS: [(&str, &str); 2] =
-    [("saltpan format 1", "saltpan 0.1"), ("saltpan format 2", "a development version of 0.2")];
+const OLD_FORMATS: [(&str, &str); 3] = [
+    ("saltpan format 1", "saltpan 0.1"),
+    ("saltpan format 7)", "a development version of 0.2"),
+    ("saltpan format 2", "a development version of 0.2"),
+];
 const IDENTITY: &str = "identity";
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
@@ -224,5 +228,14 @@ mod tests {
         fs::write(temp.path().join(IDENTITY), b"node 1 of p\xffol\n00").unwrap();
         claim(1, 1).unwrap();
         assert!(claim(2, 1).is_err(), "a damaged mark is written anew");
+    }
+
+    #[test]
+    fn a_directory_from_before_format_7_was_complete_is_refused() {
+        let temp = tempfile::tempdir().unwrap();
+        let found = owner(PoolId(1), NodeId(1)).replace(FORMAT, "saltpan format 7");
+        fs::write(temp.path().join(IDENTITY), format!("{found}\n{}\n", checksum(&found))).unwrap();
+        let refusal = FlashDir::claim(temp.path(), PoolId(1), NodeId(1)).err().unwrap();
+        assert!(format!("{refusal:#}").contains("start the pool with that version"));
     }
 }
