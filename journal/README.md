@@ -187,9 +187,21 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL51](bug-CL51-mprotect-does-not-last.md) | With userfaultfd, `mprotect` on a spill succeeded and did not last (partly fixed) |
 | [CL52](bug-CL52-cancelled-in-a-large-write.md) | To cancel a thread in a large write aborted the program |
 | [CL53](bug-CL53-plain-memory-taken-for-a-span.md) | `mprotect` could take plain memory for a span |
-| [CL54](bug-CL54-wild-lists.md) | A wild pointer to a list gets SIGSEGV, and not EFAULT (open) |
+| [CL54](bug-CL54-wild-lists.md) | A wild pointer to a list got SIGSEGV, and not EFAULT |
 | [CL55](bug-CL55-stale-span-in-a-child.md) | A forked child could take plain memory for a spill that was ending |
 | [CL56](bug-CL56-cancelled-in-fork-or-malloc.md) | A cancelled thread ended inside `malloc`, or aborted the program in `fork` |
+| [CL57](bug-CL57-datatype-over-two-views.md) | An MPI datatype over two neighbouring views moved only the lower one |
+| [CL58](bug-CL58-narrow-widens.md) | Fortran's `saltpan_narrow` could widen a range |
+| [CL59](bug-CL59-receive-around-a-view.md) | A pending receive into plain variables had every commit refused |
+| [CL60](bug-CL60-gather-of-tiles.md) | A gather of tiles into a view asked for a copy of 256 TiB |
+| [CL61](bug-CL61-two-clients.md) | With two copies of the client, `madvise` left a spill's old bytes |
+| [CL62](bug-CL62-fork-during-the-first-assignment.md) | A child that was forked during another thread's first transaction hung |
+| [CL63](bug-CL63-a-view-waits-three-minutes.md) | A view waits over three minutes for holders that may yet answer |
+| [CL64](bug-CL64-times-with-no-unit.md) | An array of times with no unit saved bare counts |
+| [CL65](bug-CL65-send-to-nobody.md) | A send to nobody from past the end of a view got SIGSEGV |
+| [CL66](bug-CL66-slow-start-of-a-receive.md) | A receive of thousands of blocks across views took seconds to start |
+| [CL67](bug-CL67-types-with-large-counts.md) | CL59 was still there for mpi4py on MPICH |
+| [CL68](bug-CL68-child-cannot-start-threads.md) | The forked child of a Rust program could hang when it connected |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -230,7 +242,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR24](bug-DIR24-batch-forgets-its-rows.md) | A batch that asked late was told that it had appended nothing |
 | [DIR25](bug-DIR25-published-after-the-lease.md) | A view lost its bytes if its commit was published after its node's lease had ended |
 | [DIR26](bug-DIR26-release-for-a-quota.md) | A silent node's versions were given up for a commit that was over its quota |
-| [DIR27](bug-DIR27-release-of-too-little-memory.md) | A silent node's versions are given up for too little of the directory's memory (open) |
+| [DIR27](bug-DIR27-release-of-too-little-memory.md) | A silent node's versions were given up for too little of the directory's memory |
+| [DIR28](bug-DIR28-a-record-that-landed-unanswered.md) | A view lost its bytes if a record of its end call landed unanswered |
+| [DIR29](bug-DIR29-release-for-a-doomed-restore.md) | A silent node's versions were given up for a restore that its quota then refused |
+| [DIR30](bug-DIR30-unknown-outcome-for-no-room.md) | A change to the catalog that waited in vain for room raised `OutcomeUnknown` |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -290,7 +305,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS59](bug-DS59-delayed-append-of-a-reused-dataset.md) | Delayed appends all wrote the last step |
 | [DS60](bug-DS60-rounded-by-a-leftover-encoding.md) | Results were rounded by a leftover encoding |
 | [DS61](bug-DS61-delayed-appends-shuffled.md) | Delayed appends landed in any order |
-| [DS62](bug-DS62-restore-needs-twice-the-quota.md) | A user past half their quota cannot restore a snapshot (open) |
+| [DS62](bug-DS62-restore-needs-twice-the-quota.md) | A user past half their quota could not restore a snapshot |
 | [DS63](bug-DS63-file-still-being-written.md) | An import took a file that was still being written |
 | [DS64](bug-DS64-chunks-left-out.md) | A Zarr export left out chunks that had no default |
 | [DS65](bug-DS65-restored-under-other-labels.md) | A restored variable got newer labels |
@@ -317,7 +332,36 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS87](bug-DS87-delayed-appends-kept-connections.md) | Each dataset with a delayed append kept a connection |
 | [DS88](bug-DS88-restored-labels-of-another-length.md) | A newer variable got restored labels of another length |
 | [DS89](bug-DS89-lost-scratch-stops-a-restore.md) | One lost node stopped the restore of a snapshot that had a scratch array |
-| [DS90](bug-DS90-lost-scratch-stops-a-colleague.md) | A lost scratch array still stops a colleague's restore |
+| [DS90](bug-DS90-lost-scratch-stops-a-colleague.md) | A lost scratch array still stopped a colleague's restore |
+| [DS91](bug-DS91-restored-under-inherited-labels.md) | A restored group got the newer labels of a group above it |
+| [DS92](bug-DS92-late-transaction-of-a-task.md) | A task that was given up overwrote later commits by any way but an assignment |
+| [DS93](bug-DS93-exported-nat.md) | A netCDF export turned NaT into a number |
+| [DS94](bug-DS94-cleared-attributes.md) | `attrs.clear()` deleted the axes' names and the dataset's attributes |
+| [DS95](bug-DS95-fill-values-fill-a-backup.md) | Any user could stop a backup with unwritten fill values |
+| [DS96](bug-DS96-appends-as-arguments.md) | Delayed appends that were another call's arguments were refused |
+| [DS97](bug-DS97-restore-of-very-many-arrays.md) | Very many arrays cannot be restored at once (open) |
+| [DS98](bug-DS98-every-worker-closes.md) | Every Dask worker closed when their nodes restarted together |
+| [DS99](bug-DS99-restored-variable-reverts-attributes.md) | Restoring one variable took its dataset's attributes back |
+| [DS100](bug-DS100-recode-changes-default-fills.md) | A recode changed stored numbers that equal netCDF's default fill |
+| [DS101](bug-DS101-silent-gaps-in-transfers.md) | Five rare ways in which an export, a restore or an import was short or wrong in silence |
+| [DS102](bug-DS102-exported-time-of-zero.md) | A netCDF export turned a time of zero into a missing value |
+| [DS103](bug-DS103-restore-with-long-names.md) | A restore that was too large failed at its end, with advice that did not apply |
+| [DS104](bug-DS104-restore-takes-a-strays-attributes.md) | A restored dataset took the attributes of a stray variable |
+| [DS105](bug-DS105-persisted-appends-raise.md) | A graph with two persisted appends raised `TypeError` |
+| [DS106](bug-DS106-recode-guesses-at-a-default-fill.md) | A recode changed a number that a program had stored in an imported variable |
+| [DS107](bug-DS107-new-worker-on-a-dead-node.md) | A new Dask worker whose node was down hung the computation |
+| [DS108](bug-DS108-restore-that-adds-nothing.md) | A restore that added nothing was refused for the quota |
+| [DS109](bug-DS109-scattered-bytes-fill-a-backups-disk.md) | Any user could stop a backup with a few scattered bytes |
+| [DS110](bug-DS110-lost-array-stops-a-backup.md) | An operator's lost array stopped the backup of all |
+| [DS111](bug-DS111-nested-helpers-of-a-late-task.md) | A task that was given up still wrote through nested helpers, and to attributes |
+| [DS112](bug-DS112-append-without-a-coordinate.md) | An append with `--drop` was refused if the dataset had bounds without their coordinate |
+| [DS114](bug-DS114-backup-without-overwrite-takes-a-strays-attributes.md) | A backup that replaced nothing took a stray variable's attributes |
+| [DS115](bug-DS115-exiting-childs-threads-cannot-write.md) | A thread of a Dask task's child could not write while the child waited for it |
+| [DS116](bug-DS116-one-variables-snapshot-erases-attributes.md) | A snapshot of one variable erased its dataset's newer attributes |
+| [DS117](bug-DS117-restore-without-overwrite-erases-attributes.md) | A restore without `--overwrite` erased a dataset's attributes |
+| [DS118](bug-DS118-named-restore-erases-attributes.md) | A backup of one variable erased its dataset's newer attributes |
+| [DS119](bug-DS119-exiting-child-over-websockets.md) | DS115 remained where Dask's scheduler is reached by `ws://` |
+| [DS120](bug-DS120-stranger-changes-a-backups-error.md) | A stranger's array changed how a backup of lost bytes failed |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -333,6 +377,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K16](bug-K16-release-that-frees-nothing.md) | A silent node's versions were given up although that freed nothing |
 | [K18](bug-K18-long-columns-of-tiles.md) | A long column of a tile raised a needless `NoSpace` |
 | [K19](bug-K19-several-long-columns.md) | Several long columns in one transaction raised a needless `NoSpace` |
+| [K21](bug-K21-resume-with-a-new-comment.md) | A machine that was resumed with a new comment kept its node drained |
+| [K22](bug-K22-hook-writes-an-old-comment-back.md) | The Slurm hook wrote an old comment over the operator's new one |
 | [P4](bug-P4-page-from-two-voters.md) | A page of the map from two voters read as the fill value |
 | [REC1](bug-REC1-rebuilt-node-starts-last.md) | A rebuilt node that started last undid what was saved meanwhile |
 | [REC2](bug-REC2-rebuild-beside-a-healthy-pool.md) | Rebuilding one stopped node took a healthy pool back |
@@ -351,7 +397,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC17](bug-REC17-a-copy-with-its-own-seeds.md) | Nodes of a copy with its own seeds joined the original |
 | [REC18](bug-REC18-rebuild-denies-a-batch.md) | After a rebuild, a batch that committed was said to have been given up |
 | [REC19](bug-REC19-a-copys-only-seed-or-new-node.md) | A copy's only seed, or a node that was added to it, led it to the original |
-| [REC20](bug-REC20-a-seed-that-joins-first.md) | In a move, a seed that joins first takes the other voters for a copy (open) |
+| [REC20](bug-REC20-a-seed-that-joins-first.md) | In a move, a seed that joins first takes the other voters for a copy |
+| [REC21](bug-REC21-looking-marks-the-format.md) | `rebuild-directory` without `--yes` closed an old pool to its own release |
+| [REC22](bug-REC22-early-format-6.md) | A pool from before format 6 was complete can lose commits at its upgrade |
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
 | [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
 | [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |
@@ -423,8 +471,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST36](bug-ST36-shards-rewritten-whole.md) | The store held a whole shard in memory to write it anew |
 | [ST37](bug-ST37-lost-scratch-stops-the-top-up.md) | Lost scratch bytes cost an aborted transaction its other view |
 | [ST38](bug-ST38-slow-disk-unseen-while-it-grows.md) | A slow disk went unseen while it made room |
-| [ST39](bug-ST39-damaged-scratch-stops-the-top-up.md) | Damaged scratch bytes cost an aborted transaction its other view (open) |
-| [ST40](bug-ST40-retired-node-heals-nothing.md) | A retired node that is started heals no lost bytes (open) |
+| [ST39](bug-ST39-damaged-scratch-stops-the-top-up.md) | Damaged scratch bytes cost an aborted transaction its other view |
+| [ST40](bug-ST40-retired-node-heals-nothing.md) | A retired node that is started heals no lost bytes |
+| [ST41](bug-ST41-a-drain-beside-a-silent-writer.md) | Drains cost a silent node its open writes |
+| [ST42](bug-ST42-a-failing-disk-holds-drains-up.md) | A failing disk under an aborted transaction's view held drains up |
+| [ST43](bug-ST43-a-draining-node-that-is-away.md) | A drain stopped waiting for a silent writer when its own node was away |
+| [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waits five minutes for a writer that has died (open) |
 
 The designs and checks that several of them share:
 

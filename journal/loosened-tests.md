@@ -184,7 +184,7 @@ That is [K22](bug-K22-hook-writes-an-old-comment-back.md). The hook is mended, a
 `test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_back` was expected to fail. It wanted the old attributes, and also a warning that the newer ones had been kept, so no fix could honestly pass it.
 It now wants the warning that names the variable that stays, and the same attributes. Its dataset has one array and is not named, so since [DS116](bug-DS116-one-variables-snapshot-erases-attributes.md) it was expected to fail again, until snapshots recorded what they were taken of. It passes now.
 
-**Not yet checked by someone else.**
+**Checked by someone else: as strict.** The old warning contradicted the attributes that the test wanted. They also found the test of K21 stricter without its lock.
 
 ## An `mprotect` that was no longer behind the library's back
 
@@ -200,7 +200,9 @@ A parent that was late left the line unread. The child, which shares its input, 
 The parent now says that it has the line, just before its end call, and the 0.3 s count from then. The waits, the faults and the expected sum are the same.
 With a parent that is made late on purpose, the old test fails and the new one passes.
 
-**Not yet checked by someone else.**
+**Checked by someone else: as strict.** It fails without the fix of DIR28, and passed seven times with it.
+
+They also found `kept_versions_go_for_a_change_to_the_catalog_*` as strict, which wants the answer of [DIR30](bug-DIR30-unknown-outcome-for-no-room.md) in place of `Busy`.
 
 ## The test of DS114
 

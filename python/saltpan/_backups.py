@@ -31,9 +31,9 @@ class NoFileError(OSError):
 def save_all(
     arrays: Sequence[Array], save: Callable[[Array, Path], Any], folder: Path, *, is_named: bool
 ) -> tuple[list[Any], dict[str, str], RangeLost | None]:
-    """What `save` returns for each array, by name why the others were left out, and the loss if one
-    of the caller's own, asked for by name, was among those.
+    """What `save` returns for each array, by name why the others were left out, and a loss.
 
+    That is given if one of the caller's own arrays, asked for by name, has lost bytes.
     Arrays that were asked for by name, and have one owner, can hold up nobody else's.
     """
     infos = [each._describe() for each in arrays]
