@@ -202,6 +202,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL66](bug-CL66-slow-start-of-a-receive.md) | A receive of thousands of blocks across views took seconds to start |
 | [CL67](bug-CL67-types-with-large-counts.md) | CL59 was still there for mpi4py on MPICH |
 | [CL68](bug-CL68-child-cannot-start-threads.md) | The forked child of a Rust program could hang when it connected |
+| [CL69](bug-CL69-thread-locals-take-the-stack.md) | Large thread-local variables left the client's threads no stack |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -355,6 +356,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS110](bug-DS110-lost-array-stops-a-backup.md) | An operator's lost array stopped the backup of all |
 | [DS111](bug-DS111-nested-helpers-of-a-late-task.md) | A task that was given up still wrote through nested helpers, and to attributes |
 | [DS112](bug-DS112-append-without-a-coordinate.md) | An append with `--drop` was refused if the dataset had bounds without their coordinate |
+| [DS113](bug-DS113-restore-of-a-dataset-that-shrank.md) | An overwritten dataset that had also shrunk could not be restored |
 | [DS114](bug-DS114-backup-without-overwrite-takes-a-strays-attributes.md) | A backup that replaced nothing took a stray variable's attributes |
 | [DS115](bug-DS115-exiting-childs-threads-cannot-write.md) | A thread of a Dask task's child could not write while the child waited for it |
 | [DS116](bug-DS116-one-variables-snapshot-erases-attributes.md) | A snapshot of one variable erased its dataset's newer attributes |
@@ -400,6 +402,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC20](bug-REC20-a-seed-that-joins-first.md) | In a move, a seed that joins first takes the other voters for a copy |
 | [REC21](bug-REC21-looking-marks-the-format.md) | `rebuild-directory` without `--yes` closed an old pool to its own release |
 | [REC22](bug-REC22-early-format-6.md) | A pool from before format 6 was complete can lose commits at its upgrade |
+| [REC23](bug-REC23-told-to-empty-a-later-format.md) | A node advised emptying a directory that a later release had written |
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
 | [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
 | [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |

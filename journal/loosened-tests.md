@@ -209,7 +209,7 @@ They also found `kept_versions_go_for_a_change_to_the_catalog_*` as strict, whic
 `test_a_backup_that_replaces_nothing_brings_its_attributes_back` wanted a restore without `overwrite` to erase the attributes that were there, which is [DS117](bug-DS117-restore-without-overwrite-erases-attributes.md).
 Its replacement wants the old attributes with `overwrite`, and without it the present ones and a warning that says so.
 
-**Not yet checked by someone else.**
+**Checked by someone else: the old test was wrong, and the new one is stricter.** It fails with the fix of DS117 taken out.
 
 ## Older snapshots of one array, a backup's error, and an old greeting
 
@@ -220,4 +220,5 @@ erased, named or not. The case that it no longer passes is now a second case of 
 
 `test_garbage_on_a_socket` and the record checker's intruder greeted with protocol 4, so they had been turned away before their garbage. They now greet with 6, and the former checks that it is let in.
 
-**Not yet checked by someone else.**
+**Checked by someone else: each is as strict or stricter,** and fails with its fix taken out, or with the old greeting. A backup of the older snapshot that is whole has no case any more. The intruder's greeting was only read.
+They and another also found `a_snapshot_of_format_4_ends_*` as strict, whose cuts moved with each new table of format 7.

@@ -8,6 +8,8 @@ use std::ffi::{CString, c_void};
 use std::io;
 use std::os::fd::RawFd;
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
@@ -148,19 +150,32 @@ fn start_detached(task: Task) -> io::Result<()> {
         let (mut attributes, mut thread) = (std::mem::zeroed(), std::mem::zeroed());
         libc::pthread_attr_init(&mut attributes);
         libc::pthread_attr_setdetachstate(&mut attributes, libc::PTHREAD_CREATE_DETACHED);
-        let mut create = |doublings: u32| {
-            libc::pthread_attr_setstacksize(&mut attributes, STACK_BYTES << doublings);
-            libc::pthread_create(&mut thread, &attributes, run, task.cast())
-        };
-        // The program's thread-local variables must fit in the stack too.
-        let code = (0..16).map(&mut create).find(|&code| code != libc::EINVAL);
+        libc::pthread_attr_setstacksize(&mut attributes, STACK_BYTES + least_stack(&attributes));
+        let code = libc::pthread_create(&mut thread, &attributes, run, task.cast());
         libc::pthread_attr_destroy(&mut attributes);
-        if code == Some(0) {
+        if code == 0 {
             return Ok(());
         }
         drop(Box::from_raw(task));
-        Err(io::Error::from_raw_os_error(code.unwrap_or(libc::EINVAL)))
+        Err(io::Error::from_raw_os_error(code))
     }
+}
+
+/// The GNU C library takes the program's thread-local variables out of each stack.
+fn least_stack(attributes: &libc::pthread_attr_t) -> usize {
+    type Ask = unsafe extern "C" fn(*const libc::pthread_attr_t) -> usize;
+    // Looking it up takes the loader's lock, which a thread in a fault may hold.
+    static BYTES: AtomicUsize = AtomicUsize::new(0);
+    if BYTES.load(Relaxed) == 0 {
+        // SAFETY: the name ends in a zero, and a function of that name has this type.
+        let bytes = unsafe {
+            let found = libc::dlsym(libc::RTLD_DEFAULT, c"__pthread_get_minstack".as_ptr());
+            let ask = std::mem::transmute::<*mut c_void, Option<Ask>>(found);
+            ask.map_or(libc::PTHREAD_STACK_MIN, |ask| ask(attributes))
+        };
+        BYTES.store(bytes, Relaxed);
+    }
+    BYTES.load(Relaxed)
 }
 
 /// Prints an error. It avoids the lock on `stderr`, which a thread that is stopped in a fault may

@@ -176,6 +176,11 @@ impl FlashDir {
             if READ_FORMATS.iter().any(|format| found == owner.replace(FORMAT, format)) {
                 return Ok(false);
             }
+            let without_format = |mark: &str| mark.split('(').next().map(str::to_owned);
+            ensure!(
+                found == owner || without_format(found) != without_format(owner),
+                "a later release has marked it as {found}; install that release, and do not empty it"
+            );
             ensure!(
                 found == owner,
                 "it belongs to {found}, and this is {owner}; empty it, or choose another `dir`"
@@ -228,6 +233,15 @@ mod tests {
         fs::write(temp.path().join(IDENTITY), b"node 1 of p\xffol\n00").unwrap();
         claim(1, 1).unwrap();
         assert!(claim(2, 1).is_err(), "a damaged mark is written anew");
+    }
+
+    #[test]
+    fn nobody_is_told_to_empty_a_directory_of_a_later_format() {
+        let temp = tempfile::tempdir().unwrap();
+        let found = owner(PoolId(1), NodeId(1)).replace(FORMAT, "saltpan format 99");
+        fs::write(temp.path().join(IDENTITY), format!("{found}\n{}\n", checksum(&found))).unwrap();
+        let refusal = FlashDir::claim(temp.path(), PoolId(1), NodeId(1)).err().unwrap();
+        assert!(format!("{refusal:#}").contains("do not empty it"));
     }
 
     #[test]
