@@ -247,6 +247,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR28](bug-DIR28-a-record-that-landed-unanswered.md) | A view lost its bytes if a record of its end call landed unanswered |
 | [DIR29](bug-DIR29-release-for-a-doomed-restore.md) | A silent node's versions were given up for a restore that its quota then refused |
 | [DIR30](bug-DIR30-unknown-outcome-for-no-room.md) | A change to the catalog that waited in vain for room raised `OutcomeUnknown` |
+| [DIR31](bug-DIR31-too-few-lookups.md) | On a busy machine a node can miss its share of the promised lookups (open) |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
