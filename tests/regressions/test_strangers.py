@@ -539,7 +539,7 @@ def test_a_backup_needs_no_named_snapshot_for_more_arrays_than_a_transaction_has
 
     def save_the_last(fixed, *_, **__):
         arrays[-1][:] = 2
-        return [{"count": len(fixed), "value": int(fixed[-1][0])}], {}
+        return [{"count": len(fixed), "value": int(fixed[-1][0])}], {}, None
 
     monkeypatch.setattr(_backups, "save_all", save_the_last)
     housekeeping.back_up(pool, "", tmp_path / "backup")
