@@ -6,6 +6,7 @@ import json
 import math
 import os
 import shutil
+import time
 import warnings
 import zlib
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
@@ -24,7 +25,7 @@ from saltpan._encoding import decode_attrs, has_descr
 from saltpan._indexing import slabs
 from saltpan._revision import Revision
 from saltpan.array import Array
-from saltpan.errors import AlreadyExists, NotFound, PermissionDenied, RangeLost
+from saltpan.errors import AlreadyExists, NoSpace, NotFound, PermissionDenied, RangeLost
 from saltpan.pool import Pool
 
 __all__ = ["back_up", "restore_backup", "restore_snapshot", "truncate"]
@@ -39,6 +40,10 @@ _REQUEST_BYTES = 16 << 20
 """`MAX_FRAME_BYTES` in crates/saltpan-proto/src/local.rs."""
 _TOO_LARGE = ("too many separate pieces", "the request is over")
 """In the errors for those two limits."""
+_OVER_QUOTA = "their quota"
+"""In the error of crates/saltpan-proto/src/share.rs."""
+_CHARGE_PAUSES_S = (0.1, 0.2, 0.5, 1, 2, 2)
+"""Together they outlast the lease of a silent node, which holds a collection up."""
 
 Slab = tuple[slice, ...]
 
@@ -332,7 +337,7 @@ def _restoring(
             stage.revision.expect_no_others(group, checked_at)
         stage.revision.replace(present.values())
         try:
-            stage.revision.commit()
+            _commit_once_charged(stage.revision, is_snapshot and overwrite)
         except ValueError as error:
             if any(words in str(error) for words in _TOO_LARGE):
                 raise _too_many(names) from error
@@ -341,6 +346,18 @@ def _restoring(
         advice = "they may no longer fit the restored coordinates"
         advice += f", and {unchanged[0]!r} keeps its present attributes" if unchanged else ""
         warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)
+
+
+def _commit_once_charged(revision: Revision, may_wait: bool) -> None:
+    """A quota counts once what the snapshot pays for, but it is charged only by a collection."""
+    for pause_s in _CHARGE_PAUSES_S if may_wait else ():
+        try:
+            return revision.commit()
+        except NoSpace as error:
+            if _OVER_QUOTA not in str(error):
+                raise
+        time.sleep(pause_s)
+    revision.commit()
 
 
 def _check_fits_a_commit(pool: Pool, root: str, names: Sequence[str], *, overwrite: bool) -> None:

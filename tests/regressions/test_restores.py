@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -472,6 +473,44 @@ def test_a_dataset_that_nearly_fills_a_quota_is_restored_but_not_doubled(
             housekeeping.restore_snapshot(pool, "good")
             xr.testing.assert_identical(xr.load_dataset("run", engine="saltpan", pool=pool), good)
         pool.open("run/a")[0] = 1
+
+
+def test_a_dataset_is_restored_while_its_snapshot_pays_for_only_a_part(
+    start_pool, second_user, monkeypatch
+):
+    """A paused node holds up the collection that charges the last array, until one refusal."""
+    stand_ins = start_pool(3)
+    stand_ins.command("quota", second_user, "12MiB")
+    paused = 1 if stand_ins.leader() == 2 else 2
+    with as_user(second_user):
+        pool = stand_ins.connect()
+        for name in "run/a", "run/b":
+            pool.create(name, 5 * MIB, "u1")[:] = noise(1, 5 * MIB)
+        pool.create_snapshot("good", "run")
+        pool.delete("run/a")
+
+    def is_charged() -> bool:
+        return stand_ins.status()["users"][str(second_user)]["old_version_bytes"] >= 5 * MIB
+
+    def commit(revision, real=Revision.commit):
+        try:
+            real(revision)
+        except saltpan.NoSpace:
+            os.seteuid(0)
+            stand_ins.signal(signal.SIGCONT, paused)
+            os.seteuid(second_user)
+            raise
+
+    wait_until(is_charged, "the snapshot to pay for the first")
+    monkeypatch.setattr(Revision, "commit", commit)
+    stand_ins.signal(signal.SIGSTOP, paused)
+    try:
+        with as_user(second_user):
+            pool.delete("run/b")
+            assert housekeeping.restore_snapshot(pool, "good") == ["run/a", "run/b"]
+    finally:
+        stand_ins.signal(signal.SIGCONT, paused)
+    assert (pool.open("run/b")[:] == noise(1, 5 * MIB)).all()
 
 
 @pytest.mark.parametrize("mistake", ["a row left unwritten", "cut too"])
