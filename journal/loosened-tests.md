@@ -222,3 +222,10 @@ erased, named or not. The case that it no longer passes is now a second case of 
 
 **Checked by someone else: each is as strict or stricter,** and fails with its fix taken out, or with the old greeting. A backup of the older snapshot that is whole has no case any more. The intruder's greeting was only read.
 They and another also found `a_snapshot_of_format_4_ends_*` as strict, whose cuts moved with each new table of format 7.
+
+## A retired node that had nothing to give
+
+`test_starting_a_retired_node_heals_the_lost_bytes_that_it_holds`, of [ST40](bug-ST40-retired-node-heals-nothing.md), retires one of the four nodes that do not vote, and kills the other three.
+Which those are is chance. If they are 3, 4, 5 and 7, the drain moves all of node 3's shards to voters, which live on. Its disk then has only duplicates, and nothing can heal, even after `drain --cancel`.
+That failed one run in about a hundred, and both cases fail when those nodes are chosen on purpose.
+The test now looks which nodes took the shards over. If none is among the three, one of them is killed in place of the first. In every other run it does what it did, and its waits and assertions are the same.

@@ -629,8 +629,14 @@ def test_starting_a_retired_node_heals_the_lost_bytes_that_it_holds(start_pool, 
     voters = stand_ins.counters("voter")
     retired, *others = (node for node in range(9) if not voters[node])
     fill(stand_ins, "a", 48, node=voters.index(True))
+    before = stand_ins.counters("flash_used_bytes")
     stand_ins.kill(retired)
     stand_ins.command("drain", retired)
+    # It has something to give only if a node that took its shards over is lost.
+    after = stand_ins.counters("flash_used_bytes")
+    heirs = [node for node in range(9) if after[node] - before[node] >= MIB]
+    if not set(heirs) & set(others):
+        others[0] = heirs[0]
     stand_ins.kill(*others)
     wait_until(lambda: stand_ins.counters("state").count("down") == 3, "the losses to be seen")
     wait_until(lambda: stand_ins.status()["health"] == "data lost", "bytes to be lost")
