@@ -12,6 +12,9 @@ from numpy.lib import format as npy
 
 _TAG = "$numpy"
 
+MALFORMED = (ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError)
+"""What reading attributes can raise, since any program can write them."""
+
 
 def encode_dtype(dtype: np.dtype[Any]) -> str:
     """The description that a .npy file would have: `<f4`, or a list of fields; or else a dict."""

@@ -6,7 +6,8 @@ present ones hold if only a part of it is.
 
 import contextlib
 import os
-from collections.abc import Callable, Collection, Mapping, Sequence
+import warnings
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass, replace
 from functools import partial
 from types import SimpleNamespace
@@ -14,13 +15,11 @@ from typing import Any
 
 from saltpan import _dataset, _encoding, _owners
 from saltpan._dataset import Group
+from saltpan._encoding import MALFORMED
 from saltpan._revision import Revision
 from saltpan.array import LAYOUT_KEY, Array
 from saltpan.errors import NotFound, PermissionDenied
 from saltpan.pool import Pool
-
-_MALFORMED = (AttributeError, KeyError, TypeError)
-"""Any program can write attributes."""
 
 _Edits = dict[str, list[Callable[[dict[str, Any]], None]]]
 """What is to change in the attributes of the arrays that stay. A revision names each once."""
@@ -37,6 +36,8 @@ class Scope:
     """Those that were purged from it, or left out of it."""
     depth: int | None = None
     """How many parts the name had that it was taken of. Older releases did not record that."""
+    author: int | None = None
+    """The user whose folder an operator restores. No other's arrays may be changed."""
 
     def __post_init__(self) -> None:
         parts = [name.split("/") for name in (*self.names, *self.lacking)]
@@ -52,52 +53,61 @@ def settle(
     pool: Pool,
     revision: Revision,
     copies: Mapping[str, Array],
+    sources: Mapping[str, Any],
     scope: Scope | None,
     since: int | None,
 ) -> list[str]:
     """Make the hidden copies, by their future names, agree with the variables that stay.
 
+    `sources` describes what each is a copy of. Strangers to its owner have no say, and get none.
     Returns the groups that have such variables, and keep their present attributes.
     """
     carriers: dict[str, dict[str, Array]] = {}
+    spoken_for: dict[str, dict[str, Group]] = {}
     for name, copy in copies.items():
         carriers.setdefault(name.rpartition("/")[0], {})[name] = copy
-    spoken_for = {at: group for name, it in copies.items() for at, group in _others(name, it)}
+        for at, carried in _others(name, copy):
+            spoken_for.setdefault(at, {})[name] = carried
     edits: _Edits = {}
-    kept = _settle_bare(pool, revision, copies, scope, since, edits) if spoken_for else []
+    kept = _settle_bare(pool, revision, copies, sources, scope, since, edits) if spoken_for else []
     for name in sorted({*carriers, *(spoken_for if scope else ())} - {""}):
-        under = _owners.members(pool, name)
-        listed = [it for it in under if it.name.rpartition("/")[0] == name]
-        if all(it.name in copies for it in listed):
+        under = _listed(pool, name) or []
+        if all(it.name in copies for it in under if it.name.rpartition("/")[0] == name):
             continue
-        readable = {it.name: each for it in listed if _has_layout(each := Array(pool, it))}
-        staying = [each for at, each in readable.items() if at not in copies]
-        if not staying or (group := _groups_of(name, readable).get("")) is None:
-            continue
-        restored = {at: it for at, it in carriers.get(name, {}).items() if _has_layout(it)}
-        old = _groups_of(name, restored).get("") if restored else None
-        # A variable's copy of another group is current only if that group had no arrays.
-        if scope and name not in carriers and not any(it.scratch for it in staying):
-            is_bare = all(each.rpartition("/")[0] != name for each in scope.lacking)
-            old = spoken_for[name] if is_bare else None
-        revision.expect(staying[0]._id, staying[0].name, entry=since)
-        if scope and old and _may_edit(pool, staying) and scope.is_whole(name):
-            with contextlib.suppress(*_MALFORMED):
-                group = _with_room_for(staying, old, group)
-            for each in staying:
-                edits.setdefault(each.name, []).append(partial(_dataset.put_group, group=group))
-            revision.expect_no_others(name, since)
-        else:
-            kept.append(name)
-        for copy in restored.values():
-            copy._edit_attrs(partial(_dataset.put_group, group=group))
+        speakers = carriers.get(name) or spoken_for[name]
+        for party in _owners.parties(pool, under, {at: sources[at] for at in speakers}):
+            listed = [it for it in party.live if it.name.rpartition("/")[0] == name]
+            readable = {it.name: each for it in listed if _has_layout(each := Array(pool, it))}
+            staying = [each for at, each in readable.items() if at not in copies]
+            if not staying or (group := _groups_of(name, readable).get("")) is None:
+                continue
+            own = party.restored if name in carriers else ()
+            restored = {at: copies[at] for at in own if _has_layout(copies[at])}
+            old = _groups_of(name, restored).get("") if restored else None
+            # A variable's copy of another group is current only if that group had no arrays.
+            if scope and name not in carriers and not any(it.scratch for it in staying):
+                is_bare = all(each.rpartition("/")[0] != name for each in scope.lacking)
+                old = spoken_for[name][party.restored[-1]] if is_bare else None
+            revision.expect(staying[0]._id, staying[0].name, entry=since)
+            if scope and old and _may_edit(pool, staying, party, scope) and scope.is_whole(name):
+                with contextlib.suppress(*MALFORMED):
+                    group = _with_room_for(staying, old, group)
+                for each in staying:
+                    edits.setdefault(each.name, []).append(partial(_dataset.put_group, group=group))
+                revision.expect_no_others(name, since)
+            else:
+                kept.append(name)
+            for at, copy in restored.items():
+                with _unless_malformed(at):
+                    copy._edit_attrs(partial(_dataset.put_group, group=group))
     for name, changes in edits.items():
         info = pool._connection().open(name)
-        attrs = _encoding.decode_attrs(info.attrs)
-        for change in changes:
-            change(attrs)
-        if (text := _encoding.encode_attrs(attrs)) != info.attrs:
-            revision.set_attrs(info, text, since)
+        with _unless_malformed(name):
+            attrs = _encoding.decode_attrs(info.attrs)
+            for change in changes:
+                change(attrs)
+            if (text := _encoding.encode_attrs(attrs)) != info.attrs:
+                revision.set_attrs(info, text, since)
     return kept
 
 
@@ -105,20 +115,26 @@ def _settle_bare(
     pool: Pool,
     revision: Revision,
     copies: Mapping[str, Array],
+    sources: Mapping[str, Any],
     scope: Scope | None,
     since: int | None,
     edits: _Edits,
 ) -> list[str]:
     """The same for groups that have no arrays, whose attributes all the other variables carry."""
-    by_root: dict[str, dict[str, Array]] = {}
+    by_root: dict[str, dict[str, dict[str, Group]]] = {}
     for name, copy in copies.items():
         if root := _root_of(name, copy):
-            by_root.setdefault(root, {})[name] = copy
+            by_root.setdefault(root, {})[name] = dict(_others(name, copy))
+    parties = []
+    for root, olds in by_root.items():
+        under = pool._arrays(root, with_attrs=False) if any(olds.values()) else []
+        if not all(it.name in copies for it in under):
+            found = _owners.parties(pool, under, {at: sources[at] for at in olds})
+            parties += [(root, party) for party in found]
     kept = []
-    for root, restored in by_root.items():
-        olds = {name: dict(_others(name, copy)) for name, copy in restored.items()}
-        listed = _owners.members(pool, root) if any(olds.values()) else []
-        held = {name.rpartition("/")[0] for name in (*restored, *(it.name for it in listed))}
+    for root, party in parties:
+        olds, listed = {at: by_root[root][at] for at in party.restored}, party.live
+        held = {name.rpartition("/")[0] for name in (*olds, *(it.name for it in listed))}
         bare = {at: it for each in olds.values() for at, it in each.items() if at not in held}
         if not bare or all(it.name in copies for it in listed):
             continue
@@ -132,14 +148,31 @@ def _settle_bare(
             if not bearers or path not in presents:
                 continue
             revision.expect(bearers[0]._id, bearers[0].name, entry=since)
-            if scope and _may_edit(pool, bearers) and scope.is_whole(name):
+            if scope and _may_edit(pool, bearers, party, scope) and scope.is_whole(name):
                 for each in bearers:
                     edits.setdefault(each.name, []).append(partial(_put_other, path, old))
                 continue
-            kept.append(name)
-            for at in (at for at in restored if name in olds[at]):
-                restored[at]._edit_attrs(partial(_put_other, path, presents[path]))
+            kept += [name] if _listed(pool, name) is not None else []
+            for at in (at for at in olds if name in olds[at]):
+                with _unless_malformed(at):
+                    copies[at]._edit_attrs(partial(_put_other, path, presents[path]))
     return kept
+
+
+def _listed(pool: Pool, group: str) -> _owners.Infos | None:
+    """Its arrays, unless no array could have such a name. Attributes can name any group."""
+    with contextlib.suppress(ValueError):
+        return pool._arrays(group, with_attrs=False)
+    return None
+
+
+@contextlib.contextmanager
+def _unless_malformed(name: str) -> Iterator[None]:
+    """Attributes that can be read, but not written again, must not stop the restore of the rest."""
+    try:
+        yield
+    except (RecursionError, TypeError) as error:
+        warnings.warn(f"the attributes of {name!r} are left as they are: {error}", stacklevel=2)
 
 
 def _put_other(path: str, group: Group, attrs: dict[str, Any]) -> None:
@@ -172,14 +205,14 @@ def _groups_of(name: str, arrays: Mapping[str, Array]) -> dict[str, Group]:
         SimpleNamespace(name=at, owner=0, **{key: getattr(array, key) for key in facts})
         for at, array in arrays.items()
     ]
-    with contextlib.suppress(*_MALFORMED):
+    with contextlib.suppress(*MALFORMED):
         return _dataset.from_arrays(name, named, {0}).groups
     return {}
 
 
 def _root_of(name: str, array: Array) -> str:
     """The dataset that an array of this name is in, if it lies where its attributes say."""
-    with contextlib.suppress(*_MALFORMED, ValueError):
+    with contextlib.suppress(*MALFORMED):
         group, home = array.attrs[LAYOUT_KEY]["group"], name.rpartition("/")[0]
         if not group or home.endswith(f"/{group}"):
             return home.removesuffix(group).rstrip("/")
@@ -188,7 +221,7 @@ def _root_of(name: str, array: Array) -> str:
 
 def _others(name: str, array: Array) -> list[tuple[str, Group]]:
     """The groups other than its own whose attributes it carries, each with its full name."""
-    with contextlib.suppress(*_MALFORMED, ValueError):
+    with contextlib.suppress(*MALFORMED):
         layout = array.attrs[LAYOUT_KEY]
         paths = [path for path in layout["groups"] if path != layout["group"]]
         if paths and (root := _root_of(name, array)):
@@ -198,16 +231,20 @@ def _others(name: str, array: Array) -> list[tuple[str, Group]]:
 
 def _has_layout(array: Array) -> bool:
     """Whether it carries the attributes of its group, and the caller can read them."""
-    with contextlib.suppress(KeyError, NotFound, PermissionDenied, TypeError, ValueError):
+    with contextlib.suppress(*MALFORMED, NotFound, PermissionDenied):
         layout = array.attrs[LAYOUT_KEY]
         return layout["group"] in layout["groups"]
     return False
 
 
-def _may_edit(pool: Pool, arrays: Sequence[Array]) -> bool:
+def _may_edit(pool: Pool, arrays: Sequence[Array], party: _owners.Party, scope: Scope) -> bool:
     """Only a user who may change the attributes of all its variables may change a group's."""
+    if _owners.is_operator(pool):
+        names = {each.name for each in arrays}
+        owners = {it.owner for it in party.live if it.name in names}
+        return all(it not in party.wary and scope.author in (None, it) for it in owners)
     groups = {os.getegid(), *os.getgroups()}
-    return _owners.is_operator(pool) or all(
+    return all(
         it.owner == os.geteuid() or it.mode >> (3 if it.group in groups else 0) & _owners.WRITE
         for it in (each._describe() for each in arrays)
     )

@@ -17,8 +17,11 @@ import json
 import os
 import pwd
 import warnings
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cache
 from itertools import accumulate, product
+from types import SimpleNamespace
 from typing import Any
 
 from saltpan import _native
@@ -130,6 +133,60 @@ def to_restore(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
         if doubt := _doubt(pool, arrays, {it.owner for it in arrays}):
             raise PermissionDenied(f"{doubt}; restore each array by its name, or ask an operator")
     return [*infos]
+
+
+@dataclass
+class Party:
+    """Restored arrays whose owners trust the same users, and the live ones that they go with."""
+
+    restored: list[str]
+    live: list[_native.ArrayInfo]
+    wary: Container[int] = ()
+    """The owners of those live ones who do not trust the restored ones."""
+
+
+def parties(pool: Client, listed: Infos, restored: Mapping[str, Any]) -> list[Party]:
+    """Sort a dataset's live arrays by the trust of those who will own the restored ones.
+
+    These are given by their future names, as their snapshot or backup describes them. An operator
+    gives each back to its owner, and so acts for several users who may be strangers to each other.
+    """
+    caller, is_acting = os.geteuid(), is_operator(pool)
+    if len({it.owner for it in (*listed, *restored.values())}) == 1:
+        return [Party([*restored], [*listed])]
+    if not is_acting and any(it.owner == caller for it in listed):
+        return [Party([*restored], without_strangers(pool, listed))]
+    # What an operator has given away since the snapshot goes with its new owner's arrays.
+    heirs, givers = {it.id: it.owner for it in listed}, operators(pool)
+    present = {(it.name, it.owner): it for it in listed}
+    olds: dict[str, Any] = {}
+    for number, (name, info) in enumerate(restored.items()):
+        # A backup's arrays only have numbers, which must not be taken for the ids of live ones.
+        id = info.id if hasattr(info, "at") else 2**63 + number
+        owner = heirs.get(id, info.owner) if info.owner in givers else info.owner
+        now = present.get((name, owner), info)  # A copy gets the permissions of what it replaces.
+        changes = {"id": id, "owner": owner, "group": now.group, "mode": now.mode}
+        olds[name] = SimpleNamespace(**vars(info) | changes)
+
+    @cache
+    def doubted(owner: int) -> frozenset[int]:
+        return frozenset(it.id for it in _doubted_by(pool, owner, [*olds.values(), *listed]))
+
+    if not is_acting:
+        owners = {it.owner for it in olds.values()}
+        left_out = doubted(caller if caller in owners else min(owners))
+        return [Party([*restored], [it for it in listed if it.id not in left_out])]
+    by_doubts: dict[frozenset[int], list[str]] = {}
+    for name, old in olds.items():
+        by_doubts.setdefault(doubted(old.owner), []).append(name)
+    found = []
+    for left_out, names in by_doubts.items():
+        live, ids = [it for it in listed if it.id not in left_out], {olds[at].id for at in names}
+        wary = {owner for owner in {it.owner for it in live} if doubted(owner) & ids}
+        # Anyone can trust a user, which must not show them that user's private attributes.
+        live = [it for it in live if it.owner not in wary or lets(it, olds[names[0]], READ)]
+        found.append(Party(names, live, wary))
+    return found
 
 
 def memberships(pool: Client, infos: Infos) -> dict[str, list[int]]:

@@ -1,5 +1,6 @@
 """Keeps a restore, and the regions that are written after it, from changing labels."""
 
+import contextlib
 import json
 import re
 from collections.abc import Callable, Mapping, Sequence
@@ -10,6 +11,7 @@ import numpy as np
 
 from saltpan import _memory, _owners
 from saltpan._dataset import resolve
+from saltpan._encoding import MALFORMED
 from saltpan._indexing import slabs
 from saltpan.array import DIMENSIONS_KEY, Array
 from saltpan.errors import NotFound, PermissionDenied, RangeLost
@@ -99,7 +101,10 @@ def _inherited(pool: Pool, groups: set[str], old: OldLabels) -> dict[str, Any]:
 
 
 def _labels(array: Array) -> set[str]:
-    return {*(array.dims or ()), *str(array.attrs.get("coordinates", "")).split()}
+    with contextlib.suppress(*MALFORMED):
+        dims = (each for each in array.dims or () if isinstance(each, str))
+        return {*dims, *str(array.attrs.get("coordinates", "")).split()}
+    return set()
 
 
 def differs_in_meaning(old: Mapping[str, Any], new: Mapping[str, Any]) -> bool:

@@ -239,6 +239,10 @@ def restore_backup(
     labels = {it["name"]: partial(differs, it) for it in manifest["arrays"]}
     depth = entries[0].get("depth")
     scope = _group_attrs.Scope(prefix.strip("/"), labels, manifest.get("left_out", ()), depth)
+    if _owners.is_operator(pool) and author not in _owners.operators(pool):
+        scope.author = author
+        for info in infos:
+            info.member_of = ()  # Only the user's word.
     with _restoring(pool, infos, names, labels, scope, overwrite=overwrite) as arrays:
         for info, array in zip(infos, arrays, strict=True):
             with _backups.open_file(Path(path), info.file, author) as file:
@@ -315,9 +319,9 @@ def _restoring(
             stage.revision.expect(outer.id, outer.name, entry=checked_at)
         # Without `overwrite`, the attributes that are there must stay too.
         is_in_place = overwrite and names == [info.name for info in infos]
-        copies = dict(zip(names, arrays, strict=True))
+        copies, olds = dict(zip(names, arrays, strict=True)), dict(zip(names, infos, strict=True))
         unchanged = _group_attrs.settle(
-            pool, stage.revision, copies, scope if is_in_place else None, checked_at
+            pool, stage.revision, copies, olds, scope if is_in_place else None, checked_at
         )
         present = {
             name: pool._connection().open(name) for name in names if overwrite and name in pool
