@@ -229,3 +229,10 @@ They and another also found `a_snapshot_of_format_4_ends_*` as strict, whose cut
 Which those are is chance. If they are 3, 4, 5 and 7, the drain moves all of node 3's shards to voters, which live on. Its disk then has only duplicates, and nothing can heal, even after `drain --cancel`.
 That failed one run in about a hundred, and both cases fail when those nodes are chosen on purpose.
 The test now looks which nodes took the shards over. If none is among the three, one of them is killed in place of the first. In every other run it does what it did, and its waits and assertions are the same.
+
+## A heartbeat that was still on its way
+
+`test_a_task_that_was_given_up_overwrites_nothing_in_any_way`, of [DS92](bug-DS92-late-transaction-of-a-task.md), stops a Dask worker's heartbeats and has the scheduler drop it, so that it is not told.
+In one run of about sixty, a heartbeat that had already begun arrived afterwards. Dask's answer closed the worker and cancelled its coroutine, whose end the test then awaited in vain. With a heartbeat that is made late on purpose, it always fails so.
+The scheduler now answers such a heartbeat with an error of the connection, as if the worker were cut off. The tasks, waits and assertions are the same.
+Two other tests gave their worker up by the same lines, and now share `give_up`. They did not fail, but a worker that is closing would have been refused for that reason alone.

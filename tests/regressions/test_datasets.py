@@ -458,6 +458,24 @@ def two_workers(stand_ins, threads, protocol="tcp"):
         yield client
 
 
+def give_up(client, address):
+    """The scheduler drops a worker, which is not told, as when it is frozen or cut off."""
+    scheduler = client.cluster.scheduler
+    hear = scheduler.handlers["heartbeat_worker"]
+
+    def hear_others(**beat):
+        if beat["address"] == address:  # It was on its way, and the answer would close the worker.
+            raise OSError("cut off")
+        return hear(**beat)
+
+    def deafen(dask_worker):
+        dask_worker.periodic_callbacks["heartbeat"].stop()
+
+    client.run(deafen, workers=[address])
+    scheduler.handlers["heartbeat_worker"] = hear_others
+    client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+
+
 @pytest.mark.parametrize("count", [2, 6], ids=["control", "more than threads"])
 @pytest.mark.parametrize("kind", ["appends", "overlapping regions"])
 def test_delayed_writes_that_are_computed_together_end(stand_ins, pool, kind, count):
@@ -556,15 +574,11 @@ def test_a_task_of_dask_array_store_that_was_given_up_overwrites_nothing(stand_i
                 self.array[index] = values
 
     array = pool.create("v", 2, "f8")
-    # The worker must not be told that it was given up, as when it is frozen or cut off.
-    deafen = lambda dask_worker: dask_worker.periodic_callbacks["heartbeat"].stop()  # noqa: E731
     with two_workers(stand_ins, threads=1) as client, ThreadPoolExecutor() as threads:
         storing = threads.submit(da.store, da.ones(2), Stalling(array), lock=False)
         try:
             wait_until(lambda: first.exists() and first.read_text(), "the task to start")
-            address, scheduler = first.read_text().strip(), client.cluster.scheduler
-            client.run(deafen, workers=[address])
-            client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+            give_up(client, first.read_text().strip())
             storing.result(60)
             assert array[:].tolist() == [1, 1]
             array[:] = 5
@@ -632,16 +646,13 @@ def test_a_task_that_was_given_up_overwrites_nothing_in_any_way(
 
     write_dataset(xr.Dataset({"v": ("x", np.zeros(7))}), "d", pool=pool)
     array = pool.open("d/v")
-    deafen = lambda dask_worker: dask_worker.periodic_callbacks["heartbeat"].stop()  # noqa: E731
     with two_workers(stand_ins, threads=2) as client:
-        scheduler = client.cluster.scheduler
-        address = min(scheduler.workers)
+        address = min(client.cluster.scheduler.workers)
         try:
             futures = [client.submit(each, workers=[address]) for each in (coroutine, task)]
             wait_until(have("task", "coroutine"), "the tasks to start")
             if is_given_up:
-                client.run(deafen, workers=[address])
-                client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+                give_up(client, address)
             array[:] = 5
         finally:
             (tmp_path / "wake").touch()
@@ -684,16 +695,13 @@ def test_a_task_that_was_given_up_changes_nothing_by_nested_helpers_or_attrs(
         (tmp_path / "ended").touch()
 
     pickled = pickle.dumps(array := pool.create("v", 4, "i4"))
-    deafen = lambda dask_worker: dask_worker.periodic_callbacks["heartbeat"].stop()  # noqa: E731
     with two_workers(stand_ins, threads=1) as client:
-        scheduler = client.cluster.scheduler
-        address = min(scheduler.workers)
+        address = min(client.cluster.scheduler.workers)
         try:
             future = client.submit(task, workers=[address])
             wait_until((tmp_path / "begun").exists, "the task to start")
             if is_given_up:
-                client.run(deafen, workers=[address])
-                client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+                give_up(client, address)
             array[:] = array.attrs["run"] = 5
         finally:
             (tmp_path / "wake").touch()
