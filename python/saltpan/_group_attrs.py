@@ -48,6 +48,12 @@ class Scope:
         """Whether the restore is known to be of all that a group had."""
         return _is_under(group, self.prefix) and _is_under(group, self._common)
 
+    def is_part(self, group: str) -> bool:
+        """Whether it is known to be of a name within the group."""
+        if self.depth is None:
+            return not _is_under(group, self.prefix)
+        return not self.is_whole(group)
+
 
 def settle(
     pool: Pool,
@@ -72,14 +78,19 @@ def settle(
     kept = _settle_bare(pool, revision, copies, sources, scope, since, edits) if spoken_for else []
     for name in sorted({*carriers, *(spoken_for if scope else ())} - {""}):
         under = _listed(pool, name) or []
-        if all(it.name in copies for it in under if it.name.rpartition("/")[0] == name):
+        is_part = scope is not None and name in carriers and scope.is_part(name)
+        is_replaced = [it.name in copies for it in under if it.name.rpartition("/")[0] == name]
+        if not is_replaced or (all(is_replaced) and not is_part):
             continue
         speakers = carriers.get(name) or spoken_for[name]
         for party in _owners.parties(pool, under, {at: sources[at] for at in speakers}):
             listed = [it for it in party.live if it.name.rpartition("/")[0] == name]
             readable = {it.name: each for it in listed if _has_layout(each := Array(pool, it))}
             staying = [each for at, each in readable.items() if at not in copies]
-            if not staying or (group := _groups_of(name, readable).get("")) is None:
+            if (
+                not (staying or (readable and is_part))
+                or (group := _groups_of(name, readable).get("")) is None
+            ):
                 continue
             own = party.restored if name in carriers else ()
             restored = {at: copies[at] for at in own if _has_layout(copies[at])}
@@ -88,7 +99,13 @@ def settle(
             if scope and name not in carriers and not any(it.scratch for it in staying):
                 is_bare = all(each.rpartition("/")[0] != name for each in scope.lacking)
                 old = spoken_for[name][party.restored[-1]] if is_bare else None
-            revision.expect(staying[0]._id, staying[0].name, entry=since)
+            if not staying:  # Only the variable that is replaced has the present ones.
+                if not old or not _leaves_some(pool, restored, sources):
+                    continue
+                with contextlib.suppress(*MALFORMED):
+                    group = replace(group, dims=group.dims | old.dims)
+            witness = next(iter(staying or readable.values()))
+            revision.expect(witness._id, witness.name, entry=since)
             if scope and old and _may_edit(pool, staying, party, scope) and scope.is_whole(name):
                 with contextlib.suppress(*MALFORMED):
                     group = _with_room_for(staying, old, group)
@@ -157,6 +174,14 @@ def _settle_bare(
                 with _unless_malformed(at):
                     copies[at]._edit_attrs(partial(_put_other, path, presents[path]))
     return kept
+
+
+def _leaves_some(pool: Pool, restored: Mapping[str, Array], sources: Mapping[str, Any]) -> bool:
+    """Whether the dataset of these variables has arrays that are not restored."""
+    name, copy = next(iter(restored.items()))
+    under = pool._arrays(_root_of(name, copy) or name.rpartition("/")[0], with_attrs=False)
+    parties = _owners.parties(pool, under, {at: sources[at] for at in restored})
+    return any(it.name not in sources for party in parties for it in party.live)
 
 
 def _listed(pool: Pool, group: str) -> _owners.Infos | None:

@@ -11,7 +11,7 @@ import xarray as xr
 from regressions.test_strangers import COLLEAGUE, OWNER, PROJECT, STRANGER, be, opened  # noqa: F401
 from saltpan import housekeeping
 from saltpan.array import LAYOUT_KEY
-from saltpan.xarray import write_dataset
+from saltpan.xarray import write_dataset, write_datatree
 
 OLD, NEW, FORGED = {"run": "old"}, {"run": "new"}, {"run": "forged"}
 
@@ -154,6 +154,42 @@ def test_a_dataset_that_an_operator_gave_away_keeps_its_attributes(be, pool):
         _write(hers, "", NEW, mode="a")
     housekeeping.restore_snapshot(pool, "imported", "d/w")
     assert _attrs(be) == NEW
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize(
+    ("saved", "part", "at_root", "in_group"),
+    [
+        ("d", "d/mask", NEW, NEW),
+        ("d/mask", "", NEW, NEW),
+        ("d", "d/g/v", NEW, NEW),
+        ("d", "d/g", NEW, OLD),
+        ("d", "", OLD, OLD),
+    ],
+)
+def test_restoring_a_groups_only_variable_keeps_its_attributes(
+    pool, tmp_path, source, saved, part, at_root, in_group
+):
+    groups = {"/": xr.Dataset({"mask": ("y", [1])}, attrs=OLD)}
+    groups["g"] = xr.Dataset({"v": ("x", [1])}, attrs=OLD)
+    write_datatree(xr.DataTree.from_dict(groups), "d", pool=pool)
+    pool.create_snapshot("old", saved)
+    housekeeping.back_up(pool, saved, tmp_path / "old")
+    _write(pool, "", NEW, mode="a")
+    _write(pool, "", NEW, mode="a", group="g")
+    if source == "snapshot":
+        housekeeping.restore_snapshot(pool, "old", part)
+    else:
+        housekeeping.restore_backup(pool, tmp_path / "old", part, overwrite=True)
+    assert (opened(pool).attrs, opened(pool, group="g").attrs) == (at_root, in_group)
+
+
+def test_a_datasets_only_variable_is_all_of_it(pool):
+    _write(pool, "v", OLD)
+    pool.create_snapshot("old")
+    _write(pool, "v", NEW, mode="w")
+    housekeeping.restore_snapshot(pool, "old", "d/v")
+    assert opened(pool).attrs == OLD
 
 
 def _nested(depth):
