@@ -9,6 +9,7 @@ import operator
 import os
 import pwd
 import time
+import warnings
 from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, datetime
 from numbers import Number
@@ -123,13 +124,13 @@ class Array:
     def attrs(self) -> Attributes:
         """Its attributes: `temp.attrs["units"] = "K"` is saved at once, for everyone."""
         values = _encoding.decode_attrs(self._describe().attrs)
-        return Attributes(values, self._edit_attrs, _clear_own)
+        return Attributes(values, self._edit_attrs, _clear_own, _merge_own, _put_own)
 
     @attrs.setter
     def attrs(self, values: Mapping[str, Any]) -> None:
         def replace(old: dict[str, Any]) -> None:
             _clear_own(old)
-            old.update(values)
+            _merge_own(old, dict(values))
 
         self._edit_attrs(replace)
 
@@ -478,6 +479,23 @@ def _clear_own(attrs: dict[str, Any]) -> None:
     """Leave only an array's axes' names, and what it carries for its dataset."""
     for key in attrs.keys() - {DIMENSIONS_KEY, LAYOUT_KEY}:
         del attrs[key]
+
+
+def _merge_own(attrs: dict[str, Any], given: dict[str, Any]) -> None:
+    """Those that are given may be a copy of another array's, whose axes are in another order."""
+    axes = attrs.get(DIMENSIONS_KEY)
+    for name, value in given.items():
+        if name != DIMENSIONS_KEY or axes is None:
+            _put_own(attrs, name, value)
+        elif not np.array_equal(value, axes):
+            advice = f"to rename them, assign to `attrs[{name!r}]`"
+            warnings.warn(f"the axes keep their names {axes}; {advice}", stacklevel=5)
+
+
+def _put_own(attrs: dict[str, Any], name: str, value: Any) -> None:
+    """A copy of what an array carries for its dataset is another dataset's, or may be stale."""
+    if name != LAYOUT_KEY:
+        attrs[name] = value
 
 
 def _picklable(info: _native.ArrayInfo, at: int) -> _native.ArrayInfo:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any
 
 Edit = Callable[[dict[str, Any]], object]
+Merge = Callable[[dict[str, Any], dict[str, Any]], object]
 
 
 class Attributes(MutableMapping[str, Any]):
@@ -18,10 +19,14 @@ class Attributes(MutableMapping[str, Any]):
         values: dict[str, Any],
         save: Callable[[Edit], dict[str, Any]],
         clear: Edit = dict.clear,
+        merge: Merge = dict.update,
+        put: Callable[[dict[str, Any], str, Any], object] = dict.__setitem__,
     ) -> None:
         self._values = values
         self._save = save
         self._clear = clear
+        self._merge = merge
+        self._put = put
 
     def __getitem__(self, name: str) -> Any:
         return self._values[name]
@@ -33,15 +38,15 @@ class Attributes(MutableMapping[str, Any]):
         return len(self._values)
 
     def __setitem__(self, name: str, value: Any) -> None:
-        self.update({name: value})
+        self._values = self._save(lambda values: self._put(values, name, value))
 
     def __delitem__(self, name: str) -> None:
         self._values = self._save(lambda values: values.pop(name))
 
     def update(self, other: Any = (), /, **more: Any) -> None:
-        """Set several attributes in one atomic change."""
+        """Set several attributes in one atomic change. Axes that have names keep them."""
         changes = dict(other, **more)
-        self._values = self._save(lambda values: values.update(changes))
+        self._values = self._save(lambda values: self._merge(values, changes))
 
     def clear(self) -> None:
         """Delete them in one atomic change. The axes' names, and what is the dataset's, stay."""

@@ -221,6 +221,35 @@ def test_clearing_attributes_keeps_the_axes_and_the_datasets_own(pool):
     assert "units" not in attrs
 
 
+def test_putting_attributes_back_keeps_the_datasets_newer_ones(pool):
+    write_dataset(xr.Dataset({"v": ("time", [1.0])}, attrs={"title": "draft"}), "run", pool=pool)
+    saved, final = pool.open("run/v").attrs.copy(), {"title": "final", "doi": "10.1/x"}
+    write_dataset(xr.Dataset(attrs=final), "run", mode="a", pool=pool)
+    pool.open("run/v").attrs = saved | {"units": "K"}
+    assert (_read(pool).attrs, _read(pool).v.attrs) == (final, {"units": "K"})
+
+
+@pytest.mark.parametrize("how", ["update", "assign"])
+def test_copying_attributes_keeps_the_axes_and_the_datasets_own(pool, how):
+    for name, dims, attrs in ("obs", ("y", "x"), {"units": "K"}), ("run", ("x", "y"), {}):
+        given = xr.Dataset({"v": (dims, np.eye(2), attrs)}, attrs={"title": name})
+        write_dataset(given, name, pool=pool)
+    array, theirs = pool.open("run/v"), pool.open("obs/v").attrs
+    with pytest.warns(UserWarning, match="the axes keep their names"):
+        array.attrs.update(theirs) if how == "update" else setattr(array, "attrs", theirs)
+    array.attrs["_SALTPAN"] = theirs["_SALTPAN"]
+    read = _read(pool)
+    assert (read.v.dims, read.v.attrs, read.attrs) == (("x", "y"), {"units": "K"}, {"title": "run"})
+
+
+def test_axes_can_be_named_through_the_attributes(pool):
+    array = pool.create("a", (2, 2))
+    array.attrs.update(_ARRAY_DIMENSIONS=["x", "y"], units="K")
+    assert array.dims == ("x", "y")
+    array.attrs["_ARRAY_DIMENSIONS"] = ["lon", "lat"]
+    assert array.dims == ("lon", "lat")
+
+
 @pytest.mark.parametrize("lazy", ["temp", "height"])
 def test_a_delayed_write_changes_labels_and_values_together(pool, lazy):
     def run(start):
