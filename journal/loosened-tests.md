@@ -236,3 +236,8 @@ The test now looks which nodes took the shards over. If none is among the three,
 In one run of about sixty, a heartbeat that had already begun arrived afterwards. Dask's answer closed the worker and cancelled its coroutine, whose end the test then awaited in vain. With a heartbeat that is made late on purpose, it always fails so.
 The scheduler now answers such a heartbeat with an error of the connection, as if the worker were cut off. The tasks, waits and assertions are the same.
 Two other tests gave their worker up by the same lines, and now share `give_up`. They did not fail, but a worker that is closing would have been refused for that reason alone.
+
+## A temporary that had to die
+
+`client::writes_that_could_not_be_kept_are_not_read_back_as_zeros` wanted SIGBUS from a temporary on full flash, which is [CL70](bug-CL70-temporaries-on-full-flash.md). It now also denies its program
+a file, as its neighbour for scattered writes does, and wants the same signal with the same words. Its old steps are in `a_temporary_that_the_node_would_not_take_can_be_read_back`, which wants the stored values.

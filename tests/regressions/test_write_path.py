@@ -10,6 +10,7 @@ import pytest
 import saltpan
 from regressions.support import ends_within
 from regressions.test_programs import at_one_gigabit  # noqa: F401 (a fixture)
+from standins import MIB, noise
 
 _PASSES = """
     rows, dice = int(sys.argv[2]), np.random.default_rng(0)
@@ -90,6 +91,53 @@ def test_ranks_that_wait_at_a_barrier_keep_what_no_flash_has_taken(start_pool, u
         rank.send_signal(signal.SIGCONT)
         rank.tell()
     assert [ends_within(rank, 120) for rank in ranks] == ["no space"] * len(ranks)
+
+
+_ROW = """
+    def row(at):
+        return np.random.default_rng(at).integers(1 << 63, size=1 << 17, dtype="u8")
+"""
+_TEMPORARIES = {
+    # Each has one store, which is answered before the flash turns it down.
+    "rows": """
+    rows = [row(at) for at in range(32)]
+    """,
+    "whole": """
+    rows = np.empty((32, 1 << 17), "u8")
+    for at in range(32):
+        rows[at] = row(at)
+    """,
+    # The parent's zeros take no flash, and the child's stores are its own.
+    "forked": """
+    rows = np.zeros((32, 1 << 17), "u8")
+    if os.fork():
+        sys.exit(os.wait()[1] != 0)
+    for at in range(32):
+        rows[at] = row(at)
+    """,
+}
+
+
+@pytest.mark.usefixtures("all_spilled")
+@pytest.mark.parametrize("kind", _TEMPORARIES)
+def test_temporaries_that_no_flash_takes_are_read_back(start_pool, unprivileged, kind):
+    """The node dropped them. A rank's row spills whenever the other ranks have the memory."""
+    stand_ins = start_pool(1, "--flash", "40MiB", memory="256MiB")
+    check = """
+    # More than the flash and the node's memory for views, so the rows cannot stay in either.
+    other = np.empty((160, 1 << 17), "u8")
+    for turn in range(2):
+        other[:] = row(99 + turn)
+        for at in range(32):
+            assert (rows[at] == row(at) + np.uint64(turn)).all(), at
+            rows[at] += np.uint64(1)
+    assert (other[::40] == row(100)).all()
+    print("right")
+    """
+    filler = stand_ins.connect().create("filler", 24 * MIB, "u1")
+    filler[:] = noise(0, 24 * MIB)
+    program = stand_ins.start(0, _ROW + _TEMPORARIES[kind] + check, uid=unprivileged)
+    assert ends_within(program, 120) == "right"
 
 
 def test_a_transaction_of_hundreds_of_small_views_commits(at_one_gigabit, second_user):  # noqa: F811

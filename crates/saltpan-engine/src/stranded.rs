@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
+use tokio::time::Instant;
 
 #[derive(Default)]
 struct Held {
     by_payer: BTreeMap<Payer, u64>,
     in_memory_bytes: u64,
+    changed_at: Option<Instant>,
 }
 
 pub(crate) struct Stranded {
@@ -38,6 +40,7 @@ impl Stranded {
         let mut held = self.held.lock();
         *held.by_payer.entry(payer).or_default() += bytes;
         held.in_memory_bytes += bytes;
+        held.changed_at = Some(Instant::now());
         StrandedCharge { held: self.held.clone(), payer, bytes, in_memory_bytes: bytes }
     }
 
@@ -45,6 +48,11 @@ impl Stranded {
     pub fn excess_bytes(&self, payer: Payer) -> u64 {
         let own = self.held.lock().by_payer.get(&payer).copied().unwrap_or(0);
         own.saturating_sub(self.outbox_bytes / 4).max(self.common_excess_bytes())
+    }
+
+    /// When an extent last came or went.
+    pub fn changed_at(&self) -> Option<Instant> {
+        self.held.lock().changed_at
     }
 
     /// How many have to leave memory before anyone may.
@@ -55,7 +63,9 @@ impl Stranded {
 
 impl StrandedCharge {
     pub fn leave_memory(&mut self) {
-        self.held.lock().in_memory_bytes -= std::mem::take(&mut self.in_memory_bytes);
+        let mut held = self.held.lock();
+        held.in_memory_bytes -= std::mem::take(&mut self.in_memory_bytes);
+        held.changed_at = Some(Instant::now());
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
 
 use rangemap::RangeSet;
@@ -187,7 +188,7 @@ impl Backing {
         let store = Store { runs: self.offsets(&packed), slot: Arc::clone(&slot), in_slot };
         self.at_node.extend(store.runs.iter().cloned());
         self.stores_sent += 1;
-        if self.store_failure.is_some() && !self.is_temporary() {
+        if self.store_failure.is_some() {
             return self.keep_refused(number, &store);
         }
         self.storing.insert(number, store);
@@ -220,20 +221,33 @@ impl Backing {
         packed.iter().map(|run| lead + run.start..lead + run.end).collect()
     }
 
-    /// Whether writes that the node does not take are kept. It is for an end call to raise the error,
-    /// and a temporary has none.
+    /// Whether writes that the node does not take are kept.
     fn may_overflow(&self) -> bool {
-        !self.is_temporary() && self.link().check().is_ok()
+        self.link().check().is_ok()
     }
 
     fn keep_refused(&mut self, number: u64, store: &Store) {
         for (run, place) in store.in_slot.places(&store.runs) {
             // SAFETY: the node has done with the slot, and the program cannot write it.
             let bytes = unsafe { &store.slot.shared_bytes()[place] };
-            if !(self.may_overflow() && self.overflow.write(number, run.start, bytes)) {
+            if !(self.may_overflow() && self.keep(number, run.start, bytes)) {
                 self.discarded.insert(run);
             }
         }
+    }
+
+    /// Puts bytes in the file, and says whether it could. No end call will tell of a temporary's.
+    fn keep(&mut self, number: u64, offset: u64, bytes: &[u8]) -> bool {
+        static HAS_TOLD: AtomicBool = AtomicBool::new(false);
+        let is_kept = self.overflow.write(number, offset, bytes);
+        if let Some(error) = self.store_failure.as_ref().filter(|_| is_kept && self.is_temporary())
+            && !HAS_TOLD.swap(true, Ordering::Relaxed)
+        {
+            background::warn(&format!(
+                "temporaries that the node cannot keep go to TMPDIR or /var/tmp: {error}"
+            ));
+        }
+        is_kept
     }
 
     /// Asks for the next bytes that the node took, and then found no flash for.
@@ -248,7 +262,7 @@ impl Backing {
         // SAFETY: the node has answered, so it has done with the slot, and no view maps it.
         let bytes = unsafe { &slot.bytes()[..(packed.end - packed.start) as usize] };
         // They are older than any store that has failed.
-        if self.overflow.write(0, self.range.grid.lead + packed.start, bytes) {
+        if self.keep(0, self.range.grid.lead + packed.start, bytes) {
             self.salvage(packed, slot);
         }
     }

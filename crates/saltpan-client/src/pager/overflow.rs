@@ -1,14 +1,15 @@
 //! The writes to a view that its node would not take, in a file of the program's own.
 //!
 //! A load cannot raise an exception, and must not show other bytes than were stored. So a program
-//! whose transaction is doomed reaches its end call only if those bytes are kept somewhere. The file
-//! has no name, and is gone with the view.
+//! whose transaction is doomed reaches its end call only if those bytes are kept somewhere, and
+//! its temporaries' too. The file has no name, and is gone with the view.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rangemap::RangeMap;
 use rustix::fs::{Advice, Mode, OFlags};
@@ -21,7 +22,11 @@ const DEFAULT_FOLDER: &str = "/var/tmp";
 const LEAST_FREE_BYTES: u64 = 1 << 30;
 /// The file's pages count as the program's memory, so they are dropped after this many bytes.
 const MOST_CACHED_BYTES: usize = 4 << 20;
+/// Or after this many, while all the program's files have twice as much. Each temporary has its own.
+const FEW_CACHED_BYTES: usize = 256 << 10;
 const RAMFS_MAGIC: u32 = 0x8584_58f6;
+
+static ALL_CACHED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Default)]
 pub(super) struct Overflow {
@@ -67,26 +72,38 @@ impl Overflow {
     /// Overwrites those of some bytes that it has.
     pub(super) fn read(&mut self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         let offsets = offset..offset + out.len() as u64;
+        let mut read_bytes = 0;
         for (run, _) in self.stores.overlapping(&offsets) {
             let Some(Some(file)) = &self.file else { return Err(rustix::io::Errno::IO.into()) };
             let run = run.start.max(offset)..run.end.min(offsets.end);
             for (part, place) in places(&self.shifts, run, offset) {
-                self.cached_bytes += part.len();
+                read_bytes += part.len();
                 file.read_exact_at(&mut out[part], place)?;
             }
         }
-        self.limit_cache(0);
+        self.limit_cache(read_bytes);
         Ok(())
     }
 
     fn limit_cache(&mut self, more_bytes: usize) {
         self.cached_bytes += more_bytes;
-        if let (Some(Some(file)), MOST_CACHED_BYTES..) = (&self.file, self.cached_bytes) {
-            self.cached_bytes = 0;
+        let all_bytes = ALL_CACHED_BYTES.fetch_add(more_bytes, Ordering::Relaxed) + more_bytes;
+        let is_crowded = all_bytes > 2 * MOST_CACHED_BYTES;
+        let most_bytes = if is_crowded { FEW_CACHED_BYTES } else { MOST_CACHED_BYTES };
+        if let Some(Some(file)) = &self.file
+            && self.cached_bytes >= most_bytes
+        {
+            ALL_CACHED_BYTES.fetch_sub(std::mem::take(&mut self.cached_bytes), Ordering::Relaxed);
             if !write_back(file) {
                 self.file = Some(None);
             }
         }
+    }
+}
+
+impl Drop for Overflow {
+    fn drop(&mut self) {
+        ALL_CACHED_BYTES.fetch_sub(self.cached_bytes, Ordering::Relaxed);
     }
 }
 

@@ -113,9 +113,26 @@ fn writes_that_could_not_be_kept_are_not_read_back_as_zeros() {
         let (node, pool) = Node::start(8);
         node.state().full = true;
         let view = pool.spill(60 * MIB).unwrap();
+        // SAFETY: this only keeps the process from opening a file for them.
+        unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: 0, rlim_max: 0 }) };
         (0..60 * WORDS_PER_MIB).step_by(512).for_each(|word| store(&view, word, 1));
         eprintln!("here");
         (0..60).for_each(|block| assert_eq!(load(&view, block * WORDS_PER_MIB), 1));
+    });
+}
+
+#[test]
+fn a_temporary_that_the_node_would_not_take_can_be_read_back() {
+    check(|| {
+        let (node, pool) = Node::start(8);
+        let view = pool.spill(24 * MIB).unwrap();
+        let words = || (0..24 * WORDS_PER_MIB).step_by(500);
+        // Once the node has room again, the file's older bytes must not hide newer ones.
+        for (value, is_full) in [(1, false), (2, true), (3, false)] {
+            node.state().full = is_full;
+            words().for_each(|word| store(&view, word, value));
+            words().for_each(|word| assert_eq!(load(&view, word), value));
+        }
     });
 }
 

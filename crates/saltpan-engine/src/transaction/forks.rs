@@ -64,6 +64,7 @@ pub(super) async fn preserve(
     let (copies, outgoing) = copier.get_or_insert_with(|| {
         let id = super::begin::read_only_id(&txn.node);
         let outgoing = Outgoing::new(txn.node.clone(), id, txn.outgoing.payer);
+        outgoing.mark_unattended();
         (WriteSet::for_spill(&range.opened), outgoing)
     });
     while let Some((run, old)) = forks.overwritten(&range.write_set, &packed) {

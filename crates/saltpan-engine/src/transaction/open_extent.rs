@@ -5,7 +5,7 @@
 //!
 //! One that cannot be placed dooms its transaction, but a view may still load its bytes. It goes to
 //! this node's flash as a temporary, or else stays in memory until there is room for that, or the
-//! program takes it back.
+//! program takes it back. So does a temporary's own extent that the flash turns down.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -200,7 +200,7 @@ impl OpenExtent {
             let placed = this.place_or_spill(&stored).await.map_err(|error| this.txn.fail(error));
             let stage = match placed {
                 Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
-                Err(error) if this.is_spilled() => Stage::Failed(error),
+                Err(error) if !this.txn.may_strand() => Stage::Failed(error),
                 Err(error) => return this.strand(stored, error),
             };
             *this.stage.lock() = stage;
@@ -404,9 +404,9 @@ impl OpenExtent {
 /// come, the transaction's writes fail.
 async fn reserve(txn: &WriteState, bytes: u64) -> Reservation {
     let Node { outbox, stranded, .. } = &*txn.node;
-    // A temporary is never stranded. A writer that has failed must get on to take its bytes back.
+    // A writer that has failed must get on to take its bytes back.
     let excess_bytes = || {
-        let may_strand = || !txn.id.is_read_only() && txn.check_writable().is_ok();
+        let may_strand = || txn.may_strand() && txn.check_writable().is_ok();
         Some(stranded.excess_bytes(txn.payer)).filter(|&bytes| bytes > 0 && may_strand())
     };
     loop {
@@ -414,7 +414,9 @@ async fn reserve(txn: &WriteState, bytes: u64) -> Reservation {
         let room = outbox.reserve(txn.payer, bytes).await;
         let Some(mut least_bytes) = excess_bytes() else { return room };
         drop(room);
-        let mut fell_at = Instant::now();
+        // A program may make temporaries by the hundred, and must not wait in vain for each.
+        let changed_at = stranded.changed_at().filter(|_| txn.id.is_read_only());
+        let mut fell_at = changed_at.unwrap_or_else(Instant::now);
         while let Some(bytes) = excess_bytes() {
             if bytes < least_bytes {
                 (least_bytes, fell_at) = (bytes, Instant::now());
@@ -422,6 +424,7 @@ async fn reserve(txn: &WriteState, bytes: u64) -> Reservation {
                 let problem = "this node's flash, or your share of it, is full, and so is its memory \
                     for writers that cannot commit; free some flash, or resume or end such programs";
                 txn.fail(Error::NoSpace(problem.into()));
+                break;
             }
             sleep(IDLE_AFTER).await;
         }

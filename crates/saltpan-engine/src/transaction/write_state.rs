@@ -37,6 +37,8 @@ struct State {
     failure: Option<Error>,
     /// They cannot go there either.
     refuses_writes: bool,
+    /// No program would take its extents back.
+    is_unattended: bool,
     /// How many end calls are under way.
     committing: u32,
     /// For each placement under way, the version of the membership when it began.
@@ -180,6 +182,15 @@ impl WriteState {
     pub fn until_doomed(&self) -> impl Future<Output = ()> + use<> {
         let mut is_doomed = self.is_doomed.subscribe();
         async move { drop(is_doomed.wait_for(|&is| is).await) }
+    }
+
+    pub fn mark_unattended(&self) {
+        self.state.lock().is_unattended = true;
+    }
+
+    /// Whether an extent that no flash takes is kept in memory.
+    pub fn may_strand(&self) -> bool {
+        !self.state.lock().is_unattended
     }
 
     pub fn note_stranded(&self, error: Error) {

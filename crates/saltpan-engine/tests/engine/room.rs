@@ -874,6 +874,46 @@ fn stranded_extents_are_bounded_and_never_dropped_and_stop_no_other_user() {
     });
 }
 
+/// Their program is stopped, and takes nothing back.
+#[test]
+fn temporaries_that_no_flash_takes_are_kept_and_bounded() {
+    World::run(0, async |world| {
+        let configure = |config| Config { compress: false, ..small(config) };
+        let (pool, nodes) = Pool::found(world, 3, configure).await;
+        let spill = async || {
+            let txn = nodes[0].engine.spill(&user(), EXTENT_BYTES as u64).unwrap();
+            txn.write(0, &[(0, &contents(EXTENT_BYTES))]).await.map(|_| txn)
+        };
+        pool.disks[0].set_full(true);
+        let mut idle = Vec::new();
+        while let Ok(txn) = spill().await {
+            assert!(read(&txn).await.unwrap() == contents(EXTENT_BYTES));
+            idle.push(txn);
+            assert!(idle.len() * EXTENT_BYTES < (32 << 20) / 10 * 4 / 3);
+        }
+        wait_s(60).await;
+        check_kept(&idle).await;
+        let refused = tokio::time::timeout(Duration::from_millis(50), spill()).await;
+        assert!(matches!(refused, Ok(Err(Error::NoSpace(_)))), "each one waits in vain");
+        assert!(idle[0].salvage(0, 0..0).await.unwrap().is_some_and(|run| run.start == 0));
+        pool.disks[0].set_full(false);
+        wait_s(2).await;
+        idle.push(spill().await.unwrap());
+        check_kept(&idle).await;
+    });
+}
+
+/// The program keeps the bytes of the store that failed, and lays them over what it loads.
+#[test]
+fn a_temporary_takes_no_store_after_one_that_failed() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world, 3, small).await;
+        let txn = nodes[0].engine.spill(&user(), 8).unwrap();
+        txn.fail(&Error::NoSpace("no memory to keep track of it".into()));
+        assert!(txn.write_after(0, &[(0, &[1])], async {}).await.is_err());
+    });
+}
+
 async fn check_kept(idle: &[Transaction]) {
     for txn in idle {
         assert!(read(txn).await.unwrap() == contents(EXTENT_BYTES));

@@ -47,11 +47,7 @@ pub(super) fn begin(
         abandoned.await;
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
         let txn = session.gateway.engine.begin_within(read, lock_wait).await?;
-        let begun = open(&session, reservation, txn, &uses)?;
-        if uses.iter().any(|it| it.writable) {
-            writing::watch_for_failure(&session, handle);
-        }
-        Ok(begun)
+        open(&session, reservation, txn, &uses)
     };
     // The pool's own work is not waiting for locks, so a timeout of 0 takes free ones.
     let in_all_ms = lock_wait_ms.map(|lock_wait_ms| lock_wait_ms.max(MIN_TIMEOUT_MS));
@@ -109,8 +105,12 @@ fn open(
             .lock()
             .add(name, if usage.writable { [0, bytes] } else { [bytes, 0] });
     }
+    let handle = reservation.handle;
     let txn = reservation.fill(txn, ranges, session.gateway.blocks.clone())?;
     session.gateway.inheritable.add(session.user.uid, &txn);
+    if uses.iter().any(|it| it.writable) {
+        writing::watch_for_failure(session, handle);
+    }
     Ok(begun)
 }
 

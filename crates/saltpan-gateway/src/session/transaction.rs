@@ -210,7 +210,7 @@ impl Transactions {
 /// A handle that is taken. It is free again if this is dropped before it is filled.
 pub(super) struct PendingTxn {
     entries: Arc<Mutex<HashMap<Handle, Entry>>>,
-    handle: Handle,
+    pub handle: Handle,
     pub forgotten: CancellationToken,
     charge: Charge,
     _settles: DropGuard,
