@@ -18,7 +18,7 @@
 
 - before Linux 6.11, or without `/proc`;
 - with faults by signal, for `PROT_NONE`, which is how the pager itself marks what is absent, and for a part that is a private copy;
-- if the call falls in the microseconds between the question and the new mapping, and touches nothing else;
+- if the call falls in the microseconds between the question and the new mapping, and touches nothing else ([CL71](bug-CL71-mprotect-during-an-eviction.md));
 - for a protection key, which the kernel's answer leaves out.
 
 | Way | Built | Why it was not kept |
@@ -29,7 +29,7 @@
 | Catch the call, or make it fail | For `madvise` | The kernel does not report `mprotect` to a userfaultfd, and `mseal` stops the pager's own calls. Syscall user dispatch, seccomp and `ptrace` [harm ordinary programs](dropped-pages.md). |
 
 **Tests.** `test_mprotect_says_if_it_has_not_protected_a_spill`, `test_mprotect_says_if_it_has_not_protected_a_view_without_exec`, `test_a_spill_that_mprotect_has_made_read_only_reports_every_store`, and
-`test_mprotect_behind_the_librarys_back_lasts_or_stops_the_program`, whose cases `tracking-user-old` and `guard-signal-new` are what is left. The older kernel is simulated.
+`test_mprotect_behind_the_librarys_back_lasts_or_stops_the_program`, whose cases `tracking-user-old`, `guard-signal-new`, `after-user-new` and `after-signal-new` are what is left. The older kernel is simulated.
 
 **Cost.** A program that makes a spilled table read-only just to be safe, and stops if that fails or passes the wrappers by, used to run. It must now take that table from `mmap`.
 Each run of blocks that is mapped or unmapped, and each run of pieces that is saved, takes at least three more system calls: about 6 µs on a busy machine. Three of the C library's symbols are rewritten in every program that connects.

@@ -241,3 +241,13 @@ Two other tests gave their worker up by the same lines, and now share `give_up`.
 
 `client::writes_that_could_not_be_kept_are_not_read_back_as_zeros` wanted SIGBUS from a temporary on full flash, which is [CL70](bug-CL70-temporaries-on-full-flash.md). It now also denies its program
 a file, as its neighbour for scattered writes does, and wants the same signal with the same words. Its old steps are in `a_temporary_that_the_node_would_not_take_can_be_read_back`, which wants the stored values.
+
+## Two tests that raced an eviction
+
+The `evicted` cases of `test_mprotect_behind_the_librarys_back_lasts_or_stops_the_program` called `mprotect` just as the pager evicted that page. So they met a gap that CL51 lists as open, by chance, and still did once
+[CL71](bug-CL71-mprotect-during-an-eviction.md) had narrowed it. They now make the same call, at the same point of the program, while the pager is held at another spill. The sizes and the outcome that they want are the same.
+The moments that they used to meet by chance each have a case that meets it every time: `preparing` and `before` must pass, and `after` is marked as CL51. All that must pass fail if an eviction does not ask for the rights.
+
+`test_mprotect_behind_the_librarys_back_opens_no_zeros[evicted]` wants SIGBUS from a part that `mprotect` has opened. In 4 runs of 1,500 the pager's last eviction came after the call and closed that part again,
+so the program read the right values, and the test failed. It now pins one block, at which later evictions end, and wants the same outcome.
+With a pager that is made late on purpose, the old test failed 7 times of 21 and the new one never. With the fix of CL47 taken out, both of its cases fail and show zeros.

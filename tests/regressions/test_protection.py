@@ -88,9 +88,12 @@ def test_mprotect_behind_the_librarys_back_opens_no_zeros(
         import ctypes
         mprotect = ctypes.CDLL("libc.so.6")["__mprotect"]  # This name has no wrapper.
         x = np.zeros(400 << 20, "u1")
-        x[: {written_mib} << 20] = 1
-        assert mprotect(ctypes.c_void_p(x.ctypes.data), ctypes.c_size_t(x.size), 3) == 0
-        print(x[::4096].min())
+        written = x[: {written_mib} << 20]
+        # The last eviction may come after the call. It closes all again, back to a block that is held.
+        with saltpan.pinned(written[100 << 20 : 101 << 20]):
+            written[:] = 1
+            assert mprotect(ctypes.c_void_p(x.ctypes.data), ctypes.c_size_t(x.size), 3) == 0
+            print(x[::4096].min())
     """
     monkeypatch.setenv("SALTPAN_FAULTS", "signal")
     program = stand_ins.start(0, code, uid=unprivileged)
@@ -174,6 +177,8 @@ _UNSEEN = r"""
     #include <linux/filter.h>
     #include <linux/seccomp.h>
     #include <sys/syscall.h>
+    #define QUERY 0xC0686611 /* PROCMAP_QUERY */
+    #define REGISTER 0xC020AA00 /* UFFDIO_REGISTER */
     static int (*protect)(void *, size_t, int);
     static volatile int reported;
     static void note(int signal, siginfo_t *info, void *context) {
@@ -184,10 +189,36 @@ _UNSEEN = r"""
     static void forbid_queries(void) {
         struct sock_filter rules[] = {
             BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_ioctl, 0, 3),
-            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 24), BPF_JUMP(BPF_JMP | BPF_JEQ, 0xC0686611, 0, 1),
+            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 24), BPF_JUMP(BPF_JMP | BPF_JEQ, QUERY, 0, 1),
             BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | ENOTTY), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
         prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
         if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, rules})) exit(1);
+    }
+    /* One call of `protect` that is made on the pager's thread, and so at a known point of its work. */
+    enum moment { NEVER, PREPARING, ASKING, ANSWERED };
+    static _Atomic enum moment due;
+    static char *asked_about, *to_protect;
+    static void protect_at(enum moment moment, char *address, char *page) {
+        asked_about = address, to_protect = page, due = moment;
+    }
+    static void reach(enum moment moment) {
+        if (due == moment) protect(to_protect, 4096, PROT_READ), due = NEVER;
+    }
+    /* The library calls this in place of the C library's. */
+    int ioctl(int file, unsigned long request, unsigned long *words) {
+        int is_question = due && request == QUERY && words[2] == (long)asked_about;
+        if (request == REGISTER && words[2] & 1 /* For missing pages. */) reach(PREPARING);
+        if (is_question) reach(ASKING);
+        int result = syscall(SYS_ioctl, file, request, words);
+        if (is_question) reach(ANSWERED);
+        return result;
+    }
+    /* Makes a page read-only while the pager maps another spill, and so replaces nothing of this one. */
+    static void protect_meanwhile(char *page) {
+        volatile char *other = aligned_alloc(4096, 8 << 20);
+        protect_at(ASKING, other, page), *other = 1;
+        reach(ASKING); /* If the pager asks no questions. */
+        free(other);
     }
     static int missed(const char *use) {
         connect_without_privilege();
@@ -201,8 +232,15 @@ _UNSEEN = r"""
             for (long at = 0; at < 400; at++) spill[at << 20] = 2;
             return reported < 400;
         case 'e': /* One read-only page is evicted. */
-            memset(spill, 1, 4 << 20), protect(spill + 8192, 4096, PROT_READ);
+            memset(spill, 1, 4 << 20), protect_meanwhile(spill + 8192);
             memset(spill + (4 << 20), 1, 396 << 20), spill[8192] = 2;
+            return reported < 1;
+        case 'p': /* It becomes read-only while the pager prepares the mapping that evicts it, */
+        case 'b': /* or just before the pager asks for its rights, */
+        case 'a': /* or just after. */
+            memset(spill, 1, 1 << 20);
+            protect_at(use[0] == 'p' ? PREPARING : use[0] == 'b' ? ASKING : ANSWERED, spill, spill + 8192);
+            memset(spill + (1 << 20), 1, 399 << 20), spill[8192] = 2;
             return reported < 1;
         case 'g': /* A guard page lies in a block that is filled later. */
             protect(spill + (9 << 20) - 4096, 4096, PROT_NONE);
@@ -240,9 +278,14 @@ _UNSEEN = r"""
         ("fork", "user", "new"),
         ("tracking", "signal", "new"),
         ("evicted", "signal", "new"),
+        ("preparing", "user", "new"),
+        ("before", "user", "new"),
+        ("before", "signal", "new"),
         pytest.param("nothing", "user", "new", id="control"),
         pytest.param("tracking", "user", "old", marks=pytest.mark.open_bug("CL51")),
         pytest.param("guard", "signal", "new", marks=pytest.mark.open_bug("CL51")),
+        pytest.param("after", "user", "new", marks=pytest.mark.open_bug("CL51", strict=True)),
+        pytest.param("after", "signal", "new", marks=pytest.mark.open_bug("CL51", strict=True)),
     ],
 )
 def test_mprotect_behind_the_librarys_back_lasts_or_stops_the_program(run_c, use, faults, kernel):

@@ -83,7 +83,7 @@ impl Span {
     }
 
     /// Stops the program if it has taken rights from a part, by a call that passed no wrapper. This
-    /// must come before whatever would give them back, or needs them.
+    /// must come just before whatever would give them back, or needs them: a call in between is missed.
     pub(crate) fn check_rights(&self, part: Range<usize>) {
         let is_changed = |entry: protection::Entry| {
             let lacks_writes = self.is_writable() && !entry.is_writable;
@@ -132,16 +132,17 @@ impl Span {
     /// what was there.
     pub(crate) fn hide(&self, part: Range<usize>) -> SystemResult<()> {
         let part = self.own(part);
-        self.check_rights(part.clone());
         match &self.empty {
             // A mapping made in place would read as zeros until it was registered. So it is made
             // and registered elsewhere, and moved here in one step.
             None => {
                 let armed = self.trap.arm(Mapping::apart(part.len())?, self.rights)?;
+                self.check_rights(part.clone());
                 // SAFETY: the part is this span's.
                 unsafe { armed.move_to(part.start) }?;
             }
             Some(empty) => {
+                self.check_rights(part.clone());
                 // SAFETY: the part is this span's.
                 unsafe { cover(part.clone(), empty, self.locking) }?;
                 mapping::hide_from_children(part.clone())?;
@@ -180,7 +181,6 @@ impl Span {
                 .try_for_each(|at| userfault.copy(at, &ZEROS[..ZEROS.len().min(part.end - at)])),
             (Mechanism::Signal(_), None) => self.show(vec![(part, None)]),
             (Mechanism::Signal(_), Some(bytes)) => {
-                self.check_rights(part.clone());
                 let copy = Mapping::anonymous_with(part.len(), Rights::ReadWrite, self.locking)?;
                 mapping::hide_from_children(copy.addresses())?;
                 // SAFETY: the copy is as long as the bytes and is nobody else's; the part is this span's.
@@ -188,6 +188,7 @@ impl Span {
                     let to = mapping::pointer(copy.addresses().start).cast();
                     std::ptr::copy_nonoverlapping(bytes.as_ptr(), to, bytes.len());
                     mapping::protect(copy.addresses(), self.rights)?;
+                    self.check_rights(part.clone());
                     copy.move_to(part.start)
                 }
             }
