@@ -251,3 +251,9 @@ The moments that they used to meet by chance each have a case that meets it ever
 `test_mprotect_behind_the_librarys_back_opens_no_zeros[evicted]` wants SIGBUS from a part that `mprotect` has opened. In 4 runs of 1,500 the pager's last eviction came after the call and closed that part again,
 so the program read the right values, and the test failed. It now pins one block, at which later evictions end, and wants the same outcome.
 With a pager that is made late on purpose, the old test failed 7 times of 21 and the new one never. With the fix of CL47 taken out, both of its cases fail and show zeros.
+
+## A scratch array under a restore's hidden name
+
+The record checker's episode `rack` allows `status` to list scratch arrays as lost, and knew them only by their names. A restore makes its copy under a hidden name, so seed 10206 took one for a protected array.
+The episode now asks `saltpan ls` which hidden arrays are scratch, just before and just after that `status`. Any other lost name is still a violation, and so is a hidden one that neither listing has.
+In seed 10306 one client kept restoring a scratch array and a protected one. `status` listed a hidden array in two of seven episodes, and both were scratch.

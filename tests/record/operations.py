@@ -114,15 +114,25 @@ class Operator(Nemesis):
         cluster.kill(*rack)
         time.sleep(10)
         via, deadline = next(n for n in cluster.nodes if n not in rack), now() + 60
+        hidden = self.hidden_scratch(via)
         while not (status := cluster.status(via)):
             if now() > deadline:
                 raise Trouble(71, f"no status for a minute without rack {rack}")
             time.sleep(0.5)
-        if lost := {name for name, _ in status["lost"] if "scratch" not in name}:
+        hidden |= self.hidden_scratch(via)
+        lost = {name for name, _ in status["lost"] if "scratch" not in name}
+        self.log(lost_scratch_copies=sorted(lost & hidden), t=now())
+        if lost := lost - hidden:
             self.log(trouble=71, text=f"a protected pool lost {lost} with rack {rack}", t=now())
         for n in rack:
             cluster.configure(n, "domain", f"node-{n}")
         cluster.start(*rack)
+
+    def hidden_scratch(self, via):
+        """The scratch arrays that restores are making. Their names do not say what they are."""
+        done = self.cluster.run(via, "ls", ".staging")
+        rows = [line.split() for line in done.stdout.splitlines()] if done else []
+        return {row[0] for row in rows if row[-1:] == ["scratch"]}
 
     def reboot(self):
         """Nodes are away for so long that repair begins. Afterwards the pool takes writes again.
