@@ -56,6 +56,28 @@ def _will_serve(pool: Client, dask_worker: Any) -> bool:
     return pool._is_reachable() and dask_worker not in _LEAVING
 
 
+def keep_while_submitted(kept: object) -> None:
+    """If a client is pickling this for its scheduler, keep it until those futures have ended.
+
+    After `persist`, nothing else may refer to it. Dask has no hook, so they come from its frame.
+    """
+    if "distributed" not in sys.modules:
+        return
+    frame: Any = sys._getframe()
+    while frame and frame.f_code.co_qualname != "Client._graph_to_futures":
+        frame = frame.f_back
+    with contextlib.suppress(AttributeError, KeyError):
+        # Not the futures themselves, since dropping them must still cancel their tasks.
+        states = [future._state for future in frame.f_locals["futures"].values()]
+        frame.f_locals["self"].loop.add_callback(_keep_until_done, kept, states)
+
+
+async def _keep_until_done(_kept: object, states: Sequence[Any]) -> None:
+    while pending := [state for state in states if not state.done()]:
+        for state in pending:
+            await state.wait()
+
+
 def has_a_worker() -> bool:
     """Whether a Dask worker runs in this process."""
     with contextlib.suppress(AttributeError, KeyError):  # It may be half imported.

@@ -21,7 +21,12 @@ from numpy.typing import DTypeLike, NDArray
 
 from saltpan import _encoding, _html, _indexing, _memory, _native
 from saltpan._client import Client
-from saltpan._dask import check_not_given_up, may_be_given_up, moving_off_a_dead_node
+from saltpan._dask import (
+    check_not_given_up,
+    keep_while_submitted,
+    may_be_given_up,
+    moving_off_a_dead_node,
+)
 from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
@@ -51,6 +56,8 @@ class Pin:
         self.transactions = transactions
 
     def __reduce__(self) -> tuple[Any, ...]:
+        if self.transactions:
+            keep_while_submitted(self)
         return Pin, (self.version,)
 
 
@@ -288,11 +295,11 @@ class Array:
         Masked values become its `_FillValue`, if it has one, as in netCDF4.
         """
         write = self.write(index)
-        if (
-            may_be_masked(values)
-            and np.ma.is_masked(values)
-            and "_FillValue" in (attrs := self.attrs)
-        ):
+        attrs: Mapping[str, Any] = {}
+        if may_be_masked(values) and np.ma.is_masked(values):
+            with moving_off_a_dead_node(self._client):
+                attrs = self.attrs
+        if "_FillValue" in attrs:
             values = np.ma.filled(values.astype(self.dtype), attrs["_FillValue"])
         elif isinstance(values, np.generic | np.ndarray):
             values = checked_scalar(values, self.dtype)

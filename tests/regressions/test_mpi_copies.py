@@ -248,3 +248,17 @@ def test_a_send_to_nobody_may_lie_past_the_end(stand_ins, public_dir, library):
     subprocess.run(command, cwd=public_dir, check=True)
     job = library.run(stand_ins, public_dir, public_dir / "nobody", ranks=1)
     assert "done" in job.stdout.splitlines(), job.stdout
+
+
+@pytest.mark.parametrize("case", ["ranks", "neighbours"])
+@pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)
+def test_items_with_gaps_for_nobody_may_lie_nowhere(stand_ins, public_dir, library, case):
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    command = [library.cc, "-O1", "-w", HERE / "nowhere.c", *flags, "-o", "nowhere"]
+    subprocess.run(command, cwd=public_dir, check=True)
+    settings = {"OMPI_MCA_osc": "sm"}
+    program = public_dir / "nowhere"
+    job = library.run(stand_ins, public_dir, program, case, ranks=1, settings=settings)
+    assert "done" in job.stdout.splitlines(), job.stdout

@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from standins import COMMAND
+
 HEAT = Path(__file__).parents[2] / "examples/heat.c"
 
 
@@ -16,3 +18,36 @@ def test_thread_local_variables_leave_the_clients_threads_a_stack(stand_ins, tmp
     subprocess.run(["cc", "-O2", HEAT, tmp_path / "work.c", *flags, "-o", program], check=True)
     done = stand_ins.command("exec", "--node", 0, "--", program, 256, 2)
     assert "the plate holds 200.0" in done.stdout
+
+
+def _start_heat(stand_ins, dir, more):
+    """The example, as a function that the source `more` calls."""
+    (dir / "a.c").write_text(f'#define main heat\n#include "{HEAT}"\n#undef main\n{more}\n')
+    flags = stand_ins.command("flags").stdout.split()
+    subprocess.run(["cc", "-O2", "a.c", *flags, "-pthread"], cwd=dir, check=True)
+    command = [COMMAND, "exec", "--node", "0", "--", dir / "a.out", "256", "2"]
+    return subprocess.Popen(command, env=stand_ins.env, stdout=subprocess.PIPE, text=True)
+
+
+@pytest.mark.open_bug("CL73")
+def test_a_program_ends_with_its_last_thread(stand_ins, tmp_path):
+    more = """#include <pthread.h>
+    int main(int n, char **words) { heat(n, words), fflush(stdout), pthread_exit(0); }"""
+    with _start_heat(stand_ins, tmp_path, more) as program:
+        try:
+            assert any("the plate holds 200.0" in line for line in program.stdout)
+            assert program.wait(3) == 0
+        finally:
+            program.kill()
+
+
+@pytest.mark.open_bug("CL73")
+def test_the_clients_threads_take_no_copies_of_thread_local_variables(stand_ins, tmp_path):
+    more = """__thread char work[10 << 20];
+    int main(int n, char **words) {
+        long pages;
+        heat(n, words), fscanf(fopen("/proc/self/statm", "r"), "%*d %ld", &pages);
+        printf("%ld\\n", pages * 4096);
+    }"""
+    with _start_heat(stand_ins, tmp_path, more) as program:
+        assert int(program.stdout.read().split()[-1]) < 50 << 20

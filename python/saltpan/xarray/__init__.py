@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING, Any
 import xarray as xr
 
 from saltpan import _staging
+from saltpan._dask import moving_off_a_dead_node
 from saltpan._revision import Revision
 from saltpan.pool import Pool
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
@@ -102,9 +103,10 @@ def write_dataset(
 
     def append_once(turn: Turn, lengths: Mapping[int, int], *_earlier: object) -> None:
         turn.wait()
-        turn.receipt.once(
-            lambda: write(compute=True, turn=turn), lambda: plan().lengths() == lengths
-        )
+        with moving_off_a_dead_node(connection):
+            turn.receipt.once(
+                lambda: write(compute=True, turn=turn), lambda: plan().lengths() == lengths
+            )
 
     if append_dim is not None and not (compute or template):
         from saltpan.xarray import _turns

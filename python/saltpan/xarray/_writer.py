@@ -466,6 +466,10 @@ def _delay(
     def is_unmade() -> bool:
         return all(each.is_untouched() for each in published)
 
+    def store_once() -> None:
+        with moving_off_a_dead_node(pool):
+            receipt.once(store_in_batch, is_unmade)
+
     def finish(*_: object) -> None:
         with _written_in_part(pool), contextlib.suppress(AlreadyExists):
             if chunked:
@@ -473,7 +477,7 @@ def _delay(
 
     # A batch ends in the process that opened it, so a delayed one is a single task.
     if not all(each.is_staged for each in chunked):
-        return delayed(partial(receipt.once, store_in_batch, is_unmade), pure=False)()
+        return delayed(store_once, pure=False)()
     return delayed(finish, pure=False)(
         _store(published, receipt=receipt, check_labels=check_labels)
     )

@@ -119,9 +119,26 @@ impl Arguments {
         (0..count).any(|nth| self.entry(at, nth as usize, false) == index as isize)
     }
 
-    /// The parts that have bytes. `None` if the buffer means nothing at this rank, or if the call is
-    /// wrong, which MPI will report.
+    /// Whether its only peer is `MPI_PROC_NULL`. MPI then moves none of it, so it may lie anywhere.
+    pub fn is_for_nobody(&self, buffer: &Buffer) -> bool {
+        !buffer.ranks.is_empty() && buffer.ranks.iter().all(|&at| self.int(at) == abi().proc_null)
+    }
+
+    /// The parts that have bytes and a peer. `None` if the buffer means nothing at this rank, or if
+    /// the call is wrong, which MPI will report.
     pub fn parts(&self, signature: &Signature, buffer: &Buffer) -> Option<Vec<Part>> {
+        let mut parts = self.given_parts(signature, buffer)?;
+        if let Shape::Even { peers, .. } | Shape::Listed { peers, .. } | Shape::Typed { peers, .. } =
+            buffer.shape
+            && peers != Peers::All
+        {
+            let comm = Communicator(self.0[signature.comm?]);
+            parts.retain(|part| !comm.lacks_neighbour(part.index));
+        }
+        Some(parts)
+    }
+
+    fn given_parts(&self, signature: &Signature, buffer: &Buffer) -> Option<Vec<Part>> {
         let base = self.0[buffer.address];
         let comm = signature.comm.map(|at| Communicator(self.0[at]));
         if base == abi().in_place || !self.is_used_here(signature, comm, buffer.user)? {
@@ -139,7 +156,7 @@ impl Arguments {
             }
             // MPI may leave one of these parts alone, and then so must the mirror.
             Shape::Even { count, peers }
-                if peers == Peers::Sources || self.gathers_in_place(signature) =>
+                if peers != Peers::All || self.gathers_in_place(signature) =>
             {
                 let count = self.number(count, is_long);
                 (0..comm?.count(peers)? as isize).map(|nth| (nth * count, count)).collect()

@@ -80,6 +80,9 @@ impl Call {
         }
         let mut in_views = Vec::new();
         for buffer in &signature.buffers {
+            if arguments.is_for_nobody(buffer) {
+                continue;
+            }
             let parts = arguments.parts(signature, buffer).unwrap_or_default();
             if parts.iter().any(|part| spans::overlap(&part.bounds())) {
                 // A peer may read a window as soon as a fence returns, before a mirror is stored.
@@ -114,9 +117,6 @@ impl Call {
         // A receive from nobody may share its request, and so its status, with other operations.
         let has_peer = signature.source.is_none_or(|at| arguments.int(at) != abi().proc_null);
         let operation = Operation::new(mirrors, loans, signature, signature.has_length && has_peer);
-        if !has_peer {
-            operation.each(Mirror::forget_overrun);
-        }
         operation.each(|mirror| mirror.load(|_| true));
         let status = signature.status.filter(|_| signature.has_length);
         let status = status.map(|at| Statuses::ask_for(&mut arguments, at, 1));

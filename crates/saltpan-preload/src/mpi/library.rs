@@ -97,6 +97,14 @@ impl Communicator {
         };
         Some(count as usize)
     }
+
+    /// Whether the `nth` neighbour would lie beyond the edge of a Cartesian grid.
+    pub fn lacks_neighbour(self, nth: usize) -> bool {
+        let mut pair: [c_int; 2] = [0; 2];
+        ask!(Topo_test(self.0)) == Some(abi().cartesian)
+            && mpi!(Cart_shift(self.0, nth / 2, 1, &raw mut pair[0], &raw mut pair[1]))
+            && pair[nth % 2] == abi().proc_null
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -302,11 +302,6 @@ impl Mirror {
         }
     }
 
-    /// For a receive from nobody, which will have no status of its own.
-    pub fn forget_overrun(&mut self) {
-        self.overrun = None;
-    }
-
     /// Whether it may have bytes that have yet to be stored at some of these addresses.
     pub fn is_receiving(&self, addresses: &Range<usize>) -> bool {
         let loaded = self.entries.iter().zip(&self.places).filter(|(entry, _)| entry.is_loaded);

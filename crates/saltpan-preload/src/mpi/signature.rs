@@ -106,6 +106,8 @@ pub struct Buffer {
     pub shape: Shape,
     pub is_received: bool,
     pub user: User,
+    /// The ranks that it is sent to or received from. A collective or a file names none.
+    pub ranks: Vec<usize>,
 }
 
 /// How many items a buffer has, and where.
@@ -252,6 +254,12 @@ impl Prototype<'_> {
             _ if is_received != self.is("scatter") => User::Root,
             _ => User::Members,
         };
-        Some(Buffer { address, datatype, shape, is_received, user })
+        let ranks: &[&str] = match side {
+            "send" => &["dest"],
+            "recv" => &["source"],
+            _ => &["dest", "source", "peer", "target_rank"],
+        };
+        let ranks = ranks.iter().filter_map(|name| self.find(&[name])).collect();
+        Some(Buffer { address, datatype, shape, is_received, user, ranks })
     }
 }
