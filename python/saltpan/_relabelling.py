@@ -3,7 +3,7 @@
 import contextlib
 import json
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import accumulate
 from typing import Any
 
@@ -45,17 +45,51 @@ def _words(text: str) -> list[str]:
 
 def check(pool: Pool, restored: Mapping[str, Array]) -> None:
     """Raise if an array that stays has a coordinate that one of these would change."""
-    for group in {name.rpartition("/")[0] for name in restored} - {""}:
-        listed = _owners.members(pool, group)
-        names = {info.name for info in listed}
-        for info in (info for info in listed if info.name not in restored):
-            newer, home = Array(pool, info), info.name.rpartition("/")[0]
-            for name in sorted({resolve(each, home, names) for each in _labels(newer)} & names):
-                if name in restored and differs(pool, name, restored[name]):
-                    raise ValueError(
-                        f"{info.name!r} is newer, and restoring {name!r} would relabel it; "
-                        "move it or delete it first, or restore under a new name with `--to`"
-                    )
+    groups = {name.rpartition("/")[0] for name in restored} - {""}
+    beside = {info.name: info for group in groups for info in _owners.members(pool, group)}
+    if not (staying := {it: Array(pool, beside[it]) for it in sorted(beside.keys() - restored)}):
+        return
+    live = beside | _inherited(pool, groups, restored)
+    after, unlisted = {*live, *restored}, _Unlisted({**staying, **restored})
+    for name, newer in staying.items():
+        for label in sorted(_labels(newer) | unlisted.of(name)):
+            old, new = (resolve(label, name.rpartition("/")[0], each) for each in (live, after))
+            if not (old in live and new in restored):
+                continue
+            # One that is restored in a nearer group hides one that was inherited.
+            is_used = old == new or {*live[old].shape} <= {*beside[name].shape}
+            if is_used and differs(pool, old, restored[new]):
+                raise ValueError(
+                    f"{name!r} is newer, and restoring {new!r} would relabel it; "
+                    "move it or delete it first, or restore under a new name with `--to`"
+                )
+
+
+class _Unlisted:
+    """A variable that lists no coordinates is read at those which others of its group list."""
+
+    def __init__(self, arrays: Mapping[str, Array]) -> None:
+        self._groups: dict[str, dict[str, Array]] = {}
+        self._listed: dict[str, dict[str, set[str]]] = {}
+        for name, array in arrays.items():
+            home, _, own = name.rpartition("/")
+            self._groups.setdefault(home, {})[own] = array
+
+    def of(self, name: str) -> set[str]:
+        """Those of them whose dimensions it has. A scalar one may be meant for the others alone."""
+        home, _, own = name.rpartition("/")
+        group = self._groups[home]
+        if home not in self._listed:
+            attrs = (each._describe().attrs for each in group.values())
+            texts = {text for each in attrs for text in _COORDINATES.findall(each)}
+            labels = {label for text in texts for label in _words(text)} & group.keys()
+            self._listed[home] = {label: _dims(group[label]) for label in labels}
+        if not (listed := self._listed[home]) or own in listed:
+            return set()
+        dims = _dims(group[own])
+        if own in dims or _labels(group[own]) != dims:
+            return set()
+        return {label for label, along in listed.items() if along and along <= dims}
 
 
 def check_restored(
@@ -67,13 +101,14 @@ def check_restored(
     """
     restored, compared = {*names}, set()
     groups = {name.rpartition("/")[0] for name in names} - {""}
-    beside = {info.name for group in groups for info in _owners.members(pool, group)}
+    members = {it.name: Array(pool, it) for group in groups for it in _owners.members(pool, group)}
     inherited = _inherited(pool, groups, old)
-    beside |= inherited.keys()
+    beside = {*members, *inherited}
     if not (staying := beside - restored):
         return []
+    unlisted = _Unlisted(members | dict(zip(names, copies, strict=True)))
     for info, name, copy in zip(infos, names, copies, strict=True):
-        for label in sorted(_labels(copy)):
+        for label in sorted(_labels(copy) | unlisted.of(name)):
             now = resolve(label, name.rpartition("/")[0], beside | restored)
             then = resolve(label, info.name.rpartition("/")[0], old)
             if now in staying and then in old and then != info.name and (now, then) not in compared:
@@ -86,7 +121,7 @@ def check_restored(
     return [inherited[now] for now in sorted({now for now, _ in compared} & inherited.keys())]
 
 
-def _inherited(pool: Pool, groups: set[str], old: OldLabels) -> dict[str, Any]:
+def _inherited(pool: Pool, groups: set[str], old: Iterable[str]) -> dict[str, Any]:
     """The arrays of the groups above these that could be in the place of an old coordinate."""
     outer = {at for group in groups for at in accumulate(group.split("/"), "{}/{}".format)} - groups
     labels = {name.rpartition("/")[2] for name in old}
@@ -100,10 +135,15 @@ def _inherited(pool: Pool, groups: set[str], old: OldLabels) -> dict[str, Any]:
     return {it.name: it for at in homes for it in _owners.members(pool, at) if it.name in wanted}
 
 
+def _dims(array: Array) -> set[str]:
+    with contextlib.suppress(*MALFORMED):
+        return {each for each in array.dims or () if isinstance(each, str)}
+    return set()
+
+
 def _labels(array: Array) -> set[str]:
     with contextlib.suppress(*MALFORMED):
-        dims = (each for each in array.dims or () if isinstance(each, str))
-        return {*dims, *str(array.attrs.get("coordinates", "")).split()}
+        return {*_dims(array), *str(array.attrs.get("coordinates", "")).split()}
     return set()
 
 

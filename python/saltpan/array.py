@@ -242,9 +242,13 @@ class Array:
 
         Raises `Unavailable` while a transaction holds a lock on any of the others.
         """
-        revision = Revision(self._client)
-        revision.expect(self._id, self._live_name())
-        revision.commit({self.name: rows})
+
+        def cut(since: int | None) -> None:
+            revision = Revision(self._client)
+            revision.expect(self._id, self._live_name(), bytes=since, length=since)
+            revision.commit({self.name: rows})
+
+        unless_given_up(self._client, self.name, cut)
 
     def wait_for_change(
         self, index: Any = ..., *, since: int | None = None, timeout: float | None = None
@@ -473,6 +477,24 @@ class Array:
     def _check_live(self) -> None:
         if self._pin is not None:
             raise ValueError(f"a snapshot never changes; use pool.open({self.name!r}) instead")
+
+
+def unless_given_up(pool: Client, name: str, destroy: Callable[[int | None], None]) -> None:
+    """Make a change that takes no lock, but not in a Dask task whose worker has been given up.
+
+    `destroy` must be refused if the array has changed since a version that it is given. A task's
+    repeat can change it only after the scheduler's answer, so a pause after that does no harm.
+    """
+    if may_be_given_up():
+        since, connection = 0, pool._connection()
+        with contextlib.suppress(Error):
+            nothing = Array(pool, connection.open(name))._nothing()
+            since = connection.begin([nothing], None, None).version
+        check_not_given_up()
+        with contextlib.suppress(Refused, Unavailable):
+            return destroy(since)
+        check_not_given_up()  # If it is still wanted, others' writes must not hold it up.
+    return destroy(None)
 
 
 def checked_mode(mode: int) -> int:

@@ -21,7 +21,7 @@ from numpy.typing import DTypeLike, NDArray
 from saltpan import _dask, _encoding, _html, _native, _owners
 from saltpan._client import Client
 from saltpan.account import Account
-from saltpan.array import DIMENSIONS_KEY, Array, Pin, checked_mode
+from saltpan.array import DIMENSIONS_KEY, Array, Pin, checked_mode, unless_given_up
 from saltpan.batch import Batch, id_of
 from saltpan.errors import Error, NoSpace, NotFound, OutcomeUnknown, PermissionDenied, Unavailable
 from saltpan.snapshot import Snapshot
@@ -133,7 +133,17 @@ class Pool(Client):
 
     def delete(self, name: str) -> None:
         """Delete an array. Open views and snapshots of it stay readable."""
-        self._change("Delete", name=_checked_name(name))
+
+        def destroy(since: int | None) -> None:
+            if since is None:
+                self._change("Delete", name=name)
+            else:
+                self._change("Rename", names=[], replacing=[name], unchanged_since=since)
+
+        if _checked_name(name).startswith(f"{STAGING_PREFIX}/"):
+            destroy(None)  # A write that was given up still clears its hidden arrays away.
+        else:
+            unless_given_up(self, name, destroy)
 
     def rename(
         self,
@@ -148,13 +158,22 @@ class Pool(Client):
         """
         pairs = [[*map(_checked_name, pair)] for pair in names.items()]
         olds = [*map(_checked_name, [replacing] if isinstance(replacing, str) else replacing)]
-        self._change("Rename", names=pairs, replacing=olds, unchanged_since=unchanged_since)
+
+        def change(since: int | None) -> None:
+            self._change("Rename", names=pairs, replacing=olds, unchanged_since=since)
+
+        if olds and unchanged_since is None:
+            unless_given_up(self, olds[0], change)
+        else:
+            _dask.check_not_given_up()
+            change(unchanged_since)
 
     def move(self, source: str, target: str) -> None:
         """Rename an array, or a dataset: all the arrays under `source`, in one atomic change.
 
         Arrays that strangers have put among your own stay, with a warning.
         """
+        _dask.check_not_given_up()
         if left := self._connection().move_arrays(_checked_name(source), _checked_name(target)):
             warnings.warn(f"{left[0]!r} is another user's, and stays", stacklevel=2)
 
@@ -174,6 +193,7 @@ class Pool(Client):
         This is for its owner, after overwriting or deleting bytes that should not have been shared.
         The name may be that of a deleted array. Views that are already open stay readable.
         """
+        _dask.check_not_given_up()
         self._change("Purge", name=_checked_name(name))
 
     def transaction(
@@ -348,7 +368,9 @@ class Pool(Client):
 
     def delete_snapshot(self, name: str) -> None:
         """Let a snapshot's version go."""
-        self._change("DeleteSnapshot", name=_checked_name(name))
+        if not _checked_name(name).startswith(f"{_PASSING_PREFIX}/"):
+            _dask.check_not_given_up()
+        self._change("DeleteSnapshot", name=name)
 
     def account(self) -> Account:
         """What this connection has cost so far: hits by tier, time stalled, prefetch wasted."""

@@ -1,6 +1,8 @@
-"""A computation on a Dask cluster outlives a worker's node, and keeps the version that it reads."""
+"""Dask's tasks outlive a worker's node, keep the version that they read, and do no late harm."""
 
 import gc
+import threading
+import time
 import weakref
 
 import distributed
@@ -8,6 +10,8 @@ import numpy as np
 import pytest
 import xarray as xr
 
+import saltpan
+from regressions.test_datasets import two_workers
 from saltpan.xarray import write_dataset
 from standins import wait_until
 from test_xarray_dask import workers_on
@@ -92,3 +96,91 @@ def test_a_dataset_that_is_persisted_twice_keeps_its_version(pool, idle_client):
     dataset = (dataset * 2).persist()
     with pytest.raises(AssertionError, match="the version to go"):
         wait_until(lambda: not is_kept(), "the version to go", seconds=5)
+
+
+@pytest.mark.parametrize("when", ["before it asks", "after it asks", "control"])
+def test_a_task_that_was_given_up_destroys_nothing(stand_ins, pool, tmp_path, when):
+    ways = {
+        "delete": lambda name: pool.delete(name),
+        "truncate": lambda name: pool.open(name).truncate(0),
+        "rename": lambda name: pool.rename({"draft": name}, replacing=[name]),
+    }
+    if when != "after it asks":
+        ways["move"] = lambda name: pool.move(name, "elsewhere")
+        ways["snapshot"] = lambda name: pool.delete_snapshot(name)
+
+    def pause(way):
+        (tmp_path / way).touch()
+        while not (tmp_path / "wake").exists():
+            time.sleep(0.02)
+
+    def task(way):
+        if when == "before it asks":
+            pause(way)
+        else:  # The control is written to in this pause too, and must go on.
+            saltpan._dask.pauses[threading.get_ident()] = lambda: pause(way)
+        try:
+            ways[way](way)
+        finally:
+            (tmp_path / f"{way} ended").touch()
+
+    def pause_after_first_answers():
+        ask, saltpan._dask.pauses = saltpan._dask._ask_in_loop, {}
+
+        def ask_and_pause(worker):
+            answer = ask(worker)
+            saltpan._dask.pauses.pop(threading.get_ident(), lambda: None)()
+            return answer
+
+        saltpan._dask._ask_in_loop = ask_and_pause
+
+    def deafen(dask_worker):
+        dask_worker.periodic_callbacks["heartbeat"].stop()
+
+    arrays = [pool.create(name, 2, "i4") for name in (*ways, "draft")]
+    pool.create_snapshot("snapshot", "draft")
+    with two_workers(stand_ins, threads=len(ways)) as client:
+        scheduler = client.cluster.scheduler
+        address = min(scheduler.workers)
+        client.run(pause_after_first_answers)
+        try:
+            futures = client.map(task, list(ways), workers=[address])
+            wait_until(lambda: all((tmp_path / way).exists() for way in ways), "the tasks to pause")
+            if when != "control":
+                client.run(deafen, workers=[address])
+                client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+            for array in arrays:
+                array[:] = 5
+        finally:
+            (tmp_path / "wake").touch()
+        wait_until(lambda: all((tmp_path / f"{it} ended").exists() for it in ways), "their ends")
+        if when == "control":
+            client.gather(futures)
+    has_snapshot = "snapshot" in pool.list_snapshots()
+    if has_snapshot:
+        pool.delete_snapshot("snapshot")
+    found = {name: pool.open(name)[:].tolist() for name in pool.list()}
+    if when == "control":
+        assert found == {"truncate": []} | {
+            it: [5, 5] for it in ("rename", "elsewhere", "snapshot")
+        }
+    else:
+        assert found == {name: [5, 5] for name in (*ways, "draft")}
+    assert has_snapshot == (when != "control")
+
+
+def test_a_task_deletes_truncates_and_renames_as_any_program_does(pool):
+    def task():
+        for name in "abc":
+            pool.create(name, 4, "i4")[:] = 1
+        pool.create("closed", (), "i4", mode=0)
+        pool.delete("a"), pool.delete("closed"), pool.rename({"c": "b"}, replacing="b")
+        pool.open("b").truncate(1)
+        with pytest.raises(saltpan.NotFound):
+            pool.delete("a")
+        with pool.open("b").write(), pytest.raises(saltpan.Unavailable):
+            pool.open("b").truncate(0)
+
+    with distributed.Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        client.submit(task).result(120)
+    assert {name: pool.open(name).shape for name in pool.list()} == {"b": (1,)}

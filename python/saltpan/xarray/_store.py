@@ -165,7 +165,20 @@ class SaltpanStore(WritableCFDataStore):
         dataset = dataset.assign(self._decoded_bounds(dataset))
         context = self._check_context(dataset, below, labels)
         self._context = {name: dataset.variables[name] for name in context}
+        if any(name in dataset.coords and name not in dataset.dims for name in context):
+            dataset = self._naming_coordinates(dataset)
         return dataset.drop_vars(context)
+
+    def _naming_coordinates(self, dataset: xr.Dataset) -> xr.Dataset:
+        """A copy whose new variables list their coordinates, also those that are to be dropped."""
+        dataset = dataset.copy(deep=False)
+        if new := dataset.data_vars.keys() - self._stored.keys():
+            encoded, _ = conventions.encode_dataset_coordinates(dataset.drop_attrs(deep=False))
+            for name in new:
+                variable, listed = dataset.variables[name], encoded[name].attrs.get("coordinates")
+                if listed and "coordinates" not in variable.attrs:
+                    variable.encoding["coordinates"] = listed
+        return dataset
 
     def _decoded_bounds(self, dataset: xr.Dataset) -> dict[Any, xr.Variable]:
         """The bounds of a climatology, which xarray leaves as numbers in their file's units."""
