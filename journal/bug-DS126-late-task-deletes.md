@@ -1,4 +1,4 @@
-# DS126: a task that was given up still deleted, truncated and renamed
+# DS126: a task that was given up still deleted, truncated and renamed (partly open)
 
 **Found by** an independent tester of the clients and connectors.
 
@@ -14,4 +14,8 @@ If they are refused, the task asks again and makes the change with no such condi
 
 **Cost.** In a task, a lookup and a round trip to the scheduler for each such call.
 
-**Limit.** A change with no condition still goes through if its worker freezes between the answer and the request, and stays frozen until it is dropped.
+## What is left
+
+A change with no condition still goes through if its worker freezes between the answer and the request, and stays frozen until it is dropped. The first test's case `any change after it asks` is expected to fail.
+The directory takes no condition for `move`, `purge` or `delete_snapshot`, and one would change the protocol. That was not tried.
+The second try of the other three has none on purpose: with one, an array that others keep writing could never be deleted from a task.

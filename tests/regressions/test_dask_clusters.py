@@ -11,7 +11,7 @@ import pytest
 import xarray as xr
 
 import saltpan
-from regressions.test_datasets import two_workers
+from regressions.test_datasets import give_up, two_workers
 from saltpan.xarray import write_dataset
 from standins import wait_until
 from test_xarray_dask import workers_on
@@ -98,7 +98,10 @@ def test_a_dataset_that_is_persisted_twice_keeps_its_version(pool, idle_client):
         wait_until(lambda: not is_kept(), "the version to go", seconds=5)
 
 
-@pytest.mark.parametrize("when", ["before it asks", "after it asks", "control"])
+@pytest.mark.open_bug("DS126", cases=["any change"])
+@pytest.mark.parametrize(
+    "when", ["before it asks", "after it asks", "any change after it asks", "control"]
+)
 def test_a_task_that_was_given_up_destroys_nothing(stand_ins, pool, tmp_path, when):
     ways = {
         "delete": lambda name: pool.delete(name),
@@ -134,21 +137,16 @@ def test_a_task_that_was_given_up_destroys_nothing(stand_ins, pool, tmp_path, wh
 
         saltpan._dask._ask_in_loop = ask_and_pause
 
-    def deafen(dask_worker):
-        dask_worker.periodic_callbacks["heartbeat"].stop()
-
     arrays = [pool.create(name, 2, "i4") for name in (*ways, "draft")]
     pool.create_snapshot("snapshot", "draft")
     with two_workers(stand_ins, threads=len(ways)) as client:
-        scheduler = client.cluster.scheduler
-        address = min(scheduler.workers)
+        address = min(client.cluster.scheduler.workers)
         client.run(pause_after_first_answers)
         try:
             futures = client.map(task, list(ways), workers=[address])
             wait_until(lambda: all((tmp_path / way).exists() for way in ways), "the tasks to pause")
             if when != "control":
-                client.run(deafen, workers=[address])
-                client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+                give_up(client, address)
             for array in arrays:
                 array[:] = 5
         finally:
