@@ -21,6 +21,9 @@ from saltpan.array import LAYOUT_KEY, Array
 from saltpan.errors import NotFound, PermissionDenied
 from saltpan.pool import Pool
 
+_ATTRS_BYTES = 1 << 20
+"""`MAX_ATTRS_BYTES` in crates/saltpan-proto/src/array.rs."""
+
 _Edits = dict[str, list[Callable[[dict[str, Any]], None]]]
 """What is to change in the attributes of the arrays that stay. A revision names each once."""
 
@@ -123,7 +126,9 @@ def settle(
             attrs = _encoding.decode_attrs(info.attrs)
             for change in changes:
                 change(attrs)
-            if (text := _encoding.encode_attrs(attrs)) != info.attrs:
+            if len(text := _encoding.encode_attrs(attrs)) > _ATTRS_BYTES:
+                raise ValueError("with their group's they would be over 1 MiB")
+            if text != info.attrs:
                 revision.set_attrs(info, text, since)
     return kept
 
@@ -196,7 +201,7 @@ def _unless_malformed(name: str) -> Iterator[None]:
     """Attributes that can be read, but not written again, must not stop the restore of the rest."""
     try:
         yield
-    except (RecursionError, TypeError) as error:
+    except (RecursionError, TypeError, ValueError) as error:
         warnings.warn(f"the attributes of {name!r} are left as they are: {error}", stacklevel=2)
 
 

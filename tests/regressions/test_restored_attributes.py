@@ -227,3 +227,18 @@ def test_one_users_attributes_stop_no_restore_of_the_pool(be, pool, tmp_path, ca
         housekeeping.restore_backup(pool, tmp_path / "nightly", overwrite=overwrite)
         assert pool.open("results/v")[0] == 7
         assert pool.open("d/x").owner == STRANGER
+
+
+@pytest.mark.parametrize(("part", "named"), [("", "d/y"), ("d/x", "d/x")])
+def test_attributes_that_would_be_too_large_stop_no_restore(be, pool, part, named):
+    large = {"text": "a" * 600_000}
+    in_group, in_own = _layout({"": {"attrs": large}}), _layout({"": {}}) | large
+    with be(STRANGER) as theirs:
+        theirs.create("d/x", 1, attrs=in_own if part else in_group)[:] = 7
+    pool.create_snapshot("nightly")
+    with be(STRANGER) as theirs:
+        theirs.open("d/x")[:] = 8
+        theirs.create("d/y", 1, attrs=in_group if part else in_own)
+    with pytest.warns(UserWarning, match=f"the attributes of '{named}' are left as they are"):
+        housekeeping.restore_snapshot(pool, "nightly", part)
+    assert pool.open("d/x")[0] == 7
