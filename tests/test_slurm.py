@@ -41,11 +41,36 @@ _DRAINED = " State=IDLE+DRAIN\n Comment="
     ],
 )
 def test_the_hook_never_writes_an_outdated_comment_back(tmp_path, facts, later, written):
-    for name, text in (_TOOLS | {"facts": facts, "later": later, "updates": ""}).items():
-        (tmp_path / name).write_text(f"#!/bin/sh\n{text}" if name in _TOOLS else text)
+    updates = _run_hook(tmp_path, _TOOLS, facts, later)
+    assert updates == [f"update NodeName=m3 Comment={each}" for each in written]
+
+
+_SILENT = "saltpan: its node does not answer"
+_BAD_FAN = " State=IDLE+DRAIN\n Reason=bad fan [root@now]"
+
+
+@pytest.mark.parametrize(
+    ("status", "facts", "later", "written"),
+    [
+        (1, " State=IDLE", " State=IDLE", [f"State=DRAIN Reason={_SILENT}"]),
+        (1, " State=IDLE", _BAD_FAN, []),
+        (0, *[_BAD_FAN.replace("bad fan", _SILENT)] * 2, ["State=RESUME"]),
+        (0, _BAD_FAN.replace("bad fan", _SILENT), _BAD_FAN.replace("IDLE", "MIXED"), []),
+    ],
+)
+def test_the_hook_keeps_a_drain_that_is_ordered_during_its_ping(
+    tmp_path, status, facts, later, written
+):
+    tools = _TOOLS | {"saltpan": f"cp later facts; echo node 3; exit {status}"}
+    updates = _run_hook(tmp_path, tools, facts, later)
+    assert updates == [f"update NodeName=m3 {each}" for each in written]
+
+
+def _run_hook(tmp_path, tools, facts, later) -> list[str]:
+    for name, text in (tools | {"facts": facts, "later": later, "updates": ""}).items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}" if name in tools else text)
         (tmp_path / name).chmod(0o755)
     env = {"PATH": str(tmp_path), "SLURMD_NODENAME": "m3", "SALTPAN_DRAINS": "drains"}
     hook = Path(__file__).parents[1] / "deploy/slurm/drain-hook"
     subprocess.run([hook], cwd=tmp_path, env=env, check=True, timeout=60)
-    updates = (tmp_path / "updates").read_text().splitlines()
-    assert updates == [f"update NodeName=m3 Comment={each}" for each in written]
+    return (tmp_path / "updates").read_text().splitlines()

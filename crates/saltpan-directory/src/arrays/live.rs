@@ -237,22 +237,28 @@ impl LiveMap {
     }
 
     /// About how many entries it adds to split along these cutters, each of which is counted as if it were
-    /// the first. Too few if the budget runs out.
-    pub fn entries_to_split(&self, cutters: &[Tile], budget: &StepBudget) -> usize {
+    /// the first: those that the budget lets it count, and all of them if the rest are alike.
+    pub fn entries_to_split(&self, cutters: &[Tile], budget: &StepBudget) -> (usize, usize) {
         let weight = |tile: &Tile| self.grid.as_run(tile).map_or(ENTRIES_PER_TILE, |_| 1);
         let steps_per_split = TILE_STEPS * self.grid.lengths().len() as u64;
-        let mut added = 0;
-        for cutter in cutters.iter().take_while(|_| !budget.is_spent()) {
+        // To find the entries is far cheaper than to split them, so that goes on for longer.
+        let searching = StepBudget::of_steps(budget.left());
+        let (mut added, mut tried, mut found, mut searched) = (0, 0, 0, 0);
+        for cutter in cutters.iter().take_while(|_| !searching.is_spent()) {
             let (touched, search_steps) = self.touched_by(cutter);
             let cut = touched.iter().filter(|(_, is_covered)| !is_covered);
+            (found, searched) = (found + cut.clone().count(), searched + 1);
             for (whole, _) in cut.take_while(|_| budget.try_spend(steps_per_split)) {
+                tried += 1;
                 let Some((inside, rest)) = self.grid.split(&whole.tile, cutter) else { continue };
                 let parts: usize = rest.iter().chain([&inside]).map(weight).sum();
                 added += parts.saturating_sub(weight(&whole.tile));
             }
             budget.try_spend(search_steps);
+            searching.try_spend(search_steps);
         }
-        added.max(1)
+        let under_searched = added.saturating_mul(found) / tried.max(1);
+        (added.max(1), (under_searched.saturating_mul(cutters.len()) / searched.max(1)).max(1))
     }
 
     /// Takes exactly the bytes of `cutter` out of the tiles, and out of the segments too unless it is

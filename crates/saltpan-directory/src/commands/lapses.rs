@@ -80,8 +80,9 @@ impl Directory {
             let waited = self.shares().waited_in_format_6(uid, is_operator, None);
             return waited.then_some(Shortage { uid, needs: BTreeSet::new() });
         }
-        let entries = layer.entries_to_split(cutters, &StepBudget::of_steps(MERGE_STEPS));
-        let needs = BTreeSet::from([Need::Split { uid, is_operator, level, entries }]);
+        let (entries, foreseen) =
+            layer.entries_to_split(cutters, &StepBudget::of_steps(MERGE_STEPS));
+        let needs = BTreeSet::from([Need::Split { uid, is_operator, level, entries, foreseen }]);
         Some(Shortage { uid, needs }).filter(|it| self.shares().may_need_release(it))
     }
 

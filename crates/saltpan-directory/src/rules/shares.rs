@@ -75,7 +75,10 @@ pub(crate) enum Need {
         uid: u32,
         is_operator: bool,
         level: Level,
+        /// Those that were counted, which decide whether the change waits.
         entries: usize,
+        /// Those that it is likely to add in all, which decide whether the leader releases.
+        foreseen: usize,
     },
     Flash {
         uid: u32,
@@ -92,6 +95,13 @@ pub(crate) enum Need {
 }
 
 impl Need {
+    fn in_full(mut self) -> Self {
+        if let Self::Split { entries, foreseen, .. } = &mut self {
+            *entries = *foreseen;
+        }
+        self
+    }
+
     /// The error for a change that does not get it.
     pub fn refusal(self) -> Error {
         Error::NoSpace(match self {
@@ -181,7 +191,7 @@ impl Shares<'_> {
     pub fn needs_release(self, shortage: &Shortage, freed: Cost) -> bool {
         let data_bytes = self.arrays.usage.of(LAPSES.0, LAPSES.1).data_bytes;
         let after = Self { ignored: Cost { data_bytes, ..freed }, ..self };
-        let meets_all = |it: Self| shortage.needs.iter().all(|&need| it.meets(need));
+        let meets_all = |it: Self| shortage.needs.iter().all(|need| it.meets(need.in_full()));
         meets_all(after) && !meets_all(self)
     }
 
@@ -209,7 +219,7 @@ impl Shares<'_> {
                 let room_bytes = self.room_bytes(Level::Reserve);
                 is_within_share(held_bytes, self.footprint_bytes(), room_bytes, MEMORY_FACTOR)
             }
-            Need::Split { uid, is_operator, level, entries } => {
+            Need::Split { uid, is_operator, level, entries, .. } => {
                 self.room_to_split_up_to(level, uid, is_operator) >= entries
             }
             Need::Flash { uid } => self.has_flash(uid, 0),

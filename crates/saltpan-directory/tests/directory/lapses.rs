@@ -395,6 +395,26 @@ fn kept_versions_go_for_a_split_only_if_it_then_fits() {
     }
 }
 
+/// It cuts more entries than one log entry has the steps to try.
+#[test]
+fn kept_versions_go_for_a_very_long_split_only_if_it_then_fits() {
+    const ROWS: u64 = 60_000;
+    for (kept, fits) in [(58_000, false), (60_000, true)] {
+        let mut pool = Pool::new(4);
+        let array = pool.create(spec("a", &[2 * ROWS, 8]));
+        for row in (0..2 * ROWS as i64).step_by(2) {
+            write_tile(&mut pool, array, &Index(vec![Axis::range(row, row + 1)]), 0..8, false);
+        }
+        let (mut leader, pin) = keeping(pool, kept);
+        let pool = &mut leader.pool;
+        limit_room_to_percent(pool, 125);
+        let column = Index(vec![Axis::range(0, 2 * ROWS as i64), Axis::range(3, 4)]);
+        let txn = pool.lock(0, &[Declared { array, intent: Intent::Write(column.clone()) }]);
+        let commit = Command::Commit(pool.tile_record(txn, array, &column, 0..2 * ROWS, false));
+        assert_eq!(passes_and_releases(&mut leader, pin, &commit), (fits, fits));
+    }
+}
+
 /// The release would bring it within its share of flash, but not of the directory.
 #[test]
 fn nothing_is_given_up_for_one_of_two_limits() {

@@ -653,6 +653,34 @@ fn an_end_call_that_waits_for_a_slow_disk_since_the_others_are_full_says_no_spac
     });
 }
 
+/// Without the disk there are too few holders, so the put to it lasts for as long as any may.
+#[test]
+fn a_small_write_that_has_waited_at_a_hung_disk_takes_room_that_was_freed_meanwhile() {
+    World::run(0, async |world| {
+        let (mut pool, mut nodes) = Pool::with_flash(world, 8, 1 << 20, small).await;
+        fill(&nodes[0].engine, 3 * EXTENT_BYTES).await;
+        create_named("small", &nodes[0].engine, 4096).await;
+        let roomy_bytes = std::mem::replace(&mut pool.flash_bytes, nodes[0].store.used_bytes());
+        for number in 2..7 {
+            nodes[number].host.kill();
+            nodes[number] = pool.start(number).await;
+            wait_s(3).await;
+        }
+        pool.disks[7].set_latency_ms(60_000..60_001);
+        wait_s(15).await;
+        let txn =
+            begin_in("small", user(), &nodes[0].engine, Intent::Write, 0..4096).await.unwrap();
+        txn.write(0, &[(0, &contents(4096))]).await.unwrap();
+        let free = async {
+            wait_s(7).await;
+            nodes[6].host.kill();
+            pool.flash_bytes = roomy_bytes;
+            pool.start(6).await
+        };
+        futures::join!(txn.commit(2 * WITHIN), free).0.unwrap();
+    });
+}
+
 /// Two versions take 80% of the flash. No put gets through in time, so the disk stays half empty.
 #[test]
 #[should_panic(expected = "NoSpace")] // Known issue K17.
