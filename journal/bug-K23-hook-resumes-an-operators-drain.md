@@ -4,7 +4,7 @@
 
 **How it showed.** A node hung, and an operator drained its machine for a bad fan while the hook waited for it. The hook wrote its own reason over that. When the node answered again, it resumed the machine.
 
-**Cause.** As in [K22](bug-K22-hook-writes-an-old-comment.md): the hook read the state, waited up to 20 s for `saltpan ping`, and acted on what it had read.
+**Cause.** As in [K22](bug-K22-hook-writes-an-old-comment-back.md): the hook read the state, waited up to 20 s for `saltpan ping`, and acted on what it had read.
 
 **Fix.** It asks Slurm after the ping.
 
