@@ -661,9 +661,9 @@ fn a_small_write_that_has_waited_at_a_hung_disk_takes_room_that_was_freed_meanwh
         fill(&nodes[0].engine, 3 * EXTENT_BYTES).await;
         create_named("small", &nodes[0].engine, 4096).await;
         let roomy_bytes = std::mem::replace(&mut pool.flash_bytes, nodes[0].store.used_bytes());
-        for number in 2..7 {
-            nodes[number].host.kill();
-            nodes[number] = pool.start(number).await;
+        for (number, node) in nodes.iter_mut().enumerate().take(7).skip(2) {
+            node.host.kill();
+            *node = pool.start(number).await;
             wait_s(3).await;
         }
         pool.disks[7].set_latency_ms(60_000..60_001);
