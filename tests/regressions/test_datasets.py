@@ -476,6 +476,47 @@ def give_up(client, address):
     client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
 
 
+def test_a_given_up_chunk_of_a_delayed_write_that_has_failed_overwrites_nothing(
+    stand_ins, pool, tmp_path
+):
+    """Such a write leaves no receipt."""
+
+    def chunk(block):
+        if (tmp_path / "first").exists():
+            raise OSError("the input is on the silent machine")
+        (tmp_path / "address").write_text(distributed.get_worker().address)
+        (tmp_path / "first").touch()
+        while not (tmp_path / "wake").exists():
+            time.sleep(0.02)
+        return block
+
+    def note_the_end():
+        from saltpan.xarray._writer import _Target
+
+        def store(*arguments, real=_Target.__setitem__):
+            try:
+                real(*arguments)
+            finally:
+                (tmp_path / "ended").touch()
+
+        _Target.__setitem__ = store
+
+    ones = da.ones(2).map_blocks(chunk, meta=np.empty(0))
+    later = write_dataset(xr.Dataset({"v": ("x", ones)}), "d", compute=False, pool=pool)
+    with two_workers(stand_ins, threads=1) as client:
+        client.run(note_the_end)
+        future = client.compute(later)
+        try:
+            wait_until((tmp_path / "first").exists, "the task")
+            give_up(client, (tmp_path / "address").read_text())
+            assert "the silent machine" in str(future.exception(90))
+            pool.open("d/v")[:] = 5
+        finally:
+            (tmp_path / "wake").touch()
+        wait_until((tmp_path / "ended").exists, "its end")
+    assert pool.open("d/v")[:].tolist() == [5, 5]
+
+
 @pytest.mark.parametrize("count", [2, 6], ids=["control", "more than threads"])
 @pytest.mark.parametrize("kind", ["appends", "overlapping regions"])
 def test_delayed_writes_that_are_computed_together_end(stand_ins, pool, kind, count):

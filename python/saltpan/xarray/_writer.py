@@ -76,7 +76,8 @@ class _Target:
     """An array as Dask writes to it: each chunk is encoded where it was computed.
 
     A task that Dask has given up may wake at any time. By then its batch has ended, its array has
-    lost its hidden name, or its `receipt` is there, and so it cannot commit.
+    lost its hidden name, or its `receipt` is there, and so it cannot commit. But a computation
+    that has failed leaves no receipt, so such a task asks the scheduler too.
     """
 
     array: Array
@@ -90,7 +91,7 @@ class _Target:
     def __setitem__(self, index: Any, values: Any) -> None:
         pool, raw = self.array.pool, self.codec.encode(np.asarray(values))
         write = pool.transaction(self.array.write(index), batch=self.batch)
-        write._is_fenced = True
+        write._is_fenced = self.receipt is None
         if self.batch is None:
             self.fence.attach(write)
         if self.receipt is None:
