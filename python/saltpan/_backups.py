@@ -8,6 +8,7 @@ import pwd
 import stat
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -22,6 +23,9 @@ _UNWRITTEN_FOR_A_BYTE = 16
 # The most that a manifest takes for an array apart from its texts, and for a number in a list.
 _ENTRY_BYTES, _NUMBER_BYTES = 1024, 32
 _PAGE_BYTES = 4096
+_TRIES = 3
+_VERSION_GONE = "has no version"
+"""In the error of crates/saltpan-directory/src/queries/begin.rs."""
 
 
 class NoFileError(OSError):
@@ -64,7 +68,8 @@ def save_all(
         is_needed = info.owner in needed
         try:
             with _if_there_is_room() if costs[number] else contextlib.nullcontext():
-                entries[number] = save(arrays[number], file)
+                attempt = save if is_needed else partial(_through_outages, save)
+                entries[number] = attempt(arrays[number], file)
         except (NoFileError, NotFound, PermissionDenied, RangeLost, ValueError) as error:
             if is_one_owners and not isinstance(error, NoFileError):
                 raise
@@ -72,17 +77,23 @@ def save_all(
                 own_loss = error
             file.unlink(missing_ok=True)
             left_out[info.name] = str(error)
-        except Unavailable as error:
-            # Its owner may have purged that version. If the pool is down, asking again raises.
-            if is_needed:
-                raise
-            arrays[number].pool.list(info.name)
-            file.unlink(missing_ok=True)
-            left_out[info.name] = str(error)
     spare.unlink(missing_ok=True)
     if left_out and not entries:
         raise own_loss or OSError(f"nothing was backed up, because of {describe(left_out)}")
     return [entries[number] for number in sorted(entries)], left_out, own_loss
+
+
+def _through_outages(save: Callable[[Array, Path], Any], array: Array, file: Path) -> Any:
+    """Raises `NotFound` if that version was purged, or it keeps failing in a pool that answers."""
+    for _ in range(_TRIES):
+        try:
+            return save(array, file)
+        except Unavailable as error:
+            why = str(error)
+        array.pool.list(array.name)  # This waits for the pool, and raises if it stays away.
+        if _VERSION_GONE in why:
+            break
+    raise NotFound(why)
 
 
 def _keep_room_for_manifest(spare: Path, infos: Sequence[Any]) -> None:

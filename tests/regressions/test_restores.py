@@ -223,6 +223,32 @@ def test_a_variable_from_a_backup_keeps_its_dates(pool, tmp_path, is_relabelled)
     assert pool.open("fc/temp")[0] == (7 if is_relabelled else 1)
 
 
+@pytest.mark.parametrize("outages", [1, 2, 99])
+def test_an_outage_that_passes_leaves_nobodys_array_out_of_a_backup(
+    stand_ins, pool, second_user, tmp_path, monkeypatch, outages
+):
+    """The read has given up, and the pool is back for the next call."""
+    pool.create("ours", 3, "u1")[:] = 1
+    with as_user(second_user):
+        stand_ins.connect(1).create("theirs", 3, "u1")[:] = 2
+    errors = [saltpan.Unavailable("the directory does not answer")] * outages
+
+    def save(array, path, jobs, real=housekeeping._save):
+        entry = real(array, path, jobs)
+        if array.name == "theirs" and errors:
+            raise errors.pop()
+        return entry
+
+    monkeypatch.setattr(housekeeping, "_save", save)
+    if outages > 2:  # One array that never can be read must not stop the rest.
+        with pytest.raises(OSError, match="has all but 'theirs'"):
+            housekeeping.back_up(pool, "", tmp_path / "backup")
+        return
+    assert housekeeping.back_up(pool, "", tmp_path / "backup") == ["ours", "theirs"]
+    housekeeping.restore_backup(pool, tmp_path / "backup", to="back")
+    assert pool.open("back/theirs")[:].tolist() == [2] * 3
+
+
 def test_a_purge_does_not_stop_the_backup_of_all(
     stand_ins, pool, second_user, tmp_path, monkeypatch
 ):
