@@ -203,6 +203,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL67](bug-CL67-types-with-large-counts.md) | CL59 was still there for mpi4py on MPICH |
 | [CL68](bug-CL68-child-cannot-start-threads.md) | The forked child of a Rust program could hang when it connected |
 | [CL69](bug-CL69-thread-locals-take-the-stack.md) | Large thread-local variables left the client's threads no stack |
+| [CL70](bug-CL70-temporaries-on-full-flash.md) | A temporary that found no flash killed its program |
+| [CL71](bug-CL71-mprotect-during-an-eviction.md) | An `mprotect` during an eviction was lost in silence (narrowed; the rest is CL51) |
+| [CL72](bug-CL72-items-with-gaps-for-nobody.md) | Items with gaps that were for nobody got SIGSEGV |
+| [CL73](bug-CL73-the-clients-threads.md) | The client's threads outlive `main`, and copy its thread-local variables (open) |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -248,6 +252,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR29](bug-DIR29-release-for-a-doomed-restore.md) | A silent node's versions were given up for a restore that its quota then refused |
 | [DIR30](bug-DIR30-unknown-outcome-for-no-room.md) | A change to the catalog that waited in vain for room raised `OutcomeUnknown` |
 | [DIR31](bug-DIR31-too-few-lookups.md) | On a busy machine a node can miss its share of the promised lookups (open) |
+| [DIR32](bug-DIR32-release-for-a-very-long-split.md) | A silent node's versions were given up for a split that was far too long |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -365,6 +370,17 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS118](bug-DS118-named-restore-erases-attributes.md) | A backup of one variable erased its dataset's newer attributes |
 | [DS119](bug-DS119-exiting-child-over-websockets.md) | DS115 remained where Dask's scheduler is reached by `ws://` |
 | [DS120](bug-DS120-stranger-changes-a-backups-error.md) | A stranger's array changed how a backup of lost bytes failed |
+| [DS121](bug-DS121-copied-attributes.md) | Copying a variable's attributes replaced its dataset's, and renamed its axes (partly open) |
+| [DS122](bug-DS122-tasks-stay-on-a-dead-node.md) | A delayed write failed on a worker whose node had died (partly open) |
+| [DS123](bug-DS123-persist-lets-the-version-go.md) | A persisted dataset let its version go (partly open) |
+| [DS124](bug-DS124-only-variable-erases-attributes.md) | Restoring a group's only variable erased its newer attributes |
+| [DS125](bug-DS125-restore-before-the-snapshot-is-charged.md) | A restore was refused while its snapshot paid for only a part |
+| [DS126](bug-DS126-late-task-deletes.md) | A task that was given up still deleted, truncated and renamed (partly open) |
+| [DS127](bug-DS127-added-variable-lists-no-coordinates.md) | An added variable lost its `coordinates`, and a restore relabelled it |
+| [DS128](bug-DS128-restored-coordinate-hides-an-inherited-one.md) | A restored coordinate hid one that a newer variable inherited |
+| [DS129](bug-DS129-late-chunk-of-a-failed-write.md) | A late chunk of a delayed write that had failed overwrote later commits |
+| [DS130](bug-DS130-outage-during-a-backup.md) | A short outage made a backup leave out another user's array |
+| [DS131](bug-DS131-given-away-since-the-backup.md) | A variable from a backup brings old attributes to a dataset that was given away (open) |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -382,6 +398,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K19](bug-K19-several-long-columns.md) | Several long columns in one transaction raised a needless `NoSpace` |
 | [K21](bug-K21-resume-with-a-new-comment.md) | A machine that was resumed with a new comment kept its node drained |
 | [K22](bug-K22-hook-writes-an-old-comment-back.md) | The Slurm hook wrote an old comment over the operator's new one |
+| [K23](bug-K23-hook-resumes-an-operators-drain.md) | The Slurm hook replaced an operator's drain, and later resumed the machine |
 | [P4](bug-P4-page-from-two-voters.md) | A page of the map from two voters read as the fill value |
 | [REC1](bug-REC1-rebuilt-node-starts-last.md) | A rebuilt node that started last undid what was saved meanwhile |
 | [REC2](bug-REC2-rebuild-beside-a-healthy-pool.md) | Rebuilding one stopped node took a healthy pool back |
@@ -438,6 +455,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC41](bug-SEC41-restore-reopens.md) | A restore opened what had been closed |
 | [SEC42](bug-SEC42-purge-stops-the-backup.md) | One user's purge stopped the backup of all |
 | [SEC43](bug-SEC43-no-flash-for-small-users.md) | One kept version left no flash for any other user |
+| [SEC44](bug-SEC44-strangers-attributes-in-a-restore.md) | In a restore, a stranger's array replaced a dataset's attributes |
+| [SEC45](bug-SEC45-attributes-stop-a-restore.md) | One user's attributes stopped the restore of a whole pool |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
@@ -481,6 +500,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST42](bug-ST42-a-failing-disk-holds-drains-up.md) | A failing disk under an aborted transaction's view held drains up |
 | [ST43](bug-ST43-a-draining-node-that-is-away.md) | A drain stopped waiting for a silent writer when its own node was away |
 | [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waits five minutes for a writer that has died (open) |
+| [ST45](bug-ST45-no-space-after-a-hung-disk.md) | A write that had waited at a hung disk failed for a shortage that had ended |
 
 The designs and checks that several of them share:
 

@@ -1,4 +1,4 @@
-# DS121: copying a variable's attributes replaced its dataset's, and renamed its axes
+# DS121: copying a variable's attributes replaced its dataset's, and renamed its axes (partly open)
 
 **Found by** an independent tester of the Python package.
 
@@ -11,5 +11,6 @@ Putting a saved copy of a variable's attributes back erased a `doi` that its dat
 
 **Tests.** `tests/regressions/test_given_values.py`: `putting_attributes_back_keeps_*`, `copying_attributes_keeps_*` and `axes_can_be_named_through_the_attributes`.
 
-**Cost.** A program that renamed axes with `update` must assign to the key. A loop that assigns every key of another array's attributes cannot be told from that, and renames them too.
+**Cost.** A program that renamed axes with `update` must assign to the key. A loop that assigns every key of another array's attributes cannot be told from that, and renames them too:
+`copying_attributes_one_by_one_keeps_the_axes` is expected to fail. To refuse that assignment, or to hide the key, would leave no way to rename an axis.
 `pool.create(attrs=other.attrs)` is as it was: the new array has the other's axes and carries its dataset's attributes, by which a dataset can be copied array by array.

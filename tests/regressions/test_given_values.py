@@ -242,6 +242,15 @@ def test_copying_attributes_keeps_the_axes_and_the_datasets_own(pool, how):
     assert (read.v.dims, read.v.attrs, read.attrs) == (("x", "y"), {"units": "K"}, {"title": "run"})
 
 
+@pytest.mark.open_bug("DS121", strict=True)
+def test_copying_attributes_one_by_one_keeps_the_axes(pool):
+    for name, dims in ("obs", ("y", "x")), ("run", ("x", "y")):
+        write_dataset(xr.Dataset({"v": (dims, np.eye(2))}), name, pool=pool)
+    for key, value in pool.open("obs/v").attrs.items():
+        pool.open("run/v").attrs[key] = value
+    assert _read(pool).v.dims == ("x", "y")
+
+
 def test_axes_can_be_named_through_the_attributes(pool):
     array = pool.create("a", (2, 2))
     array.attrs.update(_ARRAY_DIMENSIONS=["x", "y"], units="K")

@@ -156,6 +156,17 @@ def test_a_dataset_that_an_operator_gave_away_keeps_its_attributes(be, pool):
     assert _attrs(be) == NEW
 
 
+@pytest.mark.open_bug("DS131", strict=True)
+def test_a_dataset_that_was_given_away_since_its_backup_keeps_its_attributes(be, pool, tmp_path):
+    _write(pool, "vw", OLD)
+    housekeeping.back_up(pool, "", tmp_path / "imported")
+    pool.chown("d/v", OWNER), pool.chown("d/w", OWNER)
+    with be(OWNER) as hers:
+        _write(hers, "", NEW, mode="a")
+    housekeeping.restore_backup(pool, tmp_path / "imported", "d/w", overwrite=True)
+    assert _attrs(be) == NEW
+
+
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
 @pytest.mark.parametrize(
     ("saved", "part", "at_root", "in_group"),
