@@ -5,6 +5,7 @@ import threading
 import time
 import weakref
 
+import dask
 import distributed
 import numpy as np
 import pytest
@@ -50,8 +51,12 @@ def test_a_task_moves_off_a_worker_whose_node_has_died(start_pool, case):
 @pytest.fixture
 def idle_client():
     """Its tasks wait until the test gives it a worker."""
-    with distributed.Client(n_workers=0, processes=False, dashboard_address=":0") as client:
-        yield client
+    # One that is closed inside its own `with` stays Dask's default scheduler, for later tests too.
+    before = dask.config.get("scheduler", None)
+    client = distributed.Client(n_workers=0, processes=False, dashboard_address=":0")
+    yield client
+    client.close()
+    assert dask.config.get("scheduler", None) == before
 
 
 def _persisted(pool):
