@@ -13,4 +13,4 @@ Whether the write waits is still decided by the bare count, so no logged entry d
 **Test.** `kept_versions_go_for_a_very_long_split_only_if_it_then_fits`, in the directory's `lapses.rs`. The case that was reported was run again on real nodes, and its reader lives.
 
 **Cost.** Up to twice the steps for such an estimate, only while something is kept for a silent node. It is an estimate: if the first cuts are unlike the rest, a write may be refused although a release would have been enough,
-or get a release in vain.
+or get a release in vain. A write that is staged in several records is still judged by each: [DIR33](bug-DIR33-release-for-a-staged-write.md).

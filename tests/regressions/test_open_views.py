@@ -424,3 +424,30 @@ def test_a_view_waits_about_a_minute_for_a_pool_that_has_stopped(start_pool):
     stand_ins.kill(2, 3, 4)
     program.tell()
     assert program.wait(100) == -signal.SIGBUS
+
+
+@pytest.mark.open_bug("K20")
+def test_a_copy_in_too_many_pieces_in_any_case_costs_a_paused_node_nothing(start_pool):
+    """It is staged in several records. A release makes room for the next one, but not for all."""
+    stand_ins = start_pool(5, memory="140MiB")
+    node = (stand_ins.leader() + 1) % 5
+    pool = stand_ins.connect((node + 1) % 5)
+    (comb := pool.create("comb", 40_000, "u1"))[::2] = 1
+    for n in range(6):
+        pool.create(f"filler/{n}", 40_000, "u1")[::2] = 1
+    rows = pool.create("rows", (130_000, 16), "u1")
+    with stand_ins.connect(node).snapshot("comb") as kept:
+        stand_ins.signal(signal.SIGSTOP, node)
+        try:
+            time.sleep(5)
+            comb[:] = 2
+            time.sleep(2)  # Until the old version is charged to the silent node.
+            with (
+                pytest.raises(saltpan.NoSpace),
+                pool.transaction(rows.write(np.s_[::2])).copying() as txn,
+            ):
+                txn.write_from(np.full((65_000, 16), 7, "u1"))
+        finally:
+            stand_ins.signal(signal.SIGCONT, node)
+        stand_ins.wait_for_health()
+        assert kept["comb"][:].sum() == 20_000

@@ -1,6 +1,7 @@
 """Requests that were refused although the pool had room for them."""
 
 import contextlib
+import threading
 import time
 
 import numpy as np
@@ -245,3 +246,27 @@ def test_a_kept_version_that_an_operator_rewrites_leaves_flash_for_a_small_user(
                 results[row] = noise(1000 + row, MIB)
         small.create("small/1", 1 << 16, "u1")[:] = noise(2, 1 << 16)
         assert np.array_equal(small.open("small/1")[:], noise(2, 1 << 16))
+
+
+@pytest.mark.open_bug("ST46")
+def test_a_commit_that_replaces_a_dead_holder_takes_room_that_is_freed_meanwhile():
+    with machines(6, "64MiB") as cluster:
+        cluster.start(*cluster.nodes)
+        wait_until(cluster.is_protected, "the pool to start")
+        dead = next(n["id"] for n in cluster.status(0)["nodes"] if not n["leader"])
+        pool, other = (saltpan.connect(cluster.dir, node=(dead + n) % 6) for n in (1, 2))
+        array, data, names = pool.create("a", 24 * MIB, "u1"), noise(99, 24 * MIB), []
+        freeing = threading.Timer(1.5, lambda: [other.delete(name) for name in names])
+        with pool.transaction(array.write(slice(None))).copying() as txn:
+            txn.write_from(data)
+            time.sleep(1)  # Until its extents are placed.
+            with contextlib.suppress(saltpan.NoSpace):
+                while True:
+                    ballast = other.create(name := f"ballast/{len(names)}", 4 * MIB, "u1")
+                    names.append(name)
+                    ballast[:] = noise(len(names), 4 * MIB)
+            cluster.kill(dead)
+            time.sleep(6)  # Until it has lost its lease.
+            freeing.start()
+        freeing.join()
+        assert (array[:] == data).all()
