@@ -7,7 +7,7 @@
 **Cause.** The write dropped the coordinates that were stored already, before xarray worked out each new variable's `coordinates`. A restore went by that attribute alone.
 
 **Fix.** New variables get the attribute first. For a variable that has none, a restore compares the coordinates that others of its group list, if it has their dimensions.
-Scalar ones do not count there, since they may be meant for those others alone.
+Scalar ones do not count there, since they may be meant for those others alone. For a variable that lists only some, see [DS135](bug-DS135-partly-listed-coordinates.md).
 
 **Tests.** `test_an_added_variable_*` and `test_a_newer_variable_on_other_dimensions_does_not_stop_a_restore`, in `tests/regressions/test_restored_coordinates.py`.
 

@@ -71,6 +71,14 @@ def strangers(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
     return _doubted_by(pool, os.geteuid(), infos)
 
 
+def is_stranger_to(pool: Any, owner: int, array: _native.ArrayInfo) -> bool:
+    """Whether a user who has arrays in or under the group of `array` does not trust it."""
+    if array.owner == owner:
+        return False
+    infos = pool._arrays(array.name.rpartition("/")[0], with_attrs=False)
+    return any(it.id == array.id for it in _doubted_by(pool, owner, infos))
+
+
 def without_strangers(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
     """The others."""
     left_out = {it.id for it in strangers(pool, infos)}

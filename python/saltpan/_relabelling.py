@@ -11,7 +11,7 @@ import numpy as np
 
 from saltpan import _memory, _owners
 from saltpan._dataset import resolve
-from saltpan._encoding import MALFORMED
+from saltpan._encoding import MALFORMED, decode_attrs
 from saltpan._indexing import slabs
 from saltpan.array import DIMENSIONS_KEY, Array
 from saltpan.errors import NotFound, PermissionDenied, RangeLost
@@ -22,6 +22,9 @@ _COORDINATES = re.compile(r'"coordinates": ("(?:[^"\\]|\\.)*")')
 
 OldLabels = Mapping[str, Callable[[str], bool]]
 """For each array of a snapshot or a backup, whether the live one of some name differs from it."""
+
+Saved = Callable[[str], Any]
+"""The `id` and `shape` of such an array, by its name."""
 
 
 def write_zeros(infos: Sequence[Any], copies: Sequence[Array]) -> None:
@@ -43,8 +46,19 @@ def _words(text: str) -> list[str]:
         return []
 
 
-def check(pool: Pool, restored: Mapping[str, Array]) -> None:
-    """Raise if an array that stays has a coordinate that one of these would change."""
+def check(pool: Pool, restored: Mapping[str, Array], source: OldLabels, saved: Saved) -> None:
+    """Raise if an array that stays has a coordinate that one of these would change.
+
+    `source` is empty unless they get their old names back.
+    """
+
+    def was_saved(info: Any) -> bool:
+        """A backup has no ids, and a restore gives new ones, so the same contents count too."""
+        then = saved(info.name)
+        return then.id == info.id or (
+            [*then.shape] == [*info.shape] and not source[info.name](info.name)
+        )
+
     groups = {name.rpartition("/")[0] for name in restored} - {""}
     beside = {info.name: info for group in groups for info in _owners.members(pool, group)}
     if not (staying := {it: Array(pool, beside[it]) for it in sorted(beside.keys() - restored)}):
@@ -53,12 +67,18 @@ def check(pool: Pool, restored: Mapping[str, Array]) -> None:
     after, unlisted = {*live, *restored}, _Unlisted({**staying, **restored})
     for name, newer in staying.items():
         for label in sorted(_labels(newer) | unlisted.of(name)):
-            old, new = (resolve(label, name.rpartition("/")[0], each) for each in (live, after))
+            home, info = name.rpartition("/")[0], beside[name]
+            old, new, then = (resolve(label, home, each) for each in (live, after, source))
             if not (old in live and new in restored):
                 continue
             # One that is restored in a nearer group hides one that was inherited.
-            is_used = old == new or {*live[old].shape} <= {*beside[name].shape}
+            is_used = old == new or {*live[old].shape} <= {*info.shape}
             if is_used and differs(pool, old, restored[new]):
+                if old != new and (
+                    _owners.is_stranger_to(pool, info.owner, live[old])
+                    or (name in source and then == new and was_saved(info))
+                ):
+                    continue  # The inherited one only stood in for its own.
                 raise ValueError(
                     f"{name!r} is newer, and restoring {new!r} would relabel it; "
                     "move it or delete it first, or restore under a new name with `--to`"
@@ -66,7 +86,7 @@ def check(pool: Pool, restored: Mapping[str, Array]) -> None:
 
 
 class _Unlisted:
-    """A variable that lists no coordinates is read at those which others of its group list."""
+    """A variable is also read at the coordinates which others of its group list."""
 
     def __init__(self, arrays: Mapping[str, Array]) -> None:
         self._groups: dict[str, dict[str, Array]] = {}
@@ -76,7 +96,10 @@ class _Unlisted:
             self._groups.setdefault(home, {})[own] = array
 
     def of(self, name: str) -> set[str]:
-        """Those of them whose dimensions it has. A scalar one may be meant for the others alone."""
+        """Those of them whose dimensions it has, unless it lists its own along these.
+
+        A scalar one may be meant for the others alone.
+        """
         home, _, own = name.rpartition("/")
         group = self._groups[home]
         if home not in self._listed:
@@ -87,9 +110,10 @@ class _Unlisted:
         if not (listed := self._listed[home]) or own in listed:
             return set()
         dims = _dims(group[own])
-        if own in dims or _labels(group[own]) != dims:
+        if own in dims:
             return set()
-        return {label for label, along in listed.items() if along and along <= dims}
+        covered = {dim for label in _labels(group[own]) - dims for dim in listed.get(label, ())}
+        return {label for label, along in listed.items() if along - covered and along <= dims}
 
 
 def check_restored(
@@ -147,8 +171,15 @@ def _labels(array: Array) -> set[str]:
     return set()
 
 
-def differs_in_meaning(old: Mapping[str, Any], new: Mapping[str, Any]) -> bool:
-    """Whether the same bytes are other labels under these two sets of attributes."""
+def _decoded(attrs: str) -> dict[str, Any]:
+    with contextlib.suppress(*MALFORMED):
+        return dict(decode_attrs(attrs))
+    return {}
+
+
+def differs_in_meaning(array: Array, attrs: str) -> bool:
+    """Whether its bytes would be other labels under these encoded attributes."""
+    old, new = _decoded(array._describe().attrs), _decoded(attrs)
     return any(not np.array_equal(old.get(key, ""), new.get(key, "")) for key in _MEANING)
 
 
@@ -169,7 +200,7 @@ def differs(pool: Pool, name: str, restored: Array) -> bool:
         parts = slabs(shape, present.dtype.itemsize, _memory.SLAB_BYTES)
         return (
             present.dtype != restored.dtype
-            or differs_in_meaning(present.attrs, restored.attrs)
+            or differs_in_meaning(present, restored._describe().attrs)
             or any(present[part].tobytes() != restored[part].tobytes() for part in parts)
         )
     except (NotFound, PermissionDenied, RangeLost):

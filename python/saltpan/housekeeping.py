@@ -21,7 +21,7 @@ import numpy as np
 from numpy.lib import format as npy
 
 from saltpan import _backups, _dataset, _group_attrs, _owners, _relabelling, _staging
-from saltpan._encoding import decode_attrs, has_descr
+from saltpan._encoding import has_descr
 from saltpan._indexing import slabs
 from saltpan._revision import Revision
 from saltpan.array import Array
@@ -123,7 +123,15 @@ def restore_snapshot(
     depth = pool._connection().snapshot_depth(fixed.version)
     scope = _group_attrs.Scope(prefix.strip("/"), fixed, fixed._purged_under(""), depth)
     with _restoring(
-        pool, infos, names, labels, scope, overwrite=not to, is_snapshot=True, left_out=left_out
+        pool,
+        infos,
+        names,
+        labels,
+        lambda name: fixed[name]._describe(),
+        scope,
+        overwrite=not to,
+        is_snapshot=True,
+        left_out=left_out,
     ) as arrays:
         for old, new, name in zip(olds, arrays, names, strict=True):
             try:
@@ -243,7 +251,8 @@ def restore_backup(
         scope.author = author
         for info in infos:
             info.member_of = ()  # Only the user's word.
-    with _restoring(pool, infos, names, labels, scope, overwrite=overwrite) as arrays:
+    saved = {it["name"]: SimpleNamespace(id=None, shape=it["shape"]) for it in manifest["arrays"]}
+    with _restoring(pool, infos, names, labels, saved.get, scope, overwrite=overwrite) as arrays:
         for info, array in zip(infos, arrays, strict=True):
             with _backups.open_file(Path(path), info.file, author) as file:
                 load = partial(_load_slab, array, file, info.offset)
@@ -286,6 +295,7 @@ def _restoring(
     infos: Sequence[Any],
     names: Sequence[str],
     labels: _relabelling.OldLabels,
+    saved: _relabelling.Saved,
     scope: _group_attrs.Scope,
     *,
     overwrite: bool,
@@ -314,7 +324,8 @@ def _restoring(
         arrays = [*compress(arrays, kept)]
         with pool.open(stage.lockfile).read().copying() as look:
             checked_at = look.version
-        _relabelling.check(pool, dict(zip(names, arrays, strict=True)))
+        source = labels if names == [info.name for info in infos] else {}
+        _relabelling.check(pool, dict(zip(names, arrays, strict=True)), source, saved)
         for outer in _relabelling.check_restored(pool, infos, names, arrays, labels):
             stage.revision.expect(outer.id, outer.name, entry=checked_at)
         # Without `overwrite`, the attributes that are there must stay too.
@@ -439,7 +450,7 @@ def _differs_from_backup(
         shape = _relabelling.shared_rows(present.shape, entry["shape"])
         return shape is not None and (
             present._describe().dtype != entry["dtype"]
-            or _relabelling.differs_in_meaning(present.attrs, decode_attrs(entry["attrs"]))
+            or _relabelling.differs_in_meaning(present, entry["attrs"])
             or has_other_bytes(shape)
         )
     except (FileNotFoundError, NotFound, PermissionDenied, RangeLost):

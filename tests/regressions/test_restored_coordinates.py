@@ -1,10 +1,13 @@
 """DS31: a restore leaves the newer variables of a dataset, and must not give them other labels."""
 
+# ruff: noqa: F811 (`be` is a fixture)
+
 import contextlib
 
 import pytest
 import xarray as xr
 
+from regressions.test_strangers import OWNER, STRANGER, be, opened  # noqa: F401
 from saltpan import housekeeping
 from saltpan.xarray import write_dataset
 
@@ -120,3 +123,100 @@ def test_a_restored_coordinate_does_not_hide_an_inherited_one(pool, tmp_path, ab
     with pytest.raises(ValueError, match="d/g/z") if is_refused else pytest.warns(match="d/g/z"):
         restore()
     assert ("d/g/time" in pool) != is_refused
+
+
+def _save(pool, source, folder):
+    """Save the pool, and give a function that restores a part of it."""
+    if source == "snapshot":
+        pool.create_snapshot("s")
+        return lambda part, **to: housekeeping.restore_snapshot(pool, "s", part, **to)
+    housekeeping.back_up(pool, "", folder / "s")
+    return lambda part, **to: housekeeping.restore_backup(
+        pool, folder / "s", part, overwrite=not to, **to
+    )
+
+
+def _years(name, first, values=(1, 2)):
+    return xr.Dataset({name: ("time", [*values])}, {"time": [first, first + 1]})
+
+
+@pytest.mark.filterwarnings("ignore:.*(mixes|stayed as they were)")
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("outer", ["the owner's", "a stranger's"])
+def test_a_deleted_coordinate_of_a_subgroup_can_be_restored(be, pool, tmp_path, outer, source):
+    """DS133. A stranger's array does not count even for a variable that is newer."""
+    with be(OWNER) as hers:
+        if outer == "the owner's":
+            write_dataset(_years("t", 2000), "d", pool=hers)
+        write_dataset(_years("z", 2050), "d/run", pool=hers)
+    restore = _save(pool, source, tmp_path)
+    if outer == "a stranger's":
+        with be(STRANGER) as theirs:
+            theirs.create("d/time", 2, "i8")
+        with be(OWNER) as hers:
+            hers.create("d/run/newer", 2, dims=["time"])
+    if source == "snapshot":
+        pool.open("d/run/z")[0] = 7  # It is known by its id.
+    pool.delete("d/run/time")
+    restore("d/run/time")
+    assert opened(pool, "d/run").time.values.tolist() == [2050, 2051]
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("case", ["other values", "other shape", "other coordinate"])
+def test_a_variable_gets_back_only_the_coordinate_that_it_had(pool, tmp_path, case, source):
+    write_dataset(_years("t", 2000), "d", pool=pool)
+    write_dataset(_years("z", 2050), "d/run", pool=pool)
+    write_dataset(_years("z", 2090), "e", pool=pool)
+    restore = _save(pool, source, tmp_path)
+    pool.delete("d/run/time")
+    if case != "other coordinate":
+        pool.delete("d/run/z")
+        dims = ["time"] if case == "other values" else ["time", "x"]
+        pool.create("d/run/z", (2,) * len(dims), "i8", dims=dims)
+    with pytest.raises(ValueError, match="'d/run/z' is newer"):
+        restore("e/time", to="d/run/time") if case == "other coordinate" else restore("d/run/time")
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize("now", [[50, 60], [10, 20]], ids=["other labels", "control"])
+@pytest.mark.open_bug("DS135", cases=["along its axis"], strict=True)
+@pytest.mark.parametrize("own", [2.0, ("cell", [3, 4])], ids=["scalar", "along its axis"])
+def test_a_variable_that_lists_only_some_coordinates_is_not_relabelled(pool, own, now):
+    """DS135."""
+    write_dataset(_cells("v", [10, 20]), "d", pool=pool)
+    pool.create_snapshot("s")
+    write_dataset(_cells("v", now), "d", mode="w", pool=pool)
+    write_dataset(_cells("z").assign_coords(own=own), "d", mode="a", pool=pool)
+    is_refused = now == [50, 60]
+    with pytest.raises(ValueError, match="d/z") if is_refused else contextlib.nullcontext():
+        housekeeping.restore_snapshot(pool, "s")
+    assert opened(pool).lat.values.tolist() == now
+
+
+@pytest.mark.open_bug("DS133", strict=True)
+def test_a_backup_gives_a_coordinate_back_to_a_variable_that_was_written_since(pool, tmp_path):
+    write_dataset(_years("t", 2000), "d", pool=pool)
+    write_dataset(_years("z", 2050), "d/run", pool=pool)
+    restore = _save(pool, "backup", tmp_path)
+    pool.open("d/run/z")[0] = 7
+    pool.delete("d/run/time")
+    assert restore("d/run/time") == ["d/run/time"]
+
+
+@pytest.mark.filterwarnings("ignore:.*(left as they are|stayed as they were)")
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("part", ["", "d/y"])
+def test_a_coordinate_with_unreadable_attributes_stops_no_restore(be, pool, tmp_path, part, source):
+    """SEC46."""
+    unreadable = '{"a": {"$numpy": ["scalar", "<f8", 8, [], ""]}}'
+    with be(STRANGER) as theirs:
+        theirs.create("d/x", 1)
+        theirs._change("SetAttrs", name="d/x", attrs=unreadable, replacing=None)
+        theirs.create("d/y", 1, dims=["x"])[:] = 7
+    restore = _save(pool, source, tmp_path)
+    with be(STRANGER) as theirs:
+        theirs.create("d/newer", 1, dims=["x"])
+        theirs.open("d/y")[:] = 0
+    restore(part)
+    assert pool.open("d/y")[0] == 7
