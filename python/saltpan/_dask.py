@@ -67,9 +67,13 @@ def keep_while_submitted(kept: object) -> None:
     while frame and frame.f_code.co_qualname != "Client._graph_to_futures":
         frame = frame.f_back
     with contextlib.suppress(AttributeError, KeyError):
-        # Not the futures themselves, since dropping them must still cancel their tasks.
-        states = [future._state for future in frame.f_locals["futures"].values()]
-        frame.f_locals["self"].loop.add_callback(_keep_until_done, kept, states)
+        names = frame.f_locals
+        if "saltpan_kept" not in names:  # One wait serves all that is kept for the graph.
+            # Not the futures themselves, since dropping them must still cancel their tasks.
+            states = [future._state for future in names["futures"].values()]
+            names["saltpan_kept"] = []
+            names["self"].loop.add_callback(_keep_until_done, names["saltpan_kept"], states)
+        names["saltpan_kept"].append(kept)
 
 
 async def _keep_until_done(_kept: object, states: Sequence[Any]) -> None:

@@ -95,6 +95,33 @@ def test_a_computation_that_is_given_up_lets_its_version_go(pool, idle_client, e
     wait_until(lambda: not is_kept(), "the version to go")
 
 
+def test_the_versions_of_one_graph_share_one_wait(pool, idle_client, monkeypatch):
+    """With one each, their number times that of the futures held the client's event loop up."""
+    waits = []
+
+    def wait(kept, states, real=saltpan._dask._keep_until_done):
+        waits.append(len(states))
+        return real(kept, states)
+
+    monkeypatch.setattr(saltpan._dask, "_keep_until_done", wait)
+    for day in range(5):
+        write_dataset(ONES, f"day/{day}", pool=pool)
+    snapshots = [pool.snapshot(f"day/{day}") for day in range(5)]
+    pins = weakref.WeakSet(each._pin for each in snapshots)
+    days = [
+        xr.open_dataset(f"day/{day}", engine="saltpan", snapshot=each, chunks={"t": 2})
+        for day, each in enumerate(snapshots)
+    ]
+    year = xr.concat(days, "t").persist()
+    del days, snapshots
+    wait_until(lambda: waits, "the wait to begin")
+    gc.collect()
+    assert len(pins) == 5
+    idle_client.cluster.scale(1)
+    assert year.v.sum().compute() == 60
+    assert waits == [10]
+
+
 @pytest.mark.open_bug("DS123")
 def test_a_dataset_that_is_persisted_twice_keeps_its_version(pool, idle_client):
     dataset, is_kept = _persisted(pool)
