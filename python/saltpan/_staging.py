@@ -215,11 +215,13 @@ def stage(
         except (BrokenExecutor, KeyboardInterrupt, OutcomeUnknown, Unavailable):
             is_kept = bool(key)
             raise
-        except NotFound as error:
-            if lockfile not in str(error):
+        except (NotFound, Refused) as error:
+            is_refused = isinstance(error, Refused)
+            if lockfile not in str(error) or (is_refused and "has been deleted" not in str(error)):
                 raise
             problem = "its node lost touch with the pool, which deleted the unfinished write"
-            raise Unavailable(f"{problem}; nothing was changed, so try again") from error
+            kind = Refused if is_refused else Unavailable
+            raise kind(f"{problem}; nothing was changed, so try again") from error
         finally:
             if not is_kept:
                 with contextlib.suppress(Error):  # What is left is removed as abandoned.

@@ -6,7 +6,7 @@ import time
 import pytest
 
 import saltpan
-from saltpan import housekeeping
+from saltpan import _staging, housekeeping
 from standins import MIB, noise
 
 
@@ -58,3 +58,17 @@ def test_a_restore_whose_node_lost_its_lease_is_unavailable(start_pool, monkeypa
     with pytest.raises(saltpan.Unavailable):
         housekeeping.restore_snapshot(pool, "kept", "a", to="b")
     assert other.list() == ["a"]
+
+
+def test_a_write_whose_hidden_array_goes_before_its_commit_says_to_try_again(pool):
+    """The directory's own advice is to create that array, which the user has never heard of."""
+
+    def build():
+        with _staging.stage(pool, "d") as built:
+            hidden = pool.create(f"{built.lockfile}/new/v", 4)
+            with hidden.write() as view:
+                view[:] = 1
+                pool.delete(hidden.name)
+
+    with pytest.raises(saltpan.Refused, match="nothing was changed, so try again"):
+        build()
