@@ -7,7 +7,7 @@ Putting a saved copy of a variable's attributes back erased a `doi` that its dat
 
 **Cause.** `attrs` shows the two reserved attributes, and an edit stored whatever was given under their names.
 
-**Fix.** An edit ignores a given `_SALTPAN`. An `update` or an assignment of `attrs` names axes only if they have no names, and warns if it was given others. An assignment to `attrs["_ARRAY_DIMENSIONS"]` still renames them.
+**Fix.** An edit ignores a given `_SALTPAN`, unless the array has none ([DS134](bug-DS134-converted-array-by-array.md)). An `update` or an assignment of `attrs` names axes only if they have no names, and warns if it was given others. An assignment to `attrs["_ARRAY_DIMENSIONS"]` still renames them.
 
 **Tests.** `tests/regressions/test_given_values.py`: `putting_attributes_back_keeps_*`, `copying_attributes_keeps_*` and `axes_can_be_named_through_the_attributes`.
 

@@ -14,4 +14,4 @@ An operator's array that has been given away since the snapshot counts as its ne
 **Tests.** `tests/regressions/test_restored_attributes.py`, up to `a_dataset_that_an_operator_gave_away_keeps_its_attributes`.
 
 **Cost.** Where one owner trusts another who does not trust them, an operator's restore of the whole dataset may keep the present attributes, with the warning, as the owner's own would.
-A backup has no ids, so a variable that is restored from one, after the dataset has been given to another user, brings its old attributes with it: [DS131](bug-DS131-given-away-since-the-backup.md).
+It also took some users for strangers who are none: [DS132](bug-DS132-restored-variable-of-another-owner.md). For backups, which have no ids, a part of that is open: [DS131](bug-DS131-given-away-since-the-backup.md).

@@ -33,8 +33,8 @@ class Scope:
     """What a restore in place was asked for, and what its snapshot or backup was taken of."""
 
     prefix: str
-    names: Collection[str]
-    """All the arrays of the snapshot or the backup."""
+    names: Mapping[str, Any]
+    """All the arrays of the snapshot or the backup, as it describes them."""
     lacking: Collection[str]
     """Those that were purged from it, or left out of it."""
     depth: int | None = None
@@ -201,7 +201,7 @@ def _unless_malformed(name: str) -> Iterator[None]:
     """Attributes that can be read, but not written again, must not stop the restore of the rest."""
     try:
         yield
-    except (RecursionError, TypeError, ValueError) as error:
+    except MALFORMED as error:
         warnings.warn(f"the attributes of {name!r} are left as they are: {error}", stacklevel=2)
 
 

@@ -158,22 +158,27 @@ def parties(pool: Client, listed: Infos, restored: Mapping[str, Any]) -> list[Pa
 
     These are given by their future names, as their snapshot or backup describes them. An operator
     gives each back to its owner, and so acts for several users who may be strangers to each other.
+    Each has `saved`: by name, all the arrays of that snapshot or backup.
     """
     caller, is_acting = os.geteuid(), is_operator(pool)
     if len({it.owner for it in (*listed, *restored.values())}) == 1:
         return [Party([*restored], [*listed])]
     if not is_acting and any(it.owner == caller for it in listed):
         return [Party([*restored], without_strangers(pool, listed))]
-    # What an operator has given away since the snapshot goes with its new owner's arrays.
-    heirs, givers = {it.id: it.owner for it in listed}, operators(pool)
+    # What an operator has given away since, or an owner has shared, goes with those users' arrays.
+    givers, lasts = operators(pool), _last_accesses(pool, listed, restored)
     present = {(it.name, it.owner): it for it in listed}
     olds: dict[str, Any] = {}
     for number, (name, info) in enumerate(restored.items()):
         # A backup's arrays only have numbers, which must not be taken for the ids of live ones.
         id = info.id if hasattr(info, "at") else 2**63 + number
-        owner = heirs.get(id, info.owner) if info.owner in givers else info.owner
-        now = present.get((name, owner), info)  # A copy gets the permissions of what it replaces.
-        changes = {"id": id, "owner": owner, "group": now.group, "mode": now.mode}
+        owner, group, mode = lasts.get(name) or (info.owner, info.group, info.mode)
+        is_gift = info.owner in givers and owner != info.owner
+        if not is_gift and not (owner == info.owner and (mode | mode >> 3) & WRITE):
+            owner, group, mode = info.owner, info.group, info.mode
+        if now := present.get((name, owner)):  # A copy gets the permissions of what it replaces.
+            group, mode = now.group, now.mode
+        changes = {"id": id, "owner": owner, "group": group, "mode": mode}
         olds[name] = SimpleNamespace(**vars(info) | changes)
 
     @cache
@@ -191,10 +196,64 @@ def parties(pool: Client, listed: Infos, restored: Mapping[str, Any]) -> list[Pa
     for left_out, names in by_doubts.items():
         live, ids = [it for it in listed if it.id not in left_out], {olds[at].id for at in names}
         wary = {owner for owner in {it.owner for it in live} if doubted(owner) & ids}
+        if not live:  # They follow the dataset that they were given to or added to, with no say.
+            hosts = _hosts(listed, olds, olds[names[0]])
+            wary = {uid for uid in hosts if not doubted(uid) & ids}
+            wary |= {last[0] for name in names if (last := lasts.get(name))}
+            live = only(wary, listed)
         # Anyone can trust a user, which must not show them that user's private attributes.
         live = [it for it in live if it.owner not in wary or lets(it, olds[names[0]], READ)]
         found.append(Party(names, live, wary))
     return found
+
+
+def _last_accesses(
+    pool: Client, listed: Infos, restored: Mapping[str, Any]
+) -> dict[str, tuple[int, int, int] | None]:
+    """The owner, group and mode that their originals have now, or had when they were deleted.
+
+    A backup has no ids, and anyone can take a name. But only an operator can put a user's array
+    into root's group, so one that is there under the name of an operator's was given away.
+    """
+    first = next(iter(restored.values()))
+    if hasattr(first, "at"):
+        ids = [it.id for it in restored.values()]
+        return dict(zip(restored, pool._connection().accesses(ids), strict=True))
+    givers = operators(pool)
+    same = [it for it in listed if it.name in first.saved and first.saved[it.name].owner in givers]
+    known = {
+        it.name: (it.owner, it.group, it.mode)
+        for it in same
+        if it.owner in givers or (it.group == 0 and 0 not in _listed_groups(it.owner))
+    }
+    # One that has been deleted went with the others, if they all went to one user.
+    is_one = len({owner for owner, _, _ in known.values()} - givers) == 1
+    rest = next(iter(known.values())) if is_one and not only(givers, listed) else None
+    gifts = {name: known.get(name, rest) for name in restored}
+    return {name: it for name, it in gifts.items() if it and it[0] not in givers}
+
+
+def _hosts(listed: Infos, restored: Container[str], guest: Any) -> set[int]:
+    """The user to whose dataset a restored array had been added, if any.
+
+    Its snapshot or backup has an array of theirs that stays, and shows that they alone began the
+    dataset. A stranger can claim to have done so, but cannot take away the owner's claim.
+    """
+    saved = guest.saved
+    staying = (it for it in listed if it.name in saved and it.name not in restored)
+    hosts = {it.owner for it in staying if saved[it.name].owner == it.owner}
+    if not hosts or (place := _place(guest)) is None:
+        return set()
+    founders = {it.owner for it in saved.values() if _place(it) == (place[0], 0)}
+    return hosts & founders if len(founders) == 1 else set()
+
+
+def _place(array: _native.ArrayInfo) -> tuple[str, int] | None:
+    """The dataset that it was written to, and its position there."""
+    with contextlib.suppress(Exception):  # Any program can write these attributes.
+        layout = json.loads(array.attrs)[LAYOUT_KEY]
+        return layout["home"], layout["position"]
+    return None
 
 
 def memberships(pool: Client, infos: Infos) -> dict[str, list[int]]:

@@ -522,8 +522,11 @@ def _merge_own(attrs: dict[str, Any], given: dict[str, Any]) -> None:
 
 
 def _put_own(attrs: dict[str, Any], name: str, value: Any) -> None:
-    """A copy of what an array carries for its dataset is another dataset's, or may be stale."""
-    if name != LAYOUT_KEY:
+    """A copy of what an array carries for its dataset is another dataset's, or may be stale.
+
+    An array that carries nothing takes it, since it may be meant to take the other's place.
+    """
+    if name != LAYOUT_KEY or name not in attrs:
         attrs[name] = value
 
 

@@ -121,7 +121,8 @@ def restore_snapshot(
     labels = {name: partial(_relabelling.differs, pool, restored=it) for name, it in fixed.items()}
     lost, left_out = [], set[str]()
     depth = pool._connection().snapshot_depth(fixed.version)
-    scope = _group_attrs.Scope(prefix.strip("/"), fixed, fixed._purged_under(""), depth)
+    held = {name: it._describe() for name, it in fixed.items()}
+    scope = _group_attrs.Scope(prefix.strip("/"), held, fixed._purged_under(""), depth)
     with _restoring(
         pool,
         infos,
@@ -246,7 +247,8 @@ def restore_backup(
     differs = partial(_differs_from_backup, pool, Path(path), author)
     labels = {it["name"]: partial(differs, it) for it in manifest["arrays"]}
     depth = entries[0].get("depth")
-    scope = _group_attrs.Scope(prefix.strip("/"), labels, manifest.get("left_out", ()), depth)
+    held = {it["name"]: SimpleNamespace(**it) for it in manifest["arrays"]}
+    scope = _group_attrs.Scope(prefix.strip("/"), held, manifest.get("left_out", ()), depth)
     if _owners.is_operator(pool) and author not in _owners.operators(pool):
         scope.author = author
         for info in infos:
@@ -330,7 +332,9 @@ def _restoring(
             stage.revision.expect(outer.id, outer.name, entry=checked_at)
         # Without `overwrite`, the attributes that are there must stay too.
         is_in_place = overwrite and names == [info.name for info in infos]
-        copies, olds = dict(zip(names, arrays, strict=True)), dict(zip(names, infos, strict=True))
+        described = [SimpleNamespace(**vars(it) | {"saved": scope.names}) for it in infos]
+        copies = dict(zip(names, arrays, strict=True))
+        olds = dict(zip(names, described, strict=True))
         unchanged = _group_attrs.settle(
             pool, stage.revision, copies, olds, scope if is_in_place else None, checked_at
         )

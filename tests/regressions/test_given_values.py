@@ -242,6 +242,24 @@ def test_copying_attributes_keeps_the_axes_and_the_datasets_own(pool, how):
     assert (read.v.dims, read.v.attrs, read.attrs) == (("x", "y"), {"units": "K"}, {"title": "run"})
 
 
+@pytest.mark.parametrize("how", ["update", "assign"])
+def test_a_dataset_that_is_converted_array_by_array_keeps_its_attributes(pool, how):
+    given = xr.Dataset(dict.fromkeys("vw", ("x", [1])), attrs={"doi": "10.1/x"})
+    write_dataset(given, "run", pool=pool)
+    for name in "run/v", "run/w":
+        old, new = pool.open(name), pool.create("new", 1, "f4")
+        new.attrs.update(old.attrs) if how == "update" else setattr(new, "attrs", old.attrs)
+        pool.rename({"new": name}, replacing=[name])
+    assert _read(pool).attrs == given.attrs
+
+
+def test_a_plain_array_that_copies_attributes_keeps_the_datasets_own(pool):
+    for name in "obs", "run":
+        write_dataset(xr.Dataset({"v": ("x", [1])}, attrs={"title": name}), name, pool=pool)
+    pool.create("run/w", 1).attrs.update(pool.open("obs/v").attrs)
+    assert _read(pool).attrs == {"title": "run"}
+
+
 @pytest.mark.open_bug("DS121", strict=True)
 def test_copying_attributes_one_by_one_keeps_the_axes(pool):
     for name, dims in ("obs", ("y", "x")), ("run", ("x", "y")):

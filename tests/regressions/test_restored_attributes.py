@@ -4,12 +4,21 @@
 
 import json
 import sys
+from itertools import product
 
 import pytest
 import xarray as xr
 
-from regressions.test_strangers import COLLEAGUE, OWNER, PROJECT, STRANGER, be, opened  # noqa: F401
-from saltpan import housekeeping
+from regressions.test_strangers import (  # noqa: F401
+    COLLEAGUE,
+    OWNER,
+    PROJECT,
+    READER,
+    STRANGER,
+    be,
+    opened,
+)
+from saltpan import PermissionDenied, housekeeping
 from saltpan.array import LAYOUT_KEY
 from saltpan.xarray import write_dataset, write_datatree
 
@@ -156,7 +165,6 @@ def test_a_dataset_that_an_operator_gave_away_keeps_its_attributes(be, pool):
     assert _attrs(be) == NEW
 
 
-@pytest.mark.open_bug("DS131", strict=True)
 def test_a_dataset_that_was_given_away_since_its_backup_keeps_its_attributes(be, pool, tmp_path):
     _write(pool, "vw", OLD)
     housekeeping.back_up(pool, "", tmp_path / "imported")
@@ -165,6 +173,121 @@ def test_a_dataset_that_was_given_away_since_its_backup_keeps_its_attributes(be,
         _write(hers, "", NEW, mode="a")
     housekeeping.restore_backup(pool, tmp_path / "imported", "d/w", overwrite=True)
     assert _attrs(be) == NEW
+
+
+def _save(pool, folder):
+    pool.create_snapshot("old")
+    housekeeping.back_up(pool, "", folder / "old")
+
+
+def _restore(pool, folder, source, part):
+    if source == "snapshot":
+        housekeeping.restore_snapshot(pool, "old", part)
+    else:
+        housekeeping.restore_backup(pool, folder / "old", part, overwrite=part in pool)
+
+
+@pytest.mark.open_bug("DS131", cases=["backup-regrouped", "backup-passed on"], strict=True)
+@pytest.mark.parametrize(
+    ("source", "since"),
+    [
+        *product(["snapshot", "backup"], ["deleted", "regrouped"]),
+        ("snapshot", "rewritten"),
+        *product(["snapshot", "backup"], ["passed on"]),
+    ],
+)
+def test_a_variable_of_a_dataset_that_was_given_away_brings_no_old_attributes(
+    be, pool, tmp_path, source, since
+):
+    with be(READER if since == "passed on" else 0) as first:
+        _write(first, "vw", OLD)
+    _save(pool, tmp_path)
+    for name in "d/v", "d/w":
+        pool.chown(name, OWNER, group=PROJECT if since == "regrouped" else None)
+    with be(OWNER) as hers:
+        if since == "rewritten":
+            _write(hers, "vw", NEW, mode="w")
+        else:
+            _write(hers, "", NEW, mode="a")
+            hers.delete("d/w")
+    _restore(pool, tmp_path, source, "d/w")
+    assert _attrs(be) == NEW
+    pool.chown("d/w", OWNER)
+    assert _attrs(be) == NEW
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+def test_a_stranger_who_takes_an_operators_names_was_not_given_them(be, pool, tmp_path, source):
+    _write(pool, "vw", OLD)
+    _save(pool, tmp_path)
+    pool.delete("d/v"), pool.delete("d/w")
+    _plant(be, "vw", 0o666)
+    with be(STRANGER) as theirs, pytest.raises(PermissionDenied):
+        theirs.chown("d/v", group=0)
+    _restore(pool, tmp_path, source, "d/w")
+    assert pool.open("d/w").attrs[LAYOUT_KEY]["groups"][""]["attrs"] == OLD
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+def test_a_guests_variable_brings_no_old_attributes(be, pool, tmp_path, source):
+    with be(OWNER) as hers:
+        _write(hers, "v", OLD)
+        hers.chmod("d/v", 0o666)
+    with be(READER) as his:
+        _write(his, "w", OLD, mode="a")
+        his.chmod("d/w", 0o644)
+    _save(pool, tmp_path)
+    pool.delete("d/w")
+    with be(OWNER) as hers:
+        _write(hers, "", NEW, mode="a")
+    _restore(pool, tmp_path, source, "d/w")
+    assert _attrs(be) == NEW
+
+
+@pytest.mark.open_bug("DS132", cases=["first is gone-d/w"], strict=True)
+@pytest.mark.parametrize("part", ["d", "d/w"])
+@pytest.mark.parametrize("case", ["all there", "first is gone", "planted later"])
+def test_a_stranger_who_claims_to_have_begun_a_dataset_is_no_host(be, pool, case, part):
+    with be(OWNER) as hers:
+        _write(hers, "vw", OLD)
+    if case != "all there":
+        pool.delete("d/v")
+    claim = _layout({"": {"attrs": FORGED}})
+    claim[LAYOUT_KEY]["position"] = 0
+    with be(STRANGER) as theirs:
+        theirs.create("aside" if case == "planted later" else "d/z", 1, attrs=claim, mode=0o666)
+    pool.create_snapshot("old")
+    for name in {"d/v", "d/w"} & {*pool.list()}:
+        pool.delete(name)
+    if case == "planted later":
+        pool.rename({"aside": "d/z"})
+    housekeeping.restore_snapshot(pool, "old", part)
+    assert _attrs(be) == OLD
+
+
+@pytest.mark.open_bug("DS131", cases=["backup"], strict=True)
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+def test_a_dataset_that_was_shared_since_keeps_its_attributes(be, pool, tmp_path, source):
+    with be(OWNER) as hers:
+        _write(hers, "vw", OLD)
+    _save(pool, tmp_path)
+    _share(pool, "v", "w")
+    with be(COLLEAGUE) as his:
+        _write(his, "n", NEW, mode="a")
+    pool.delete("d/v"), pool.delete("d/w")
+    _restore(pool, tmp_path, source, "d/w")
+    assert (_attrs(be), _attrs(be, COLLEAGUE)) == (NEW, NEW)
+
+
+def test_a_number_as_a_group_stops_no_restore_in_place(be, pool):
+    with be(STRANGER) as theirs:
+        theirs.create("d/x", 1, attrs=_layout([5], 5))[:] = 7
+    pool.create_snapshot("old")
+    pool.delete("d/x")
+    _plant(be)
+    with pytest.warns(UserWarning, match="the attributes of 'd/x' are left as they are"):
+        housekeeping.restore_snapshot(pool, "old")
+    assert pool.open("d/x")[0] == 7
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
