@@ -119,7 +119,7 @@ class Labels:
 
     def keep(self, place: Place, slabs: Iterable[NDArray[Any]]) -> None:
         """The write needs these raw labels to stay."""
-        self.kept.append((place, _digest(slabs)))
+        self.kept.append((place, digest(slabs)))
 
     def for_delayed_chunks(self, new: Iterable[Array]) -> Labels:
         """The call itself has stored the other labels by then, and they must still be there."""
@@ -148,7 +148,7 @@ class Labels:
         """
         try:
             changed = [
-                at for at, old in self.kept if at.has_changed() and _digest([at.read()]) != old
+                at for at, old in self.kept if at.has_changed() and digest([at.read()]) != old
             ]
             changed += [it.place for it in self.filled if it.place.has_changed() and it.relabels()]
             if changed:
@@ -188,11 +188,12 @@ def _crossed(what: str) -> Refused:
     return Refused(f"{what} meanwhile, so nothing was changed; call `write_dataset` again")
 
 
-def _digest(slabs: Iterable[NDArray[Any]]) -> bytes:
-    digest = hashlib.sha256()
+def digest(slabs: Iterable[NDArray[Any]]) -> bytes:
+    """Stands for values that are to be compared later."""
+    hashed = hashlib.sha256()
     for slab in slabs:
-        digest.update(slab.tobytes())
-    return digest.digest()
+        hashed.update(slab.tobytes())
+    return hashed.digest()
 
 
 def _is_any_written(array: Array, index: Slices, chosen: Any) -> bool:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import secrets
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -20,8 +21,9 @@ from saltpan.batch import Batch
 from saltpan.errors import AlreadyExists, Error, NotFound, OutcomeUnknown, Refused, Unavailable
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
+from saltpan.transaction import Transaction
 from saltpan.xarray._coding import Codec
-from saltpan.xarray._labels import Given, Labels, Place, Slices
+from saltpan.xarray._labels import Given, Labels, Place, Slices, digest
 from saltpan.xarray._receipt import Receipt
 
 _SLAB_BYTES = 2 << 20
@@ -72,12 +74,29 @@ class _Write:
 
 
 @dataclass(frozen=True)
+class _Seen:
+    """What a chunk's range held, with its lock taken."""
+
+    version: int
+    digest: bytes
+
+
+class _WouldOverwrite(Exception):
+    """A delayed chunk has found other values in its range. Its argument is a `_Seen`."""
+
+
+_PutOff = tuple[Slices, Any, _Seen]
+"""A chunk's index, its values, and what they are to replace."""
+
+
+@dataclass(frozen=True)
 class _Target:
     """An array as Dask writes to it: each chunk is encoded where it was computed.
 
     A task that Dask has given up may wake at any time. By then its batch has ended, its array has
     lost its hidden name, or its `receipt` is there, and so it cannot commit. But a computation
-    that has failed leaves no receipt, so such a task asks the scheduler too.
+    that has failed leaves no receipt, and its running tasks go on. So there, a chunk overwrites
+    only in a second task, which Dask does not start after a failure, and only what the first saw.
     """
 
     array: Array
@@ -89,6 +108,27 @@ class _Target:
     check_labels: Callable[[Revision], None] | None
 
     def __setitem__(self, index: Any, values: Any) -> None:
+        self._write(index, values, None)
+
+    def fill(self, values: Any, index: Slices, region: Slices) -> _PutOff | None:
+        """A delayed chunk's first task."""
+        from dask.array.optimization import fuse_slice
+
+        if region:
+            index = fuse_slice(region, index)  # type: ignore[no-untyped-call]
+        try:
+            if np.size(values):
+                self[index] = values
+        except _WouldOverwrite as found:
+            return index, values, found.args[0]
+        return None
+
+    def overwrite(self, put_off: _PutOff | None, _apart: object) -> None:
+        """Its second task."""
+        if put_off:
+            self._write(*put_off)
+
+    def _write(self, index: Any, values: Any, seen: _Seen | None) -> None:
         pool, raw = self.array.pool, self.codec.encode(np.asarray(values))
         write = pool.transaction(self.array.write(index), batch=self.batch)
         write._is_fenced = self.receipt is None
@@ -97,16 +137,31 @@ class _Target:
         if self.receipt is None:
             self.array._assign(write, raw)
             return
+        check = partial(self._check_locked, write, index, raw, seen)
         with _written_in_part(pool):
             self.receipt.once(
-                partial(self.array._assign, write, raw, partial(self._check_labels, index)),
+                partial(self.array._assign, write, raw, check),
                 partial(self._reverts_nothing, index, raw),
             )
 
-    def _check_labels(self, index: Any) -> None:
-        """A write that has relabelled a new variable has written it too."""
-        if self.check_labels and self.array._is_written(index):
+    def _check_locked(
+        self, write: Transaction[Any], index: Any, raw: NDArray[Any], seen: _Seen | None
+    ) -> None:
+        if not self.array._is_written(index):
+            return
+        # A write that has relabelled a new variable has written it too.
+        if self.check_labels:
             self.check_labels(Revision(self.array.pool))
+        if seen and not self.array._has_changed(index, seen.version):
+            return
+        now = _Seen(write.version or 0, digest([self.array[index]]))
+        if now.digest == digest([np.asarray(raw, self.array.dtype)]):
+            return
+        if seen is None:
+            raise _WouldOverwrite(now)
+        # An append counts as a change, and so may a neighbour's write. Only the values can tell.
+        if now.digest != seen.digest:
+            raise Refused(f"its part of {self.array.name!r} was written by another meanwhile")
 
     def _reverts_nothing(self, index: Any, raw: NDArray[Any]) -> bool:
         if not self.array._has_changed(index, self.seen_at):
@@ -433,8 +488,33 @@ def _store(
             )
         )
     sources: Any = [each.source.variable.data for each in chunked]
+    if receipt:
+        return list(map(_in_two_tasks, sources, targets, (each.index for each in chunked)))
     regions: Any = [each.index or None for each in chunked]
-    return dask.array.store(sources, targets, lock=False, regions=regions, compute=not receipt)
+    return dask.array.store(sources, targets, lock=False, regions=regions)
+
+
+def _in_two_tasks(source: Any, target: _Target, region: Slices) -> Any:
+    """Like a delayed `dask.array.store`, with two tasks for each chunk that Dask cannot fuse."""
+    import dask.array
+    from dask.highlevelgraph import HighLevelGraph
+    from dask.layers import ArraySliceDep
+
+    token = secrets.token_hex(16)
+    fill, name, apart = (f"{step}-{token}" for step in ("store", "overwrite", "apart"))
+    first = source.map_blocks(
+        partial(target.fill, region=region),
+        ArraySliceDep(source.chunks),
+        name=fill,
+        meta=source._meta,
+    )
+    # Dask fuses layers that are blockwise, and a task that has only one dependency.
+    tasks: dict[Any, Any] = {apart: 0}
+    overwrite = target.overwrite
+    for block in np.ndindex(*source.numblocks):
+        tasks[(name, *block)] = (overwrite, (first.name, *block), apart)
+    graph = HighLevelGraph.from_collections(name, tasks, dependencies=[first])
+    return dask.array.Array(graph, name, source.chunks, meta=source._meta)  # type: ignore[no-untyped-call]
 
 
 def _delay(
