@@ -257,3 +257,6 @@ With a pager that is made late on purpose, the old test failed 7 times of 21 and
 The record checker's episode `rack` allows `status` to list scratch arrays as lost, and knew them only by their names. A restore makes its copy under a hidden name, so seed 10206 took one for a protected array.
 The episode now asks `saltpan ls` which hidden arrays are scratch, just before and just after that `status`. Any other lost name is still a violation, and so is a hidden one that neither listing has.
 In seed 10306 one client kept restoring a scratch array and a protected one. `status` listed a hidden array in two of seven episodes, and both were scratch.
+
+**These five were checked by someone else: each old one was wrong, and each new one is as strict.** Those of DS92, CL70, CL51 and CL47 fail with the product's check taken out.
+ST40's was run with the unlucky nodes, but not without its fix. The episode excused only the scratch array on a real pool, and trusts the flag that `ls` gives.
