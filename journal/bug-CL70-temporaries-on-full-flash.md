@@ -26,6 +26,7 @@ as a doomed writer's extents do, while the node's flash or that user's share is 
 
 **What is left.** With no room on that disk either, SIGBUS is [all that is possible](bug-CL2-doomed-writers.md). A forked child does not inherit a temporary that has a file, and the fork says so.
 The copies that a node makes for a child, of bytes that its parent overwrites, are still dropped on full flash: no program would take them back. All of these end with a message, never with other bytes.
+This fix caused [CL74](bug-CL74-forks-hold-stranded-temporaries.md), and left [CL75](bug-CL75-a-file-for-each-temporary.md).
 
 **Tests.** `test_temporaries_that_no_flash_takes_are_read_back`, `client::a_temporary_that_the_node_would_not_take_can_be_read_back`, `engine::temporaries_that_no_flash_takes_are_kept_and_bounded`,
 `engine::a_temporary_takes_no_store_after_one_that_failed`. The barrier's test is unchanged. One test of the client [was changed](loosened-tests.md#a-temporary-that-had-to-die).

@@ -140,6 +140,26 @@ def test_temporaries_that_no_flash_takes_are_read_back(start_pool, unprivileged,
     assert ends_within(program, 120) == "right"
 
 
+@pytest.mark.open_bug("CL75")
+@pytest.mark.usefixtures("all_spilled")
+def test_more_temporaries_than_descriptors_are_read_back(start_pool, unprivileged):
+    """Each one that goes to a file takes a descriptor. The usual limit of 1024 only takes longer."""
+    stand_ins = start_pool(1, "--flash", "40MiB", memory="256MiB")
+    code = """
+    import resource
+    resource.setrlimit(resource.RLIMIT_NOFILE, (40, 40))
+    base = row(0)
+    # Each is too large to share a view, and too many fit in neither flash nor memory.
+    rows = [np.zeros(17 << 17, "u8") for _ in range(260)]
+    for at, it in enumerate(rows):
+        it[: base.size] = base + np.uint64(at)
+    for at, it in enumerate(rows):
+        assert (it[: base.size] == base + np.uint64(at)).all(), at
+    print("right")
+    """
+    assert ends_within(stand_ins.start(0, _ROW + code, uid=unprivileged), 120) == "right"
+
+
 def test_a_transaction_of_hundreds_of_small_views_commits(at_one_gigabit, second_user):  # noqa: F811
     """Each view keeps all of its 2 MiB for the end call, which cannot send 800 MiB in time."""
     code = """

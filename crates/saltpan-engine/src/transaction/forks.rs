@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use saltpan_proto::Result;
 use saltpan_runtime::Buffer;
 
+use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
 use super::write_set::{WriteSet, Written};
 use super::{OpenRange, Plan, Transaction};
@@ -47,6 +48,33 @@ impl Forks {
         shared.into_iter().find(|(run, old)| {
             parent.look_up(run.clone()).iter().any(|(_, now)| now.as_ref() != Some(old))
         })
+    }
+}
+
+/// The range of a temporary, or of a fork, as its extents know it.
+#[derive(Clone)]
+pub(super) struct Family {
+    writer: Weak<WriteSet>,
+    forks: Weak<Forks>,
+}
+
+impl Family {
+    pub fn of(range: &OpenRange) -> Self {
+        Self { writer: Arc::downgrade(&range.write_set), forks: Arc::downgrade(&range.forks) }
+    }
+
+    /// Takes an extent from the forks, unless its writer still has it. Their reads of it then fail.
+    pub fn disinherit(&self, extent: &OpenExtent) {
+        let Some(forks) = self.forks.upgrade() else { return };
+        if self.writer.upgrade().is_some_and(|writer| writer.names(extent)) {
+            return;
+        }
+        let write_sets = forks.write_sets.lock();
+        let heirs = write_sets.iter().filter_map(Weak::upgrade);
+        // The writer may have been about to name it.
+        for heir in heirs.filter(|it| !std::ptr::eq(Arc::as_ptr(it), self.writer.as_ptr())) {
+            heir.lose(extent);
+        }
     }
 }
 

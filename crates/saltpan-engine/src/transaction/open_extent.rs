@@ -216,6 +216,29 @@ impl OpenExtent {
         node.host.spawn(spill_when_there_is_room(Arc::downgrade(self)));
     }
 
+    /// No program takes back a temporary's stranded extent that only forks still have. They lose it
+    /// rather than stop their user's writers.
+    fn take_from_forks_if_in_the_way(&self) {
+        let is_in_the_way = self.txn.node.stranded.excess_bytes(self.txn.payer) > 0;
+        if let Some(family) = self.txn.family().filter(|_| is_in_the_way) {
+            family.disinherit(self);
+        }
+    }
+
+    /// What stands in its place in a fork that has lost it.
+    pub fn as_lost(&self) -> Arc<Self> {
+        let problem = "this node's flash had no room for a temporary that was inherited by a fork";
+        Arc::new(Self {
+            id: self.txn.node.new_series_id().extent(0),
+            protection: self.protection,
+            txn: self.txn.clone(),
+            stage: Mutex::new(Stage::Failed(Error::NoSpace(problem.into()))),
+            repairing: <_>::default(),
+            discards: Discards::default(),
+            is_lost: false.into(),
+        })
+    }
+
     async fn place_or_spill(&self, stored: &Stored) -> Result<Placed> {
         let (node, nowhere) = (&self.txn.node, || Placed::nowhere(self.id, stored));
         tokio::select! {
@@ -445,7 +468,10 @@ async fn spill_when_there_is_room(weak: Weak<OpenExtent>) {
         let is_in_the_way = node.stranded.common_excess_bytes() > 0;
         let payer = if is_in_the_way { Payer::Operator } else { extent.txn.payer };
         let nowhere = Placed::nowhere(extent.id, &stored);
-        let Ok(placed) = extent.spill_for(payer, nowhere, stored.bytes, id).await else { continue };
+        let Ok(placed) = extent.spill_for(payer, nowhere, stored.bytes, id).await else {
+            extent.take_from_forks_if_in_the_way();
+            continue;
+        };
         let shard = placed.extent.shards().next();
         let stage = Stage::Placed(placed.clone(), Location::new(placed.extent));
         let old = std::mem::replace(&mut *extent.stage.lock(), stage);
@@ -476,6 +502,7 @@ async fn charge_when_there_is_room(
         if let Ok(admitted) = admit(node, (payer, ShardUse::Temporary), key, bytes) {
             return admitted.keep();
         }
+        extent.take_from_forks_if_in_the_way();
         drop(extent);
         sleep(SPILL_AGAIN_AFTER).await;
     }

@@ -38,6 +38,12 @@ pub(super) enum Written {
     },
 }
 
+impl Written {
+    fn is_in(&self, other: &OpenExtent) -> bool {
+        matches!(self, Self::In { extent, .. } if **extent == *other)
+    }
+}
+
 /// The bytes of a run that is written again.
 pub(super) enum Moved {
     /// To decode and compress these would take ten times as long as their first write.
@@ -318,6 +324,21 @@ impl WriteSet {
         while let Some(run) = self.next_stranded(packed.clone()) {
             self.has_forgotten.store(true, Ordering::Relaxed);
             self.written.lock().insert(run, Written::Zeros);
+        }
+    }
+
+    pub fn names(&self, extent: &OpenExtent) -> bool {
+        self.written.lock().iter().any(|(_, it)| it.is_in(extent))
+    }
+
+    /// Lets go of an extent. The bytes that were in it can no longer be read.
+    pub fn lose(&self, extent: &OpenExtent) {
+        let mut written = self.written.lock();
+        let runs = written.iter().filter(|(_, it)| it.is_in(extent));
+        let mut lost = None;
+        for run in Vec::from_iter(runs.map(|(run, _)| run.clone())) {
+            let extent = lost.get_or_insert_with(|| extent.as_lost()).clone();
+            written.insert(run, Written::In { extent, shift: 0 });
         }
     }
 

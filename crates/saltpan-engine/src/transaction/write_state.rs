@@ -8,6 +8,7 @@ use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Outcome, Result, TxnId, Version};
 use tokio::sync::watch;
 
+use super::forks::Family;
 use crate::node::Node;
 
 /// An extent that waits for flash tries again within this long.
@@ -39,6 +40,8 @@ struct State {
     refuses_writes: bool,
     /// No program would take its extents back.
     is_unattended: bool,
+    /// Only a temporary or a fork has one.
+    family: Option<Family>,
     /// How many end calls are under way.
     committing: u32,
     /// For each placement under way, the version of the membership when it began.
@@ -191,6 +194,14 @@ impl WriteState {
     /// Whether an extent that no flash takes is kept in memory.
     pub fn may_strand(&self) -> bool {
         !self.state.lock().is_unattended
+    }
+
+    pub fn note_family(&self, family: Family) {
+        self.state.lock().family = Some(family);
+    }
+
+    pub fn family(&self) -> Option<Family> {
+        self.state.lock().family.clone()
     }
 
     pub fn note_stranded(&self, error: Error) {

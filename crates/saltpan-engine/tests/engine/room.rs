@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use saltpan_engine::{Config, Engine, LayoutPolicy, Transaction};
+use saltpan_engine::{Config, Engine, LayoutPolicy, Transaction, Urgency};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::{ArraySpec, CatalogChange, Error, Intent, NodeId, Result, User};
@@ -928,6 +928,54 @@ fn temporaries_that_no_flash_takes_are_kept_and_bounded() {
         wait_s(2).await;
         idle.push(spill().await.unwrap());
         check_kept(&idle).await;
+    });
+}
+
+/// No program takes a fork's bytes back, so they go once they would stop a writer, and no sooner.
+#[test]
+fn forks_that_outlive_stranded_temporaries_stop_no_writer() {
+    World::run(0, async |world| {
+        let configure = |config| Config { compress: false, ..small(config) };
+        let (pool, nodes) = Pool::found(world, 8, configure).await;
+        let engine = &nodes[0].engine;
+        create(engine, EXTENT_BYTES).await;
+        pool.disks[0].set_full(true);
+        // Small, so that a few are within their user's bound.
+        let row = contents(SHARD_BYTES);
+        let is_kept = async |txn: &Transaction| {
+            let mut bytes = vec![0; row.len()];
+            let plan = txn.plan(0, 0..row.len() as u64).await.unwrap();
+            let read = txn.read(&plan, &mut bytes, Urgency::Demand).await;
+            read.inspect(|()| assert!(bytes == row)).is_ok()
+        };
+        let (mut parents, mut forks) = (Vec::new(), Vec::new());
+        loop {
+            let txn = engine.spill(&user(), row.len() as u64).unwrap();
+            if txn.write(0, &[(0, &row)]).await.is_err() {
+                break;
+            }
+            forks.push(txn.fork(0).unwrap().fork(0).unwrap());
+            parents.push(txn);
+        }
+        wait_s(5).await;
+        for txn in parents.iter().chain(&forks) {
+            assert!(is_kept(txn).await);
+        }
+        // Some programs take their bytes back, and the others free them.
+        parents.truncate(parents.len() / 2);
+        for txn in &parents {
+            let mut saved = 0..0;
+            while let Some(next) = txn.salvage(0, saved).await.unwrap() {
+                saved = next;
+            }
+        }
+        write(engine, EXTENT_BYTES).await.commit(WITHIN).await.unwrap();
+        wait_s(5).await;
+        let mut lost = 0;
+        for fork in &forks {
+            lost += usize::from(!is_kept(fork).await);
+        }
+        assert!((1..forks.len()).contains(&lost), "{lost} of {}", forks.len());
     });
 }
 
