@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from mpi_jobs import HERE, MPICH, OPEN_MPI, STANDARD_ABI, spy
+from mpi_jobs import DEBIAN_MPICH, HERE, MPICH, OPEN_MPI, STANDARD_ABI, spy
 from standins import COMMAND
 
 
@@ -262,3 +262,33 @@ def test_items_with_gaps_for_nobody_may_lie_nowhere(stand_ins, public_dir, libra
     program = public_dir / "nowhere"
     job = library.run(stand_ins, public_dir, program, case, ranks=1, settings=settings)
     assert "done" in job.stdout.splitlines(), job.stdout
+
+
+@pytest.fixture(params=[DEBIAN_MPICH, MPICH, OPEN_MPI], ids=str)
+def check_many_types(request, stand_ins, public_dir):
+    library = request.param
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    command = [library.cc, "-O1", "-w", HERE / "many_types.c", *flags, "-o", "many_types"]
+    subprocess.run(command, cwd=public_dir, check=True)
+
+    def check(*case):
+        job = library.run(stand_ins, public_dir, public_dir / "many_types", *case, ranks=2)
+        assert job.stdout.count("done") == 2 and "wrong" not in job.stdout, job.stdout
+
+    return check
+
+
+@pytest.mark.parametrize("cause", ["types", "derived"])
+def test_a_view_is_sent_whole_with_many_datatypes_alive(check_many_types, cause):
+    check_many_types(cause, "view")
+
+
+def test_pending_receives_of_a_built_in_type_spoil_no_other_call(check_many_types):
+    check_many_types("built-in", "plain")
+
+
+@pytest.mark.open_bug("CL77", cases=["mpich-4"])
+def test_pending_receives_of_a_derived_type_spoil_no_other_call(check_many_types):
+    check_many_types("derived", "plain")

@@ -145,19 +145,38 @@ impl Datatype {
     /// Copies items at `address` into `packed`, which they fill, with the library's own loads.
     pub fn pack(&self, address: usize, packed: &mut [u8]) {
         let comm = abi().comm_self;
-        self.in_steps(address, packed, |[at, count, of], bytes, len, done| match self.is_huge() {
+        let step = |[at, count, of]: [usize; 3], bytes, len, done| match self.is_huge() {
             true => mpi!(Pack_c(at, count, of, bytes, len, done, comm)),
             false => mpi!(Pack(at, count, of, bytes, len, done, comm)),
+        };
+        self.in_steps(address, packed, step, |address, bytes, done| {
+            self.pack_rest(address, bytes, done)
         });
+    }
+
+    /// Copies what MPICH 4.0 leaves out, if it is that: see [`may_be_packed_short`]. It does so only
+    /// where it takes the items for one run of bytes, and the rest of that run is what is missing.
+    fn pack_rest(&self, address: usize, packed: &mut [u8], done: usize) -> bool {
+        let count = packed.len() / self.size;
+        let is_rounded = abi().has_int_handles
+            && !self.has_gaps(count)
+            && (1..256).contains(&packed.len().wrapping_sub(done));
+        if is_rounded {
+            let (from, rest) = (self.bounds(address, count).start + done, &mut packed[done..]);
+            // SAFETY: the items have no gaps, so these are among the bytes that were to be packed.
+            unsafe { rest.as_mut_ptr().copy_from(from as *const u8, rest.len()) };
+        }
+        is_rounded
     }
 
     /// The reverse of [`Self::pack`].
     pub fn unpack(&self, packed: &mut [u8], address: usize) {
         let comm = abi().comm_self;
-        self.in_steps(address, packed, |[at, count, of], bytes, len, done| match self.is_huge() {
+        let step = |[at, count, of]: [usize; 3], bytes, len, done| match self.is_huge() {
             true => mpi!(Unpack_c(bytes, len, done, at, count, of, comm)),
             false => mpi!(Unpack(bytes, len, done, at, count, of, comm)),
-        });
+        };
+        self.in_steps(address, packed, step, |_, _, _| false);
     }
 
     /// Like [`Self::unpack`], but the bytes may end within an item, at the end of a basic element.
@@ -200,11 +219,13 @@ impl Datatype {
         self.is_huge() && crate::loaded::find(c"PMPI_Pack_c").is_none()
     }
 
+    /// If a step does only so many bytes, `finish` does the rest, or says that it cannot.
     fn in_steps(
         &self,
         address: usize,
         packed: &mut [u8],
         step: impl Fn([usize; 3], *mut u8, usize, *mut usize) -> bool,
+        finish: impl Fn(usize, &mut [u8], usize) -> bool,
     ) {
         const STEP_BYTES: usize = 1 << 30;
         if self.is_too_large_to_pack() {
@@ -227,6 +248,12 @@ impl Datatype {
             if !step(items, bytes.as_mut_ptr(), len, &raw mut done) {
                 die("MPI could not pack a buffer in a view; commit its datatype first");
             }
+            if done != len && !finish(address, bytes, done) {
+                die(&format!(
+                    "MPI copied {done} of {len} bytes of a buffer in a view, and reported no \
+                     error; use another version of the MPI library"
+                ));
+            }
         }
     }
 }
@@ -237,12 +264,33 @@ fn has_comm_self() -> bool {
     !mpi!(Initialized(&raw mut is_initialized)) || is_initialized != 0
 }
 
+/// To pack a contiguous datatype whose elements are all alike, MPICH 4.0 rounds the length down to a
+/// multiple of the handle's second byte, and reports success. In a built-in type's handle that byte
+/// is the size. In any other it grows with the number of datatypes that are alive.
+fn may_be_packed_short(handle: usize) -> bool {
+    abi().has_int_handles && (handle >> 8) & 0xff > 1
+}
+
 /// A datatype that this library made, and frees.
 pub struct OwnType(pub usize);
 
 impl OwnType {
     pub fn contiguous(count: usize, of: usize) -> Self {
         Self::commit(|handle| mpi!(Type_contiguous(count, of, handle)))
+    }
+
+    /// Two or more packed bytes in a row, which MPI itself may pack, as for a buffered send.
+    pub fn packed(bytes: usize) -> Self {
+        const MPICH_BYTE: c_int = 0x4c00_010d;
+        let alike = Self::contiguous(bytes, abi().packed);
+        if !may_be_packed_short(alike.0) {
+            return alike;
+        }
+        let (lengths, offsets) = ([bytes as c_int - 1, 1], [0, bytes - 1]);
+        let types = [abi().packed as c_int, MPICH_BYTE];
+        Self::commit(|handle| {
+            mpi!(Type_create_struct(2, lengths.as_ptr(), offsets.as_ptr(), types.as_ptr(), handle))
+        })
     }
 
     fn shifted(count: usize, of: usize, bytes: isize) -> Self {

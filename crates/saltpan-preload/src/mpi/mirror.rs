@@ -9,7 +9,7 @@ use saltpan_proto::PAGE_BYTES;
 use super::abi::abi;
 use super::arguments::{Arguments, Part, has_long_displs};
 use super::library::OwnType;
-use super::places::places;
+use super::places::{is_built_in, places};
 use super::signature::{Buffer, Shape, Signature, User};
 use super::status::end_of_element;
 use crate::spans;
@@ -157,9 +157,9 @@ impl Mirror {
 
     fn replace_datatypes(&mut self, arguments: &mut Arguments, call: &Signature, buffer: &Buffer) {
         let mut by_size = BTreeMap::new();
-        let mut packed = |part: &Part| {
-            let size = part.datatype.size;
-            by_size.entry(size).or_insert_with(|| OwnType::contiguous(size, abi().packed)).0
+        let mut packed = |part: &Part| match part.datatype.size {
+            1 => abi().packed,
+            size => by_size.entry(size).or_insert_with(|| OwnType::packed(size)).0,
         };
         let comm = call.comm.map(|at| super::library::Communicator(arguments.0[at]));
         let count_of = |peers| comm.and_then(|comm| comm.count(peers)).unwrap_or(0);
@@ -203,11 +203,14 @@ impl Mirror {
         self.lists[self.lists.len() - 1].as_ptr().expose_provenance()
     }
 
-    /// The program may free a datatype as soon as the call returns.
+    /// The program may free a datatype as soon as the call returns, unless it is built in.
     fn keep_datatypes(&mut self) {
         let mut kept = BTreeMap::new();
         for Entry { part, .. } in &mut self.entries {
             let given = part.datatype.handle;
+            if is_built_in(given) {
+                continue;
+            }
             part.datatype.handle =
                 kept.entry(given).or_insert_with(|| OwnType::contiguous(1, given)).0;
         }

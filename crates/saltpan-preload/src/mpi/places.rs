@@ -131,3 +131,7 @@ fn envelope(handle: usize) -> Option<[usize; 4]> {
     let is_known = mpi!(Type_get_envelope(handle, a, b, d, &raw mut constructor));
     is_known.then(|| [counts[0], counts[1], 0, counts[2]].map(|count| count as usize))
 }
+
+pub fn is_built_in(handle: usize) -> bool {
+    envelope(handle) == Some([0; 4])
+}
