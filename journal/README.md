@@ -207,6 +207,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL71](bug-CL71-mprotect-during-an-eviction.md) | An `mprotect` during an eviction was lost in silence (narrowed; the rest is CL51) |
 | [CL72](bug-CL72-items-with-gaps-for-nobody.md) | Items with gaps that were for nobody got SIGSEGV |
 | [CL73](bug-CL73-the-clients-threads.md) | The client's threads outlive `main`, and copy its thread-local variables (open) |
+| [CL74](bug-CL74-forks-hold-stranded-temporaries.md) | Idle forked workers held stranded temporaries, and stopped their user's writers |
+| [CL75](bug-CL75-a-file-for-each-temporary.md) | Each temporary that goes to a file takes a descriptor (open) |
+| [CL76](bug-CL76-packed-short.md) | MPICH 4.0 packed a view's items short, in silence |
+| [CL77](bug-CL77-pending-calls-use-up-handles.md) | Pending calls on views bring a bug of MPICH 4.0 nearer |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
@@ -253,6 +257,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR30](bug-DIR30-unknown-outcome-for-no-room.md) | A change to the catalog that waited in vain for room raised `OutcomeUnknown` |
 | [DIR31](bug-DIR31-too-few-lookups.md) | On a busy machine a node can miss its share of the promised lookups (open) |
 | [DIR32](bug-DIR32-release-for-a-very-long-split.md) | A silent node's versions were given up for a split that was far too long |
+| [DIR33](bug-DIR33-release-for-a-staged-write.md) | A copy in very many pieces gets a release in vain (open, as a part of K20) |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -380,7 +385,14 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS128](bug-DS128-restored-coordinate-hides-an-inherited-one.md) | A restored coordinate hid one that a newer variable inherited |
 | [DS129](bug-DS129-late-chunk-of-a-failed-write.md) | A late chunk of a delayed write that had failed overwrote later commits |
 | [DS130](bug-DS130-outage-during-a-backup.md) | A short outage made a backup leave out another user's array |
-| [DS131](bug-DS131-given-away-since-the-backup.md) | A variable from a backup brings old attributes to a dataset that was given away (open) |
+| [DS131](bug-DS131-given-away-since-the-backup.md) | A variable from a backup brings old attributes to a dataset that was given away (partly open) |
+| [DS132](bug-DS132-restored-variable-of-another-owner.md) | A restored variable reverted the attributes of a dataset with other owners (partly open) |
+| [DS133](bug-DS133-deleted-coordinate-refused.md) | A subgroup's deleted coordinate could not be restored |
+| [DS134](bug-DS134-converted-array-by-array.md) | A dataset that was converted array by array lost its attributes |
+| [DS135](bug-DS135-partly-listed-coordinates.md) | A restore relabelled a variable that listed only some coordinates |
+| [DS136](bug-DS136-slow-chunk-of-a-failed-write.md) | A slow chunk of a delayed write that had failed overwrote later commits |
+| [DS137](bug-DS137-many-versions-in-one-graph.md) | A graph over many datasets held a Dask client's event loop up |
+| [DS138](bug-DS138-refusal-names-a-hidden-array.md) | A refused dataset write told its user to create a hidden array |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -457,6 +469,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC43](bug-SEC43-no-flash-for-small-users.md) | One kept version left no flash for any other user |
 | [SEC44](bug-SEC44-strangers-attributes-in-a-restore.md) | In a restore, a stranger's array replaced a dataset's attributes |
 | [SEC45](bug-SEC45-attributes-stop-a-restore.md) | One user's attributes stopped the restore of a whole pool |
+| [SEC46](bug-SEC46-malformed-attributes-in-place.md) | One user's malformed attributes still stopped a restore in place |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
@@ -501,6 +514,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST43](bug-ST43-a-draining-node-that-is-away.md) | A drain stopped waiting for a silent writer when its own node was away |
 | [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waits five minutes for a writer that has died (open) |
 | [ST45](bug-ST45-no-space-after-a-hung-disk.md) | A write that had waited at a hung disk failed for a shortage that had ended |
+| [ST46](bug-ST46-top-up-holds-the-collection.md) | A commit's top-up holds up the collection that it waits for (open) |
 
 The designs and checks that several of them share:
 
