@@ -393,6 +393,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS136](bug-DS136-slow-chunk-of-a-failed-write.md) | A slow chunk of a delayed write that had failed overwrote later commits |
 | [DS137](bug-DS137-many-versions-in-one-graph.md) | A graph over many datasets held a Dask client's event loop up |
 | [DS138](bug-DS138-refusal-names-a-hidden-array.md) | A refused dataset write told its user to create a hidden array |
+| [DS139](bug-DS139-copy-speaks-for-its-group.md) | A new array that copied a variable's attributes replaced its group's (partly open) |
+| [DS140](bug-DS140-given-away-since-the-snapshot.md) | A variable from a snapshot brings old attributes to another user's dataset (open) |
+| [DS141](bug-DS141-others-variables-relabelled.md) | A restored coordinate relabelled an operator's, a guest's or an unreadable newer variable |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -470,6 +473,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC44](bug-SEC44-strangers-attributes-in-a-restore.md) | In a restore, a stranger's array replaced a dataset's attributes |
 | [SEC45](bug-SEC45-attributes-stop-a-restore.md) | One user's attributes stopped the restore of a whole pool |
 | [SEC46](bug-SEC46-malformed-attributes-in-place.md) | One user's malformed attributes still stopped a restore in place |
+| [SEC47](bug-SEC47-shut-out-after-the-snapshot.md) | A user who had been shut out gave a restored dataset their attributes |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |

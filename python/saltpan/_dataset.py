@@ -256,18 +256,19 @@ def from_arrays(
 
 
 def _natives_last(variables: list[Variable]) -> list[Variable]:
-    """One that was moved in from another dataset still carries that one's groups.
+    """One that was moved in from another dataset or group still carries that one's groups.
 
     A native lies where it was written, or, in a dataset that was moved, comes from where most do.
     """
     homes = Counter(each.layout.get("home") for each in variables)
 
-    def rank(variable: Variable) -> tuple[bool, int]:
+    def rank(variable: Variable) -> tuple[bool, int, bool]:
         home, group = variable.layout.get("home"), variable.layout.get("group")
-        place = f"{home}/{group}".rstrip("/")
-        return variable.data.name.rpartition("/")[0] == place, homes[home]
+        place, folder = f"{home}/{group}".rstrip("/"), variable.data.name.rpartition("/")[0]
+        is_in_its_group = group == variable.group or folder.endswith(f"/{group}")
+        return folder == place, homes[home], folder == place or is_in_its_group
 
-    return sorted(variables, key=rank) if len(homes) > 1 else []
+    return sorted(variables, key=rank) if len({*map(rank, variables)}) > 1 else []
 
 
 def reopen(array: Array, root: str) -> Array:

@@ -174,7 +174,7 @@ def parties(pool: Client, listed: Infos, restored: Mapping[str, Any]) -> list[Pa
         id = info.id if hasattr(info, "at") else 2**63 + number
         owner, group, mode = lasts.get(name) or (info.owner, info.group, info.mode)
         is_gift = info.owner in givers and owner != info.owner
-        if not is_gift and not (owner == info.owner and (mode | mode >> 3) & WRITE):
+        if not is_gift and owner != info.owner:
             owner, group, mode = info.owner, info.group, info.mode
         if now := present.get((name, owner)):  # A copy gets the permissions of what it replaces.
             group, mode = now.group, now.mode

@@ -24,7 +24,7 @@ OldLabels = Mapping[str, Callable[[str], bool]]
 """For each array of a snapshot or a backup, whether the live one of some name differs from it."""
 
 Saved = Callable[[str], Any]
-"""The `id` and `shape` of such an array, by its name."""
+"""The `id`, `owner` and `shape` of such an array, by its name."""
 
 
 def write_zeros(infos: Sequence[Any], copies: Sequence[Array]) -> None:
@@ -56,7 +56,9 @@ def check(pool: Pool, restored: Mapping[str, Array], source: OldLabels, saved: S
         """A backup has no ids, and a restore gives new ones, so the same contents count too."""
         then = saved(info.name)
         return then.id == info.id or (
-            [*then.shape] == [*info.shape] and not source[info.name](info.name)
+            [*then.shape] == [*info.shape]
+            and _is_readable(pool, info.name)
+            and not source[info.name](info.name)
         )
 
     groups = {name.rpartition("/")[0] for name in restored} - {""}
@@ -74,8 +76,9 @@ def check(pool: Pool, restored: Mapping[str, Array], source: OldLabels, saved: S
             # One that is restored in a nearer group hides one that was inherited.
             is_used = old == new or {*live[old].shape} <= {*info.shape}
             if is_used and differs(pool, old, restored[new]):
+                readers = info.owner, (saved(new) if new in source else restored[new]).owner
                 if old != new and (
-                    _owners.is_stranger_to(pool, info.owner, live[old])
+                    all(_owners.is_stranger_to(pool, each, live[old]) for each in readers)
                     or (name in source and then == new and was_saved(info))
                 ):
                     continue  # The inherited one only stood in for its own.
@@ -83,6 +86,15 @@ def check(pool: Pool, restored: Mapping[str, Array], source: OldLabels, saved: S
                     f"{name!r} is newer, and restoring {new!r} would relabel it; "
                     "move it or delete it first, or restore under a new name with `--to`"
                 )
+
+
+def _is_readable(pool: Pool, name: str) -> bool:
+    with (
+        contextlib.suppress(NotFound, PermissionDenied, RangeLost),
+        pool.open(name).read().copying(),
+    ):
+        return True
+    return False
 
 
 class _Unlisted:

@@ -253,7 +253,10 @@ def restore_backup(
         scope.author = author
         for info in infos:
             info.member_of = ()  # Only the user's word.
-    saved = {it["name"]: SimpleNamespace(id=None, shape=it["shape"]) for it in manifest["arrays"]}
+    saved = {
+        it["name"]: SimpleNamespace(id=None, owner=it["owner"], shape=it["shape"])
+        for it in manifest["arrays"]
+    }
     with _restoring(pool, infos, names, labels, saved.get, scope, overwrite=overwrite) as arrays:
         for info, array in zip(infos, arrays, strict=True):
             with _backups.open_file(Path(path), info.file, author) as file:

@@ -15,6 +15,7 @@ import xarray as xr
 from dask.graph_manipulation import checkpoint
 
 import saltpan
+from saltpan import housekeeping
 from saltpan.transfer import import_files
 from saltpan.xarray import SaltpanStore, _writer, write_dataset, write_datatree
 
@@ -547,3 +548,36 @@ def test_an_array_with_no_unit_refuses_times_that_have_one(pool, dtype, times):
     assert not array[:].view("i8").any()
     array[:] = "NaT"
     assert np.isnat(array[:]).all()
+
+
+def _variables(names, **attrs):
+    return xr.Dataset(dict.fromkeys(names, ("x", [1])), attrs=attrs)
+
+
+def _attrs_after_a_write(pool, group=None):
+    """Of the variables that were there, so that it shows what is lost for good."""
+    write_dataset(_variables("", note="more"), "d", group=group, mode="a", pool=pool)
+    pool.delete(f"d/{group}/new" if group else "d/new")
+    return xr.open_dataset("d", engine="saltpan", group=group, pool=pool).attrs
+
+
+@pytest.mark.parametrize("source", ["hist", "ssp"], ids=["control", "another group"])
+def test_copying_attributes_within_a_tree_keeps_the_groups_own(pool, source):
+    groups = {name: _variables("v", run=name) for name in ("hist", "ssp")}
+    write_datatree(xr.DataTree.from_dict(groups), "d", pool=pool)
+    pool.create("d/hist/new", 1).attrs.update(pool.open(f"d/{source}/v").attrs)
+    assert _attrs_after_a_write(pool, "hist") == {"run": "hist", "note": "more"}
+
+
+@pytest.mark.open_bug("DS139", strict=True)
+@pytest.mark.parametrize("how", ["control", "moved", "restored"])
+def test_copying_attributes_into_a_renamed_dataset_keeps_its_own(pool, how):
+    write_dataset(_variables("ab", run="obs"), "obs", pool=pool)
+    write_dataset(_variables("v", run="model"), "d" if how == "control" else "draft", pool=pool)
+    if how == "moved":
+        pool.rename({"draft/v": "d/v"})
+    elif how == "restored":
+        pool.create_snapshot("s")
+        housekeeping.restore_snapshot(pool, "s", "draft", to="d")
+    pool.create("d/new", 1).attrs.update(pool.open("obs/b").attrs)
+    assert _attrs_after_a_write(pool) == {"run": "model", "note": "more"}

@@ -376,3 +376,64 @@ def test_attributes_that_would_be_too_large_stop_no_restore(be, pool, part, name
     with pytest.warns(UserWarning, match=f"the attributes of '{named}' are left as they are"):
         housekeeping.restore_snapshot(pool, "nightly", part)
     assert pool.open("d/x")[0] == 7
+
+
+@pytest.mark.open_bug("DS140", strict=True)
+@pytest.mark.parametrize("case", ["control", "private", "rolled back", "rewritten"])
+def test_a_dataset_that_was_passed_on_in_other_ways_keeps_its_attributes(be, pool, case):
+    with be(READER, umask=0o077 if case == "private" else 0o022) as first:
+        _write(first, "vw", OLD)
+        first.create_snapshot("old")
+        if case == "rolled back":
+            housekeeping.restore_snapshot(first, "old")
+        elif case == "rewritten":
+            _write(first, "vw", OLD, mode="w")
+    pool.chown("d/v", OWNER), pool.chown("d/w", OWNER)
+    with be(OWNER) as hers:
+        _write(hers, "", NEW, mode="a")
+        hers.delete("d/w")
+    housekeeping.restore_snapshot(pool, "old", "d/w")
+    pool.chown("d/w", OWNER)
+    with be(OWNER) as hers:
+        assert opened(hers).attrs == NEW
+
+
+@pytest.mark.open_bug("DS140", strict=True)
+@pytest.mark.parametrize("first_name", ["d", "draft"], ids=["control", "moved"])
+def test_a_guests_variable_brings_no_old_attributes_to_a_moved_dataset(be, pool, first_name):
+    with be(OWNER) as hers:
+        write_dataset(xr.Dataset({"v": ("x", [1])}, attrs=OLD), first_name, pool=hers)
+        if first_name != "d":
+            hers.rename({"draft/v": "d/v"})
+        hers.chmod("d/v", 0o666)
+    with be(READER) as his:
+        _write(his, "w", OLD, mode="a")
+        his.chmod("d/w", 0o644)
+    pool.create_snapshot("old")
+    pool.delete("d/w")
+    with be(OWNER) as hers:
+        _write(hers, "", NEW, mode="a")
+    housekeeping.restore_snapshot(pool, "old", "d/w")
+    with be(OWNER) as hers:
+        assert opened(hers).attrs == NEW
+
+
+@pytest.mark.parametrize("by", [0, OWNER], ids=["operator", "owner"])
+@pytest.mark.parametrize("then", [0o640, 0o660], ids=["control", "shared"])
+def test_a_dataset_that_was_closed_since_is_restored_on_its_own(be, pool, then, by):
+    with be(OWNER) as hers:
+        write_dataset(xr.Dataset({"v": ("x", [1])}, attrs=OLD), "d", pool=hers)
+        hers.chown("d/v", group=PROJECT), hers.chmod("d/v", then)
+        hers.create_snapshot("old")
+        hers.chmod("d/v", 0o600), hers.delete("d/v")
+    with be(COLLEAGUE, umask=0o022) as his:
+        write_dataset(xr.Dataset({"z": ("x", [1])}, attrs=FORGED), "d", pool=his)
+        his.chown("d/z", group=PROJECT)
+    with be(by) as restorer:
+        housekeeping.restore_snapshot(restorer, "old", "d")
+    assert pool.open("d/v").mode == 0o600
+    with be(OWNER) as hers:
+        seen = [opened(hers).attrs]
+    with be(COLLEAGUE) as his:
+        seen.append(opened(his).attrs)
+    assert seen == [OLD, FORGED]

@@ -7,7 +7,7 @@ import contextlib
 import pytest
 import xarray as xr
 
-from regressions.test_strangers import OWNER, STRANGER, be, opened  # noqa: F401
+from regressions.test_strangers import COLLEAGUE, OWNER, PROJECT, STRANGER, be, opened  # noqa: F401
 from saltpan import housekeeping
 from saltpan.xarray import write_dataset
 
@@ -220,3 +220,33 @@ def test_a_coordinate_with_unreadable_attributes_stops_no_restore(be, pool, tmp_
         theirs.open("d/y")[:] = 0
     restore(part)
     assert pool.open("d/y")[0] == 7
+
+
+def _save_and_delete_the_run(be):
+    with be(OWNER) as hers:
+        for group, name, year in (None, "t", 2000), ("run", "z", 2050):
+            data = xr.Dataset({name: ("time", [1, 2])}, {"time": [year, year + 1]})
+            write_dataset(data, "d", group=group, pool=hers)
+        for name in hers.list():
+            hers.chown(name, group=PROJECT), hers.chmod(name, 0o664)
+        hers.create_snapshot("s")
+        hers.delete("d/run/time"), hers.delete("d/run/z")
+
+
+@pytest.mark.parametrize("maker", [OWNER, 0], ids=["control", "operator"])
+def test_an_operators_newer_array_is_not_relabelled(be, maker):
+    _save_and_delete_the_run(be)
+    with be(maker) as theirs:
+        theirs.create("d/run/new", 2, "i8", dims=["time"])[:] = [7, 8]
+    with be(OWNER) as hers, pytest.raises(ValueError, match="'d/run/new' is newer"):
+        housekeeping.restore_snapshot(hers, "s", "d/run")
+
+
+@pytest.mark.parametrize("mode", [0o664, 0o600], ids=["control", "unreadable"])
+def test_a_colleagues_newer_variable_of_the_same_name_is_not_relabelled(be, mode):
+    _save_and_delete_the_run(be)
+    with be(COLLEAGUE) as his:
+        write_dataset(xr.Dataset({"z": ("time", [7, 8])}), "d", group="run", mode="a", pool=his)
+        his.chmod("d/run/z", mode)
+    with be(OWNER) as hers, pytest.raises(ValueError, match="'d/run/z' is newer"):
+        housekeeping.restore_snapshot(hers, "s", "d/run/time")
