@@ -396,6 +396,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS139](bug-DS139-copy-speaks-for-its-group.md) | A new array that copied a variable's attributes replaced its group's (partly open) |
 | [DS140](bug-DS140-given-away-since-the-snapshot.md) | A variable from a snapshot brings old attributes to another user's dataset (open) |
 | [DS141](bug-DS141-others-variables-relabelled.md) | A restored coordinate relabelled an operator's, a guest's or an unreadable newer variable |
+| [DS142](bug-DS142-delayed-writes-with-old-dask.md) | Delayed writes failed with the oldest versions of Dask that are allowed |
+| [DS143](bug-DS143-delayed-overwrites-held-in-memory.md) | A delayed write over written ranges held whole variables in its workers |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import cloudpickle
 import dask
 import dask.array as da
+import dask.blockwise
 import numpy as np
 import pytest
 import xarray as xr
@@ -186,3 +187,37 @@ def test_a_chunk_that_differs_is_repeated_after_its_worker_has_died(stand_ins, p
     with two_workers(stand_ins, threads=1):
         later.compute()
     assert pool.open("d/v")[:].tolist() == [2]
+
+
+def test_a_delayed_write_gives_map_blocks_no_argument_that_dask_2025_1_cannot_take(
+    pool, monkeypatch
+):
+    """There, a `BlockwiseDep` among them makes the computation fail with `AssertionError`."""
+
+    def map_blocks(function, *arguments, real=da.core.map_blocks, **options):
+        if function is not da.core.load_store_chunk:  # Dask's own suits its version.
+            assert not any(isinstance(each, dask.blockwise.BlockwiseDep) for each in arguments)
+        return real(function, *arguments, **options)
+
+    monkeypatch.setattr(da.core, "map_blocks", map_blocks)
+    values = da.arange(5, chunks=2)
+    write_dataset(xr.Dataset({"v": ("x", values)}), "d", compute=False, pool=pool).compute()
+    assert pool.open("d/v")[:].tolist() == [0, 1, 2, 3, 4]
+
+
+def test_chunks_are_stored_as_they_come_when_variables_share_an_input(stand_ins, pool):
+    """By the time the last input is read, most of each variable must have been stored."""
+    names, count = ("u", "v", "w"), 100
+
+    def read(block):
+        return block * [pool.open(f"d/{name}")[:].tolist().count(-1) for name in names]
+
+    # Each chunk records how many chunks of each variable were yet to be stored as it was read.
+    left = da.ones((count, 3), chunks=(1, 3)).map_blocks(read, meta=np.empty((0, 0)))
+    dataset = xr.Dataset({name: ("x", left[:, at]) for at, name in enumerate(names)})
+    later = write_dataset(dataset, "d", compute=False, pool=pool)
+    for name in names:
+        pool.open(f"d/{name}")[:] = -1
+    with two_workers(stand_ins, threads=1):
+        later.compute()
+    assert max(pool.open(f"d/{name}")[:].min() for name in names) < count / 2

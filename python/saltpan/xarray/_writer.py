@@ -494,6 +494,18 @@ def _store(
     return dask.array.store(sources, targets, lock=False, regions=regions)
 
 
+def _overwrite_block(target: _Target, ndim: int, put_off: _PutOff | None, apart: object) -> Any:
+    """Dask joins the results, and its older versions need arrays for that."""
+    target.overwrite(put_off, apart)
+    return np.empty((0,) * ndim)
+
+
+def _fill_block(
+    target: _Target, slices: Any, region: Slices, values: Any, block_id: Any = None
+) -> _PutOff | None:
+    return target.fill(values, slices[block_id], region)
+
+
 def _in_two_tasks(source: Any, target: _Target, region: Slices) -> Any:
     """Like a delayed `dask.array.store`, with two tasks for each chunk that Dask cannot fuse."""
     import dask.array
@@ -501,16 +513,16 @@ def _in_two_tasks(source: Any, target: _Target, region: Slices) -> Any:
     from dask.layers import ArraySliceDep
 
     token = secrets.token_hex(16)
-    fill, name, apart = (f"{step}-{token}" for step in ("store", "overwrite", "apart"))
+    fill, name = (f"{step}-{token}" for step in ("store", "overwrite"))
+    apart = "saltpan-apart"
     first = source.map_blocks(
-        partial(target.fill, region=region),
-        ArraySliceDep(source.chunks),
+        partial(_fill_block, target, ArraySliceDep(source.chunks), region),
         name=fill,
         meta=source._meta,
     )
     # Dask fuses layers that are blockwise, and a task that has only one dependency.
     tasks: dict[Any, Any] = {apart: 0}
-    overwrite = target.overwrite
+    overwrite = partial(_overwrite_block, target, source.ndim)
     for block in np.ndindex(*source.numblocks):
         tasks[(name, *block)] = (overwrite, (first.name, *block), apart)
     graph = HighLevelGraph.from_collections(name, tasks, dependencies=[first])
