@@ -398,6 +398,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS141](bug-DS141-others-variables-relabelled.md) | A restored coordinate relabelled an operator's, a guest's or an unreadable newer variable |
 | [DS142](bug-DS142-delayed-writes-with-old-dask.md) | Delayed writes failed with the oldest versions of Dask that are allowed |
 | [DS143](bug-DS143-delayed-overwrites-held-in-memory.md) | A delayed write over written ranges held whole variables in its workers |
+| [DS144](bug-DS144-variable-closed-before-its-deletion.md) | A variable that was closed before its deletion brings a colleague old attributes (open) |
+| [DS145](bug-DS145-variable-for-a-bare-group.md) | One variable brings old attributes to an imported group that has no arrays (open) |
+| [DS146](bug-DS146-root-that-was-never-written.md) | A whole restore keeps the newer attributes of a root that had never been written (open) |
+| [DS147](bug-DS147-only-variable-of-an-added-group.md) | Restoring the only variable of an added group erased its newer attributes (partly open) |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |
@@ -476,6 +480,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC45](bug-SEC45-attributes-stop-a-restore.md) | One user's attributes stopped the restore of a whole pool |
 | [SEC46](bug-SEC46-malformed-attributes-in-place.md) | One user's malformed attributes still stopped a restore in place |
 | [SEC47](bug-SEC47-shut-out-after-the-snapshot.md) | A user who had been shut out gave a restored dataset their attributes |
+| [SEC48](bug-SEC48-strangers-array-in-a-subgroup.md) | A stranger's array in a subgroup stopped its restore |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
 | [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |

@@ -184,7 +184,14 @@ def _settle_bare(
 def _leaves_some(pool: Pool, restored: Mapping[str, Array], sources: Mapping[str, Any]) -> bool:
     """Whether the dataset of these variables has arrays that are not restored."""
     name, copy = next(iter(restored.items()))
-    under = pool._arrays(_root_of(name, copy) or name.rpartition("/")[0], with_attrs=False)
+    root = _root_of(name, copy) or name.rpartition("/")[0]
+    # A group that was written on its own names no outer one, but may lie in its owner's dataset.
+    for it in pool._arrays(name.partition("/")[0], with_attrs=False):
+        home = it.name.rpartition("/")[0]
+        is_outer = root.startswith(f"{home}/") and it.name not in sources
+        if is_outer and it.owner == sources[name].owner and _has_layout(Array(pool, it)):
+            return True
+    under = pool._arrays(root, with_attrs=False)
     parties = _owners.parties(pool, under, {at: sources[at] for at in restored})
     return any(it.name not in sources for party in parties for it in party.live)
 

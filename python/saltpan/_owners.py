@@ -71,11 +71,11 @@ def strangers(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
     return _doubted_by(pool, os.geteuid(), infos)
 
 
-def is_stranger_to(pool: Any, owner: int, array: _native.ArrayInfo) -> bool:
-    """Whether a user who has arrays in or under the group of `array` does not trust it."""
+def is_stranger_to(pool: Any, owner: int, array: _native.ArrayInfo, group: str = "") -> bool:
+    """Whether a user who has arrays in or under its group, or an outer one, distrusts `array`."""
     if array.owner == owner:
         return False
-    infos = pool._arrays(array.name.rpartition("/")[0], with_attrs=False)
+    infos = pool._arrays(group or array.name.rpartition("/")[0], with_attrs=False)
     return any(it.id == array.id for it in _doubted_by(pool, owner, infos))
 
 

@@ -79,6 +79,7 @@ def check(pool: Pool, restored: Mapping[str, Array], source: OldLabels, saved: S
                 readers = info.owner, (saved(new) if new in source else restored[new]).owner
                 if old != new and (
                     all(_owners.is_stranger_to(pool, each, live[old]) for each in readers)
+                    or _owners.is_stranger_to(pool, readers[1], info, old.rpartition("/")[0])
                     or (name in source and then == new and was_saved(info))
                 ):
                     continue  # The inherited one only stood in for its own.

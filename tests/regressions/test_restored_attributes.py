@@ -20,6 +20,7 @@ from regressions.test_strangers import (  # noqa: F401
 )
 from saltpan import PermissionDenied, housekeeping
 from saltpan.array import LAYOUT_KEY
+from saltpan.transfer import import_dataset
 from saltpan.xarray import write_dataset, write_datatree
 
 OLD, NEW, FORGED = {"run": "old"}, {"run": "new"}, {"run": "forged"}
@@ -437,3 +438,68 @@ def test_a_dataset_that_was_closed_since_is_restored_on_its_own(be, pool, then, 
     with be(COLLEAGUE) as his:
         seen.append(opened(his).attrs)
     assert seen == [OLD, FORGED]
+
+
+@pytest.mark.open_bug("DS144", strict=True)
+@pytest.mark.parametrize("by", [0, OWNER], ids=["operator", "owner"])
+@pytest.mark.parametrize("last_mode", [0o664, 0o644], ids=["control", "closed"])
+def test_a_variable_that_was_closed_since_brings_a_colleague_no_old_attributes(
+    be, pool, last_mode, by
+):
+    with be(OWNER) as hers:
+        _write(hers, "uvw", OLD)
+        _share(hers, *"uvw")
+    pool.chown("d/v", COLLEAGUE)
+    pool.create_snapshot("old")
+    with be(COLLEAGUE) as his:
+        _write(his, "", NEW, mode="a")
+    with be(OWNER) as hers:
+        hers.chmod("d/w", last_mode), hers.delete("d/w"), hers.delete("d/u")
+    with be(by) as restorer:
+        housekeeping.restore_snapshot(restorer, "old", "d/w")
+    with be(COLLEAGUE) as his:
+        assert opened(his).attrs == NEW
+
+
+@pytest.mark.open_bug("DS145", strict=True)
+@pytest.mark.parametrize("how", ["control", "imported"])
+def test_one_variable_brings_no_old_attributes_to_a_root_with_no_arrays(pool, tmp_path, how):
+    write_dataset(xr.Dataset({"v": 1, "w": 1}, attrs={"run": "old"}), "d", pool=pool)
+    pool.create_snapshot("s")
+    pool.delete("d/v"), pool.delete("d/w")
+    groups = {"/": xr.Dataset(attrs={"run": "new"}), "g": xr.Dataset({"u": 2})}
+    tree = xr.DataTree.from_dict(groups)
+    if how == "control":
+        write_datatree(tree, "d", pool=pool)
+    else:
+        tree.to_netcdf(tmp_path / "tree.nc")
+        import_dataset(pool, tmp_path / "tree.nc", "d")
+    housekeeping.restore_snapshot(pool, "s", "d/w")
+    assert xr.open_dataset("d", engine="saltpan", pool=pool).attrs == {"run": "new"}
+
+
+@pytest.mark.open_bug("DS146", strict=True)
+@pytest.mark.parametrize("has_root", [True, False], ids=["control", "only a subgroup"])
+def test_a_whole_restore_takes_back_the_attributes_of_a_root_that_had_none(pool, has_root):
+    if has_root:
+        write_dataset(xr.Dataset(), "d", pool=pool)
+    write_dataset(xr.Dataset({"v": 1}), "d", group="g", mode="a", pool=pool)
+    pool.create_snapshot("s")
+    write_dataset(xr.Dataset(attrs={"run": "new"}), "d", mode="a", pool=pool)
+    housekeeping.restore_snapshot(pool, "s", "d")
+    assert xr.open_dataset("d", engine="saltpan", pool=pool).attrs == {}
+
+
+@pytest.mark.open_bug("DS147", cases=["bare root"], strict=True)
+@pytest.mark.parametrize("how", ["control", "by group", "bare root"])
+def test_restoring_the_only_variable_of_an_added_group_keeps_its_attributes(pool, how):
+    root, group = xr.Dataset({"mask": 1}), xr.Dataset({"v": 2}, attrs={"run": "old"})
+    if how == "control":
+        write_datatree(xr.DataTree.from_dict({"/": root, "g": group}), "d", pool=pool)
+    else:
+        write_dataset(root, "d", group="h" if how == "bare root" else None, pool=pool)
+        write_dataset(group, "d", group="g", mode="a", pool=pool)
+    pool.create_snapshot("s")
+    write_dataset(xr.Dataset(attrs={"run": "new"}), "d", group="g", mode="a", pool=pool)
+    housekeeping.restore_snapshot(pool, "s", "d/g/v")
+    assert xr.open_dataset("d", engine="saltpan", group="g", pool=pool).attrs == {"run": "new"}

@@ -250,3 +250,15 @@ def test_a_colleagues_newer_variable_of_the_same_name_is_not_relabelled(be, mode
         his.chmod("d/run/z", mode)
     with be(OWNER) as hers, pytest.raises(ValueError, match="'d/run/z' is newer"):
         housekeeping.restore_snapshot(hers, "s", "d/run/time")
+
+
+@pytest.mark.parametrize("mode", [0, 0o600, 0o666], ids=["control", "private", "open"])
+@pytest.mark.parametrize("by", [OWNER, 0], ids=["owner", "operator"])
+def test_a_strangers_array_stops_no_restore_of_a_subgroup(be, pool, by, mode):
+    _save_and_delete_the_run(be)
+    if mode:
+        with be(STRANGER) as theirs:
+            theirs.create("d/run/x", 2, "i8", dims=["time"], mode=mode)
+    with be(by) as restorer:
+        housekeeping.restore_snapshot(restorer, "s")
+    assert pool.open("d/run/time")[:].tolist() == [2050, 2051]
