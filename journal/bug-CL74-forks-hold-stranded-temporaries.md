@@ -14,6 +14,6 @@ The same holds for a child's own stores and its children, and for an extent that
 
 **Cost.** A child that touches such bytes dies of SIGBUS with a message, as it did before CL70 for any that the flash turned down. The load is retried first, for about half a minute. Under the bound it keeps them. A writer may wait a second for them to go. No format or protocol has changed.
 
-**What is left.** The forks of a doomed writer's view keep its stranded extents, as they did before CL70. By reading, they can hold writers up as [a stopped program](bug-CL32-stopped-doomed-writers.md) does.
+**What is left.** The forks of a doomed writer's view keep its stranded extents, as they did before CL70. They hold writers up: [CL80](bug-CL80-forks-of-a-doomed-writer.md). And the cost is wider than meant: [CL79](bug-CL79-child-dies-after-full-flash.md).
 
 **Test.** `engine::forks_that_outlive_stranded_temporaries_stop_no_writer`.
