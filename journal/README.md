@@ -528,6 +528,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waits five minutes for a writer that has died (open) |
 | [ST45](bug-ST45-no-space-after-a-hung-disk.md) | A write that had waited at a hung disk failed for a shortage that had ended |
 | [ST46](bug-ST46-top-up-holds-the-collection.md) | A commit's top-up holds up the collection that it waits for (open) |
+| [ST47](bug-ST47-small-user-as-the-flash-fills.md) | A small user was turned down at once as the flash filled (open) |
 
 The designs and checks that several of them share:
 

@@ -1,0 +1,18 @@
+"""A user who holds next to nothing can write beside a hog and a large writer."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+
+@pytest.mark.open_bug("ST47")
+def test_a_small_user_is_not_turned_down_as_the_flash_fills(public_dir):
+    options = "--seed 10500 --nodes 6 --seconds 80 --flash 128MiB --flash-cache 0B --ballast 64"
+    options += " --faults view-pause,pair,pause,hung-disk,slow-leader"
+    options += " --roles hog,holder,cutter=2,glutton,bystander,weigher"
+    command = [sys.executable, "-m", "tests.record", *options.split(), "--dir", str(public_dir)]
+    done = subprocess.run(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True)
+    assert json.loads(done.stdout.splitlines()[-1])["violations"] == {}
