@@ -11,6 +11,7 @@ type that the program makes afterwards, although it has few of its own.
 needed because the program may free the type while the call is pending. Pending calls could share one copy, but a freed handle is used again, so that
 means intercepting `MPI_Type_free`, also where it was looked up early. That has not been written. Calls on ordinary memory are passed on as they are.
 
-**How to avoid it.** Use MPICH 5 or Open MPI, or make contiguous datatypes before posting the calls.
+**How to avoid it.** Use MPICH 5 or Open MPI, or make contiguous datatypes before posting the calls. That does not help
+[one-sided calls](bug-CL83-pending-calls-spoil-one-sided-calls.md).
 
 **Test.** `test_pending_receives_of_a_derived_type_spoil_no_other_call`, in `tests/regressions/test_mpi_copies.py`.

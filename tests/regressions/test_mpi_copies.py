@@ -292,3 +292,48 @@ def test_pending_receives_of_a_built_in_type_spoil_no_other_call(check_many_type
 @pytest.mark.open_bug("CL77", cases=["mpich-4"])
 def test_pending_receives_of_a_derived_type_spoil_no_other_call(check_many_types):
     check_many_types("derived", "plain")
+
+
+@pytest.fixture
+def run_c(stand_ins, public_dir):
+    def run(library, name, *case, ranks):
+        if not library.is_installed:
+            pytest.skip(f"{library} is not installed")
+        flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+        command = [library.cc, "-O1", "-w", HERE / f"{name}.c", *flags, "-o", name]
+        subprocess.run(command, cwd=public_dir, check=True)
+        return library.run(stand_ins, public_dir, public_dir / name, *case, ranks=ranks).stdout
+
+    return run
+
+
+@pytest.mark.parametrize("call", ["iscatterv", "isend", "pairs", "short-pairs", "replace"])
+@pytest.mark.parametrize("library", [DEBIAN_MPICH, MPICH, OPEN_MPI], ids=str)
+def test_records_from_a_view_arrive_whole(run_c, library, call):
+    printed = run_c(library, "records", call, "view", ranks=2)
+    assert printed.count("all right") == 2, printed
+
+
+_MEMORIES = ["view", pytest.param("plain", id="control")]
+
+
+@pytest.mark.open_bug("CL81")
+@pytest.mark.parametrize("memory", _MEMORIES)
+@pytest.mark.parametrize("call", ["read", "isendrecv"])
+def test_records_are_read_into_a_view(run_c, call, memory):
+    printed = run_c(MPICH, "cells", call, memory, ranks=1)
+    assert "0 wrong." in printed.splitlines(), printed
+
+
+@pytest.mark.open_bug("CL82")
+@pytest.mark.parametrize("memory", _MEMORIES)
+def test_one_rank_gathers_into_a_view(run_c, memory):
+    printed = run_c(MPICH, "spaced", "blocking", memory, ranks=3)
+    assert printed.count("all right") == 3, printed
+
+
+@pytest.mark.open_bug("CL83")
+@pytest.mark.parametrize("memory", _MEMORIES)
+def test_pending_receives_spoil_no_one_sided_call(run_c, memory):
+    printed = run_c(DEBIAN_MPICH, "fetch", memory, ranks=2)
+    assert printed.count("all right") == 2, printed

@@ -18,6 +18,7 @@ pub struct Abi {
     pub graph: c_int,
     pub comm_self: usize,
     pub packed: usize,
+    pub may_be_mpich: bool,
     pub datatype_null: usize,
     pub request_null: usize,
 }
@@ -34,6 +35,7 @@ const MPICH: Abi = Abi {
     graph: 1,
     comm_self: 0x4400_0001,
     packed: 0x4c00_010f,
+    may_be_mpich: true,
     datatype_null: 0x0c00_0000,
     request_null: 0x2c00_0000,
 };
@@ -50,6 +52,7 @@ const STANDARD: Abi = Abi {
     graph: 212,
     comm_self: 0x102,
     packed: 0x207,
+    may_be_mpich: true,
     datatype_null: 0x200,
     request_null: 0x180,
 };
@@ -85,6 +88,7 @@ fn open_mpi() -> Option<Abi> {
         graph: 2,
         comm_self: object(c"ompi_mpi_comm_self")?,
         packed: object(c"ompi_mpi_packed")?,
+        may_be_mpich: false,
         datatype_null: object(c"ompi_mpi_datatype_null")?,
         request_null: object(c"ompi_request_null")?,
         ..STANDARD

@@ -293,6 +293,33 @@ impl OwnType {
         })
     }
 
+    /// So many items of each type, one after another. The types must have no gaps.
+    pub fn joined(blocks: &[(usize, Datatype)]) -> Self {
+        let (mut lengths, mut offsets, mut types, mut end) = (vec![], vec![], vec![], 0);
+        for (count, of) in blocks {
+            lengths.push(*count as c_int);
+            offsets.push(end);
+            types.push(of.handle);
+            end += count * of.size;
+        }
+        let narrow: Vec<_> = types.iter().map(|&handle| handle as c_int).collect();
+        let types = if abi().has_int_handles { narrow.as_ptr().cast() } else { types.as_ptr() };
+        let padded = Self::commit(|handle| {
+            mpi!(Type_create_struct(
+                blocks.len(),
+                lengths.as_ptr(),
+                offsets.as_ptr(),
+                types,
+                handle
+            ))
+        });
+        Self::resized(padded.0, end)
+    }
+
+    pub fn resized(of: usize, extent: usize) -> Self {
+        Self::commit(|handle| mpi!(Type_create_resized(of, 0, extent, handle)))
+    }
+
     fn shifted(count: usize, of: usize, bytes: isize) -> Self {
         Self::commit(|handle| {
             mpi!(Type_create_hindexed_block(1, count, &raw const bytes, of, handle))

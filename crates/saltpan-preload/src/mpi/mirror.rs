@@ -8,6 +8,7 @@ use saltpan_proto::PAGE_BYTES;
 
 use super::abi::abi;
 use super::arguments::{Arguments, Part, has_long_displs};
+use super::elements::{mixed_without_gaps, needs_gaps};
 use super::library::OwnType;
 use super::places::{is_built_in, places};
 use super::signature::{Buffer, Shape, Signature, User};
@@ -86,9 +87,12 @@ impl Mirror {
         let bounds = hull(parts.iter().map(Part::bounds));
         let bytes = parts.iter().map(Part::bytes).sum::<usize>();
         let is_typed = matches!(buffer.shape, Shape::Typed { .. });
+        let keeps_gaps = |Part { datatype, .. }: &Part| {
+            datatype.is_huge() || may_be_sent(signature, buffer) && needs_gaps(datatype)
+        };
         let layout = if !is_typed && parts.iter().all(|it| !it.datatype.has_gaps(it.count)) {
             Layout::Dense
-        } else if signature.may_pack && !parts.iter().any(|it| it.datatype.is_huge()) {
+        } else if signature.may_pack && !parts.iter().any(keeps_gaps) {
             Layout::Packed
         } else {
             let shadow = stage(bounds.len(), bytes.saturating_mul(PAGE / 4));
@@ -157,9 +161,15 @@ impl Mirror {
 
     fn replace_datatypes(&mut self, arguments: &mut Arguments, call: &Signature, buffer: &Buffer) {
         let mut by_size = BTreeMap::new();
-        let mut packed = |part: &Part| match part.datatype.size {
-            1 => abi().packed,
-            size => by_size.entry(size).or_insert_with(|| OwnType::packed(size)).0,
+        let mut mixed = BTreeMap::new();
+        let may_be_sent = may_be_sent(call, buffer);
+        let mut packed = |Part { datatype, .. }: &Part| {
+            let make = || may_be_sent.then(|| mixed_without_gaps(datatype)).flatten();
+            match (mixed.entry(datatype.handle).or_insert_with(make), datatype.size) {
+                (Some(own), _) => own.0,
+                (None, 1) => abi().packed,
+                (None, size) => by_size.entry(size).or_insert_with(|| OwnType::packed(size)).0,
+            }
         };
         let comm = call.comm.map(|at| super::library::Communicator(arguments.0[at]));
         let count_of = |peers| comm.and_then(|comm| comm.count(peers)).unwrap_or(0);
@@ -193,7 +203,7 @@ impl Mirror {
         } else {
             arguments.0[buffer.datatype] = packed(&first);
         }
-        self.types.extend(by_size.into_values());
+        self.types.extend(by_size.into_values().chain(mixed.into_values().flatten()));
     }
 
     fn keep_list(&mut self, values: &[usize], is_long: bool) -> usize {
@@ -356,6 +366,12 @@ impl Layout {
         let Self::Shadowed { shadow, start } = self else { return None };
         Some(part.address.wrapping_sub(*start).wrapping_add(shadow.address()))
     }
+}
+
+/// What a call sends and then replaces does not count: MPICH packs that itself, and then only packed
+/// bytes can receive it.
+fn may_be_sent(call: &Signature, buffer: &Buffer) -> bool {
+    !buffer.is_received || call.passes_on
 }
 
 /// Whether the items reach into each other, as tiles do whose type was resized to one element. At the

@@ -94,17 +94,26 @@ fn of_blocks(datatype: &Datatype, address: usize, left: &mut usize) -> Option<Ve
 
 /// The numbers that a type's constructor was given, in their order, and its types.
 fn contents(handle: usize, left: &mut usize) -> Option<(Vec<isize>, Vec<usize>)> {
-    let [ints, addresses, large, types] = envelope(handle)?;
+    let counts @ [ints, addresses, large, types] = envelope(handle)?;
     // Only subarrays mix the widths. They lie in one array.
     (types > 0 && (large == 0 || ints + addresses == 0)).then_some(())?;
     *left = left.checked_sub(1 + ints + addresses + large)?;
+    read_contents(handle, counts)
+}
+
+/// The same for any derived type, given its envelope. Integers come first.
+pub fn read_contents(handle: usize, counts: [usize; 4]) -> Option<(Vec<isize>, Vec<usize>)> {
+    let [ints, addresses, large, types] = counts;
     let (mut narrow, mut wide): (Vec<c_int>, Vec<isize>) =
         (vec![0; ints], vec![0; addresses + large]);
     let mut handles = vec![0usize; types];
     let (n, w, h) = (narrow.as_mut_ptr(), wide.as_mut_ptr(), handles.as_mut_ptr());
     match large {
         0 => mpi!(Type_get_contents(handle, ints, addresses, types, n, w, h)),
-        _ => mpi!(Type_get_contents_c(handle, 0, 0, large, types, n, w, w, h)),
+        _ => {
+            let l = w.wrapping_add(addresses);
+            mpi!(Type_get_contents_c(handle, ints, addresses, large, types, n, w, l, h))
+        }
     }
     .then_some(())?;
     if abi().has_int_handles {
@@ -116,7 +125,7 @@ fn contents(handle: usize, left: &mut usize) -> Option<(Vec<isize>, Vec<usize>)>
 }
 
 /// How many integers, addresses, large counts and types its constructor was given.
-fn envelope(handle: usize) -> Option<[usize; 4]> {
+pub fn envelope(handle: usize) -> Option<[usize; 4]> {
     static HAS_LARGE_COUNTS: OnceLock<bool> = OnceLock::new();
     let mut constructor: c_int = 0;
     // The older call is an error for a type with large counts, and errors are fatal.

@@ -89,6 +89,8 @@ pub struct Signature {
     pub has_length: bool,
     /// It sends what was in the buffer that receives.
     pub is_replacing: bool,
+    /// It may send what it has received on to other ranks, from the buffer itself.
+    pub passes_on: bool,
     pub status: Option<usize>,
     pub source: Option<usize>,
     pub comm: Option<usize>,
@@ -188,6 +190,7 @@ impl Signature {
             may_split_item: call.is("recv") && !call.is("precv") || call.is("read"),
             has_length: call.is("recv") && !call.is("precv") && !call.is("isendrecv"),
             is_replacing: call.is("replace"),
+            passes_on: call.is("bcast") || call.is("allgather") && !call.is("neighbor"),
             status: call.find(&["status"]),
             source: call.find(&["source"]),
             comm: call.find(&["comm"]),
