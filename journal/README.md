@@ -211,8 +211,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL75](bug-CL75-a-file-for-each-temporary.md) | Each temporary that goes to a file takes a descriptor (open) |
 | [CL76](bug-CL76-packed-short.md) | MPICH 4.0 packed a view's items short, in silence |
 | [CL77](bug-CL77-pending-calls-use-up-handles.md) | Pending calls on views bring a bug of MPICH 4.0 nearer |
+| [CL78](bug-CL78-records-cut-off.md) | Records that were sent from a view arrived cut off |
 | [CL79](bug-CL79-child-dies-after-full-flash.md) | A forked child dies after a time of full flash (open) |
 | [CL80](bug-CL80-forks-of-a-doomed-writer.md) | An idle fork of a doomed writer stops its user's writers (open) |
+| [CL81](bug-CL81-counting-elements-kills-mpich.md) | Reading records into a view can kill a rank of MPICH |
+| [CL82](bug-CL82-allgatherv-into-some-views.md) | A large `MPI_Allgatherv` aborts if only some ranks hold a view |
+| [CL83](bug-CL83-pending-calls-spoil-one-sided-calls.md) | Pending calls on views make a one-sided call of MPICH 4.0 abort |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |

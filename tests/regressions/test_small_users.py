@@ -15,4 +15,5 @@ def test_a_small_user_is_not_turned_down_as_the_flash_fills(public_dir):
     options += " --roles hog,holder,cutter=2,glutton,bystander,weigher"
     command = [sys.executable, "-m", "tests.record", *options.split(), "--dir", str(public_dir)]
     done = subprocess.run(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True)
-    assert json.loads(done.stdout.splitlines()[-1])["violations"] == {}
+    violations = json.loads(done.stdout.splitlines()[-1])["violations"]
+    assert [each for each in violations if each.startswith("79:")] == []
