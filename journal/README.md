@@ -217,6 +217,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL81](bug-CL81-counting-elements-kills-mpich.md) | Reading records into a view can kill a rank of MPICH |
 | [CL82](bug-CL82-allgatherv-into-some-views.md) | A large `MPI_Allgatherv` aborts if only some ranks hold a view |
 | [CL83](bug-CL83-pending-calls-spoil-one-sided-calls.md) | Pending calls on views make a one-sided call of MPICH 4.0 abort |
+| [CL84](bug-CL84-short-pairs-far-from-a-view.md) | A datatype that joins a static `MPI_SHORT_INT` to a view stops its program (open) |
 | [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
 | [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
 | [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |

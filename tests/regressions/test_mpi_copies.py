@@ -296,11 +296,11 @@ def test_pending_receives_of_a_derived_type_spoil_no_other_call(check_many_types
 
 @pytest.fixture
 def run_c(stand_ins, public_dir):
-    def run(library, name, *case, ranks):
+    def run(library, name, *case, ranks, options=()):
         if not library.is_installed:
             pytest.skip(f"{library} is not installed")
         flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
-        command = [library.cc, "-O1", "-w", HERE / f"{name}.c", *flags, "-o", name]
+        command = [library.cc, "-O1", "-w", *options, HERE / f"{name}.c", *flags, "-o", name]
         subprocess.run(command, cwd=public_dir, check=True)
         return library.run(stand_ins, public_dir, public_dir / name, *case, ranks=ranks).stdout
 
@@ -336,4 +336,10 @@ def test_one_rank_gathers_into_a_view(run_c, memory):
 @pytest.mark.parametrize("memory", _MEMORIES)
 def test_pending_receives_spoil_no_one_sided_call(run_c, memory):
     printed = run_c(DEBIAN_MPICH, "fetch", memory, ranks=2)
+    assert printed.count("all right") == 2, printed
+
+
+@pytest.mark.open_bug("CL84")
+def test_a_pair_and_a_view_that_lie_far_apart_are_sent_together(run_c):
+    printed = run_c(MPICH, "apart", ranks=2, options=["-no-pie"])
     assert printed.count("all right") == 2, printed
