@@ -64,6 +64,7 @@ nav:
       - docs/promises.md
       - docs/results.md
       - docs/limits.md
+      - docs/known-issues.md
       - docs/benchmarks.md
       - docs/results-0.1.md
   - For developers:
