@@ -289,20 +289,20 @@ def test_pending_receives_of_a_built_in_type_spoil_no_other_call(check_many_type
     check_many_types("built-in", "plain")
 
 
-@pytest.mark.open_bug("CL77", cases=["mpich-4"])
 def test_pending_receives_of_a_derived_type_spoil_no_other_call(check_many_types):
     check_many_types("derived", "plain")
 
 
 @pytest.fixture
 def run_c(stand_ins, public_dir):
-    def run(library, name, *case, ranks, options=()):
+    def run(library, name, *case, ranks, options=(), settings=None):
         if not library.is_installed:
             pytest.skip(f"{library} is not installed")
         flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
         command = [library.cc, "-O1", "-w", *options, HERE / f"{name}.c", *flags, "-o", name]
         subprocess.run(command, cwd=public_dir, check=True)
-        return library.run(stand_ins, public_dir, public_dir / name, *case, ranks=ranks).stdout
+        program = [public_dir / name, *case]
+        return library.run(stand_ins, public_dir, *program, ranks=ranks, settings=settings).stdout
 
     return run
 
@@ -314,25 +314,50 @@ def test_records_from_a_view_arrive_whole(run_c, library, call):
     assert printed.count("all right") == 2, printed
 
 
-_MEMORIES = ["view", pytest.param("plain", id="control")]
-
-
-@pytest.mark.open_bug("CL81")
-@pytest.mark.parametrize("memory", _MEMORIES)
-@pytest.mark.parametrize("call", ["read", "isendrecv"])
-def test_records_are_read_into_a_view(run_c, call, memory):
-    printed = run_c(MPICH, "cells", call, memory, ranks=1)
-    assert "0 wrong." in printed.splitlines(), printed
-
-
-@pytest.mark.open_bug("CL82")
-@pytest.mark.parametrize("memory", _MEMORIES)
-def test_one_rank_gathers_into_a_view(run_c, memory):
-    printed = run_c(MPICH, "spaced", "blocking", memory, ranks=3)
+@pytest.mark.parametrize("library", [DEBIAN_MPICH, MPICH, STANDARD_ABI, OPEN_MPI], ids=str)
+def test_each_kind_of_datatype_goes_between_a_view_and_ordinary_memory(run_c, library):
+    # This broadcast of Open MPI's fails if the ranks' items differ in size.
+    by_items = {
+        "OMPI_MCA_coll_tuned_use_dynamic_rules": "1",
+        "OMPI_MCA_coll_tuned_bcast_algorithm": "scatter_allgather",
+    }
+    printed = run_c(library, "kinds", ranks=3, settings=by_items)
     assert printed.count("all right") == 3, printed
 
 
-@pytest.mark.open_bug("CL83")
+@pytest.mark.parametrize(
+    ("calls", "many"), [("receives", 500), ("persistent", 500), ("sends", 2000)]
+)
+@pytest.mark.parametrize("library", [DEBIAN_MPICH, MPICH, STANDARD_ABI, OPEN_MPI], ids=str)
+def test_a_datatype_may_be_freed_while_its_call_is_pending(run_c, library, calls, many):
+    printed = run_c(library, "holds", calls, many, ranks=1)
+    assert printed == "all right\n"  # MPICH 4.0 would also report a datatype that was never freed.
+
+
+@pytest.mark.parametrize("library", [DEBIAN_MPICH, MPICH, OPEN_MPI], ids=str)
+def test_too_many_held_datatypes_stop_only_a_program_of_mpich_4(run_c, library):
+    printed = run_c(library, "holds", "receives", 2000, ranks=1)
+    assert ("different datatypes" if library is DEBIAN_MPICH else "all right") in printed, printed
+
+
+_MEMORIES = ["view", pytest.param("plain", id="control")]
+
+
+@pytest.mark.parametrize("memory", _MEMORIES)
+@pytest.mark.parametrize("call", ["read", "isendrecv"])
+@pytest.mark.parametrize("library", [DEBIAN_MPICH, MPICH], ids=str)
+def test_records_are_read_into_a_view(run_c, library, call, memory):
+    printed = run_c(library, "cells", call, memory, ranks=1)
+    assert "0 wrong." in printed.splitlines(), printed
+
+
+@pytest.mark.parametrize("memory", _MEMORIES)
+@pytest.mark.parametrize("library", [DEBIAN_MPICH, MPICH], ids=str)
+def test_one_rank_gathers_into_a_view(run_c, library, memory):
+    printed = run_c(library, "spaced", "blocking", memory, ranks=3)
+    assert printed.count("all right") == 3, printed
+
+
 @pytest.mark.parametrize("memory", _MEMORIES)
 def test_pending_receives_spoil_no_one_sided_call(run_c, memory):
     printed = run_c(DEBIAN_MPICH, "fetch", memory, ranks=2)

@@ -154,8 +154,9 @@ impl Datatype {
         });
     }
 
-    /// Copies what MPICH 4.0 leaves out, if it is that: see [`may_be_packed_short`]. It does so only
-    /// where it takes the items for one run of bytes, and the rest of that run is what is missing.
+    /// Copies what MPICH 4.0 leaves out, if it is that. To pack a contiguous derived type whose
+    /// elements are all alike, it rounds the length down to a multiple of the handle's second byte,
+    /// and reports success. The rest of that run of bytes is what is missing.
     fn pack_rest(&self, address: usize, packed: &mut [u8], done: usize) -> bool {
         let count = packed.len() / self.size;
         let is_rounded = abi().has_int_handles
@@ -241,8 +242,8 @@ impl Datatype {
             let address = address.wrapping_add_signed((nth * items) as isize * self.extent);
             let (len, mut done) = (bytes.len(), 0);
             // MPICH 4 will not pack from `MPI_BOTTOM`, which is zero.
-            let shifted =
-                (address == 0).then(|| OwnType::shifted(len / self.size, self.handle, -8));
+            let shifted = (address == 0)
+                .then(|| OwnType::shifted(len / self.size, self.handle, -8).committed());
             let items =
                 shifted.as_ref().map_or([address, len / self.size, self.handle], |it| [8, 1, it.0]);
             if !step(items, bytes.as_mut_ptr(), len, &raw mut done) {
@@ -264,75 +265,33 @@ fn has_comm_self() -> bool {
     !mpi!(Initialized(&raw mut is_initialized)) || is_initialized != 0
 }
 
-/// To pack a contiguous datatype whose elements are all alike, MPICH 4.0 rounds the length down to a
-/// multiple of the handle's second byte, and reports success. In a built-in type's handle that byte
-/// is the size. In any other it grows with the number of datatypes that are alive.
-fn may_be_packed_short(handle: usize) -> bool {
-    abi().has_int_handles && (handle >> 8) & 0xff > 1
-}
-
-/// A datatype that this library made, and frees.
+/// A reference to a datatype, which this library frees.
 pub struct OwnType(pub usize);
 
 impl OwnType {
     pub fn contiguous(count: usize, of: usize) -> Self {
-        Self::commit(|handle| mpi!(Type_contiguous(count, of, handle)))
-    }
-
-    /// Two or more packed bytes in a row, which MPI itself may pack, as for a buffered send.
-    pub fn packed(bytes: usize) -> Self {
-        const MPICH_BYTE: c_int = 0x4c00_010d;
-        let alike = Self::contiguous(bytes, abi().packed);
-        if !may_be_packed_short(alike.0) {
-            return alike;
-        }
-        let (lengths, offsets) = ([bytes as c_int - 1, 1], [0, bytes - 1]);
-        let types = [abi().packed as c_int, MPICH_BYTE];
-        Self::commit(|handle| {
-            mpi!(Type_create_struct(2, lengths.as_ptr(), offsets.as_ptr(), types.as_ptr(), handle))
-        })
-    }
-
-    /// So many items of each type, one after another. The types must have no gaps.
-    pub fn joined(blocks: &[(usize, Datatype)]) -> Self {
-        let (mut lengths, mut offsets, mut types, mut end) = (vec![], vec![], vec![], 0);
-        for (count, of) in blocks {
-            lengths.push(*count as c_int);
-            offsets.push(end);
-            types.push(of.handle);
-            end += count * of.size;
-        }
-        let narrow: Vec<_> = types.iter().map(|&handle| handle as c_int).collect();
-        let types = if abi().has_int_handles { narrow.as_ptr().cast() } else { types.as_ptr() };
-        let padded = Self::commit(|handle| {
-            mpi!(Type_create_struct(
-                blocks.len(),
-                lengths.as_ptr(),
-                offsets.as_ptr(),
-                types,
-                handle
-            ))
-        });
-        Self::resized(padded.0, end)
-    }
-
-    pub fn resized(of: usize, extent: usize) -> Self {
-        Self::commit(|handle| mpi!(Type_create_resized(of, 0, extent, handle)))
+        Self::make(|handle| mpi!(Type_contiguous(count, of, handle)))
     }
 
     fn shifted(count: usize, of: usize, bytes: isize) -> Self {
-        Self::commit(|handle| {
+        Self::make(|handle| {
             mpi!(Type_create_hindexed_block(1, count, &raw const bytes, of, handle))
         })
     }
 
-    fn commit(make: impl FnOnce(*mut usize) -> bool) -> Self {
+    fn make(construct: impl FnOnce(*mut usize) -> bool) -> Self {
         let mut handle = 0;
-        if !(make(&raw mut handle) && mpi!(Type_commit(&raw mut handle))) {
-            die("MPI could not make a datatype for a buffer in a view; free some datatypes");
-        }
-        Self(handle)
+        let is_made = construct(&raw mut handle);
+        is_made.then_some(handle).map_or_else(|| no_datatype(), Self)
     }
+
+    pub fn committed(mut self) -> Self {
+        if mpi!(Type_commit(&raw mut self.0)) { self } else { no_datatype() }
+    }
+}
+
+pub fn no_datatype() -> ! {
+    die("MPI could not make a datatype for a buffer in a view; free some datatypes")
 }
 
 impl Drop for OwnType {

@@ -1,18 +1,16 @@
 //! A copy of a buffer's items, in memory whose pages stay where they are.
 
 use std::collections::BTreeMap;
-use std::ffi::c_int;
 use std::ops::Range;
 
 use saltpan_proto::PAGE_BYTES;
 
-use super::abi::abi;
-use super::arguments::{Arguments, Part, has_long_displs};
-use super::elements::{mixed_without_gaps, needs_gaps};
-use super::library::OwnType;
-use super::places::{is_built_in, places};
+use super::arguments::{Arguments, Part};
+use super::elements::end_of_element;
+use super::holds::Hold;
+use super::packing::Packing;
+use super::places::places;
 use super::signature::{Buffer, Shape, Signature, User};
-use super::status::end_of_element;
 use crate::spans;
 use crate::staging::Staging;
 use crate::support::die;
@@ -39,17 +37,15 @@ pub struct Mirror {
     /// The items with gaps that a receive has beyond the end of its view. They follow the one entry in
     /// the image. They may lie nowhere, so only those that the message has are ever touched.
     overrun: Option<Part>,
-    /// What MPI was given in place of the program's datatypes and lists.
-    types: Vec<OwnType>,
-    lists: Vec<Vec<u8>>,
+    holds: Vec<Hold>,
 }
 
 enum Layout {
     /// The items have no gaps, and MPI is given the image.
     Dense,
-    /// MPI is given the image, and datatypes of the same sizes without the gaps. So a column takes
-    /// the room of a column, and not of the array that it crosses.
-    Packed,
+    /// MPI is given the image, and a description of it without the gaps. So a column takes the room
+    /// of a column, and not of the array that it crosses.
+    Packed(Packing),
     /// MPI needs the program's own datatype, so it is given a shadow that has the gaps too.
     Shadowed { shadow: Staging, start: usize },
 }
@@ -87,18 +83,15 @@ impl Mirror {
         let bounds = hull(parts.iter().map(Part::bounds));
         let bytes = parts.iter().map(Part::bytes).sum::<usize>();
         let is_typed = matches!(buffer.shape, Shape::Typed { .. });
-        let keeps_gaps = |Part { datatype, .. }: &Part| {
-            datatype.is_huge() || may_be_sent(signature, buffer) && needs_gaps(datatype)
-        };
         let layout = if !is_typed && parts.iter().all(|it| !it.datatype.has_gaps(it.count)) {
             Layout::Dense
-        } else if signature.may_pack && !parts.iter().any(keeps_gaps) {
-            Layout::Packed
+        } else if let Some(packing) = Packing::new(signature, buffer, &parts) {
+            Layout::Packed(packing)
         } else {
-            let shadow = stage(bounds.len(), bytes.saturating_mul(PAGE / 4));
+            let shadow = stage_shadow(bounds.len(), bytes);
             Layout::Shadowed { shadow, start: bounds.start }
         };
-        let has_own_displs = is_typed || is_interleaved(buffer, &parts);
+        let has_own_displs = is_typed || matches!(buffer.shape, Shape::Listed { .. });
         let first_item = parts.iter().map(|part| part.first_item).min();
         let first_item = first_item.filter(|_| !has_own_displs).unwrap_or(0);
         let mut end = 0;
@@ -117,7 +110,7 @@ impl Mirror {
         let is_only_received =
             buffer.is_received && signature.has_length && !signature.is_replacing;
         let overrun = match (&mut entries[..], &layout) {
-            ([entry], Layout::Packed) if is_only_received => entry.split_at_end_of_view(),
+            ([entry], Layout::Packed(_)) if is_only_received => entry.split_at_end_of_view(),
             _ => None,
         };
         let may_leave_some = signature.may_fall_short && !signature.has_length
@@ -139,95 +132,40 @@ impl Mirror {
             reach,
             places,
             overrun,
-            types: Vec::new(),
-            lists: Vec::new(),
+            holds: Vec::new(),
         };
         let address = arguments.0[buffer.address];
         let moved_to = |to: &Staging| address.wrapping_sub(bounds.start).wrapping_add(to.address());
-        arguments.0[buffer.address] = match &mirror.layout {
+        arguments.0[buffer.address] = match &mut mirror.layout {
             Layout::Dense => moved_to(&mirror.image),
             Layout::Shadowed { shadow, .. } => moved_to(shadow),
-            Layout::Packed => {
-                mirror.replace_datatypes(arguments, signature, buffer);
+            Layout::Packed(packing) => {
+                let placed: Vec<_> =
+                    mirror.entries.iter().map(|it| (it.part, it.in_image.start)).collect();
+                packing.describe(arguments, signature, buffer, &placed);
                 let size = mirror.entries[0].part.datatype.size as isize;
                 mirror.image.address().wrapping_add_signed(-first_item * size)
             }
         };
-        if outlives_call && (signature.has_length || !matches!(mirror.layout, Layout::Dense)) {
-            mirror.keep_datatypes();
+        let is_copied_later = is_due_later || signature.is_persistent;
+        if is_copied_later && (signature.has_length || !matches!(mirror.layout, Layout::Dense)) {
+            mirror.hold_datatypes();
         }
         mirror
     }
 
-    fn replace_datatypes(&mut self, arguments: &mut Arguments, call: &Signature, buffer: &Buffer) {
-        let mut by_size = BTreeMap::new();
-        let mut mixed = BTreeMap::new();
-        let may_be_sent = may_be_sent(call, buffer);
-        let mut packed = |Part { datatype, .. }: &Part| {
-            let make = || may_be_sent.then(|| mixed_without_gaps(datatype)).flatten();
-            match (mixed.entry(datatype.handle).or_insert_with(make), datatype.size) {
-                (Some(own), _) => own.0,
-                (None, 1) => abi().packed,
-                (None, size) => by_size.entry(size).or_insert_with(|| OwnType::packed(size)).0,
-            }
-        };
-        let comm = call.comm.map(|at| super::library::Communicator(arguments.0[at]));
-        let count_of = |peers| comm.and_then(|comm| comm.count(peers)).unwrap_or(0);
-        let first = self.entries[0].part;
-        if let Shape::Listed { displs, peers, .. } = buffer.shape
-            && is_interleaved(buffer, &[first])
-        {
-            let mut starts = vec![0; count_of(peers)];
-            for Entry { part, in_image, .. } in &self.entries {
-                starts[part.index] = in_image.start / part.datatype.size;
-            }
-            if !call.has_long_counts && starts.iter().any(|&start| start > c_int::MAX as usize) {
-                die("MPI was given more items of a view than an int counts; exchange it in parts");
-            }
-            arguments.0[displs] = self.keep_list(&starts, call.has_long_counts);
-        }
-        if let Shape::Typed { displs, peers, .. } = buffer.shape {
-            let count = count_of(peers);
-            let given = |nth| arguments.listed_handle(buffer.datatype, nth);
-            let (mut starts, mut types) =
-                (vec![0; count], (0..count).map(given).collect::<Vec<_>>());
-            for Entry { part, in_image, .. } in &self.entries {
-                (starts[part.index], types[part.index]) = (in_image.start, packed(part));
-            }
-            let is_long = has_long_displs(call, peers);
-            if !is_long && starts.iter().any(|&start| start > c_int::MAX as usize) {
-                die("MPI_Alltoallw was given 2 GiB or more of a view; exchange it in parts");
-            }
-            arguments.0[displs] = self.keep_list(&starts, is_long);
-            arguments.0[buffer.datatype] = self.keep_list(&types, !abi().has_int_handles);
-        } else {
-            arguments.0[buffer.datatype] = packed(&first);
-        }
-        self.types.extend(by_size.into_values().chain(mixed.into_values().flatten()));
-    }
-
-    fn keep_list(&mut self, values: &[usize], is_long: bool) -> usize {
-        let width = if is_long { size_of::<usize>() } else { size_of::<c_int>() };
-        let bytes = values.iter().flat_map(|value| value.to_le_bytes().into_iter().take(width));
-        self.lists.push(bytes.collect());
-        self.lists[self.lists.len() - 1].as_ptr().expose_provenance()
-    }
-
-    /// The program may free a datatype as soon as the call returns, unless it is built in.
-    fn keep_datatypes(&mut self) {
-        let mut kept = BTreeMap::new();
+    /// The program may free a datatype as soon as the call returns.
+    fn hold_datatypes(&mut self) {
+        let mut holds = BTreeMap::new();
         for Entry { part, .. } in &mut self.entries {
             let given = part.datatype.handle;
-            if is_built_in(given) {
-                continue;
-            }
-            part.datatype.handle =
-                kept.entry(given).or_insert_with(|| OwnType::contiguous(1, given)).0;
+            let hold = holds.entry(given).or_insert_with(|| Hold::of(given));
+            part.datatype.handle = hold.as_ref().map_or(given, Hold::handle);
         }
         if let Some(overrun) = &mut self.overrun {
             overrun.datatype = self.entries[0].part.datatype;
         }
-        self.types.extend(kept.into_values());
+        self.holds = holds.into_values().flatten().collect();
     }
 
     /// Copies in the parts whose index is `chosen`. A buffer that receives is loaded too, since the
@@ -368,19 +306,6 @@ impl Layout {
     }
 }
 
-/// What a call sends and then replaces does not count: MPICH packs that itself, and then only packed
-/// bytes can receive it.
-fn may_be_sent(call: &Signature, buffer: &Buffer) -> bool {
-    !buffer.is_received || call.passes_on
-}
-
-/// Whether the items reach into each other, as tiles do whose type was resized to one element. At the
-/// program's displacements, their packed copies would lie very far apart.
-fn is_interleaved(buffer: &Buffer, parts: &[Part]) -> bool {
-    let overlaps = |part: &Part| part.datatype.extent.unsigned_abs() < part.datatype.size;
-    matches!(buffer.shape, Shape::Listed { .. }) && parts.iter().any(overlaps)
-}
-
 pub fn hull(ranges: impl Iterator<Item = Range<usize>>) -> Range<usize> {
     ranges.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end)).unwrap_or(0..0)
 }
@@ -390,6 +315,16 @@ pub fn stage(len: usize, touched_bytes: usize) -> Staging {
         die(&format!(
             "there is no room for a copy of {len} bytes of a view that MPI was given; pass it in \
              smaller parts, or set TMPDIR to a disk with room"
+        ))
+    })
+}
+
+/// Only the pages that have some of its `data_bytes` take memory, but all of it takes addresses.
+fn stage_shadow(len: usize, data_bytes: usize) -> Staging {
+    Staging::new(len, data_bytes.saturating_mul(PAGE / 4)).unwrap_or_else(|| {
+        die(&format!(
+            "there is no room for a copy of a buffer in a view that must keep its gaps, and spans \
+             {len} bytes; pass parts that lie far apart in separate calls"
         ))
     })
 }

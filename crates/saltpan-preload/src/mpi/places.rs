@@ -54,11 +54,9 @@ fn within(
 /// For one item of a type that counts in bytes. The libraries number their constructors differently,
 /// so each is known by how many arguments it has, and by whether its blocks then have its bounds.
 fn of_blocks(datatype: &Datatype, address: usize, left: &mut usize) -> Option<Vec<Range<usize>>> {
-    let (arguments, handles) = contents(datatype.handle, left)?;
-    let is_derived = |&handle: &usize| envelope(handle).is_some_and(|[.., types]| types > 0);
-    let _copies: Vec<_> = handles.iter().copied().filter(is_derived).map(OwnType).collect();
+    let Contents { numbers, handles, references: _references } = contents(datatype.handle, left)?;
     // The offset and the length of each.
-    let blocks: Vec<(isize, isize)> = match arguments[..] {
+    let blocks: Vec<(isize, isize)> = match numbers[..] {
         // A copy or a resized type, a contiguous one, and one block of any kind.
         [] | [_, _] => vec![(0, 1)],
         [length] | [1, length, _] => vec![(0, length)],
@@ -92,8 +90,17 @@ fn of_blocks(datatype: &Datatype, address: usize, left: &mut usize) -> Option<Ve
         .then(|| placed.flat_map(|(inner, at, length)| within(inner, at, length, left)).collect())
 }
 
-/// The numbers that a type's constructor was given, in their order, and its types.
-fn contents(handle: usize, left: &mut usize) -> Option<(Vec<isize>, Vec<usize>)> {
+/// What a derived type's constructor was given.
+pub struct Contents {
+    /// Integers come first.
+    pub numbers: Vec<isize>,
+    pub handles: Vec<usize>,
+    /// Those of the handles that are derived, and so must be freed.
+    pub references: Vec<OwnType>,
+}
+
+/// The contents, if their numbers are in the constructor's order and no more than are `left`.
+fn contents(handle: usize, left: &mut usize) -> Option<Contents> {
     let counts @ [ints, addresses, large, types] = envelope(handle)?;
     // Only subarrays mix the widths. They lie in one array.
     (types > 0 && (large == 0 || ints + addresses == 0)).then_some(())?;
@@ -101,8 +108,8 @@ fn contents(handle: usize, left: &mut usize) -> Option<(Vec<isize>, Vec<usize>)>
     read_contents(handle, counts)
 }
 
-/// The same for any derived type, given its envelope. Integers come first.
-pub fn read_contents(handle: usize, counts: [usize; 4]) -> Option<(Vec<isize>, Vec<usize>)> {
+/// For any derived type, given its envelope.
+pub fn read_contents(handle: usize, counts: [usize; 4]) -> Option<Contents> {
     let [ints, addresses, large, types] = counts;
     let (mut narrow, mut wide): (Vec<c_int>, Vec<isize>) =
         (vec![0; ints], vec![0; addresses + large]);
@@ -121,7 +128,9 @@ pub fn read_contents(handle: usize, counts: [usize; 4]) -> Option<(Vec<isize>, V
         let stored = unsafe { std::slice::from_raw_parts(h.cast::<u32>(), types) };
         handles = stored.iter().map(|&handle| handle as usize).collect();
     }
-    Some((narrow.into_iter().map(|it| it as isize).chain(wide).collect(), handles))
+    let numbers = narrow.into_iter().map(|it| it as isize).chain(wide).collect();
+    let references = handles.iter().copied().filter(|&it| is_derived(it)).map(OwnType).collect();
+    Some(Contents { numbers, handles, references })
 }
 
 /// How many integers, addresses, large counts and types its constructor was given.
@@ -139,6 +148,11 @@ pub fn envelope(handle: usize) -> Option<[usize; 4]> {
     let [a, b, d] = counts.each_mut().map(std::ptr::from_mut);
     let is_known = mpi!(Type_get_envelope(handle, a, b, d, &raw mut constructor));
     is_known.then(|| [counts[0], counts[1], 0, counts[2]].map(|count| count as usize))
+}
+
+/// Fortran's parameterized types are neither this nor built in.
+pub fn is_derived(handle: usize) -> bool {
+    envelope(handle).is_some_and(|[.., types]| types > 0)
 }
 
 pub fn is_built_in(handle: usize) -> bool {

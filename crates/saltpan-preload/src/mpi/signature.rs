@@ -75,8 +75,8 @@ pub struct Signature {
     pub unknown: Vec<usize>,
     /// Counts and displacements have 64 bits, not 32.
     pub has_long_counts: bool,
-    /// MPI only moves the bytes, so any datatype of the same size would do. That is not so for a
-    /// reduction, or for a file, whose view names a type.
+    /// MPI only moves the bytes, so a packed copy would do. That is not so for a reduction,
+    /// or for a file, whose view names a type.
     pub may_pack: bool,
     pub is_persistent: bool,
     /// It may leave part of a buffer that receives as it is: a message or a file may be short, and a
@@ -91,6 +91,8 @@ pub struct Signature {
     pub is_replacing: bool,
     /// It may send what it has received on to other ranks, from the buffer itself.
     pub passes_on: bool,
+    /// MPICH cuts what it receives into pieces by the extent of its type, so that must not change.
+    pub cuts_by_extent: bool,
     pub status: Option<usize>,
     pub source: Option<usize>,
     pub comm: Option<usize>,
@@ -191,6 +193,7 @@ impl Signature {
             has_length: call.is("recv") && !call.is("precv") && !call.is("isendrecv"),
             is_replacing: call.is("replace"),
             passes_on: call.is("bcast") || call.is("allgather") && !call.is("neighbor"),
+            cuts_by_extent: call.is("allgatherv") && !call.is("neighbor"),
             status: call.find(&["status"]),
             source: call.find(&["source"]),
             comm: call.find(&["comm"]),
