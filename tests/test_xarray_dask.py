@@ -1,8 +1,10 @@
 """The xarray backend, and Dask workers on several nodes."""
 
 import contextlib
+import gc
 import pickle
 import time
+import weakref
 
 import dask.array as da
 import distributed
@@ -296,7 +298,8 @@ def test_a_region_of_time_bounds_has_the_units_of_its_times(pool):
 def test_a_region_is_written_although_xarray_cannot_decode_the_times(pool):
     pool.create("ocean/time", 1, dims=["n"], attrs={"units": "hour since 0000-01-01 00:00:00"})
     sst = pool.create("ocean/sst", 1, dims=["n"])
-    write_dataset(open_ocean(pool, decode_times=False) + 1, "ocean", region={}, pool=pool)
+    with xr.set_options(keep_attrs=True):  # Older releases drop them by default.
+        write_dataset(open_ocean(pool, decode_times=False) + 1, "ocean", region={}, pool=pool)
     assert sst[0] == 1
 
 
@@ -439,3 +442,17 @@ def test_a_computation_outlives_the_node_of_a_worker(start_pool):
         stand_ins.kill(4)
         with pytest.raises(saltpan.Unavailable):
             chunked.v.max().compute()
+
+
+def test_a_loaded_copy_that_can_be_closed_does_not_keep_the_version(pool):
+    """`persist` gives its result the original's way to close, since xarray 2026.12."""
+    write_dataset(xr.Dataset({"v": ("n", [1.0])}), "ocean", pool=pool)
+    snapshot = pool.snapshot("ocean")
+    pin = weakref.ref(snapshot._pin)
+    opened = xr.open_dataset("ocean", engine="saltpan", snapshot=snapshot, chunks={})
+    loaded = opened.compute()
+    loaded.set_close(opened._close)
+    del snapshot, opened
+    gc.collect()
+    assert pin() is None
+    assert loaded.v.values.tolist() == [1]

@@ -41,5 +41,7 @@ class TestBackend(theirs.CFEncodedBase):
     def open(self, path, **options):
         return xr.open_dataset(os.path.basename(path), engine="saltpan", pool=self.pool, **options)
 
-    def test_load_async(self):
-        asyncio.run(super().test_load_async())
+    if hasattr(theirs.CFEncodedBase, "test_load_async"):
+
+        def test_load_async(self):
+            asyncio.run(super().test_load_async())

@@ -19,7 +19,10 @@ from saltpan import _dataset, _indexing, _owners
 from saltpan.errors import NotFound
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
+from saltpan.xarray._compat import allow_names_that_are_no_files
 from saltpan.xarray._lazy import Bounded, LazyArray
+
+allow_names_that_are_no_files()
 
 CHUNK_BYTES = 8 << 20
 """For `chunks={}`. Any chunks are right, because the pool has none of its own."""
@@ -200,6 +203,8 @@ def _decode(
     variables: Mapping[str, xr.Variable], group: _dataset.Group, **options: Any
 ) -> xr.Dataset:
     decoded = StoreBackendEntrypoint().open_dataset(_Group(variables, group), **options)
+    # It would refer to the store, and so keep the version for copies that no longer read from it.
+    decoded.set_close(None)
     for variable in (each for each in decoded.variables.values() if not each._in_memory):
         variable._data = Bounded(variable._data)  # type: ignore[assignment]
     return decoded

@@ -15,8 +15,9 @@ import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 from xarray import conventions
-from xarray.coders import CFDatetimeCoder
 from xarray.core.common import contains_cftime_datetimes
+
+from saltpan.xarray._compat import decoding_times
 
 _PACKING = ("scale_factor", "add_offset")
 _NO_PACKING = {"scale_factor": 1, "add_offset": 0}
@@ -172,10 +173,10 @@ class Codec:
     def _decode(self, raw: NDArray[Any], wanted: np.dtype[Any]) -> NDArray[Any]:
         unit: Any = np.datetime_data(wanted)[0] if wanted.kind == "M" else "ns"
         use_cftime = None if wanted.kind == "M" else True
-        times = CFDatetimeCoder(use_cftime, unit if unit in ("ms", "us", "ns") else "s")
+        times = decoding_times(use_cftime, unit if unit in ("ms", "us", "ns") else "s")
         variable = xr.Variable("element", raw, self.attrs)
         decoded = conventions.decode_cf_variable(
-            self.path, variable, decode_times=times, decode_timedelta=wanted.kind == "m"
+            self.path, variable, decode_timedelta=wanted.kind == "m", **times
         )
         if (
             wanted.kind in "iu"
