@@ -53,6 +53,9 @@ def unharmed(stand_ins, pool):
         ("--nodes 3 --flash 1KiB", "at least"),
         ("--nodes 3 --set colour=red", "colour"),
         ("--nodes 3 --set data_shards=0", "data_shards"),
+        ("--nodes 3 --nodes 4", "multiple times"),
+        ("--nodes 3 --set layout=local --set layout=copies", "twice"),
+        ("--nodes 3 --memory 1GiB --set memory=512MiB", "twice"),
         ("--nodes 3 --node 1", "cannot be used"),
         ("", "no pool"),
     ],
@@ -185,3 +188,28 @@ def test_garbage_on_a_socket(unharmed, door):
                 stranger.sendall(data)
                 if door == "peers" and len(data) >= 48:
                     assert stranger.recv(1) == b"", "a peer without the key gets nothing"
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "import a.nc b.nc twice --along y --along x",
+        "import a.nc twice --along t --append --start 1 --start 2",
+        "export twice a.nc --split t=1 --split t=2",
+        "export twice a.nc --snapshot a --snap b",
+        "truncate twice 1 --along y --along x",
+        "restore twice --snapshot a --snapshot b",
+        "restore twice --backup a --to b --to c",
+        "--pool one status --pool other",
+        "--pool=one backup twice folder --pool other",
+    ],
+)
+def test_an_option_that_is_given_twice_is_refused(stand_ins, command):
+    done = stand_ins.command(*command.split(), check=False)
+    assert done.returncode == 2
+    assert "is given twice" in done.stderr
+
+
+def test_a_program_under_exec_may_have_a_pool_option_of_its_own(stand_ins):
+    done = stand_ins.command("--pool", stand_ins.dir, "exec", "--", "echo", "--pool", "other")
+    assert done.stdout == "--pool other\n"

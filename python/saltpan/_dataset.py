@@ -18,7 +18,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _encoding, _owners
+from saltpan import _bounds, _encoding, _owners
 from saltpan.array import DIMENSIONS_KEY, LAYOUT_KEY, Array
 from saltpan.errors import NotFound, PermissionDenied
 
@@ -101,10 +101,12 @@ class Dataset:
         """The coordinate whose cells a variable gives the bounds of, if any."""
         return self._parents.get(variable.path)
 
-    def inherited_attrs(self, variable: Variable) -> dict[str, Any]:
-        """Bounds have the units and calendar of their coordinate, unless they have their own."""
-        attrs = (self.bounded_by(variable) or variable).attrs
-        return {key: attrs[key] for key in ("units", "calendar") if key in attrs}
+    def attrs_in_force(self, variable: Variable) -> dict[str, Any]:
+        """Its attributes and, if it is bounds, the units and calendar that it is read in."""
+        coordinate = self.bounded_by(variable)
+        return variable.attrs | _bounds.units_and_calendar(
+            variable.attrs, coordinate.attrs if coordinate else {}
+        )
 
     def hand_down_units(self, dropped: Mapping[str, Mapping[str, Any]]) -> None:
         """Give bounds what they would inherit from coordinates that were left out, by path."""
@@ -113,9 +115,10 @@ class Dataset:
             names = [attrs.get(key) for key in ("bounds", "climatology")]
             for name in (each for each in names if isinstance(each, str)):
                 found = resolve(name, path.rpartition("/")[0], variables).lstrip("/")
-                for key in ("units", "calendar") if found in variables else ():
-                    if key in attrs and key not in variables[found].attrs:
-                        variables[found].attrs[key] = variables[found].handed_down[key] = attrs[key]
+                if bounds := variables.get(found):
+                    applying = _bounds.units_and_calendar(bounds.attrs, attrs).items()
+                    bounds.handed_down |= {k: v for k, v in applying if k not in bounds.attrs}
+                    bounds.attrs.update(applying)
 
     @cached_property
     def _parents(self) -> dict[str, Variable]:

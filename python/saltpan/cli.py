@@ -26,7 +26,27 @@ _FILES_FOR_A_PROCESS = 4
 _PROCESS_BYTES = 64 << 20
 
 
+class _StoreOnce(argparse.Action):
+    """Refuses a second value, where argparse would drop the first."""
+
+    def __call__(
+        self,
+        parser: argparse.ArgumentParser,
+        namespace: argparse.Namespace,
+        values: Any,
+        option_string: str | None = None,
+    ) -> None:
+        if self.dest in (given := vars(namespace).setdefault("given", set())):
+            parser.error(f"{option_string} is given twice, and takes only one value")
+        given.add(self.dest)
+        setattr(namespace, self.dest, values)
+
+
 class _Parser(argparse.ArgumentParser):
+    def __init__(self, **options: Any) -> None:
+        super().__init__(**options)
+        self.register("action", None, _StoreOnce)
+
     def error(self, message: str) -> NoReturn:
         self.exit(2, f"saltpan: {message}; see `{self.prog} --help`\n")
 
@@ -187,7 +207,8 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     options = {flag: getattr(args, flag) for flag in ("drop", "jobs", "progress")}
     options["attrs"] = {variable: {} for variable, _, _ in args.attr}
     for variable, name, value in args.attr:
-        options["attrs"][variable][name] = value
+        if options["attrs"][variable].setdefault(name, value) != value:
+            raise ValueError(f"`--attr` gives {variable}:{name} two values; leave one out")
     if args.along:
         flags = ("along", "append", "start", "recode", "lossy", "allow_repeats", "helper")
         options |= {flag: getattr(args, flag) for flag in flags}

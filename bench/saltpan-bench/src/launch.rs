@@ -68,6 +68,8 @@ impl Site {
     /// Each worker is this very command, with its number added.
     fn run_on_standins(&self, experiment: &Experiment) -> Result<Report> {
         let mut settings = experiment.tiny_stripe().map(tiny_stripes).unwrap_or_default();
+        let key = |setting: &str| setting.split('=').next().map(str::to_owned);
+        settings.retain(|default| self.set.iter().all(|given| key(given) != key(default)));
         settings.extend_from_slice(&self.set);
         let mut pool = Standins::start(&self.dir, self.nodes, self.memory, &settings)?;
         let logs: Vec<_> =

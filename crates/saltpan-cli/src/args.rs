@@ -3,7 +3,8 @@
 use std::ffi::OsString;
 use std::path::PathBuf;
 
-use clap::{Parser, Subcommand};
+use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser, Subcommand};
 use saltpan_proto::{NodeId, TxnId};
 
 use crate::catalog::CatalogCommand;
@@ -24,6 +25,25 @@ pub struct Args {
     pub pool: Option<PathBuf>,
     #[command(subcommand)]
     pub command: Command,
+}
+
+impl Args {
+    /// Refuses a second `--pool`. Clap lets one that follows the subcommand replace one before it.
+    pub fn of_this_process() -> Result<Self, clap::Error> {
+        let words: Vec<_> = std::env::args_os().collect();
+        let args = Self::try_parse_from(&words)?;
+        let programs_words = match &args.command {
+            Command::Exec { command, .. } => command.len(),
+            _ => 0,
+        };
+        let names_pool =
+            |word: &&OsString| *word == "--pool" || word.as_encoded_bytes().starts_with(b"--pool=");
+        if words[..words.len() - programs_words].iter().filter(names_pool).count() > 1 {
+            let problem = "--pool is given twice, and takes only one value";
+            return Err(Self::command().error(ErrorKind::ArgumentConflict, problem));
+        }
+        Ok(args)
+    }
 }
 
 #[derive(Subcommand)]

@@ -25,14 +25,13 @@ mod words;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
 use saltpan_node::Config;
 
 use crate::args::{Args, Command};
 use crate::target::Target;
 
 fn main() -> ExitCode {
-    match Args::try_parse() {
+    match Args::of_this_process() {
         Ok(args) => run(args).map_or_else(|error| exit::failure(&error), |()| ExitCode::SUCCESS),
         Err(error) => exit::usage(&error),
     }

@@ -63,7 +63,7 @@ class Coding:
     def of(cls, variable: Variable, dataset: Dataset) -> "Coding":
         """The coding of one of a dataset's variables."""
         plain = cls(variable.dtype, "", "zarr_format" not in variable.storage)
-        return plain._with(dataset.inherited_attrs(variable) | variable.attrs)
+        return plain._with(dataset.attrs_in_force(variable))
 
     @cached_property
     def attrs(self) -> dict[str, Any]:

@@ -278,7 +278,10 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
         if dims[-1] not in group.dimensions:
             group.createDimension(dims[-1], width)
         if len(fill or "") > 1:  # It could only be one letter.
-            attrs["missing_value"], fill = fill, None
+            if attrs.setdefault("missing_value", fill) != fill:
+                problem = "has two marks for missing text, and netCDF can keep only one"
+                raise ValueError(f"{variable.path!r} {problem}; export to *.zarr")
+            fill = None
     zlib = variable.storage.get("zlib")
     # Filling first would write everything twice. But netCDF4 masks a byte's default fill only then.
     (group.set_fill_on if variable.storage.get("is_prefilled") else group.set_fill_off)()

@@ -5,16 +5,16 @@ import shlex
 import warnings
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import pairwise
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from saltpan._dataset import Dataset, Variable
 from saltpan._encoding import missing_element
 from saltpan._indexing import slabs
+from saltpan.transfer import _labels
 from saltpan.transfer._coding import ATTRS, Coding, common_coding, common_time_units, same
+from saltpan.transfer._labels import Labels
 
 
 @dataclass
@@ -31,8 +31,8 @@ class Summary:
     """The attributes that are no part of a coding, by variable or group, and name."""
     checksums: dict[str, bytes] = field(default_factory=dict)
     """Of the variables that lack the dimension."""
-    labels: dict[str, NDArray[Any]] = field(default_factory=dict)
-    """The raw values of the dimension's coordinate, and of the other times along it."""
+    labels: dict[str, Labels] = field(default_factory=dict)
+    """The values of the dimension's coordinate, and of the other times along it."""
     handed_down: dict[str, dict[str, Any]] = field(default_factory=dict)
     """What bounds that are no times have from a coordinate which was left out."""
     fingerprint: str = ""
@@ -57,8 +57,8 @@ class Summary:
                 raise ValueError(f"{source}: {path!r} has {dim!r} twice; use `--drop {path}`")
             if dim not in summary.forms[path]:
                 summary.checksums[path] = _checksum(variable)
-            elif len(sizes) == 1 and (variable.name == dim or summary.codings[path].is_time):
-                summary.labels[path] = variable.read((slice(None),))
+            elif labels := Labels.of(variable, summary.codings[path], dim):
+                summary.labels[path] = labels
         for at, group in dataset.groups.items():  # Each file has a history of its own.
             summary.descriptions |= {(at, k): v for k, v in group.attrs.items() if k != "history"}
         if len(lengths) != 1:
@@ -71,9 +71,8 @@ class Summary:
         """Whether it has as many steps as the files from `start` on, and their labels."""
         stop = start + sum(each.length for each in files)
         return stop <= self.length and all(
-            [*self.codings[path].labels(raw[start:stop])]
-            == [label for each in files for label in each.codings[path].labels(each.labels[path])]
-            for path, raw in self.labels.items()
+            own.values[start:stop] == [it for each in files for it in each.labels[path].values]
+            for path, own in self.labels.items()
             if all(path in each.labels for each in files)
         )
 
@@ -139,47 +138,13 @@ def check(summaries: Sequence[Summary], dim: str, *, append: bool, allow_repeats
     }:
         names = ", ".join(sorted(varying))
         warnings.warn(f"the files differ in {names}; keeping {first.source}'s", stacklevel=1)
-    if paths := _label_paths(first, dim):
-        _check_labels(summaries, paths, append, allow_repeats)
+    _labels.check([(each.source, each.labels) for each in summaries], dim, append, allow_repeats)
 
 
 def shows_repeats(file: Summary, dim: str) -> bool:
     """Whether `check` can tell from a file's labels that a dataset has it already."""
-    columns = (file.codings[path].labels(file.labels[path]) for path in _label_paths(file, dim))
+    columns = (file.labels[path].values for path in _labels.identifying([file.labels], dim))
     return any(None not in label for label in zip(*columns, strict=True))
-
-
-def _label_paths(summary: Summary, dim: str) -> list[str]:
-    coordinates = [path for path in summary.labels if path.rpartition("/")[2] == dim]
-    times = [path for path in summary.labels if summary.codings[path].is_time]
-    # A coordinate that is no time may be a mere counter, which starts again in each file.
-    return [path for path in coordinates if path in times] or times + coordinates
-
-
-def _check_labels(
-    summaries: Sequence[Summary], paths: Sequence[str], append: bool, allow_repeats: bool
-) -> None:
-    path, seen, steps = paths[0], dict[Any, str](), []
-    for number, each in enumerate(summaries):
-        labels = list(zip(*(each.codings[p].labels(each.labels[p]) for p in paths), strict=True))
-        is_stored = append and number == 0
-        for position, label in enumerate(labels):
-            if label in seen and not (is_stored or allow_repeats or None in label):
-                shown = each.codings[path].show(each.labels[path][position : position + 1])
-                raise ValueError(
-                    f"{each.source} repeats {path} {shown} of {seen[label]}; leave one of them "
-                    "out, or pass `--allow-repeats`"
-                )
-            seen[label] = each.source
-        known = [(label[0], each.source) for label in labels if label[0] is not None]
-        steps += known[-1:] if is_stored else known
-    falls = [later for (a, _), (b, later) in pairwise(steps) if b < a]
-    if falls and (summaries[0].codings[path].is_time or len(falls) < len(steps) - 1):
-        warnings.warn(
-            f"{path} of {falls[0]} goes backwards: files are joined in the order given, and a "
-            "pattern puts out_10 before out_2, where `ls -v` does not",
-            stacklevel=1,
-        )
 
 
 def joined_layout(

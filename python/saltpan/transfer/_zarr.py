@@ -202,8 +202,8 @@ class _NewStore(LocalStore):
 
 @contextlib.contextmanager
 def writing(path: Path, dataset: Dataset) -> Iterator[list[Any]]:
-    """A new store laid out for a dataset, in the format that it came from or else in format 3."""
-    zarr_format = dataset.variables[0].storage.get("zarr_format", 3)
+    """A new store laid out for a dataset."""
+    zarr_format = _format_for(dataset)
     dims = dataset.named_dims()
     with zarr.config.set(_FRUGAL), warnings.catch_warnings(), contextlib.ExitStack() as stack:
         stack.callback((store := _NewStore(path)).end_writes)
@@ -222,6 +222,19 @@ def writing(path: Path, dataset: Dataset) -> Iterator[list[Any]]:
         zarr.consolidate_metadata(path)
 
 
+def _format_for(dataset: Dataset) -> Any:
+    """The one that it came from, or else 3.
+
+    xarray cannot open a store of format 3 in which text of a fixed width has a `_FillValue`.
+    """
+    texts = (v for v in dataset.variables if v.dtype.kind in "SU")
+    if any(
+        v.attrs.get("_FillValue") is not None and not v.storage.get("variable_width") for v in texts
+    ):
+        return 2
+    return dataset.variables[0].storage.get("zarr_format", 3)
+
+
 def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     attrs, storage, dtype = dict(variable.attrs), variable.storage, variable.dtype
     if "\\" in variable.path:
@@ -234,10 +247,7 @@ def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
         attrs[DIMENSIONS_KEY] = dims
         options = {"fill_value": missing}
     else:
-        # xarray cannot open a store in which strings of a fixed width have a `_FillValue`.
-        if missing is not None and dtype.kind == "U" and not storage.get("variable_width"):
-            attrs.setdefault("missing_value", missing)
-        elif missing is not None and dtype.kind != "S":
+        if missing is not None:
             attrs["_FillValue"] = _encode_fill(missing, dtype)
         options = {"fill_value": storage.get("fill_value", missing), "dimension_names": dims}
     # With no fill value a missing chunk is undefined. And Zarr compares some types loosely.

@@ -17,7 +17,7 @@ from xarray import conventions
 from xarray.backends.common import NONE_VAR_NAME, WritableCFDataStore
 from xarray.coding import strings
 
-from saltpan import _dataset, _owners
+from saltpan import _bounds, _dataset, _owners
 from saltpan._encoding import missing_element
 from saltpan._revision import Revision
 from saltpan.array import Array
@@ -156,7 +156,7 @@ class SaltpanStore(WritableCFDataStore):
         self._stored, self._is_outdated = flat_variables(self._layout), False
         for each in self._layout.variables:
             raw = self._stored[each.path]
-            raw.attrs = self._layout.inherited_attrs(each) | raw.attrs
+            raw.attrs = raw.attrs | self._layout.attrs_in_force(each)
 
     def _without_context(
         self, dataset: xr.Dataset, below: _Variables, labels: Labels
@@ -181,21 +181,23 @@ class SaltpanStore(WritableCFDataStore):
         return dataset
 
     def _decoded_bounds(self, dataset: xr.Dataset) -> dict[Any, xr.Variable]:
-        """The bounds of a climatology, which xarray leaves as numbers in their file's units."""
+        """The bounds of times that xarray leaves as counts from their own file's date.
+
+        Those are a climatology's, and those whose units name no date.
+        """
         decoded = {}
         for time in filter(is_time, dataset.variables.values()):
-            name = time.attrs.get("climatology")
-            if (
-                name in self._stored
-                and name in dataset.variables
-                and not is_time(dataset[name].variable)
-            ):
-                raw = dataset[name].variable.copy(deep=False)
-                raw.attrs = {
-                    k: time.encoding[k] for k in ("units", "calendar") if k in time.encoding
-                } | raw.attrs
-                if "units" in raw.attrs:
-                    decoded[name] = conventions.decode_cf_variable(name, raw)
+            for name in (time.attrs.get("climatology"), time.attrs.get("bounds")):
+                if name not in self._stored or name not in dataset.variables:
+                    continue
+                raw = dataset.variables[name].copy(deep=False)
+                if raw.dtype.kind == "m" and "units" in time.encoding:
+                    raw = conventions.encode_cf_variable(raw, name=name)
+                    raw.attrs.pop("dtype", None)
+                if raw.dtype.kind in "iuf":
+                    raw.attrs = raw.attrs | _bounds.units_and_calendar(raw.attrs, time.encoding)
+                    if " since " in str(raw.attrs.get("units")):
+                        decoded[name] = conventions.decode_cf_variable(name, raw)
         return decoded
 
     def _find_region(self, dataset: xr.Dataset) -> dict[Hashable, slice]:

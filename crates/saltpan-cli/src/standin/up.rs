@@ -1,5 +1,6 @@
 //! `saltpan up`.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -148,7 +149,11 @@ impl UpArgs {
             flash: self.flash.or(node.flash),
             ..node.clone()
         };
+        let flags = [self.memory.map(|_| "memory"), self.flash.map(|_| "flash")];
+        let mut given: HashSet<_> = flags.into_iter().flatten().collect();
         for setting in &self.set {
+            let key = setting.split('=').next().unwrap_or_default();
+            ensure!(given.insert(key), "`{key}` is given twice, and takes only one value");
             node =
                 with_setting(&node, setting).with_context(|| format!("cannot --set {setting}"))?;
         }

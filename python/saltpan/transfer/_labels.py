@@ -1,0 +1,155 @@
+"""The labels along the joined dimension, and whether they repeat or go backwards. No I/O."""
+
+import re
+import warnings
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import pairwise
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from saltpan._dataset import Variable
+from saltpan.transfer._coding import Coding
+
+_CLOCK = r"(?:[ T_]*(\d\d?)[:.]?(\d\d)?[:.]?(\d\d(?:\.\d+)?)?)? *(?:Z|UTC|([+-]\d\d):?(\d\d)?)?"
+_DATES = (
+    re.compile(rf"(-?\d{{3,}})[-/](\d\d?)(?:[-/](\d\d?))?{_CLOCK}"),
+    re.compile(rf"(\d{{4}})(\d\d)(\d\d){_CLOCK}"),
+)
+
+
+class _Text(NamedTuple):
+    """Dates sort by time, and after any other text."""
+
+    is_date: bool
+    key: float | str
+
+
+@dataclass(frozen=True)
+class Labels:
+    """One variable's values along the dimension."""
+
+    raw: NDArray[Any]
+    coding: Coding
+
+    @classmethod
+    def of(cls, variable: Variable, coding: Coding, dim: str) -> "Labels | None":
+        """Those of the dimension's coordinate, or of times along it. Reads no other in full."""
+        is_spelled = variable.dtype == "S1" and len(variable.shape) == 2
+        if variable.axis(dim) != 0 or len(variable.shape) != 1 + is_spelled:
+            return None
+
+        def read(rows: slice) -> Labels:
+            raw = variable.read((rows, *[slice(None)] * is_spelled))
+            return cls(_joined(raw) if is_spelled else raw, coding)
+
+        if variable.name == dim:
+            return read(slice(None))
+        if variable.dtype.kind not in "SU":
+            return read(slice(None)) if coding.is_time or variable.dtype.kind == "M" else None
+        if read(slice(1)).may_be_times and (labels := read(slice(None))).may_be_times:
+            return labels
+        return None
+
+    @cached_property
+    def values(self) -> list[Any]:
+        """They can be compared with those of other files. A missing one is `None`."""
+        if self.raw.dtype.kind in "SU":
+            return [_text_label(_decoded(each)) for each in self.raw.tolist()]
+        if self.raw.dtype.kind == "M":
+            seconds = self.raw.astype("M8[s]")
+            parts = seconds.astype("i8").tolist(), (self.raw - seconds).astype("m8[ns]").tolist()
+            return [None if ns is None else s * 10**9 + ns for s, ns in zip(*parts, strict=True)]
+        return self.coding.labels(self.raw)
+
+    @property
+    def is_text(self) -> bool:
+        """Whether they are strings."""
+        return self.raw.dtype.kind in "SU"
+
+    @property
+    def may_be_times(self) -> bool:
+        """Whether they are times, or text in which there is nothing but dates."""
+        if self.is_text:
+            return all(each is None or each.is_date for each in self.values)
+        return self.coding.is_time or self.raw.dtype.kind == "M"
+
+    def show(self, position: int) -> str:
+        """One of them, for a message."""
+        if self.is_text:
+            return repr(_decoded(self.raw[position]))
+        if self.raw.dtype.kind == "M":
+            return str(self.raw[position])
+        return self.coding.show(self.raw[position : position + 1])
+
+
+def identifying(files: Sequence[Mapping[str, Labels]], dim: str) -> list[str]:
+    """The paths of the variables that together tell one step of these files from another."""
+    shared = [path for path in files[0] if all(path in each for each in files)]
+    coordinates = [path for path in shared if path.rpartition("/")[2] == dim]
+    times = [
+        path
+        for path in shared
+        if all(each[path].may_be_times for each in files)
+        and not (files[0][path].is_text and not any(any(each[path].values) for each in files))
+    ]
+    # Beside times as numbers, a date as text may be when the file was written.
+    times = [path for path in times if not files[0][path].is_text] or times
+    # A coordinate that is no time may be a mere counter, which starts again in each file.
+    return [path for path in coordinates if path in times] or times + coordinates
+
+
+def check(
+    files: Sequence[tuple[str, Mapping[str, Labels]]], dim: str, append: bool, allow_repeats: bool
+) -> None:
+    """Raises `ValueError` if a step comes twice, and warns if they go backwards.
+
+    Each file is its name and its labels by path. With `append`, the first is the stored dataset.
+    """
+    if not (paths := identifying([columns for _, columns in files], dim)):
+        return
+    path, seen, steps = paths[0], dict[Any, str](), []
+    for number, (source, columns) in enumerate(files):
+        labels = list(zip(*(columns[each].values for each in paths), strict=True))
+        is_stored = append and number == 0
+        for position, label in enumerate(labels):
+            if label in seen and not (is_stored or allow_repeats or None in label):
+                raise ValueError(
+                    f"{source} repeats {path} {columns[path].show(position)} of {seen[label]}; "
+                    "leave one of them out, or pass `--allow-repeats`"
+                )
+            seen[label] = source
+        known = [(label[0], source) for label in labels if label[0] is not None]
+        steps += known[-1:] if is_stored else known
+    falls = [later for (a, _), (b, later) in pairwise(steps) if b < a]
+    is_time = all(columns[path].may_be_times for _, columns in files)
+    if falls and (is_time or len(falls) < len(steps) - 1):
+        warnings.warn(
+            f"{path} of {falls[0]} goes backwards: files are joined in the order given, and a "
+            "pattern puts out_10 before out_2, where `ls -v` does not",
+            stacklevel=1,
+        )
+
+
+def _joined(letters: NDArray[Any]) -> NDArray[Any]:
+    return np.array([row.tobytes() for row in letters], "S")
+
+
+def _decoded(text: str | bytes) -> str:
+    text = text.decode(errors="backslashreplace") if isinstance(text, bytes) else text
+    return str(text).partition("\0")[0].strip()
+
+
+def _text_label(text: str) -> _Text | None:
+    """Text names no calendar, so every month gets 31 days. That keeps the order of any dates."""
+    if found := next(filter(None, (each.fullmatch(text) for each in _DATES)), None):
+        year, month, day, hour, minute, second, zone, zone_minute = found.groups()
+        if 1 <= int(month) <= 12 and 1 <= int(day or 1) <= 31:
+            days = (int(year) * 12 + int(month)) * 31 + int(day or 1)
+            ahead = int(zone) * 60 + int(zone[0] + (zone_minute or "0")) if zone else 0
+            minutes = (days * 24 + int(hour or 0)) * 60 + int(minute or 0) - ahead
+            return _Text(True, minutes * 60 + float(second or 0))
+    return _Text(False, text) if text else None

@@ -1,0 +1,146 @@
+"""Files as ocean and climate models write them read back with the values that they gave."""
+
+import warnings
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+from saltpan.transfer import export_dataset, import_dataset, import_files
+from saltpan.xarray import write_dataset
+
+
+def stored(pool, name="run", **options):
+    return xr.load_dataset(name, engine="saltpan", pool=pool, **options)
+
+
+def january(folder, year, bounds_units, per_day=1):
+    """As FMS writes it: the time counts from its own run's first day."""
+    with netCDF4.Dataset(path := folder / f"{year}.nc", "w", format="NETCDF3_64BIT_OFFSET") as file:
+        file.createDimension("time", None)
+        file.createDimension("nv", 2)
+        time = file.createVariable("time", "f8", ("time",))
+        time.setncatts(
+            {"units": f"days since {year}-01-01", "calendar": "NOLEAP", "bounds": "time_bnds"}
+        )
+        time[:] = [15.5]
+        bounds = file.createVariable("time_bnds", "f8", ("time", "nv"))
+        bounds.units = bounds_units
+        bounds[:] = [[0, 31 * per_day]]
+    return path
+
+
+@pytest.mark.parametrize("how", ["join", "append"])
+@pytest.mark.parametrize(
+    ("units", "per_day"), [("days", 1), ("Day", 1), ("d", 1), ("hours", 24), ("", 1), ("none", 1)]
+)
+def test_bounds_that_name_no_date_count_from_their_times(pool, tmp_path, how, units, per_day):
+    first, second = (january(tmp_path, year, units, per_day) for year in (2000, 2001))
+    if how == "join":
+        import_files(pool, [first, second], "run", along="time")
+    else:
+        import_dataset(pool, first, "run")
+        import_files(pool, [second], "run", along="time", append=True)
+    run = stored(pool, decode_times=False)
+    assert (run.time / per_day if how == "join" else run.time).values.tolist() == [15.5, 380.5]
+    assert (run.time_bnds / per_day).values.tolist() == [[0, 31], [365, 396]]
+
+
+def test_such_bounds_keep_their_date_when_their_time_is_left_out(pool, tmp_path):
+    files = [january(tmp_path, year, "days") for year in (2000, 2001)]
+    import_files(pool, files, "run", along="time", drop=["time"])
+    bounds = stored(pool, decode_times=False).time_bnds
+    assert bounds.units == "days since 2000-01-01"
+    assert bounds.values.tolist() == [[0, 31], [365, 396]]
+
+
+@pytest.mark.parametrize("first_by", ["import", "write_dataset"])
+@pytest.mark.parametrize("as_durations", [False, True])
+def test_write_dataset_appends_such_bounds_too(pool, tmp_path, first_by, as_durations):
+    first, second = (january(tmp_path, year, "days") for year in (2000, 2001))
+    if first_by == "import":
+        import_dataset(pool, first, "run")
+    else:
+        write_dataset(xr.load_dataset(first, decode_timedelta=as_durations), "run", pool=pool)
+    later = xr.load_dataset(second, decode_timedelta=as_durations)
+    write_dataset(later, "run", pool=pool, append_dim="time")
+    run = stored(pool, decode_times=False)
+    assert run.time.values.tolist() == [15.5, 380.5]
+    assert run.time_bnds.values.tolist() == [[0, 31], [365, 396]]
+
+
+TIMES_AS_TEXT = {
+    "mpas": lambda day: f"0001-01-{day:02}_00:00:00".ljust(64),
+    "wrf": lambda day: f"2001-01-{day:02}_06:00:00",
+    "iso": lambda day: f"2001-01-{day:02}T06:00:00.5+01:00",
+    "unpadded": lambda day: f"2001/1/{day} 6:00",
+    "compact": lambda day: f"200101{day:02}060000",
+    "datetime64": lambda day: np.datetime64(f"2001-01-{day:02}", "s" if day < 10 else "ms"),
+}
+
+
+def steps(folder, days, form, **others):
+    """With no coordinate. Half of the forms are letters along a dimension, the others strings."""
+    times, ssh = [TIMES_AS_TEXT[form](day) for day in days], np.array(days, "f4")
+    if form == "datetime64":
+        root = zarr.open_group(path := folder / f"{days[0]}-{days[-1]}.zarr", mode="w")
+        for name, values in {"xtime": np.array(times), "ssh": ssh}.items():
+            root.create_array(name, data=values, dimension_names=["Time"])
+        return path
+    times = np.array(times, "S" if form in ("mpas", "wrf", "compact") else object)
+    variables = {"xtime": times, "ssh": ssh, **others}
+    path = folder / f"{days[0]}-{days[-1]}.nc"
+    xr.Dataset({name: ("Time", values) for name, values in variables.items()}).to_netcdf(path)
+    return path
+
+
+@pytest.mark.parametrize("form", TIMES_AS_TEXT)
+def test_times_that_are_no_numbers_are_checked_as_numbers_are(pool, tmp_path, form):
+    early, again, late = (steps(tmp_path, days, form) for days in ([8, 9], [9, 10], [10, 11]))
+    with pytest.raises(ValueError, match=r"repeats xtime .*9.* of .*8-9.*--allow-repeats"):
+        import_files(pool, [early, again], "run", along="Time")
+    assert pool.list() == []
+    with pytest.warns(UserWarning, match="xtime of .*8-9.* goes backwards"):
+        import_files(pool, [late, early], "backwards", along="Time")
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", ".*backwards")
+        import_files(pool, [early, late], "run", along="Time")
+    with pytest.raises(ValueError, match="repeats xtime"):
+        import_files(pool, [again], "run", along="Time", append=True)
+    assert pool.open("run/ssh")[:].tolist() == [8, 9, 10, 11]
+
+
+def test_other_text_along_the_dimension_hides_no_repeat_and_may_itself_repeat(pool, tmp_path):
+    def file(days, note):
+        blank = np.array([b"  "] * 2)
+        return steps(tmp_path, days, "wrf", note=np.array([note] * 2), blank=blank)
+
+    with pytest.raises(ValueError, match="repeats xtime"):
+        import_files(pool, [file([1, 2], b"cold"), file([2, 3], b"warm")], "run", along="Time")
+    import_files(pool, [file([1, 2], b"cold"), file([3, 4], b"cold")], "run", along="Time")
+
+
+@pytest.mark.parametrize(("dtype", "fill"), [("S1", b" "), ("S1", b"?"), (str, "n/a")])
+def test_a_zarr_export_keeps_the_fill_of_text(pool, tmp_path, dtype, fill):
+    with netCDF4.Dataset(tmp_path / "argo.nc", "w") as file:
+        file.createDimension("level", 3)
+        file.createVariable("temp", "f4", ("level",), fill_value=99999)[:2] = [3, 4]
+        flags = file.createVariable("QC", dtype, ("level",), fill_value=fill)
+        flags[:] = np.array(["1", "4", fill], object if dtype is str else dtype)
+    import_dataset(pool, tmp_path / "argo.nc", "run")
+    export_dataset(pool, "run", tmp_path / "argo.zarr")
+    import_dataset(pool, tmp_path / "argo.zarr", "back")
+    assert pool.open("back/QC").attrs["_FillValue"] == fill
+    in_the_store = xr.load_dataset(tmp_path / "argo.zarr", concat_characters=False)
+    for read in (in_the_store, stored(pool, "back", concat_characters=False)):
+        assert read.QC.isnull().values.tolist() == [False, False, True]
+        assert read.temp.isnull().values.tolist() == [False, False, True]
+
+
+def test_one_attribute_cannot_be_given_two_values(stand_ins, pool, tmp_path):
+    flags = ["--attr", "time:calendar=noleap", "--attr", "time:calendar=360_day"]
+    done = stand_ins.command("import", january(tmp_path, 2000, "days"), "run", *flags, check=False)
+    assert "two values" in done.stderr
+    assert pool.list() == []
