@@ -17,3 +17,8 @@
 A variable that lists `station(cell)`, and not `lat(cell)`, can still be read at other latitudes after a restore. The test's case "along its axis" shows it.
 Its attributes are like those of a variable on a staggered grid, which lists `lat_u` and has nothing to do with `lat_v`. Without the exemption, that one could not be restored alone once `lat_v` had changed.
 So the exemption was kept; removing it was not tried.
+
+## The second fix
+
+The exemption is gone. Every coordinate whose dimensions a variable has is its label, as in xarray. That includes scalar coordinates, which were exempt as well:
+a variable that stayed could be read at another `height`, or another scalar `time`. The price is that some partial restores on staggered grids are refused, and need `--to`.

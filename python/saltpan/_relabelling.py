@@ -109,10 +109,7 @@ class _Unlisted:
             self._groups.setdefault(home, {})[own] = array
 
     def of(self, name: str) -> set[str]:
-        """Those of them whose dimensions it has, unless it lists its own along these.
-
-        A scalar one may be meant for the others alone.
-        """
+        """Those of them whose dimensions it has, which xarray attaches to it."""
         home, _, own = name.rpartition("/")
         group = self._groups[home]
         if home not in self._listed:
@@ -125,8 +122,7 @@ class _Unlisted:
         dims = _dims(group[own])
         if own in dims:
             return set()
-        covered = {dim for label in _labels(group[own]) - dims for dim in listed.get(label, ())}
-        return {label for label, along in listed.items() if along - covered and along <= dims}
+        return {label for label, along in listed.items() if along <= dims}
 
 
 def check_restored(

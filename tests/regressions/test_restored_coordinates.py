@@ -93,14 +93,17 @@ def test_an_added_variable_keeps_its_latitudes_in_a_restore(pool, z_is, is_liste
     assert xr.load_dataset("d", engine="saltpan", pool=pool).lat.values.tolist() == now
 
 
-def test_a_newer_variable_on_other_dimensions_does_not_stop_a_restore(pool):
+@pytest.mark.parametrize("lat", [[10, -80], [-70, -80]], ids=["same height", "other height"])
+def test_only_a_scalar_coordinate_labels_a_newer_variable_on_other_dimensions(pool, lat):
     write_dataset(_cells("v", [10, 20]), "d", pool=pool)
     pool.create_snapshot("s", "d")
-    write_dataset(_cells("v", [-70, -80]), "d", mode="w", pool=pool)
+    write_dataset(_cells("v", lat), "d", mode="w", pool=pool)
     write_dataset(xr.Dataset({"z": ("other", [1, 2])}), "d", mode="a", pool=pool)
-    with pytest.warns(match="d/z"):
+    is_refused = lat[0] != 10
+    with pytest.raises(ValueError, match="d/z") if is_refused else pytest.warns(match="d/z"):
         housekeeping.restore_snapshot(pool, "s")
-    assert pool.open("d/lat")[:].tolist() == [10, 20]
+    assert pool.open("d/lat")[:].tolist() == (lat if is_refused else [10, 20])
+    assert opened(pool).z.height == lat[0]
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
@@ -180,7 +183,6 @@ def test_a_variable_gets_back_only_the_coordinate_that_it_had(pool, tmp_path, ca
 
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
 @pytest.mark.parametrize("now", [[50, 60], [10, 20]], ids=["other labels", "control"])
-@pytest.mark.open_bug("DS135", cases=["along its axis"], strict=True)
 @pytest.mark.parametrize("own", [2.0, ("cell", [3, 4])], ids=["scalar", "along its axis"])
 def test_a_variable_that_lists_only_some_coordinates_is_not_relabelled(pool, own, now):
     """DS135."""
