@@ -103,8 +103,8 @@ class Record:
         ends = self.now + seconds
         self.add("episode", **asdict(Episode(kind, harms, len(nodes) > 2, ends, ends)))
 
-    def broken(self, skew_s=0):
-        return {each.promise for each in checks.violations(History(self.events), skew_s)}
+    def broken(self):
+        return {each.promise for each in checks.violations(History(self.events))}
 
 
 @pytest.fixture
@@ -168,11 +168,11 @@ def test_a_staged_part_keeps_its_locks(record):
     assert record.broken() == {"Serialized"}
 
 
-def test_a_stale_begin_is_caught_unless_clocks_could_explain_it(record):
+def test_a_stale_begin_is_caught_however_soon_it_follows(record):
     record.write(A, at=1, made=2)
+    record.now -= 0.25 - 1e-6
     record.read((A, 0), at=1)
-    assert record.broken(skew_s=0.2) == {"Visible"}
-    assert record.broken(skew_s=0.3) == set()
+    assert record.broken() == {"Visible"}
 
 
 def test_a_begin_may_not_be_older_than_one_that_had_returned(record):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import saltpan
 
-from . import audit, checks, large, network, recorder
+from . import audit, checks, clocks, large, network, recorder
 from .checks.history import History, Violation
 from .client import Client, create_arrays
 from .cluster import Cluster
@@ -25,9 +25,9 @@ def _post(args: argparse.Namespace, records: Path, node: int) -> recorder.Post:
     return recorder.Post(records, node, args.nodes, *load, args.walker, args.ranks, args.hostile)
 
 
-def _report(records: list[Path], skew_s: float, about: dict) -> int:
+def _report(records: list[Path], about: dict) -> int:
     history = History(read_all(*records))
-    found = checks.violations(history, skew_s)
+    found = checks.violations(history)
     complaints, counts = large.check(history)
     found += [Violation(*complaint.split(": ", 1)) for complaint in complaints]
     summary = about | checks.summary(history, found) | ({"large": counts} if counts else {})
@@ -55,7 +55,6 @@ def run(args: argparse.Namespace) -> int:
     records = run_here(cluster, posts, args.seconds, args.faults)
     return _report(
         [records],
-        0,
         {"seed": args.seed, "nodes": args.nodes, "cache_read_bytes": cluster.cache_read_bytes},
     )
 
@@ -100,9 +99,14 @@ def last_look(args: argparse.Namespace) -> int:
     return 0
 
 
+def keep_time(args: argparse.Namespace) -> None:
+    """Be the one clock of a run on separate machines, on a machine that no fault reaches."""
+    clocks.keep_time(args.dir, args.address)
+
+
 def check(args: argparse.Namespace) -> int:
     """Check all the records under a directory."""
-    return _report([args.dir], args.skew, {"skew_s": args.skew})
+    return _report([args.dir], {})
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -157,7 +161,8 @@ def _parser() -> argparse.ArgumentParser:
     for moment in ("--start", "--undone", "--recovered"):
         option(moment, type=float, required=True)
     add(last_look, "audit")
-    add(check)("--skew", type=float, default=0, help="the most that clocks differed, in s")
+    add(check)
+    add(keep_time, "timekeeper")("address", metavar="HOST:PORT", help="where to listen, by UDP")
     return parser
 
 

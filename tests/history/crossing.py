@@ -408,7 +408,7 @@ def replay(events, counts, shape=SHAPE):
             else:
                 unsure_until[where] = e["by"] if e["locked"] else np.inf
                 unordered_until[where] = np.maximum(unordered_until[where], e["by"])
-        elif version < floors[np.searchsorted(acknowledged[:, 0], e["called"] - 0.1).clip(1) - 1]:
+        elif version < floors[np.searchsorted(acknowledged[:, 0], e["called"]).clip(1) - 1]:
             yield f"Visible: {e} began at an old version"
         elif crc(model[where]) == e["crc"]:
             counts["reads of copies" if not e["called"] else "reads"] += 1

@@ -105,7 +105,7 @@ def _make(worker, step, state, call, *args):
     worker.log.add("changed", of=worker.node, happened=True)
 
 
-def check(events, counts, skew_s=0.1):
+def check(events, counts):
     """Yields each look that matches no state that it may have met."""
     changes = defaultdict(lambda: [{"t": 0, "state": {}, "over": math.inf}])
     snapshots = {e["name"]: e["state"] for e in events if e["e"] == "keeping"}
@@ -124,7 +124,7 @@ def check(events, counts, skew_s=0.1):
             yield f"Snapshot: {e} was made of {snapshots[e['name']]}"
     for e in (e for e in events if e["e"] == "ledger"):
         counts["ledger: looks"] += 1
-        start, stop = e["called"] - skew_s, e["t"] + skew_s
+        start, stop = e["called"], e["t"]
         met = [it["state"] for it in changes[e["of"]] if it["t"] <= stop and start <= it["over"]]
         if e["state"] not in met:
             yield f"Visible: {e} is none of {met}"

@@ -2,7 +2,8 @@
 
 Every event has a kind `e`, the `node` and `client` that it happened on, and a time `t`.
 
-    start, exit     a client's life; `exit` is written by its recorder, with the `status`
+    start, exit     a client's life; `start` names its `clock`, and `exit` is written by its
+                    recorder, with the `status`
     call, begun     a begin call, and its return with the `id` and `version`
                     (a batch is a transaction without ranges; the call of a part names its `batch`)
     saw, wrote      a summary of what was read; what was written
@@ -15,43 +16,29 @@ Every event has a kind `e`, the `node` and `client` that it happened on, and a t
     episode         faults, and when the pool had recovered from them (see `Episode`)
 """
 
-import contextlib
 import json
 import os
-import time
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-FORMAT = 1
+from .clocks import TIMEKEEPER, clock_of
 
-
-class Clock:
-    """The time of day when this machine first recorded, carried on by a clock that never jumps."""
-
-    def __init__(self, records: Path) -> None:
-        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-        anchor = records / f"clock-{boot}"
-        records.mkdir(parents=True, exist_ok=True)
-        with contextlib.suppress(FileExistsError):  # A link is made whole, and only once.
-            anchor.symlink_to(repr(time.time() - time.monotonic()))
-        self._offset_s = float(os.readlink(anchor))
-
-    def __call__(self) -> float:
-        return round(time.monotonic() + self._offset_s, 6)
+FORMAT = 2
 
 
 class Log:
     """Appends one client's events. With `sync`, each survives a power cut."""
 
     def __init__(self, records: Path, node: int | None, client: str, *, sync: bool = False) -> None:
-        self.now = Clock(records)
+        records.mkdir(parents=True, exist_ok=True)
+        self.now = clock_of(records)
         self.path = records / f"{client}.jsonl"
         self._common = {"node": node, "client": client}
         flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | (os.O_DSYNC if sync else 0)
         self._fd = os.open(self.path, flags, 0o644)
         os.write(self._fd, b"\n")  # Ends a line that the last writer left torn.
-        self.add("start", format=FORMAT)
+        self.add("start", format=FORMAT, clock=self.now.name)
 
     def add(self, kind: str, **fields: object) -> None:
         event = {"e": kind, "t": self.now(), **self._common, **fields}
@@ -105,6 +92,15 @@ def read_events(path: Path) -> Iterator[dict]:
 
 def read_all(*records: Path) -> Iterator[dict]:
     """The events under some directories, each client's in order."""
-    for directory in records:
-        for path in sorted(directory.rglob("*.jsonl")):
-            yield from read_events(path)
+    clocks = set()
+    for path in (path for directory in records for path in sorted(directory.rglob("*.jsonl"))):
+        for event in read_events(path):
+            # Faults belong to no node. Their times only say what a delay may be blamed on.
+            if event["e"] == "start" and event["node"] is not None:
+                clocks.add(event["clock"])
+                if len(clocks) > 1:
+                    raise ValueError(
+                        f"{path} is by another machine's clock, so the order of events is "
+                        f"unknown; record again with {TIMEKEEPER} set"
+                    )
+            yield event

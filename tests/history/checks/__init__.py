@@ -9,13 +9,13 @@ from . import catalog, contents, order, service
 from .history import History, Violation
 
 
-def violations(history: History, skew_s: float = 0) -> list[Violation]:
-    """All that is wrong. `skew_s` is the most by which two recorders' clocks differed."""
+def violations(history: History) -> list[Violation]:
+    """All that is wrong."""
     return [
-        *order.check_real_time(history, skew_s),
+        *order.check_real_time(history),
         *order.check_outcomes(history),
-        *contents.check_contents(history, skew_s),
-        *catalog.check_catalog(history, skew_s),
+        *contents.check_contents(history),
+        *catalog.check_catalog(history),
         *service.check_bounds(history),
         *service.check_errors(history),
         *service.check_reads(history),

@@ -25,7 +25,7 @@ def _guesses(changes: list[Change]) -> Iterator[list[Change]]:
         yield list(itertools.compress(changes, happened))
 
 
-def _check_shelf(changes: list[Change], looks: list[Look], skew_s: float) -> Iterator[Violation]:
+def _check_shelf(changes: list[Change], looks: list[Look]) -> Iterator[Violation]:
     states = [{}]
     for change in changes:
         removed = {key for key, n in change.effect.items() if n is None}
@@ -36,8 +36,8 @@ def _check_shelf(changes: list[Change], looks: list[Look], skew_s: float) -> Ite
     # One in which its client died is over only when a later one is.
     over = list(itertools.accumulate((change.over for change in changes[::-1]), min))[::-1]
     for look in looks:
-        first = bisect.bisect_left(over, look.called - skew_s)
-        last = bisect.bisect_right(started, look.returned + skew_s)
+        first = bisect.bisect_left(over, look.called)
+        last = bisect.bisect_right(started, look.returned)
         allowed = [_seen(state, look.what) for state in states[first : last + 1]]
         if look.found not in allowed:
             yield Violation("Catalog", f"{look} should have found one of {allowed}")
@@ -53,10 +53,10 @@ def _check_result(history: History, change: Change) -> Iterator[Violation]:
         yield Violation("Unharmed", f"{change} had no fault to blame")
 
 
-def check_catalog(history: History, skew_s: float) -> Iterator[Violation]:
+def check_catalog(history: History) -> Iterator[Violation]:
     for shelf, changes in history.changes.items():
         looks = history.looks[shelf]
-        yield from min((list(_check_shelf(g, looks, skew_s)) for g in _guesses(changes)), key=len)
+        yield from min((list(_check_shelf(g, looks)) for g in _guesses(changes)), key=len)
         for change in changes:
             yield from _check_result(history, change)
     versions = defaultdict(set)

@@ -82,9 +82,8 @@ def _touches(writer: Transaction, sight: Sight) -> bool:
 
 
 class _Replay:
-    def __init__(self, history: History, skew_s: float) -> None:
+    def __init__(self, history: History) -> None:
         self._history = history
-        self._skew_s = skew_s
         self._by_stamp = {txn.stamp: txn for txn in history.transactions}
         appended = (tile for txn in history.transactions for tile, _ in txn.writes)
         self._model = _Model(sum(len(tile.rows) for tile in appended if tile.array == "log"))
@@ -95,7 +94,7 @@ class _Replay:
     def begin(self, txn: Transaction) -> None:
         for floater in list(self._floating):
             answered = min(a.returned for a in floater.answers if a.answer == "committed")
-            if answered + self._skew_s < txn.as_of:
+            if answered < txn.as_of:
                 self._land(floater, txn.version, "outcome had called it committed")
         if txn.batch:
             if txn.version != txn.batch.version:
@@ -208,12 +207,12 @@ class _Replay:
         self.violations.append(Violation(promise, what))
 
 
-def check_contents(history: History, skew_s: float) -> Iterator[Violation]:
+def check_contents(history: History) -> Iterator[Violation]:
     begun = [txn for txn in history.transactions if txn.begun]
     # A version holds its own commit, so that comes before the begins at it.
     steps = [(txn.version, 1, txn.called, txn) for txn in begun]
     steps += [(t.committed_version, 0, t.called, t) for t in begun if t.writer and t.result == "ok"]
-    replay = _Replay(history, skew_s)
+    replay = _Replay(history)
     for _, is_begin, _, txn in sorted(steps, key=lambda step: step[:3]):
         (replay.begin if is_begin else replay.commit)(txn)
     yield from replay.violations

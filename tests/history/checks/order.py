@@ -24,7 +24,7 @@ class _Newest:
         return self._best[count - 1][1:] if count else (0, None)
 
 
-def check_real_time(history: History, skew_s: float) -> Iterator[Violation]:
+def check_real_time(history: History) -> Iterator[Violation]:
     commits = [txn for txn in history.transactions if txn.writer and txn.result == "ok"]
     begun = [txn for txn in history.transactions if txn.begun]
     versions = [0, *sorted(txn.committed_version for txn in commits)]
@@ -37,13 +37,13 @@ def check_real_time(history: History, skew_s: float) -> Iterator[Violation]:
     facts += [(t.begun, versions[bisect.bisect(versions, t.version) - 1], t) for t in begun]
     known = _Newest(facts)
     for txn in begun:
-        version, witness = known.before(txn.as_of - skew_s)
+        version, witness = known.before(txn.as_of)
         if txn.version < version:
             yield Violation(
                 "Visible", f"{txn} began at version {txn.version}, after {witness} had {version}"
             )
     for txn in commits:
-        version, witness = known.before(txn.ending - skew_s)
+        version, witness = known.before(txn.ending)
         if txn.committed_version <= max(version, txn.version):
             yield Violation(
                 "Visible",
