@@ -71,6 +71,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [fork-copy-on-write](fork-copy-on-write.md) | How does a forked child keep bytes that its parent overwrites and never commits? |
 | [system-calls-on-views](system-calls-on-views.md) | How can a view be handed to anything, and any allocation spill? |
 | [mpi-on-views](mpi-on-views.md) | How is every MPI call made right on a view? |
+| [mpi-datatypes](mpi-datatypes.md) | Which datatypes may MPI be given for a copy of a view? |
 | [any-order](any-order.md) | How does a view serve a walk along time, or random points, without a cliff? |
 | [many-threads](many-threads.md) | How does one pager keep up with many threads, on a large node and on a small one? |
 | [paging-floor](paging-floor.md) | How does one predictor serve any nest of loops, and never do much worse than none? |

@@ -1,6 +1,8 @@
 # CL77: pending calls on views bring a bug of MPICH 4.0 nearer
 
-**Open. Found by** the developer who fixed [CL76](bug-CL76-packed-short.md).
+**Fixed** after this was written. Pending calls now hold a reference to the program's type, and MPICH is given no new one: see [mpi-datatypes](mpi-datatypes.md).
+
+**Found by** the developer who fixed [CL76](bug-CL76-packed-short.md).
 
 **How it shows.** Once about 780 datatypes have been alive together, MPICH 4.0.2 can pack a contiguous derived type short, in silence. `MPI_Bsend`,
 `MPI_Sendrecv_replace` and `MPI_Alltoall` in place then deliver wrong bytes, in any memory and without saltpan too. But a pending call on a view with a

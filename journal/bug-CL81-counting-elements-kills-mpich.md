@@ -1,6 +1,8 @@
 # CL81: reading records into a view can kill a rank of MPICH
 
-**Open. Found by** an independent tester of MPI.
+**Fixed** after this was written. An element's end is now read from the type's constructors: see [mpi-datatypes](mpi-datatypes.md).
+
+**Found by** an independent tester of MPI.
 
 **How it shows.** Under MPICH 4.0 and 5.0, `MPI_File_read` or `MPI_Isendrecv` of records `{ float; int; gap }` into a view dies of SIGFPE, with no message.
 

@@ -1,6 +1,8 @@
 # CL82: a large `MPI_Allgatherv` aborts if only some ranks hold a view
 
-**Open. Found by** an independent tester of MPI.
+**Fixed** after this was written. The copy now keeps its gaps for this call: see [mpi-datatypes](mpi-datatypes.md).
+
+**Found by** an independent tester of MPI.
 
 **How it shows.** Under MPICH 4.0 and 5.0, three ranks gather 30,000 doubles each into a type with gaps. One receives into a view, and the others into
 ordinary memory. The job aborts with "Message truncated".

@@ -1,6 +1,8 @@
 # CL83: pending calls on views make a one-sided call of MPICH 4.0 abort
 
-**Open. Found by** an independent tester of MPI.
+**Fixed** after this was written. CL77's fix served: see [mpi-datatypes](mpi-datatypes.md).
+
+**Found by** an independent tester of MPI.
 
 **How it shows.** While 2,000 receives of a derived type into a view are pending, `MPI_Get_accumulate` of a contiguous derived type on ordinary memory
 fails an assertion in MPICH 4.0. Making all datatypes first does not help.

@@ -8,4 +8,6 @@
 
 **Why it is open.** No fix was built. To pack them again would bring CL78 back for such types. That bug was a silent wrong answer for common ones, so its fix is kept.
 
+**Since then** every type whose elements differ in size [keeps its gaps](mpi-datatypes.md#what-it-costs) when MPICH sends it, so they can all meet this.
+
 **Test.** `test_a_pair_and_a_view_that_lie_far_apart_are_sent_together`, in `tests/regressions/test_mpi_copies.py`, is expected to fail.

@@ -364,6 +364,11 @@ def test_pending_receives_spoil_no_one_sided_call(run_c, memory):
     assert printed.count("all right") == 2, printed
 
 
+def test_a_copy_whose_gaps_have_no_room_stops_the_program(run_c):
+    printed = run_c(MPICH, "apart", ranks=2, options=["-no-pie"])
+    assert "pass parts that lie far apart in separate calls" in printed, printed
+
+
 @pytest.mark.open_bug("CL84")
 def test_a_pair_and_a_view_that_lie_far_apart_are_sent_together(run_c):
     printed = run_c(MPICH, "apart", ranks=2, options=["-no-pie"])
