@@ -218,6 +218,10 @@ impl Arguments {
     }
 }
 
+pub fn hull(ranges: impl Iterator<Item = Range<usize>>) -> Range<usize> {
+    ranges.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end)).unwrap_or(0..0)
+}
+
 /// Those of `MPI_Neighbor_alltoallw` are always addresses.
 pub fn has_long_displs(signature: &Signature, peers: Peers) -> bool {
     signature.has_long_counts || peers != Peers::All

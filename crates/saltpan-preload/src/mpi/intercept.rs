@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use saltpan_proto::preload::MPI_SETTINGS;
 
 use super::abi::abi;
-use super::arguments::{Arguments, Part};
+use super::arguments::{Arguments, Part, hull};
 use super::binding::rebind;
 use super::lending::lend;
 use super::library::{self, Words, is_complete};
-use super::mirror::{Mirror, hull};
+use super::mirror::Mirror;
 use super::pending::{self, Key, Operation};
 use super::proxies;
 use super::signature::{Action, Buffer, Report, Requests, Signature};

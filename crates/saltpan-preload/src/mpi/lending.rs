@@ -3,8 +3,7 @@
 
 use std::ops::Range;
 
-use super::arguments::Part;
-use super::mirror::hull;
+use super::arguments::{Part, hull};
 use super::places::places;
 use super::windows::{has_remote_access, only_this_process_touches_buffers};
 use crate::client::{self, Pin};

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use saltpan_proto::PAGE_BYTES;
 
-use super::arguments::{Arguments, Part};
+use super::arguments::{Arguments, Part, hull};
 use super::elements::end_of_element;
 use super::holds::Hold;
 use super::packing::Packing;
@@ -304,10 +304,6 @@ impl Layout {
         let Self::Shadowed { shadow, start } = self else { return None };
         Some(part.address.wrapping_sub(*start).wrapping_add(shadow.address()))
     }
-}
-
-pub fn hull(ranges: impl Iterator<Item = Range<usize>>) -> Range<usize> {
-    ranges.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end)).unwrap_or(0..0)
 }
 
 pub fn stage(len: usize, touched_bytes: usize) -> Staging {

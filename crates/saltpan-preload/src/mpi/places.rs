@@ -6,9 +6,8 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use super::abi::abi;
-use super::arguments::Part;
+use super::arguments::{Part, hull};
 use super::library::{Datatype, OwnType, mpi};
-use super::mirror::hull;
 use crate::{loaded, spans};
 
 /// Once this many of its constructors' numbers have been read, the rest of a type is taken to have all
