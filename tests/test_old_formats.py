@@ -9,6 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import msgpack
 import pytest
 import xarray as xr
 
@@ -68,9 +69,8 @@ def test_its_files_are_refused_also_without_the_mark_that_names_their_format(old
     assert {path: after[path] for path in before} == before
 
 
-@pytest.mark.parametrize("format", [3, 4, 5])
-def test_a_rebuild_that_only_looks_leaves_a_pool_to_its_release(start_pool, format):
-    stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
+def test_a_rebuild_that_only_looks_leaves_a_pool_to_its_release(start_pool):
+    stand_ins = unpacked(start_pool, "0.2-format-3-killed.tar.xz")
     shutil.rmtree(emptied := stand_ins.dir / "node-4")
     emptied.mkdir()
     before = flash_of(stand_ins.dir)
@@ -94,7 +94,8 @@ def run_of(pool, name: str) -> str:
 
 @pytest.fixture
 def old_snapshots(start_pool):
-    stand_ins = unpacked(start_pool, "0.2-format-6-snapshots.tar.xz", nodes=1)
+    """Format 6 took them, and 1b35f8d7 has opened the pool since."""
+    stand_ins = unpacked(start_pool, "0.2-snapshots-without-depth.tar.xz", nodes=1)
     stand_ins.up()
     return stand_ins.connect()
 
@@ -124,17 +125,61 @@ def test_a_format_6_snapshot_of_a_dataset_of_one_array_brings_its_attributes_bac
     assert run_of(old_snapshots, "whole") == "old"
 
 
-@pytest.mark.open_bug("REC22", strict=True)
-def test_a_pool_from_before_format_6_was_complete_keeps_its_data_or_is_refused(start_pool):
-    """f799dc8 wrote it, after a retired node had gone back into service."""
-    stand_ins = unpacked(start_pool, "0.2-early-format-6.tar.xz", nodes=6)
-    if stand_ins.command("up", check=False).returncode == 0:
-        assert (stand_ins.connect().open("kept")[:] == range(100_000)).all()
+@pytest.mark.parametrize(
+    ("archive", "nodes"),
+    [("format-4-killed", 5), ("format-5-killed", 5), ("format-6-killed", 5), ("early-format-6", 6)],
+)
+def test_a_format_that_was_never_released_is_refused_untouched(start_pool, archive, nodes):
+    stand_ins = unpacked(start_pool, f"0.2-{archive}.tar.xz", nodes)
+    before = flash_of(stand_ins.dir)
+    for command in ["up", "checkpoint", "rebuild-directory"]:
+        refusal = stand_ins.command(command, check=False)
+        assert refusal.returncode != 0
+        assert "`saltpan backup` and `restore`" in refusal.stderr
+    assert flash_of(stand_ins.dir) == before
 
 
-@pytest.mark.parametrize("format", [3, 4, 5, 6])
-def test_a_pool_that_was_killed_at_work_comes_through_and_works_on(start_pool, format):
-    stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
+def checkpoints_of(stand_ins) -> list[dict]:
+    """Each node's, in the order of their ids."""
+    paths = sorted(stand_ins.dir.glob("node-*/directory/checkpoint"))
+    return [unpack(path.read_bytes()[:-8])["checkpoint"] for path in paths]
+
+
+def unpack(document: bytes) -> dict:
+    def by_text(pairs) -> dict:  # Some keys are records themselves.
+        return {str(key): value for key, value in pairs}
+
+    return msgpack.unpackb(document, strict_map_key=False, object_pairs_hook=by_text)
+
+
+def test_a_clean_stop_leaves_checkpoints_that_have_the_last_commit(start_pool):
+    stand_ins = start_pool(3)
+    stand_ins.connect().create("last", 3, "i8")
+    stand_ins.command("down")
+    logs = [checkpoint["log"] for checkpoint in checkpoints_of(stand_ins)]
+    assert len(logs) == 3
+    states = [unpack(log["committed"]["directory"]) for log in logs if log]
+    assert any("last" in state["catalog"]["names"] for state in states)
+    stand_ins.up()
+    assert checkpoints_of(stand_ins) == []
+    assert "a running node has it" in stand_ins.command("checkpoint", check=False).stderr
+
+
+def test_killed_nodes_get_their_checkpoints_without_a_start(start_pool):
+    stand_ins = unpacked(start_pool, "0.2-format-3-killed.tar.xz")
+    stand_ins.command("checkpoint")
+    for checkpoint in checkpoints_of(stand_ins):
+        state = checkpoint["log"]["last"] or checkpoint["log"]["committed"]
+        assert "counts" in unpack(state["directory"])["catalog"]["names"]
+    assert len(checkpoints_of(stand_ins)) == NODES
+    stand_ins.up()
+    fill.check(stand_ins.connect())
+    stand_ins.command("down")
+    assert len(checkpoints_of(stand_ins)) == NODES
+
+
+def test_a_pool_that_was_killed_at_work_comes_through_and_works_on(start_pool):
+    stand_ins = unpacked(start_pool, "0.2-format-3-killed.tar.xz")
     stand_ins.up()
     pool = stand_ins.connect()
     fill.check(pool)
@@ -152,9 +197,8 @@ def test_a_pool_that_was_killed_at_work_comes_through_and_works_on(start_pool, f
     fill.check(stand_ins.connect(0))
 
 
-@pytest.mark.parametrize("format", [3, 4])
-def test_a_damaged_disk_comes_through_and_so_does_one_that_misses_the_upgrade(start_pool, format):
-    stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
+def test_a_damaged_disk_comes_through_and_so_does_one_that_misses_the_upgrade(start_pool):
+    stand_ins = unpacked(start_pool, "0.2-format-3-killed.tar.xz")
     for log in stand_ins.dir.glob("node-0/directory/directory-log-*"):
         with log.open("r+b") as file:
             file.seek(3 * 4096)

@@ -1,6 +1,7 @@
 """Makes a pool for `test_old_formats.py`: `python snapshots.py ARCHIVE`, with format 6 installed.
 
 Its snapshots do not say what they were taken of. `whole` and `part` have come to look the same.
+The archive in the tree was then started and stopped once under 1b35f8d7.
 """
 
 import os

@@ -19,16 +19,19 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::wear;
 
 /// The rules of format 7 changed while it was marked as plain 7, so those logs cannot be replayed.
-const FORMAT: &str = "saltpan format 7.1";
-/// A node reads these too. It marks the directory anew first, so that no older release opens it again.
-const READ_FORMATS: [&str; 4] =
-    ["saltpan format 3", "saltpan format 4", "saltpan format 5", "saltpan format 6"];
-/// Each with what wrote it.
-const OLD_FORMATS: [(&str, &str); 3] = [
-    ("saltpan format 1", "saltpan 0.1"),
-    ("saltpan format 7)", "a development version of 0.2"),
-    ("saltpan format 2", "a development version of 0.2"),
+pub(crate) const FORMAT: &str = "saltpan format 7.1";
+/// A node reads this too. It marks the directory anew first, so that no older release opens it again.
+const READ_FORMAT: &str = "saltpan format 3";
+/// Each with what wrote it. The rules of formats 4 to 7 changed under one mark.
+const OLD_FORMATS: [(&str, &str); 6] = [
+    ("(saltpan format 1)", "saltpan 0.1"),
+    ("(saltpan format 2)", DEVELOPMENT),
+    ("(saltpan format 4)", DEVELOPMENT),
+    ("(saltpan format 5)", DEVELOPMENT),
+    ("(saltpan format 6)", DEVELOPMENT),
+    ("(saltpan format 7)", DEVELOPMENT),
 ];
+const DEVELOPMENT: &str = "a development version of 0.2";
 const IDENTITY: &str = "identity";
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
@@ -173,7 +176,7 @@ impl FlashDir {
                      pool with `saltpan backup` and `restore`, or `saltpan export` and `import`"
                 );
             }
-            if READ_FORMATS.iter().any(|format| found == owner.replace(FORMAT, format)) {
+            if found == owner.replace(FORMAT, READ_FORMAT) {
                 return Ok(false);
             }
             let without_format = |mark: &str| mark.split('(').next().map(str::to_owned);

@@ -116,7 +116,13 @@ impl Indexes {
 
 impl<'de> Deserialize<'de> for SeriesTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (records, liveness, missing) = <(Leaves<Filed>, _, _)>::deserialize(deserializer)?;
+        #[derive(Deserialize)]
+        struct Stored {
+            records: Leaves<Filed>,
+            liveness: Liveness,
+            missing: BTreeMap<TxnId, BTreeSet<(NodeId, ShardName)>>,
+        }
+        let Stored { records, liveness, missing } = Stored::deserialize(deserializer)?;
         let mut indexes = Indexes::default();
         for (_, record) in records.iter() {
             check_shape(&record.series).map_err(serde::de::Error::custom)?;
