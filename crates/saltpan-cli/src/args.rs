@@ -133,12 +133,6 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Prepare stopped nodes for the next release's `saltpan upgrade`, as a clean stop does
-    Checkpoint {
-        /// On real machines: this stopped node's configuration
-        #[arg(long, value_name = "FILE")]
-        config: Option<PathBuf>,
-    },
     /// The last resort when most voters are lost for good: go on from the best survivor
     RebuildDirectory(RebuildArgs),
 }

@@ -3,7 +3,6 @@
 mod accounts;
 mod args;
 mod catalog;
-mod checkpoint;
 mod delegate;
 mod doctor;
 mod drain;
@@ -27,6 +26,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use saltpan_node::Config;
 
 use crate::args::{Args, Command};
 use crate::target::Target;
@@ -46,8 +46,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Exec { node: Some(node), command } => standin::exec(target.dir()?, node, &command),
         Command::Exec { node: None, command } => preload::exec(&command, &target.environment()),
         Command::Flags { fortran, cflags, libs } => package::print_flags(fortran, cflags, libs),
-        Command::Node { config } => checkpoint::after_node(&config),
-        Command::Checkpoint { config } => checkpoint::write(&target, config.as_deref()),
+        Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),

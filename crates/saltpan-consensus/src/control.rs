@@ -66,12 +66,6 @@ impl Control {
         Ok(Self { shared, readers: Arc::default(), under_way: Arc::new(Shares::new(SHARE_KIB)) })
     }
 
-    /// Saves the newest commit that the node knows of, or gives up after a second.
-    pub async fn save_watermark(&self) {
-        let committed = self.shared.view.lock().committed;
-        watermark::flush(&self.shared, committed).await;
-    }
-
     /// Logs a command, and returns what applying it gave. It follows the leader wherever that moves,
     /// and waits while the directory is `Busy`, so the command may be applied more than once.
     pub async fn submit(

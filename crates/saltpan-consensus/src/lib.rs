@@ -11,7 +11,6 @@
 //! Nor that whoever has the pool's key has its history: see `lineage`, `rivals`, `moves` and `rebuild`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod checkpoint;
 mod client;
 mod config;
 mod control;
@@ -39,7 +38,6 @@ mod voter_set;
 mod watermark;
 mod wire;
 
-pub use checkpoint::{Checkpoint, checkpoint};
 pub use client::NoAnswer;
 pub use config::Config;
 pub use control::Control;

@@ -248,17 +248,6 @@ pub(crate) enum Record {
 }
 
 impl Record {
-    pub fn command(&self) -> Option<&Command> {
-        match self {
-            Self::Command(command, _)
-            | Self::Format6Command(command, _)
-            | Self::Format5Command(command, _)
-            | Self::Format4Command(command, _)
-            | Self::Format3Command(command, _) => Some(command),
-            Self::Admit(_) => None,
-        }
-    }
-
     /// Applies its command, if it has one, by the rules under which it was logged. `next` is the entry
     /// after it, if that is known to be committed.
     pub fn apply(

@@ -16,22 +16,10 @@ use saltpan_proto::{NodeId, PoolId};
 use saltpan_runtime::{Disk, Metrics};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::wear;
+use crate::{formats, wear};
 
-/// The rules of format 7 changed while it was marked as plain 7, so those logs cannot be replayed.
-pub(crate) const FORMAT: &str = "saltpan format 7.1";
-/// A node reads this too. It marks the directory anew first, so that no older release opens it again.
-const READ_FORMAT: &str = "saltpan format 3";
-/// Each with what wrote it. The rules of formats 4 to 7 changed under one mark.
-const OLD_FORMATS: [(&str, &str); 6] = [
-    ("(saltpan format 1)", "saltpan 0.1"),
-    ("(saltpan format 2)", DEVELOPMENT),
-    ("(saltpan format 4)", DEVELOPMENT),
-    ("(saltpan format 5)", DEVELOPMENT),
-    ("(saltpan format 6)", DEVELOPMENT),
-    ("(saltpan format 7)", DEVELOPMENT),
-];
-const DEVELOPMENT: &str = "a development version of 0.2";
+const FORMAT: &str = "8";
+const FORMAT_LABEL: &str = "(saltpan format ";
 const IDENTITY: &str = "identity";
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
@@ -168,22 +156,10 @@ impl FlashDir {
         if let Some((found, sum)) = String::from_utf8_lossy(&identity).split_once('\n')
             && sum.trim_end() == checksum(found)
         {
-            for (format, writer) in OLD_FORMATS {
-                ensure!(
-                    !found.contains(format),
-                    "{writer} wrote it, in a format that this release does not read, and nothing in it \
-                     has been changed; start the pool with that version, and move its data to a new \
-                     pool with `saltpan backup` and `restore`, or `saltpan export` and `import`"
-                );
+            let format = found.rsplit_once(FORMAT_LABEL).map(|(_, it)| it.trim_end_matches(')'));
+            if let Some(format) = format.filter(|&format| format != FORMAT) {
+                bail!(formats::refusal(format));
             }
-            if found == owner.replace(FORMAT, READ_FORMAT) {
-                return Ok(false);
-            }
-            let without_format = |mark: &str| mark.split('(').next().map(str::to_owned);
-            ensure!(
-                found == owner || without_format(found) != without_format(owner),
-                "a later release has marked it as {found}; install that release, and do not empty it"
-            );
             ensure!(
                 found == owner,
                 "it belongs to {found}, and this is {owner}; empty it, or choose another `dir`"
@@ -210,7 +186,7 @@ fn is_gone(path: &Path, held: &File) -> bool {
 }
 
 fn owner(pool: PoolId, node: NodeId) -> String {
-    format!("node {node} of pool {pool} ({FORMAT})")
+    format!("node {node} of pool {pool} {FORMAT_LABEL}{FORMAT})")
 }
 
 fn checksum(line: &str) -> String {
@@ -239,20 +215,23 @@ mod tests {
     }
 
     #[test]
-    fn nobody_is_told_to_empty_a_directory_of_a_later_format() {
-        let temp = tempfile::tempdir().unwrap();
-        let found = owner(PoolId(1), NodeId(1)).replace(FORMAT, "saltpan format 99");
-        fs::write(temp.path().join(IDENTITY), format!("{found}\n{}\n", checksum(&found))).unwrap();
-        let refusal = FlashDir::claim(temp.path(), PoolId(1), NodeId(1)).err().unwrap();
-        assert!(format!("{refusal:#}").contains("do not empty it"));
-    }
-
-    #[test]
-    fn a_directory_from_before_format_7_was_complete_is_refused() {
-        let temp = tempfile::tempdir().unwrap();
-        let found = owner(PoolId(1), NodeId(1)).replace(FORMAT, "saltpan format 7");
-        fs::write(temp.path().join(IDENTITY), format!("{found}\n{}\n", checksum(&found))).unwrap();
-        let refusal = FlashDir::claim(temp.path(), PoolId(1), NodeId(1)).err().unwrap();
-        assert!(format!("{refusal:#}").contains("start the pool with that version"));
+    fn any_other_format_is_refused_untouched_with_its_own_remedy() {
+        for (format, remedy) in [
+            ("1", "`saltpan export`"),
+            ("3", "1a7b8c16"),
+            ("6", "`saltpan backup`"),
+            ("7", "start the pool with that version"),
+            ("7.1", "1a7b8c16"),
+            ("99", "do not empty it"),
+        ] {
+            let temp = tempfile::tempdir().unwrap();
+            let found = format!("node 1 of pool {} (saltpan format {format})", PoolId(1));
+            let mark = format!("{found}\n{}\n", checksum(&found));
+            fs::write(temp.path().join(IDENTITY), &mark).unwrap();
+            let refusal = FlashDir::claim(temp.path(), PoolId(1), NodeId(1)).err().unwrap();
+            assert!(format!("{refusal:#}").contains(remedy), "{refusal:#}");
+            assert_eq!(fs::read_to_string(temp.path().join(IDENTITY)).unwrap(), mark);
+            assert_eq!(fs::read_dir(temp.path()).unwrap().count(), 1);
+        }
     }
 }

@@ -1,10 +1,10 @@
 //! The daemon: reads a node's [`Config`], claims its directory and sockets, and assembles its parts.
 
 mod allocator;
-mod checkpoint;
 mod config;
 mod daemon;
 mod flash_dir;
+mod formats;
 mod key_file;
 mod offline;
 mod process;
@@ -14,7 +14,6 @@ mod socket;
 mod usage;
 mod wear;
 
-pub use checkpoint::checkpoint;
 pub use config::{Config, LogFormat};
 pub use daemon::{PortInUse, run};
 pub use flash_dir::FlashDir;

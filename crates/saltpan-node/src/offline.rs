@@ -39,7 +39,7 @@ fn with_replica<T>(
     run(&dir, &config.consensus(&key), work)
 }
 
-pub(crate) fn run<T>(
+fn run<T>(
     dir: &FlashDir,
     config: &saltpan_consensus::Config,
     work: impl AsyncFnOnce(Arc<dyn Disk>, &saltpan_consensus::Config) -> saltpan_proto::Result<T>,

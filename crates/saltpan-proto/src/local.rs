@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// The version of this protocol.
-pub const PROTOCOL: u32 = 6;
+pub const PROTOCOL: u32 = 7;
 /// The most arrays in one [`Call::OfMembers`] or [`Call::Accesses`].
 pub const MAX_MEMBER_ARRAYS: usize = 1024;
 
