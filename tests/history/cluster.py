@@ -187,6 +187,28 @@ class Cluster:
             text=True,
         )
 
+    def run(self, via: int, *args: object) -> tuple[int, str]:
+        """The exit status of `saltpan ARGS`, attached to a node, and all that it printed."""
+        wait_until(lambda: self._listens(via), 60)
+        with self.launch(via, *args) as command:
+            printed = command.communicate()[0]
+        return command.returncode, printed
+
+    def _listens(self, node: int) -> bool:
+        with socket.socket(socket.AF_UNIX) as probe:
+            return probe.connect_ex(str(self.socket(node))) == 0
+
+    def resume(self, via: int, *lost: int) -> None:
+        """Runs `saltpan resume`, again while the nodes that it needs may still be starting."""
+        arguments, printed = ["--lost", *lost] if lost else [], [""]
+
+        def has_resumed() -> bool:
+            code, printed[0] = self.run(via, "resume", *arguments)
+            return code == 0
+
+        if not wait_until(has_resumed, 30):
+            raise TroubleError(f"the pool does not resume without {lost}: {printed[0]}")
+
     def status(self, via: int) -> dict | None:
         printed = self.launch(via, "status", "--json").communicate()[0]
         status = json.loads(printed) if printed.startswith("{") else None

@@ -201,6 +201,18 @@ class Cluster:
             command = [self.command, *map(str, words)]
             return subprocess.run(command, env=env, capture_output=True, text=True, timeout=timeout)
 
+    def resume(self, via, away=()):
+        """Runs the `resume` that status names, if it gives up only nodes that are `away`.
+
+        Returns whether the directory runs."""
+        done = self.run(via, "status", "--json")
+        status = json.loads(done.stdout) if done and done.stdout.startswith("{") else None
+        asked = status and re.search(r"`saltpan (resume[^`]*)`", " ".join(status["problems"]))
+        if asked and {*map(int, asked[1].split()[2:])} <= {*away}:
+            done = self.run(via, *asked[1].split(), timeout=40)
+            return bool(done) and done.returncode == 0
+        return bool(status) and status["under_protected_bytes"] is not None
+
     def status(self, via):
         done = self.run(via, "status", "--json")
         status = json.loads(done.stdout) if done and done.stdout.startswith("{") else None

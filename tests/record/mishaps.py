@@ -69,7 +69,7 @@ class Mishaps(Operator):
         self.expect(has_ended, 57, "a job hung after the node of a worker had died")
 
     def no_quorum(self):
-        """Three voters die. Nothing commits until one of them is back."""
+        """Three voters die. Nothing commits until one is back, and the others are declared lost."""
         gone = self.draw.sample(self.voters(), 3)
         via = self.draw.choice([n for n in self.cluster.nodes if n not in gone])
         self.harm("kill", *gone)
@@ -77,7 +77,8 @@ class Mishaps(Operator):
         self.menders.append(lambda: self.cluster.start(*gone[1:]))
         self.expect(not self.commits(via), 63, f"a commit was made without voters {gone}")
         self.cluster.start(gone[0])
-        has_resumed = self.within(60, lambda: self.commits(via))
+        self.expect(not self.commits(via), 63, f"it resumed by itself without voters {gone[1:]}")
+        has_resumed = self.within(60, lambda: self.cluster.resume(via, gone) and self.commits(via))
         self.expect(has_resumed, 63, f"no commit for a minute after the first of {gone} was back")
 
     def clone(self):

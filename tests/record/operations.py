@@ -58,6 +58,7 @@ class Operator(Nemesis):
         chosen = max((int(term), int(end), int(n)) for n, term, end, *_ in rows if term != "-")[2]
         self.log(rebuilt=chosen, text=cluster.rebuild(chosen, "--yes"), t=now())
         cluster.start(*(n for n in cluster.nodes if n != chosen))
+        cluster.resume(next(n for n in voters if n != chosen), [chosen])
         time.sleep(12)
         cluster.start(chosen)
         time.sleep(8)
@@ -148,7 +149,7 @@ class Operator(Nemesis):
         self.crew.alone("newcomer")
 
     def hung_voter(self):
-        """One voter is dead and another's disk hangs. A third restarts, and commits must resume."""
+        """One voter is dead and another's disk hangs. A third restarts. `resume` must be enough."""
         cluster = self.cluster
         via = self.aim("leader")
         dead, hung, restarted = self.draw.sample([n for n in self.voters() if n != via], 3)
@@ -163,6 +164,7 @@ class Operator(Nemesis):
             if now() > deadline:
                 text = f"no commit for 30 s after {self.harms}: {done and done.stderr[-300:]}"
                 return self.log(trouble=60, text=text, t=now())
+            cluster.resume(via, [dead, hung])
             time.sleep(0.5)
 
     def view_pause(self):

@@ -117,6 +117,8 @@ def test_a_rebuilt_node_that_starts_last_undoes_nothing_that_was_saved_since(reb
         if rebuilt_starts == "first":
             cluster.start(chosen)
         cluster.start(*others)
+        if rebuilt_starts == "last":
+            cluster.resume(others[-1], chosen)
         saved = {"small": noise(2, 100), "large": noise(3, 8 * MIB), "new": noise(4, 8 * MIB)}
         for name, data in saved.items():
             once_available(lambda: store(cluster, others[-1], name, data))  # noqa: B023

@@ -146,10 +146,10 @@ def test_a_restored_founder_that_is_its_own_seed_does_not_run_a_second_pool():
 # ---- Two losses at a power cut
 
 
-@pytest.mark.parametrize("size", [5, 6, 7], ids=["5", "6", "control"])
-def test_a_pool_that_loses_two_nodes_at_a_power_cut_comes_back_or_says_how(size):
-    """A pool of five or six waits. Its message must offer the empty directory, which loses nothing,
-    and not only the rebuild, which warns of lost commits."""
+@pytest.mark.parametrize("size", [5, 6, 7])
+def test_a_pool_that_loses_two_nodes_at_a_power_cut_says_how_it_comes_back(size):
+    """It waits. Its message must name the exact `resume`, which loses nothing, and not the
+    rebuild, which warns of lost commits."""
     with machines(size) as cluster:
         cluster.start(*cluster.nodes)
         wait_until(cluster.is_protected, "the pool to start")
@@ -159,10 +159,16 @@ def test_a_pool_that_loses_two_nodes_at_a_power_cut_comes_back_or_says_how(size)
         time.sleep(2)
         cluster.stop()
         cluster.start(*set(cluster.nodes) - lost)
-        try:
-            assert (read_once_available(cluster.dir, 0, "a", 20) == 7).all()
-        except saltpan.Unavailable as error:
-            assert "empty" in str(error)
+        voters = sorted(node["id"] for node in nodes if node["voter"] and node["id"] in lost)
+        command = f"resume --lost {' '.join(map(str, voters))}"
+        wait_until(lambda: f"`saltpan {command}`" in cluster.run(0, "status")[1], "the advice")
+        assert "rebuild" not in cluster.run(0, "status")[1]
+        with pytest.raises(saltpan.Unavailable, match=command):
+            saltpan.connect(cluster.dir, node=0).open("a")
+        code, printed = cluster.run(0, *command.split())
+        assert code == 0, printed
+        assert f"{size} members" in printed
+        assert (read_once_available(cluster.dir, 0, "a", 20) == 7).all()
 
 
 # ---- A commit that only three voters have
@@ -195,6 +201,7 @@ def test_a_commit_that_no_fourth_node_has_recorded_is_kept_or_not_acknowledged()
             shutil.rmtree(cluster.flash(node))
             shutil.copytree(cluster.dir / f"image-{node}", cluster.flash(node))
         cluster.start(*set(cluster.nodes) - {leader})
+        cluster.run(followers[0], "resume", "--lost", leader)  # It may refuse.
         time.sleep(5)
         cluster.start(leader)
         time.sleep(5)
@@ -226,7 +233,7 @@ def test_a_deletion_that_no_fourth_node_has_recorded_frees_no_shard():
             shutil.rmtree(cluster.flash(node) / "directory")
             shutil.copytree(cluster.dir / f"image-{node}", cluster.flash(node) / "directory")
         cluster.start(*set(cluster.nodes) - {leader})
-        wait_until(lambda: cluster.status(followers[0]), "the old directory to resume")
+        cluster.resume(followers[0], leader)
         cluster.start(leader)
         wait_until(cluster.is_protected, "all shards to be found")
         assert np.array_equal(read_once_available(cluster.dir, leader, "a"), data)

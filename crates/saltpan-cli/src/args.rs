@@ -153,6 +153,12 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Let a directory that has stopped go on. `saltpan status` says when it waits for this
+    Resume {
+        /// Go on without these voters, whose old logs never vote again
+        #[arg(long, value_name = "K", value_parser = node_id, num_args = 1.., value_delimiter = ',')]
+        lost: Vec<NodeId>,
+    },
     /// The last resort when most voters are lost for good: go on from the best survivor
     RebuildDirectory(RebuildArgs),
 }

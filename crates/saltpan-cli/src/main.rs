@@ -14,6 +14,7 @@ mod locate;
 mod locks;
 mod package;
 mod preload;
+mod resume;
 mod standin;
 mod status;
 mod table;
@@ -48,6 +49,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),
+        Command::Resume { lost } => resume::run(&target, lost),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
         Command::Status { json } => status::print(&target, json),
         Command::Ping => status::ping(&target),

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{BlockGrid, Call, Reply};
+use saltpan_proto::recovery::{Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
 
 use crate::colleagues::LastMade;
@@ -224,6 +225,11 @@ impl Pool {
     /// Puts a draining or drained node back in service.
     pub fn undrain(&self, node: NodeId) -> Result<()> {
         unpack!(self.call(Call::Undrain { node })?, Reply::Done => ())
+    }
+
+    /// Lets a directory that has stopped go on, and returns once it runs. For operators.
+    pub fn resume(&self, word: Resume) -> Result<Resumed> {
+        unpack!(self.call(Call::Resume(word))?, Reply::Resumed(resumed) => resumed)
     }
 
     /// This connection's figures: the node's, such as hits by tier, and from its views `faults`,

@@ -8,6 +8,7 @@ use saltpan_directory::first_allowance;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
+use saltpan_proto::recovery::{Resume, Resumed};
 use saltpan_proto::{Error, Incarnation, Result, Version};
 use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
 use tokio::time::{Instant, sleep, timeout};
@@ -16,7 +17,7 @@ use crate::client::{NoAnswer, Readers, call_leader, call_leader_of_term, discove
 use crate::shared::Shared;
 use crate::store::StoreError;
 use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
-use crate::{Config, DuplicateNode, Role, duplicates, supervisor, watermark};
+use crate::{Config, DuplicateNode, Role, duplicates, resume, supervisor, watermark};
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
 const MAX_COMMAND_BYTES: usize = 16 << 20;
@@ -139,6 +140,12 @@ impl Control {
         }
         reply.membership = reply.membership.map(|news| self.merge_membership(news, reply.alive));
         Ok(reply)
+    }
+
+    /// Gives the operator's word to a directory that has stopped, and returns once it runs.
+    /// `Unavailable`, with the remedy, unless the voters that answer must hold every confirmed commit.
+    pub async fn resume(&self, word: Resume) -> Result<Resumed> {
+        resume::resume(&self.shared, &word).await
     }
 
     /// The number that tells this process from others with the same node id.

@@ -38,9 +38,10 @@ impl Histories {
         is_recent(self.live_rival_at)
     }
 
-    /// See [`Ruling::AwaitLeader`].
-    pub fn hears_successor(&self) -> bool {
-        is_recent(self.successor_at)
+    /// Why the directory must not restart from this node's history, whatever its logs hold. See
+    /// [`Ruling::AwaitLeader`].
+    pub fn objection_to_restart(&self) -> Option<String> {
+        self.problem().filter(|_| self.halted.is_some() || is_recent(self.successor_at))
     }
 
     /// What the operator should know, if the directory does not answer.
@@ -156,8 +157,8 @@ impl Shared {
                 }
                 return true;
             }
-            Ruling::Follow(branch) => {
-                view.change_history(branch.after, other.lineage.clone(), other.committed);
+            Ruling::Follow(shared_to) => {
+                view.change_history(shared_to, other.lineage.clone(), other.committed);
             }
             Ruling::Ignore | Ruling::AwaitLeader | Ruling::Halt => {}
         }

@@ -7,12 +7,14 @@
 //!
 //! No node trusts its own disk after a restart. Its `supervisor` keeps it out of Raft until a live
 //! leader has admitted it, or a `recovery_poll` of the other nodes has shown how far its log may be
-//! behind. Nor does it trust that it is the only process with its id: see `identity` and `duplicates`.
+//! behind. That poll must hear every voter, or have the operator's `consent`, which `resume` hands
+//! out. Nor does it trust that it is the only process with its id: see `identity` and `duplicates`.
 //! Nor that whoever has the pool's key has its history: see `lineage`, `rivals`, `moves` and `rebuild`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod client;
 mod config;
+mod consent;
 mod control;
 mod duplicates;
 mod histories;
@@ -29,6 +31,7 @@ mod rebuild;
 mod reconfiguration;
 mod recovery_poll;
 mod replica;
+mod resume;
 mod rivals;
 mod service;
 mod shared;

@@ -4,6 +4,8 @@
 //! poll, or at a rebuild. Each of those logs a random [`Branch`]. Positions in two logs say which is
 //! newer only if their [`Lineage`]s agree. `journal/histories.md` has the argument.
 
+use std::collections::BTreeSet;
+
 use saltpan_proto::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +15,7 @@ use crate::Position;
 const MAX_BRANCHES: usize = 16;
 
 /// A place at which the directory went on from its disks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Branch {
     /// Whoever knows of a commit beyond this index, and not of this branch, is in another history.
     pub after: u64,
@@ -22,12 +24,14 @@ pub(crate) struct Branch {
     pub cause: Cause,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Cause {
     /// A recovery poll, in a voter set of this size.
     Restart { voters: usize },
     /// A rebuild on this node, at this date.
     Rebuild { node: NodeId, unix_time_s: u64 },
+    /// A restart without these voters, which an operator declared lost. Its leader had this term.
+    Resume { voters: usize, term: u64, lost: BTreeSet<NodeId> },
 }
 
 /// The last branches of a history, oldest first.
@@ -62,15 +66,23 @@ impl Lineage {
     pub fn rebuilt_at_s(&self) -> Option<u64> {
         self.0.iter().rev().find_map(|branch| match branch.cause {
             Cause::Rebuild { unix_time_s, .. } => Some(unix_time_s),
-            Cause::Restart { .. } => None,
+            Cause::Restart { .. } | Cause::Resume { .. } => None,
+        })
+    }
+
+    /// Whether the node was declared lost after its log had come to end at `last`.
+    pub fn has_written_off(&self, node: NodeId, last: Position) -> bool {
+        self.0.iter().any(|branch| {
+            matches!(&branch.cause, Cause::Resume { term, lost, .. }
+                if last.term < *term && lost.contains(&node))
         })
     }
 
     /// The branches that `other` neither has nor may have forgotten.
-    fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Branch> + 'a {
+    fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Branch> {
         let forgotten_before = if other.0.len() < MAX_BRANCHES { 0 } else { other.0[0].after };
         let own = if self == other { &[][..] } else { &self.0 };
-        own.iter().copied().filter(move |it| it.after >= forgotten_before && !other.0.contains(it))
+        own.iter().filter(move |it| it.after >= forgotten_before && !other.0.contains(it))
     }
 }
 
@@ -81,14 +93,14 @@ pub(crate) struct History<'a> {
     pub committed: Position,
 }
 
-impl History<'_> {
+impl<'a> History<'a> {
     /// Its first branch that `other` lacks.
-    pub fn branch_from(self, other: Self) -> Option<Branch> {
+    pub fn branch_from(self, other: Self) -> Option<&'a Branch> {
         self.lineage.beyond(other.lineage).next()
     }
 
     /// The branch at which it left out a commit that `other` knows of.
-    pub fn branch_behind(self, other: Self) -> Option<Branch> {
+    pub fn branch_behind(self, other: Self) -> Option<&'a Branch> {
         self.branch_from(other).filter(|branch| branch.after < other.committed.index)
     }
 

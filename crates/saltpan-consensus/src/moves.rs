@@ -53,12 +53,6 @@ impl Contacts {
         self.heard_at.insert(node, Instant::now());
     }
 
-    /// How long it is since any of these was heard.
-    pub fn silence_of(&self, nodes: impl Iterator<Item = NodeId>) -> Duration {
-        let silences = nodes.filter_map(|node| Some(self.heard_at.get(&node)?.elapsed()));
-        silences.min().unwrap_or(Duration::MAX)
-    }
-
     /// Whether the node has moved or is new, and its `seeds` may be those of a copy: none is on
     /// record or has turned out to be the pool's, and they have not all moved here with it.
     pub fn is_stray(&self, view: &PoolView, own: &Config) -> bool {

@@ -46,8 +46,8 @@ pub(crate) enum Ruling {
     /// The pool went on without this node, and without commits that it knows of. It will follow
     /// once it hears the leader, and must not revive its own history meanwhile.
     AwaitLeader,
-    /// Likewise, and this is the leader. The other history left this node's at the branch.
-    Follow(Branch),
+    /// Likewise, and this is the leader. The other history left this node's after this index.
+    Follow(u64),
     /// This node's history is the newcomer, and must serve nobody any more.
     Halt,
 }
@@ -68,7 +68,7 @@ pub(crate) fn judge(view: &PoolView, own: &Standing, other: &Standing) -> Ruling
     let successor =
         theirs.branch_from(ours).filter(|branch| may_succeed(view, branch, [own.node, other.node]));
     match (ours.branch_from(theirs), successor) {
-        (None, Some(branch)) if !own.is_live && other.leads => Ruling::Follow(branch),
+        (None, Some(branch)) if !own.is_live && other.leads => Ruling::Follow(branch.after),
         (None, Some(_)) if !own.is_live => Ruling::AwaitLeader,
         (None, None) => Ruling::Ignore,
         (Some(_), _) if is_from_before_growth(own, other) => Ruling::Halt,
@@ -103,7 +103,7 @@ fn may_succeed(view: &PoolView, branch: &Branch, both: [NodeId; 2]) -> bool {
     let PoolView { voter_set, membership, .. } = view;
     match branch.cause {
         // Its poll heard this voter set, or a full one and the watermarks: no user was told of them.
-        Cause::Restart { voters } => {
+        Cause::Restart { voters } | Cause::Resume { voters, .. } => {
             voters >= VOTERS
                 || (voters >= voter_set.voters.len() && both.iter().all(|&it| voter_set.votes(it)))
         }

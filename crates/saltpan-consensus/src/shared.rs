@@ -9,6 +9,7 @@ use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Caller, Host, Lane, Message, Network, Service, Shares, Unreachable};
 use tokio::sync::Notify;
 
+use crate::consent::HeldConsent;
 use crate::histories::Histories;
 use crate::identity::{Claim, Sender, Sightings};
 use crate::inbox::Inbox;
@@ -39,10 +40,8 @@ pub(crate) struct ReplicaStatus {
     pub inbox: Option<Inbox>,
     pub log_state: LogState,
     pub activity: Activity,
-    /// See [`crate::wire::Report::is_uninterrupted`].
-    pub is_uninterrupted: bool,
-    /// See [`Report::was_alone`].
-    pub was_alone: bool,
+    /// See [`Report::last_change_unix_s`].
+    pub last_change_unix_s: Option<u64>,
     /// See [`Report::is_hung`].
     pub is_hung: bool,
     /// See [`Report::failed_log`].
@@ -73,6 +72,8 @@ pub(crate) struct Shared {
     pub history_changed: Notify,
     /// Until it has been carried out or dropped.
     pub rebuild_order: Mutex<Option<Order>>,
+    /// Locked after `view`, if both are.
+    pub consent: Mutex<HeldConsent>,
     claim: Mutex<Claim>,
     /// Another process has this node's id, and this one must stop.
     pub claim_lost: Notify,
@@ -110,6 +111,7 @@ impl Shared {
             histories: Mutex::new(histories),
             history_changed: Notify::new(),
             rebuild_order: Mutex::default(),
+            consent: Mutex::default(),
             claim: Mutex::new(Claim::new(host.random())),
             claim_lost: Notify::new(),
             sightings: Mutex::default(),

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use saltpan_proto::NodeId;
+use raft::prelude::{Entry, EntryType};
+use saltpan_directory::Directory;
+use saltpan_proto::directory::{Command, Maintenance};
+use saltpan_proto::{NodeId, codec};
 use saltpan_runtime::Disk;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,12 +22,12 @@ use crate::rivals::HALTED;
 use crate::shared::{ReplicaStatus, Shared};
 use crate::store::{Aside, Contents, Store, StoreError, recover, set_aside};
 use crate::voter_set::list;
-use crate::wire::{LogState, Report};
+use crate::wire::{LogState, Record, Report};
 use crate::{Position, duplicates};
 
 const RETRY_FLASH_AFTER: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
-const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a recovery poll waits for voters that could elect a leader, or for nodes that are still starting.
 pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// How long a voter that hears hardly anyone waits for the announcement of a pool that has grown.
@@ -55,9 +58,24 @@ pub(crate) async fn open(shared: &Shared, disk: &dyn Disk) -> Result<Option<Open
     let log_state = if is_own { contents.log_state() } else { LogState::default() };
     let store = Store::create(disk, shared.config.pool, &recovered, &contents).await;
     let store = store.inspect_err(|_| note_failed_log(shared, log_state.last))?;
+    let last_change_unix_s = last_change_unix_s(&contents);
     let mut status = shared.replica.lock();
     (status.log_state, status.failed_log) = (log_state, Position::default());
+    status.last_change_unix_s = last_change_unix_s;
     Ok(Some(Opened { store, contents }))
+}
+
+/// The date that the log was last told.
+fn last_change_unix_s(Contents { snapshot, entries, .. }: &Contents) -> Option<u64> {
+    let date_in = |entry: &Entry| match codec::decode(&entry.data) {
+        Ok(Record::Command(Command::Maintenance(Maintenance::SetDate { unix_s }), _)) => {
+            Some(unix_s)
+        }
+        _ => None,
+    };
+    let commands = entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal);
+    let of_snapshot = || codec::decode::<Directory>(&snapshot.directory).ok()?.last_change_unix_s();
+    commands.rev().find_map(date_in).or_else(of_snapshot)
 }
 
 fn note_failed_log(shared: &Shared, last: Position) {
@@ -278,15 +296,16 @@ async fn take_round(
     let poll = RecoveryPoll { view, reports };
     may_vote.then(|| match poll.verdict_for(&sender) {
         wait @ Verdict::Wait(_) => wait,
-        resume => other_history(shared, &poll, &silent).map_or(resume, Verdict::Wait),
+        resume => other_history(shared, &poll, &silent)
+            .or_else(|| poll.lacks_consent(shared.consent.lock().lost(&view.voter_set.lineage)))
+            .map_or(resume, Verdict::Wait),
     })
 }
 
 /// Why logs that are enough to resume from must not be, since that could start a second history.
 fn other_history(shared: &Shared, poll: &RecoveryPoll, silent_seeds: &[String]) -> Option<String> {
-    let histories = shared.histories.lock();
-    if histories.hears_successor() {
-        histories.problem()
+    if let Some(why) = shared.histories.lock().objection_to_restart() {
+        Some(why)
     } else if let Some((node, _)) = poll.reports.iter().find(|(_, report)| report.is_rebuilding) {
         Some(format!("node {node} is finding out whether the directory must be rebuilt"))
     } else {

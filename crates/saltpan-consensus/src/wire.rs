@@ -14,6 +14,7 @@ use saltpan_runtime::{Caller, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::consent::Consent;
 use crate::identity::{Rank, Sender};
 use crate::match_indexes::MatchIndexes;
 use crate::rivals::Standing;
@@ -97,6 +98,8 @@ pub(crate) enum Call {
     },
     /// From the leader to a node that is down. It says nothing but the sender's standing.
     Announce,
+    /// From the node on which an operator has run `saltpan resume`.
+    Consent(Consent),
 }
 
 /// A command, encoded by its sender so that the leader decodes it only to apply it.
@@ -191,10 +194,8 @@ pub(crate) struct Report {
     pub sightings: BTreeSet<String>,
     pub log_state: LogState,
     pub activity: Activity,
-    /// It has been neither stopped nor frozen since it last followed a leader, or led.
-    pub is_uninterrupted: bool,
-    /// Since then, there have been some seconds in which it heard no other voter.
-    pub was_alone: bool,
+    /// The date of the last change in its log, if it knows one.
+    pub last_change_unix_s: Option<u64>,
     /// Its flash hangs, so a recovery poll counts it as silent. Its log would set a floor that
     /// nobody could reach, and yet may have the one copy of a commit.
     pub is_hung: bool,

@@ -128,6 +128,11 @@ impl Directory {
         self.version
     }
 
+    /// The date of the last command, in seconds since 1970, if any has been dated.
+    pub fn last_change_unix_s(&self) -> Option<u64> {
+        Some(self.arrays.unix_s).filter(|&unix_s| unix_s > 0)
+    }
+
     /// Who is in the pool.
     pub fn membership(&self) -> &Membership {
         &self.nodes.membership

@@ -13,6 +13,7 @@ mod listing;
 pub mod local;
 pub mod planted;
 pub mod preload;
+pub mod recovery;
 mod revision;
 mod selection;
 mod series;

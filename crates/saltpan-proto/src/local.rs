@@ -20,6 +20,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::job::JobRecord;
+use crate::recovery::{Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
@@ -251,6 +252,8 @@ pub enum Call {
     Purged { snapshot: String, after: String },
     /// See [`Query::SnapshotDepth`](crate::directory::Query::SnapshotDepth). Answers `SnapshotDepth`.
     SnapshotDepth { version: Version },
+    /// Lets a directory that has stopped go on. For operators. Answers `Resumed`, once it runs.
+    Resume(Resume),
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -334,4 +337,5 @@ pub enum Reply {
     Accesses(Vec<Option<Access>>),
     Purged(Vec<String>),
     SnapshotDepth(Option<u32>),
+    Resumed(Resumed),
 }

@@ -15,6 +15,7 @@ mod finale;
 mod health;
 mod history;
 mod nemesis;
+mod operator;
 mod program;
 mod report;
 mod revisions;

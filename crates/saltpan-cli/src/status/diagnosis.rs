@@ -52,15 +52,8 @@ impl Report {
     }
 
     fn diagnose_directory(&mut self) {
-        let Some(directory) = &self.directory else {
-            if self.nodes.iter().any(|node| node.answering) {
-                self.problems.push(
-                    "the range directory needs most of its voters: start the nodes that are down, or \
-                     if their disks are gone for good, run `saltpan rebuild-directory`".into(),
-                );
-            }
-            return;
-        };
+        // Otherwise the first problem is the nodes' own account of what it waits for.
+        let Some(directory) = &self.directory else { return };
         if directory.lost_bytes > 0 {
             let is_only_old = directory.lost.is_empty() && !directory.lost_versions.is_empty();
             let cure =

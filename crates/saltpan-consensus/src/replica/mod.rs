@@ -166,6 +166,7 @@ impl Replica {
         view.committed.epoch() > raft.min_last.epoch()
             || own.is_forked_from(view.history())
             || leads_old_log
+            || view.voter_set.lineage.has_written_off(cx.node(), raft.last().max(raft.min_last))
             || cx.shared.is_halted()
     }
 
@@ -247,7 +248,6 @@ impl Replica {
         }
         self.writer.tick();
         self.review_flash();
-        self.status.tick(&self.cx, &self.raft);
         let elapsed =
             if self.raft.activity() == Activity::Leaderless { Duration::ZERO } else { TICK };
         self.absences.advance(elapsed, &self.state.directory);
@@ -271,7 +271,7 @@ impl Replica {
     }
 
     /// While its flash hangs, a replica only listens. It does not stop: it has forgotten nothing,
-    /// and a pool of five in which all have stopped would wait for its dead nodes.
+    /// and a pool in which all have stopped would wait for its dead nodes.
     fn review_flash(&mut self) {
         let is_hung = self.writer.is_hung();
         let was_hung = std::mem::replace(&mut self.cx.shared.replica.lock().is_hung, is_hung);
@@ -342,8 +342,8 @@ impl Replica {
     /// Proposes what may be proposed, and carries out all that Raft then decides.
     fn drive_raft(&mut self) {
         if let Some(leader) = &mut self.leadership {
-            if self.is_resumed && leader.scheduler.is_some() {
-                leader::log_branch(&self.cx, &mut self.raft, &self.state);
+            if leader.scheduler.is_some() {
+                leader::log_branch(&self.cx, &mut self.raft, &self.state, self.is_resumed);
             }
             leader.pipeline.propose(
                 self.cx.now(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use saltpan_consensus::{Control, Freshness};
 use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Query};
+use saltpan_proto::recovery::Resume;
 use saltpan_proto::{
     ArrayId, ArraySpec, CatalogChange, Error, Incarnation, NodeId, TxnId, User, Version,
 };
@@ -99,6 +100,10 @@ impl Agent {
             }
             sleep(Duration::from_millis(250)).await;
         }
+    }
+
+    pub fn spawn_resume(self, word: Resume) {
+        self.host.spawn(async move { drop(self.control.resume(word).await) });
     }
 
     pub fn next_txn(&self) -> Option<TxnId> {

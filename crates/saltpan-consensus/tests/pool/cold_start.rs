@@ -14,6 +14,13 @@ async fn assert_stays_stopped(pool: &Pool, saying: &str) {
     assert_stays_stopped_but_for(pool, saying, &[]).await;
 }
 
+/// The pool stays stopped, and the operator's word that these nodes are lost does not help.
+async fn assert_cannot_resume(pool: &Pool, saying: &str, lost: &[usize]) {
+    let refusal = pool.resume(lost).await.unwrap_err();
+    assert!(refusal.contains("`saltpan rebuild-directory`"), "{refusal}");
+    assert_stays_stopped(pool, saying).await;
+}
+
 /// The `excused` writes may still be acknowledged, by answers that were sent before the pool stopped.
 async fn assert_stays_stopped_but_for(pool: &Pool, saying: &str, excused: &[String]) {
     let acknowledged = pool.ledger.lock().acknowledged.len();
@@ -65,13 +72,15 @@ fn hazard_2_it_comes_back_from_a_power_cut_with_two_voters_wiped_old_damaged_or_
             pool.cut_power(&pool.all());
         }
         pool.start_all(pool.all_but(&gone)).await;
-        if size == 5 && !gone.is_empty() {
-            // No other node can vouch for the disks, so the operator says that these are lost.
-            gone.sort_unstable();
-            let names: Vec<_> = gone.iter().map(usize::to_string).collect();
-            assert_stays_stopped(&pool, &format!("start nodes {}, or", names.join(", "))).await;
-            gone.iter().for_each(|&node| pool.nodes[node].disk.wipe());
-            pool.start_all(gone).await;
+        if !gone.is_empty() {
+            assert_stays_stopped(&pool, "saltpan resume").await;
+            // An empty directory says as well as the command that a voter's log is lost.
+            if pool.rng.percent(30) {
+                gone.iter().for_each(|&node| pool.nodes[node].disk.wipe());
+                pool.start_all(gone).await;
+            } else {
+                pool.resume_as_asked(&gone).await;
+            }
         }
         pool.await_health(seconds(20)).await;
     });
@@ -96,6 +105,7 @@ fn it_needs_the_founder_no_more_the_moment_that_five_nodes_say_they_vote() {
         let other = pool.choose(1, pool.voters()[1..].to_vec())[0];
         pool.cut_power(&pool.all());
         pool.start_all(pool.all_but(&[0, other])).await;
+        pool.resume_as_asked(&[0, other]).await;
         pool.await_health(seconds(20)).await;
     });
 }
@@ -114,6 +124,7 @@ fn it_comes_back_from_a_power_cut_in_the_middle_of_replacing_a_voter() {
         pool.cut_power(&pool.all());
         pool.nodes[lost[1]].disk.wipe();
         pool.start_all(pool.all_but(&lost[..1])).await;
+        pool.resume_if_asked(&lost[..1]).await;
         pool.await_health(seconds(20)).await;
     });
 }
@@ -178,7 +189,7 @@ fn hazard_2_two_old_disks_and_a_cut_off_voter_cannot_hide_a_commit() {
         let mut pool = Pool::up(world, 8).await;
         let holder = hide_commits(&mut pool).await;
         pool.start_all(pool.all_but(&[holder])).await;
-        assert_stays_stopped(&pool, &format!("start nodes {holder},")).await;
+        assert_cannot_resume(&pool, &format!("start nodes {holder},"), &[holder]).await;
         pool.start(holder);
         pool.await_health(seconds(10)).await;
     });
@@ -196,7 +207,7 @@ fn hazard_2_a_commit_on_three_voters_is_witnessed_at_once() {
         pool.cut_power(&pool.all());
         voters[2..4].iter().for_each(|&voter| pool.nodes[voter].disk.roll_back(&old[voter]));
         pool.start_all(pool.all_but(&voters[4..])).await;
-        assert_stays_stopped(&pool, "start nodes").await;
+        assert_cannot_resume(&pool, "start nodes", &voters[4..]).await;
         pool.start(voters[4]);
         pool.await_health(seconds(10)).await;
     });
@@ -230,7 +241,12 @@ fn hazard_2_a_power_cut_at_the_moment_of_the_acknowledgement_hides_no_commit() {
         let mut away = pool.choose(((witnesses.len() - 1) / 2).max(1), witnesses);
         away.push(holder);
         pool.start_all(pool.all_but(&away)).await;
-        assert_stays_stopped(&pool, "start nodes").await;
+        if size == 6 {
+            // All four nodes that recorded the commit are old or away, so only waiting saves it.
+            assert_stays_stopped(&pool, "start nodes").await;
+        } else {
+            assert_cannot_resume(&pool, "start nodes", &away).await;
+        }
         pool.start_all(away).await;
         pool.await_health(seconds(10)).await;
     });
@@ -358,13 +374,15 @@ fn hazard_2_five_nodes_hide_no_commit_though_nothing_gives_the_old_disks_away() 
 }
 
 #[test]
-fn a_pool_of_five_goes_on_when_one_of_three_stopped_voters_returns() {
+fn a_pool_of_five_goes_on_with_consent_when_one_of_three_stopped_voters_returns() {
     for_seeds(0..8, async |world| {
         let mut pool = Pool::up(world, 5).await;
         let stopped = pool.choose(3, pool.all());
         pool.cut_power(&stopped);
         sleep(pool.rng.millis(0..6000)).await;
         pool.start(stopped[0]);
+        assert_stays_stopped(&pool, "saltpan resume").await;
+        pool.resume_as_asked(&stopped[1..]).await;
         pool.await_health(seconds(15)).await;
     });
 }
@@ -377,7 +395,7 @@ fn hazard_2_voters_do_not_go_on_without_the_nodes_that_could_contradict_them() {
         let holder = hide_commits(&mut pool).await;
         voters.retain(|&voter| voter != holder);
         pool.start_all(voters.clone()).await;
-        assert_stays_stopped(&pool, "too few nodes answer").await;
+        assert_cannot_resume(&pool, "too few nodes answer", &pool.all_but(&voters)).await;
         pool.start_all(pool.all_but(&voters)).await;
         pool.await_health(seconds(10)).await;
     });
@@ -395,7 +413,7 @@ fn hazard_2_wiped_voters_never_start_an_empty_directory() {
             pool.cut_power(&pool.all());
             voters[..wiped].iter().for_each(|&voter| pool.nodes[voter].disk.wipe());
             pool.start_all(pool.all()).await;
-            assert_stays_stopped(&pool, &format!("only {} of its 5 voters", 5 - wiped)).await;
+            assert_cannot_resume(&pool, &format!("only {} of its 5 voters", 5 - wiped), &[]).await;
         }
         pool.cut_power(&voters[..3]);
         voters[..3].iter().for_each(|&voter| pool.nodes[voter].disk.roll_back(&saved[voter]));
@@ -429,7 +447,7 @@ fn three_lost_voters_stop_the_pool_until_it_is_rebuilt_and_cannot_take_it_back()
         let survivors = lost.split_off(3);
         pool.cut_power(&lost);
         sleep(seconds(1)).await;
-        assert_stays_stopped(&pool, "saltpan rebuild").await;
+        assert_cannot_resume(&pool, "saltpan rebuild", &lost).await;
         rebuild_from(&mut pool, &survivors).await;
         pool.await_health(seconds(15)).await;
 
@@ -441,6 +459,7 @@ fn three_lost_voters_stop_the_pool_until_it_is_rebuilt_and_cannot_take_it_back()
             pool.network.cut(&address(one), &address(other));
         }
         pool.start_all(lost.clone()).await;
+        pool.start_resume(lost[0], &pool.all_but(&lost)).await;
         sleep(seconds(15)).await;
         assert!(pool.voters().iter().all(|voter| !lost.contains(voter)));
         pool.network.heal();

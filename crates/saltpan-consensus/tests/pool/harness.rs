@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use saltpan_consensus::{Config, Control, Freshness};
 use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::recovery::{Resume, Resumed};
 use saltpan_proto::{ArrayListing, NodeId, PoolId, VOTERS};
 use saltpan_runtime::fake::{FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
 use tokio::time::sleep;
@@ -37,6 +38,16 @@ pub fn seconds(seconds: u64) -> Duration {
 
 pub fn address(node: usize) -> String {
     format!("node-{node}")
+}
+
+fn word(lost: &[usize]) -> Resume {
+    Resume { lost: lost.iter().map(|&node| NodeId(node as u32)).collect() }
+}
+
+/// The voters of the `resume` that a message names, if it names one.
+fn lost_in(message: &str) -> Option<Vec<usize>> {
+    let (arguments, _) = message.split_once("`saltpan resume")?.1.split_once('`')?;
+    Some(arguments.split_whitespace().skip(1).map(|node| node.parse().unwrap()).collect())
 }
 
 pub struct Node {
@@ -220,6 +231,43 @@ impl Pool {
 
     pub async fn write(&self, node: usize, within: Duration) -> Result<String, String> {
         self.on(node, async move |agent| agent.write(0, within).await).await
+    }
+
+    /// Starts `saltpan resume --lost ...` on a node.
+    pub async fn start_resume(&self, node: usize, lost: &[usize]) {
+        let word = word(lost);
+        self.on(node, async |agent| agent.spawn_resume(word)).await;
+    }
+
+    /// Runs `saltpan resume --lost ...` on a node that is not among those.
+    pub async fn resume(&self, lost: &[usize]) -> Result<Resumed, String> {
+        self.note(format_args!("resume without {lost:?}"));
+        let node = self.running().into_iter().find(|node| !lost.contains(node)).unwrap();
+        let word = word(lost);
+        let resume = async |agent: Agent| agent.control.resume(word).await;
+        self.on(node, resume).await.map_err(|error| error.to_string())
+    }
+
+    /// Checks that the pool is stopped, and names `resume` with these voters. Then runs that.
+    pub async fn resume_as_asked(&self, lost: &[usize]) {
+        let reasons = self.why_stopped().await.expect("it went on without the operator");
+        let mut lost = lost.to_vec();
+        lost.sort_unstable();
+        assert!(reasons.iter().all(|why| lost_in(why).as_ref() == Some(&lost)), "{reasons:#?}");
+        assert_ne!(self.resume(&lost).await.unwrap(), Resumed::ByItself);
+    }
+
+    /// Runs any `resume` that the pool names, until its directory answers. Only `away` may be lost.
+    pub async fn resume_if_asked(&self, away: &[usize]) {
+        let deadline = self.world.now() + seconds(30);
+        sleep(seconds(1) / 10).await;
+        while let Some(reasons) = self.why_stopped().await {
+            assert!(self.world.now() < deadline, "the pool stays stopped: {reasons:#?}");
+            let mut asked = reasons.iter().filter_map(|why| lost_in(why));
+            if let Some(lost) = asked.find(|lost| lost.iter().all(|node| away.contains(node))) {
+                let _ = self.resume(&lost).await;
+            }
+        }
     }
 
     pub async fn await_that(&self, within: Duration, what: &str, holds: impl Fn() -> bool) {

@@ -51,6 +51,7 @@ async fn assert_halt(pool: &mut Pool, nodes: &[usize]) {
         nodes.iter().for_each(|&node| pool.start(node));
     }
     nodes.iter().for_each(|&node| pool.kill(node));
+    pool.resume_if_asked(nodes).await;
     pool.await_health(seconds(15)).await;
 }
 
@@ -78,6 +79,8 @@ fn old_disks_that_cannot_know_of_the_growth_halt_when_they_meet_the_pool() {
         // Their term ends up the higher, and after a power cut their log the longer.
         for _ in 0..3 {
             start_apart(&mut pool, &restored);
+            // An operator who takes these for the whole pool.
+            pool.start_resume(0, &Vec::from_iter(restored.len()..first)).await;
             sleep(seconds(10)).await;
         }
         assert!(restored.iter().all(|node| pool.voters().contains(node)));
@@ -202,11 +205,10 @@ fn machines_that_were_given_up_and_have_no_directory_can_only_join() {
     });
 }
 
-/// `journal/histories.md` shows why they cannot know.
+/// The rebuilt node is one of their voters, and never answers as such again.
 #[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC6.
 fn machines_that_were_given_up_run_no_directory_out_of_reach_of_the_rebuilt_one() {
-    for_seeds(0..1, async |world| {
+    for_seeds(0..4, async |world| {
         let (mut pool, lost) = give_up_six(world).await;
         start_apart(&mut pool, &lost);
         sleep(seconds(15)).await;
@@ -220,6 +222,8 @@ fn when_two_pools_meet_one_halts_and_the_operator_can_still_choose_it() {
         let (mut pool, lost) = give_up_six(world).await;
         let rebuilt = pool.all_but(&lost);
         start_apart(&mut pool, &lost);
+        // A second operator, who takes the rebuilt nodes for lost.
+        pool.start_resume(lost[0], &rebuilt).await;
         sleep(seconds(15)).await;
         pool.network.heal();
         sleep(seconds(5)).await;
@@ -261,6 +265,9 @@ fn a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss() {
             if pool.rng.percent(30) {
                 sleep(pool.rng.millis(0..500)).await;
                 continue;
+            }
+            if !away.is_empty() {
+                pool.resume_if_asked(&away).await;
             }
             pool.await_that(seconds(30), "a leader", || pool.leader().is_some()).await;
             sleep(pool.rng.millis(0..[10, 100, 3000][pool.rng.index(3)])).await;
@@ -546,6 +553,7 @@ fn a_voter_does_not_join_a_copy_that_starts_in_two_steps() {
             }
             copy.start_all(others).await;
             if is_cut_off {
+                copy.resume_if_asked(&[node]).await;
                 copy.await_that(seconds(30), "the copy runs", || copy.voters().len() == 5).await;
                 pool.network.heal();
             }

@@ -46,6 +46,7 @@ fn a_pool_restarts_at_new_addresses_although_a_voter_is_lost() {
         let left = pool.all_but(&lost);
         move_all(&mut pool, &left);
         pool.start_all(left).await;
+        pool.resume_if_asked(&lost).await;
         pool.await_health(seconds(30)).await;
     });
 }
@@ -77,7 +78,7 @@ fn a_pool_that_waits_for_two_lost_nodes_names_the_remedy_that_loses_nothing() {
         pool.start_all(pool.all_but(&lost)).await;
         sleep(seconds(10)).await;
         let reasons = pool.why_stopped().await.expect("a node answered");
-        assert!(reasons.iter().all(|why| why.contains("empty directories")), "{reasons:#?}");
+        assert!(reasons.iter().all(|why| why.contains("resume --lost")), "{reasons:#?}");
         lost.iter().for_each(|&node| pool.nodes[node].disk.wipe());
         move_all(&mut pool, &lost);
         pool.start_all(lost).await;
@@ -109,6 +110,7 @@ fn two_nodes_may_move_at_each_restart() {
                 pool.start_all(pool.running()).await;
                 pool.seeds = 1;
             }
+            pool.resume_if_asked(&away).await;
             pool.await_health(seconds(20)).await;
             pool.start_all(away).await;
             pool.await_health(seconds(20)).await;
@@ -145,6 +147,7 @@ fn a_node_follows_a_pool_that_moved_before_it_through_one_seed_that_runs() {
         move_all(&mut pool, &all);
         pool.seeds = 2;
         pool.start_all(pool.all_but(&[0, late])).await;
+        pool.resume_if_asked(&[0]).await;
         pool.await_health(seconds(30)).await;
         pool.start(late);
         pool.await_health(seconds(20)).await;

@@ -94,13 +94,10 @@ fn voters_that_the_pool_went_on_without_vouch_for_no_disk() {
 }
 
 /// To those that answer, this is three nodes that died together, of which one has come back.
-/// `journal/histories.md` has the proof.
 #[test]
-#[should_panic(expected = "bug CON11")] // Known issue CON11.
 fn a_disk_from_the_moment_of_a_partition_hides_no_commit() {
-    World::run(0, async |world| {
-        let shown = shown_after_a_partition(world, Duration::ZERO).await;
-        assert_ne!(shown, Some(false), "bug CON11: a commit is lost");
+    for_seeds(0..4, async |world| {
+        assert_eq!(shown_after_a_partition(world, Duration::ZERO).await, None);
     });
 }
 
@@ -115,6 +112,7 @@ fn with_two_voters_long_dead_a_third_restarts_while_the_network_is_out() {
         sleep(seconds(10)).await;
         pool.network.heal();
         pool.start(leader);
+        pool.resume_as_asked(&dead).await;
         pool.await_health(seconds(15)).await;
     });
 }
@@ -133,6 +131,7 @@ fn a_commit_that_was_read_but_never_confirmed_is_not_undone() {
         forget_answers(&pool);
         images.iter().for_each(|(node, image)| pool.nodes[*node].disk.roll_back(image));
         pool.start_all(pool.all_but(&[leader])).await;
+        let _ = pool.resume(&[leader]).await;
         let is_gone = shows(&pool, first, &name).await == Some(false);
         assert!(!(was_read && is_gone), "bug CON12: what was read is gone");
     });

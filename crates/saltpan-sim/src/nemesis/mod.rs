@@ -13,14 +13,14 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use saltpan_runtime::fake::{DiskImage, SeededRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::aim::Aim;
 use self::fault::{Fault, Loss, Strike, draw_bad_conditions};
 pub use self::histories::Histories;
 use crate::cluster::{Cluster, address};
 use crate::history::Excuse;
-use crate::{Violation, health};
+use crate::{Violation, health, operator};
 
 pub struct Nemesis {
     cluster: Arc<Cluster>,
@@ -164,7 +164,14 @@ impl Nemesis {
             cluster.disks[node].cut_power();
             cluster.start(node);
         }
-        sleep(RECOVERS_WITHIN).await;
+        // With a third voter down the directory has stopped, and waits to be told of the two.
+        let resume = async {
+            loop {
+                operator::resume_if_asked(cluster, rng, &[hung, other]).await;
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let _ = timeout(RECOVERS_WITHIN, resume).await;
         cluster.withdraw(|excuse| excuse == Excuse::Outage);
         sleep(Duration::from_secs(12)).await;
         cluster.disks.iter().for_each(|disk| disk.set_hung(false));

@@ -133,17 +133,29 @@ impl VoterMonitor {
     }
 }
 
-/// Logs a branch, unless there is one since the recovery poll on which this replica started. The
-/// entry makes the leader a voter, which changes nothing but the lineage and the addresses.
-pub(in crate::replica) fn log_branch(cx: &Context, raft: &mut RaftNode, state: &StateMachine) {
+/// Logs a branch if this replica `is_resumed` by a recovery poll and there has been none since, or if
+/// it holds a consent that has not been used. The entry makes the leader a voter, which changes
+/// nothing but the lineage and the addresses.
+pub(in crate::replica) fn log_branch(
+    cx: &Context,
+    raft: &mut RaftNode,
+    state: &StateMachine,
+    is_resumed: bool,
+) {
     let voter_set = &state.voter_set;
-    if voter_set.lineage.last_after() > Some(raft.min_last.index)
+    let lost = cx.shared.consent.lock().lost(&voter_set.lineage).cloned();
+    let has_restarted = is_resumed && voter_set.lineage.last_after() <= Some(raft.min_last.index);
+    if !(has_restarted || lost.is_some())
         || voter_set.is_joint()
         || raft.raw.raft.has_pending_conf()
     {
         return;
     }
-    let (mut next, cause) = (voter_set.clone(), Cause::Restart { voters: voter_set.voters.len() });
+    let (mut next, voters) = (voter_set.clone(), voter_set.voters.len());
+    let cause = match lost {
+        Some(lost) if !lost.is_empty() => Cause::Resume { voters, term: raft.term(), lost },
+        _ => Cause::Restart { voters },
+    };
     next.lineage.push(Branch {
         after: raft.last().index,
         id: cx.shared.host.random() as u32,
@@ -161,7 +173,9 @@ pub(in crate::replica) fn log_branch(cx: &Context, raft: &mut RaftNode, state: &
     let mut change = ConfChangeV2::default();
     change.changes.push(ConfChangeSingle { change_type, node_id, ..Default::default() });
     // If Raft has no room for it now, the next turn proposes it again.
-    let _ = raft.raw.propose_conf_change(codec::encode(&next).into(), change);
+    if raft.raw.propose_conf_change(codec::encode(&next).into(), change).is_ok() {
+        cx.shared.consent.lock().withdraw();
+    }
 }
 
 /// The same change, in Raft's terms. An empty one ends a joint change.

@@ -1,0 +1,30 @@
+//! `saltpan resume`.
+
+use anyhow::Result;
+use saltpan_proto::NodeId;
+use saltpan_proto::recovery::{Resume, Resumed};
+
+use crate::target::Target;
+use crate::words::{date, list};
+
+pub fn run(target: &Target, lost: Vec<NodeId>) -> Result<()> {
+    let word = Resume { lost: lost.into_iter().collect() };
+    let Resumed::From { members, lost, version, unix_s } = target.connect()?.resume(word)? else {
+        println!("the directory runs by itself; nothing was changed");
+        return Ok(());
+    };
+    if members.is_empty() {
+        println!("the directory has started; no node had joined this pool before");
+    } else {
+        let date = unix_s.map_or(String::new(), |unix_s| format!(" of {}", date(unix_s)));
+        let members = list("member", &members);
+        println!("the directory has resumed from version {version}{date}, with {members}");
+    }
+    if !lost.is_empty() {
+        println!(
+            "it goes on without {}, whose old logs never vote again; they may rejoin",
+            list("voter", &lost)
+        );
+    }
+    Ok(())
+}

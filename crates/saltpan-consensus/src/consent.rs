@@ -1,0 +1,45 @@
+//! The operator's consent to a restart that the nodes cannot vouch for by themselves.
+//!
+//! Only a running process holds it, so no image of a disk does.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use saltpan_proto::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::lineage::Lineage;
+
+/// Longer than `saltpan resume` waits. One that has failed must not decide a later restart.
+const VALID_FOR: Duration = Duration::from_secs(45);
+
+/// Covers one restart of the directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Consent {
+    /// The voters that the directory may go on without.
+    pub lost: BTreeSet<NodeId>,
+    /// The end of the newest log when it was given. A branch beyond that has used it up.
+    pub after: u64,
+}
+
+/// The last consent that a node has been given.
+#[derive(Default)]
+pub(crate) struct HeldConsent(Option<(Consent, Instant)>);
+
+impl HeldConsent {
+    pub fn give(&mut self, consent: Consent) {
+        self.0 = Some((consent, Instant::now()));
+    }
+
+    pub fn withdraw(&mut self) {
+        self.0 = None;
+    }
+
+    /// The voters that are lost, if it holds a consent that is still valid in this lineage.
+    pub fn lost(&self, lineage: &Lineage) -> Option<&BTreeSet<NodeId>> {
+        let (consent, given_at) = self.0.as_ref()?;
+        (given_at.elapsed() < VALID_FOR && lineage.last_after() <= Some(consent.after))
+            .then_some(&consent.lost)
+    }
+}

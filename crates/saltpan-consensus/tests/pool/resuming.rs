@@ -1,0 +1,118 @@
+//! `saltpan resume`: what it accepts, and how far the operator's word reaches.
+
+use saltpan_proto::recovery::Resumed;
+use saltpan_runtime::fake::World;
+use tokio::time::sleep;
+
+use crate::harness::{Pool, address, for_seeds, seconds};
+
+/// A pool of five after a power cut, from which nodes 3 and 4 have not returned.
+async fn waiting_for_two(world: World) -> Pool {
+    let mut pool = Pool::up(world, 5).await;
+    pool.cut_power(&pool.all());
+    pool.start_all(vec![0, 1, 2]).await;
+    pool
+}
+
+#[test]
+fn a_wrong_list_of_lost_nodes_is_refused_and_changes_nothing() {
+    for_seeds(0..2, async |world| {
+        let pool = waiting_for_two(world).await;
+        for (lost, saying) in [
+            (&[][..], "`saltpan resume --lost 3 4`"),
+            (&[3], "`saltpan resume --lost 3 4`"),
+            (&[2, 3, 4], "node 2 answers"),
+            (&[3, 4, 9], "no node 9"),
+        ] {
+            let refusal = pool.resume(lost).await.unwrap_err();
+            assert!(refusal.contains(saying), "{refusal}");
+        }
+        sleep(seconds(10)).await;
+        pool.resume_as_asked(&[3, 4]).await;
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn a_pool_that_runs_is_left_alone() {
+    for_seeds(0..2, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.cut_power(&[3, 4]);
+        assert_eq!(pool.resume(&[3, 4]).await, Ok(Resumed::ByItself));
+        pool.start(0);
+        sleep(seconds(10)).await;
+        pool.resume_as_asked(&[3, 4]).await;
+    });
+}
+
+/// The two may have returned meanwhile, and taken commits that the restarted disk has forgotten.
+#[test]
+fn a_consent_covers_one_restart() {
+    for_seeds(0..6, async |world| {
+        let mut pool = waiting_for_two(world).await;
+        for restarted in [vec![0], vec![1], vec![2], vec![0, 1, 2]] {
+            pool.resume_as_asked(&[3, 4]).await;
+            pool.await_health(seconds(10)).await;
+            pool.start_all(restarted).await;
+            sleep(seconds(8)).await;
+        }
+        pool.start_all(vec![3, 4]).await;
+        pool.await_health(seconds(15)).await;
+    });
+}
+
+/// Nodes 0 and 1 are lost in their turn, and node 2 has forgotten a commit. Only the two old logs
+/// could make up a majority.
+#[test]
+fn the_old_logs_of_lost_voters_never_count_again() {
+    for_seeds(0..6, async |world| {
+        let mut pool = waiting_for_two(world).await;
+        pool.resume_as_asked(&[3, 4]).await;
+        pool.await_health(seconds(10)).await;
+        sleep(seconds(1)).await;
+        let image = pool.nodes[2].disk.copy();
+        pool.write(0, seconds(2)).await.unwrap();
+        pool.cut_power(&pool.all());
+        pool.nodes[2].disk.roll_back(&image);
+        pool.start_all(vec![2, 3, 4]).await;
+        let refusal = pool.resume(&[0, 1]).await.unwrap_err();
+        assert!(refusal.contains("only 1 of its 5 voters"), "{refusal}");
+        assert!(refusal.contains("`saltpan rebuild-directory`"), "{refusal}");
+        pool.start_all(vec![0, 1]).await;
+        pool.await_health(seconds(15)).await;
+    });
+}
+
+/// They kept running, so their replicas would otherwise vote with no admission.
+#[test]
+fn lost_voters_that_were_only_cut_off_do_not_vote_with_their_old_logs() {
+    for_seeds(0..6, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        [3, 4].iter().for_each(|&node| pool.network.isolate(&address(node)));
+        pool.start_all(vec![0, 1, 2]).await;
+        sleep(seconds(3)).await;
+        assert_ne!(pool.resume(&[3, 4]).await.unwrap(), Resumed::ByItself);
+        sleep(seconds(1)).await;
+        pool.cut_power(&[0, 1]);
+        sleep(seconds(3)).await;
+        pool.network.heal();
+        sleep(seconds(15)).await;
+        assert!(pool.why_stopped().await.is_some(), "the old logs have elected a leader");
+        pool.start_all(vec![0, 1]).await;
+        pool.await_health(seconds(15)).await;
+    });
+}
+
+#[test]
+fn lost_voters_that_have_caught_up_count_again() {
+    for_seeds(0..4, async |world| {
+        let mut pool = waiting_for_two(world).await;
+        pool.resume_as_asked(&[3, 4]).await;
+        pool.start_all(vec![3, 4]).await;
+        pool.await_health(seconds(10)).await;
+        pool.cut_power(&pool.all());
+        pool.start_all(vec![2, 3, 4]).await;
+        pool.resume_as_asked(&[0, 1]).await;
+        pool.await_health(seconds(10)).await;
+    });
+}

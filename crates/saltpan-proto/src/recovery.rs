@@ -1,0 +1,32 @@
+//! What an operator says to a directory that has stopped, and is told in return.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Version};
+
+/// The operator's word that the directory may go on from the voters that answer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume {
+    /// The nodes that are not to be waited for.
+    pub lost: BTreeSet<NodeId>,
+}
+
+/// The directory that runs after a [`Resume`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resumed {
+    /// It needed no word, and nothing was changed.
+    ByItself,
+    /// It went on from this state.
+    From {
+        /// The nodes that had joined the pool.
+        members: Vec<NodeId>,
+        /// The voters that it went on without.
+        lost: Vec<NodeId>,
+        /// The end of the newest log.
+        version: Version,
+        /// The date of that log's last change, if it has one.
+        unix_s: Option<u64>,
+    },
+}
