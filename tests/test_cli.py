@@ -239,6 +239,8 @@ def test_real_nodes_start_from_files_and_are_founded_once(public_dir):
     assert "has been founded" in finish(start("init", "--config", "1.toml"))[1]
     nodes = [start("node", "--config", f"{node}.toml") for node in range(3)]
     try:
+        wait_until(lambda: "run `saltpan resume`" in finish(start("status"))[0], "the advice")
+        assert "has started" in finish(start("resume"))[0]
         wait_until(lambda: "healthy: 3 of 3" in finish(start("status"))[0], "the pool")
         assert finish(start("doctor", "--config", "1.toml"))[2] == 0
     finally:

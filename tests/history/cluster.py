@@ -86,6 +86,7 @@ class Cluster:
         self._configure(memory, layout, settings_of_nodes or {})
         init = [self.command, "init", "--config", self._config(0)]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+        self._is_new = True
 
     def _configure(self, memory: list[str], layout: str, of_nodes: dict[int, dict]) -> None:
         addresses = [f"{network.address(node)}:{network.PORT}" for node in self.nodes]
@@ -130,8 +131,12 @@ class Cluster:
         return self._processes[node].poll() if node in self._processes else None
 
     def start(self, *nodes: int) -> None:
+        """The founder's very first start is followed by `saltpan resume`, as the runbook says."""
         for node in nodes:
             self._processes[node] = self._spawn(node, self._config(node), f"node-{node}.log")
+        if self._is_new and 0 in nodes:
+            self._is_new = False
+            self.resume(0)
 
     def start_clone(self, node: int) -> subprocess.Popen:
         """Starts a second process with a node's id, on a copy of its flash and at another port."""

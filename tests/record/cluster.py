@@ -10,6 +10,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 from .client import COMMAND
@@ -212,6 +213,14 @@ class Cluster:
             done = self.run(via, *asked[1].split(), timeout=40)
             return bool(done) and done.returncode == 0
         return bool(status) and status["under_protected_bytes"] is not None
+
+    def await_resume(self, via):
+        """For a pool that is new, and so has one voter."""
+        deadline = now() + 60
+        while not self.resume(via):
+            if now() > deadline:
+                raise Trouble(67, "a new pool does not start on `saltpan resume`")
+            time.sleep(0.2)
 
     def status(self, via):
         done = self.run(via, "status", "--json")

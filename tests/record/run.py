@@ -170,6 +170,7 @@ def record(args, dir):
     try:
         shutil.copytree(dir / "node-0", dir / "node-0.first")
         cluster.start(*cluster.nodes)
+        cluster.await_resume(0)
         nemesis.await_protection()
         threading.Thread(target=watch_room, args=(cluster, log), daemon=True).start()
         crew.alone("founder")

@@ -174,6 +174,7 @@ def test_nothing_from_before_a_rebuild_is_deleted_for_a_while():
         time.sleep(3)
         cluster.stop()
         cluster.start(*cluster.nodes)  # Each compares its shards with the directory as it joins.
+        cluster.resume(0)
         wait_until(cluster.is_protected, "the pool to restart")
         assert used_bytes() >= 24 * MIB
 
@@ -181,6 +182,7 @@ def test_nothing_from_before_a_rebuild_is_deleted_for_a_while():
         for config in (cluster.dir / "conf").iterdir():
             config.write_text(config.read_text() + "rebuild_hold_s = 0\n")
         cluster.start(*cluster.nodes)
+        cluster.resume(0)
         wait_until(lambda: cluster.is_protected() and used_bytes() == 0, "the shards to go")
 
 

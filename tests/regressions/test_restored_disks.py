@@ -46,6 +46,7 @@ def test_disks_restored_to_before_the_pool_grew_destroy_nothing(first_nodes, hea
         for node in restored:
             shutil.copytree(cluster.flash(node), cluster.dir / f"image-{node}")
         cluster.start(*cluster.nodes)
+        cluster.resume(0)
         wait_until(cluster.is_protected, "the pool to grow")
         saltpan.connect(cluster.dir, node=7).create("a", len(data), "u1")[:] = data
         time.sleep(2)
@@ -141,6 +142,34 @@ def test_a_restored_founder_that_is_its_own_seed_does_not_run_a_second_pool():
             cluster.status(7)  # This asks every node.
         with contextlib.suppress(saltpan.Unavailable):
             assert (read_once_available(cluster.dir, 0, "a", 10) == 7).all()
+
+
+def test_a_restored_founder_that_starts_alone_answers_nothing_and_shows_its_age():
+    with machines(6) as cluster:
+        for config in (cluster.dir / "conf").iterdir():
+            config.write_text(re.sub(r'(seeds = \["[^"]*").*', r"\1]", config.read_text()))
+        cluster.start(0)
+        wait_until(lambda: cluster.is_protected(frozenset(range(1, 6))), "the founder")
+        saltpan.connect(cluster.dir, node=0).create("a", 10, "u1")[:] = 1
+        cluster.stop()
+        shutil.copytree(cluster.flash(0), cluster.dir / "image")
+        cluster.start(*cluster.nodes)
+        code, printed = cluster.run(0, "resume")
+        assert code == 0, printed
+        assert re.search(r"of \d{4}-\d\d-\d\d \d\d:\d\d, with 1 member \(0\)", printed)
+        wait_until(cluster.is_protected, "the pool to grow")
+        saltpan.connect(cluster.dir, node=0).open("a")[:] = 7
+        cluster.stop()
+        shutil.rmtree(cluster.flash(0))
+        shutil.copytree(cluster.dir / "image", cluster.flash(0))
+        cluster.start(0)
+        advice = r"nodes 0 are the whole pool and its last change was at \d{4}-.*`saltpan resume`"
+        wait_until(lambda: re.search(advice, cluster.run(0, "status")[1]), "the advice")
+        with pytest.raises(saltpan.Unavailable, match=advice):
+            saltpan.connect(cluster.dir, node=0).open("a")
+        cluster.start(*range(1, 6))
+        wait_until(cluster.is_protected, "the pool to restart")
+        assert (read_once_available(cluster.dir, 0, "a") == 7).all()
 
 
 # ---- Two losses at a power cut

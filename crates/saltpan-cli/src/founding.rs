@@ -45,7 +45,8 @@ pub fn init(path: &Path) -> Result<()> {
         return Err(error);
     }
     println!(
-        "founded pool {}. Copy {key_path} to every other machine, then start all the nodes",
+        "founded pool {}. Copy {key_path} to every other machine, start all the nodes, and then run \
+         `saltpan resume` once",
         key.pool_id()
     );
     Ok(())

@@ -8,7 +8,7 @@ use crate::target::Target;
 use crate::words::{date, list};
 
 pub fn run(target: &Target, lost: Vec<NodeId>) -> Result<()> {
-    let word = Resume { lost: lost.into_iter().collect() };
+    let word = Resume::without(lost);
     let Resumed::From { members, lost, version, unix_s } = target.connect()?.resume(word)? else {
         println!("the directory runs by itself; nothing was changed");
         return Ok(());

@@ -81,7 +81,12 @@ pub fn sockets(stand_ins: Option<&StandIns>) -> Vec<Option<PathBuf>> {
 
 /// Connects to any node that answers.
 pub fn connect(stand_ins: Option<&StandIns>) -> Result<Pool> {
-    ask_any(sockets(stand_ins), CONNECT_WITHIN, Ok, |_| true)
+    connect_any(sockets(stand_ins))
+}
+
+/// Likewise, given their [`sockets`].
+pub fn connect_any(sockets: Vec<Option<PathBuf>>) -> Result<Pool> {
+    ask_any(sockets, CONNECT_WITHIN, Ok, |_| true)
 }
 
 /// Puts a question to one node after another, without waiting for slow ones. Returns the first

@@ -12,6 +12,7 @@ use saltpan_runtime::Disk;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::consent::Consent;
 use crate::lineage::{Branch, Cause};
 use crate::pool_view::PoolView;
 use crate::recovery_poll::RecoveryPoll;
@@ -112,7 +113,7 @@ async fn poll_for_objection(shared: &Shared, order: Order) -> Option<String> {
     let started = Instant::now();
     loop {
         let is_last = started.elapsed() >= GRACE_PERIOD;
-        let reports: BTreeMap<_, _> = poll_all(shared, &shared.all_addresses()).await.reports;
+        let reports: BTreeMap<_, _> = poll_all(shared, &shared.all_addresses()).await;
         if shared.histories.lock().hears_live_rival() || shared.is_halted() {
             return Some("another directory of this pool is running".into());
         }
@@ -157,6 +158,8 @@ async fn announce(shared: &Shared, contents: &Contents) -> Result<(), StoreError
     shared.learn_voter_set(voter_set);
     // Or the recovery poll would wait for the lost nodes, which the old record has as running.
     shared.learn_membership(directory.membership());
+    // The order was the operator's word for this one start of a lone voter.
+    shared.consent.lock().give(Consent { lost: Default::default(), after: position.index });
     match watermark::flush(shared, *position).await {
         Reply::Saved { .. } => Ok(()),
         _ => Err(std::io::Error::other("the newest commit cannot be saved").into()),

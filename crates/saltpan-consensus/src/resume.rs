@@ -41,7 +41,7 @@ async fn keep_consenting(shared: &Shared, word: &Resume, resumed: &mut Resumed) 
     loop {
         sleep(pause).await;
         pause = MAX_PAUSE.min(2 * pause);
-        let mut reports = poll_all(shared, &shared.all_addresses()).await.reports;
+        let mut reports = poll_all(shared, &shared.all_addresses()).await;
         match judge(shared, word, &mut reports) {
             Err(why) => {
                 if refused_since.get_or_insert_with(Instant::now).elapsed() >= GRACE_PERIOD {
@@ -88,6 +88,11 @@ fn judge(
     let Some(awaited) = poll.lacks_consent(None) else { return Ok(None) };
     if let Some(node) = word.lost.iter().find(|node| reports.contains_key(node)) {
         return Err(format!("node {node} answers, so it is not lost; {awaited}"));
+    }
+    if let Some(nodes) = &word.whole_pool
+        && !poll.hears_exactly(nodes)
+    {
+        return Err(awaited);
     }
     if let Some(why) = poll.lacks_consent(Some(&word.lost)) {
         return Err(why);

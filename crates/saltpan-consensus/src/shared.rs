@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use saltpan_proto::directory::{Member, Membership};
@@ -74,6 +75,8 @@ pub(crate) struct Shared {
     pub rebuild_order: Mutex<Option<Order>>,
     /// Locked after `view`, if both are.
     pub consent: Mutex<HeldConsent>,
+    /// See [`Report::has_taken_part`].
+    pub has_taken_part: AtomicBool,
     claim: Mutex<Claim>,
     /// Another process has this node's id, and this one must stop.
     pub claim_lost: Notify,
@@ -112,6 +115,7 @@ impl Shared {
             history_changed: Notify::new(),
             rebuild_order: Mutex::default(),
             consent: Mutex::default(),
+            has_taken_part: AtomicBool::new(false),
             claim: Mutex::new(Claim::new(host.random())),
             claim_lost: Notify::new(),
             sightings: Mutex::default(),

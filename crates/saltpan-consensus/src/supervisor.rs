@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -30,8 +31,6 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a recovery poll waits for voters that could elect a leader, or for nodes that are still starting.
 pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(3);
-/// How long a voter that hears hardly anyone waits for the announcement of a pool that has grown.
-const LISTEN_FOR: Duration = Duration::from_secs(1);
 /// While this file is there, the node takes no part in any directory.
 const HALTED_FILE: &str = "directory-halted";
 
@@ -167,6 +166,7 @@ async fn serve_once(
         _ => start_empty(shared, disk).await?,
     };
     tracing::info!(node = %shared.config.node, ?conditions, "taking part in the directory");
+    shared.has_taken_part.store(true, Relaxed);
     let (exit, store) = replica::run(shared, store, contents, conditions, is_resumed).await?;
     match exit {
         Exit::Removed => retire(shared, disk, Some(store), Aside::Retired).await,
@@ -229,7 +229,7 @@ async fn retire(
 /// where its id has been heard.
 async fn hold_recovery_poll(shared: &Shared) -> (Conditions, BTreeSet<String>) {
     let mut promise = Promise::default();
-    let (mut live_quorum_since, started) = (None, Instant::now());
+    let mut live_quorum_since = None;
     let mut silent_since: BTreeMap<NodeId, Instant> = BTreeMap::new();
     loop {
         duplicates::check_old_address(shared).await;
@@ -241,27 +241,16 @@ async fn hold_recovery_poll(shared: &Shared) -> (Conditions, BTreeSet<String>) {
                 let since = |node| (node, earlier.get(&node).copied().unwrap_or_else(Instant::now));
                 silent_since = silent.iter().copied().map(since).collect();
                 let is_binding = promise.binds(shared, &reports, conditions).await;
-                let is_alone = || {
-                    RecoveryPoll { view: &shared.view.lock(), reports: &reports }
-                        .may_predate_growth()
-                };
-                let has_listened = started.elapsed() >= LISTEN_FOR || !is_alone();
-                if is_binding
-                    && has_listened
-                    && silent_since.values().all(|since| since.elapsed() >= GRACE_PERIOD)
+                if is_binding && silent_since.values().all(|since| since.elapsed() >= GRACE_PERIOD)
                 {
                     return (
                         conditions,
                         reports.into_values().flat_map(|it| it.sightings).collect(),
                     );
                 }
-                let whom = if silent.is_empty() {
-                    "other nodes".into()
-                } else {
-                    format!("nodes {}", list(silent))
-                };
                 shared.set_problem(format!(
-                    "the directory is restarting, and gives {whom} a moment to answer"
+                    "the directory is restarting, and gives nodes {} a moment to answer",
+                    list(silent)
                 ));
             }
             Some(Verdict::Wait(why)) => shared.set_problem(why),
@@ -279,57 +268,39 @@ async fn take_round(
 ) -> Option<Verdict> {
     let votes = || shared.view.lock().voter_set.votes(shared.config.node);
     let voters = shared.view.lock().voter_addresses();
-    let Round { reports: of_voters, mut silent } = poll_all(shared, &voters).await;
-    *reports = of_voters;
+    *reports = poll_all(shared, &voters).await;
     let is_live = RecoveryPoll { view: &shared.view.lock(), reports }.has_live_quorum();
     *live_quorum_since = is_live.then(|| live_quorum_since.unwrap_or_else(Instant::now));
     if !votes() || live_quorum_since.is_some_and(|since| since.elapsed() < GRACE_PERIOD) {
         return None;
     }
-    let others = poll_all(shared, &(&shared.all_addresses() - &voters)).await;
-    reports.extend(others.reports);
-    silent.extend(others.silent);
-    silent.retain(|address| shared.config.seeds.contains(address));
+    reports.extend(poll_all(shared, &(&shared.all_addresses() - &voters)).await);
     let (sender, view) = (shared.sender(), &*shared.view.lock());
     let may_vote = view.voter_set.votes(sender.node) && !sender.is_fenced(&view.membership);
     drop_failed_logs(view, reports);
     let poll = RecoveryPoll { view, reports };
     may_vote.then(|| match poll.verdict_for(&sender) {
         wait @ Verdict::Wait(_) => wait,
-        resume => other_history(shared, &poll, &silent)
+        resume => other_history(shared, &poll)
             .or_else(|| poll.lacks_consent(shared.consent.lock().lost(&view.voter_set.lineage)))
             .map_or(resume, Verdict::Wait),
     })
 }
 
 /// Why logs that are enough to resume from must not be, since that could start a second history.
-fn other_history(shared: &Shared, poll: &RecoveryPoll, silent_seeds: &[String]) -> Option<String> {
-    if let Some(why) = shared.histories.lock().objection_to_restart() {
-        Some(why)
-    } else if let Some((node, _)) = poll.reports.iter().find(|(_, report)| report.is_rebuilding) {
+fn other_history(shared: &Shared, poll: &RecoveryPoll) -> Option<String> {
+    shared.histories.lock().objection_to_restart().or_else(|| {
+        let (node, _) = poll.reports.iter().find(|(_, report)| report.is_rebuilding)?;
         Some(format!("node {node} is finding out whether the directory must be rebuilt"))
-    } else {
-        poll.unknown_seeds(silent_seeds)
-    }
+    })
 }
 
-/// The answers to one poll of each of some addresses.
-#[derive(Default)]
-pub(crate) struct Round {
-    pub reports: BTreeMap<NodeId, Report>,
-    silent: Vec<String>,
-}
-
-pub(crate) async fn poll_all(shared: &Shared, addresses: &BTreeSet<String>) -> Round {
+/// The reports of the nodes that answer one poll of each of these addresses.
+pub(crate) async fn poll_all(
+    shared: &Shared,
+    addresses: &BTreeSet<String>,
+) -> BTreeMap<NodeId, Report> {
     let polls = addresses.iter().map(|address| timeout(POLL_TIMEOUT, shared.poll(address, true)));
-    let mut round = Round::default();
-    for (address, answer) in addresses.iter().zip(join_all(polls).await) {
-        match answer {
-            Ok(Ok(report)) if !report.is_hung => {
-                round.reports.insert(report.sender.node, report);
-            }
-            _ => round.silent.push(address.clone()),
-        }
-    }
-    round
+    let reports = join_all(polls).await.into_iter().flatten().flatten();
+    reports.filter(|report| !report.is_hung).map(|report| (report.sender.node, report)).collect()
 }

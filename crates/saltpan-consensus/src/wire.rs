@@ -194,6 +194,8 @@ pub(crate) struct Report {
     pub sightings: BTreeSet<String>,
     pub log_state: LogState,
     pub activity: Activity,
+    /// This process has run a replica, so it knows of all that its log has held since.
+    pub has_taken_part: bool,
     /// The date of the last change in its log, if it knows one.
     pub last_change_unix_s: Option<u64>,
     /// Its flash hangs, so a recovery poll counts it as silent. Its log would set a floor that

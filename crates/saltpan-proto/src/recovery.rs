@@ -11,6 +11,21 @@ use crate::{NodeId, Version};
 pub struct Resume {
     /// The nodes that are not to be waited for.
     pub lost: BTreeSet<NodeId>,
+    /// From `saltpan up`, which knows every node that the pool has ever had. Its word holds only if
+    /// the directory has no other member, and all of these answer that are not drained.
+    pub whole_pool: Option<BTreeSet<NodeId>>,
+}
+
+impl Resume {
+    /// An operator's, who has declared these nodes lost.
+    pub fn without(lost: impl IntoIterator<Item = NodeId>) -> Self {
+        Self { lost: lost.into_iter().collect(), whole_pool: None }
+    }
+
+    /// See [`Self::whole_pool`].
+    pub fn with_all_of(nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        Self { lost: BTreeSet::new(), whole_pool: Some(nodes.into_iter().collect()) }
+    }
 }
 
 /// The directory that runs after a [`Resume`].

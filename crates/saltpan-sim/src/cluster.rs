@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use saltpan_consensus::Control;
 use saltpan_engine::Engine;
 use saltpan_flash::{ShardStore, StoreConfig};
+use saltpan_proto::recovery::Resume;
 use saltpan_proto::{ArrayId, NodeId, PoolId, TxnId, User};
 use saltpan_runtime::fake::{Conditions, FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
 use saltpan_runtime::{Host, Platform};
@@ -58,6 +59,8 @@ pub struct Cluster {
     /// The transaction that last began its end call.
     pub committing: watch::Sender<Option<TxnId>>,
     pub is_winding_down: AtomicBool,
+    /// The founder has yet to start, and to be told that it may.
+    is_new: AtomicBool,
 }
 
 struct Process {
@@ -102,6 +105,7 @@ impl Cluster {
             arrays: watch::Sender::new(None),
             committing: watch::Sender::new(None),
             is_winding_down: false.into(),
+            is_new: true.into(),
         };
         cluster.network.set_conditions(cluster.usual_conditions());
         Arc::new(cluster)
@@ -160,6 +164,10 @@ impl Cluster {
 
     async fn boot(self: Arc<Self>, number: usize, fake: FakeHost, host: Host) {
         let node = self.assemble(number, &fake, host, &self.disks[number], address(number)).await;
+        if number == 0 && self.is_new.swap(false, Relaxed) {
+            let founder = node.control.clone();
+            fake.host().spawn(async move { drop(founder.resume(Resume::default()).await) });
+        }
         if let Some(process) = &mut self.processes.lock()[number] {
             process.node = Some(node.clone());
         }

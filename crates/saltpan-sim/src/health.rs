@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::arrays::Array;
 use crate::cluster::{Cluster, operator};
+use crate::operator::resume_whole_pool;
 use crate::{Promise, Violation};
 
 const WITHIN: Duration = Duration::from_secs(90);
@@ -87,7 +88,11 @@ pub async fn await_scrubs(cluster: &Cluster, rng: &SeededRng) -> Result<(), Viol
 }
 
 async fn find_fault(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
-    let (directory, status) = status(cluster, rng).await?;
+    let status = status(cluster, rng).await;
+    if status.is_err() {
+        resume_whole_pool(cluster, rng).await;
+    }
+    let (directory, status) = status?;
     if status.nodes.len() < cluster.scenario.nodes {
         return Err("some nodes have not joined".into());
     }

@@ -11,11 +11,16 @@ use crate::cluster::{Cluster, operator};
 pub async fn resume_if_asked(cluster: &Cluster, rng: &SeededRng, faulty: &[usize]) {
     let lists = std::iter::once(faulty).chain(faulty.chunks(1));
     for lost in lists {
-        let lost = lost.iter().map(|&node| NodeId(node as u32)).collect();
-        if resume(cluster, rng, Resume { lost }).await {
+        let lost = lost.iter().map(|&node| NodeId(node as u32));
+        if resume(cluster, rng, Resume::without(lost)).await {
             return;
         }
     }
+}
+
+/// What `saltpan up` says. It moves only a directory of fewer than five voters.
+pub async fn resume_whole_pool(cluster: &Cluster, rng: &SeededRng) {
+    resume(cluster, rng, Resume::with_all_of(cluster.numbers().map(|it| NodeId(it as u32)))).await;
 }
 
 /// Whether the directory runs afterwards.

@@ -1,9 +1,11 @@
 //! Waiting for the nodes that `up` started.
 
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use saltpan_proto::directory::NodeState;
+use saltpan_proto::recovery::Resume;
 use saltpan_proto::{Error, NodeId};
 
 use super::launch::Started;
@@ -18,8 +20,13 @@ const NO_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 const LONE_NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns once the nodes have joined and know of each other, and the voters are complete. `only`
-/// is put back in service.
-pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> Result<()> {
+/// is put back in service. A directory that has stopped is given the `word`.
+pub fn wait(
+    pool: &StandIns,
+    started: &mut [Started],
+    only: Option<NodeId>,
+    word: &Resume,
+) -> Result<()> {
     let awaited: Vec<NodeId> = started.iter().map(|node| node.id).chain(only).collect();
     let running = pool.running().count();
     if let Some(id) = only.filter(|_| running == 1 && pool.nodes.len() > 1) {
@@ -27,14 +34,20 @@ pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> R
         return Ok(());
     }
     let (mut last_lack, mut changed) = (String::new(), Instant::now());
+    let mut resuming: Option<JoinHandle<()>> = None;
+    let mut may_be_stopped = true;
     loop {
         started.iter_mut().try_for_each(|node| node.check(pool))?;
         ensure!(
             pool.running().next().is_some(),
             "the nodes were stopped meanwhile; run `saltpan up` again"
         );
+        if may_be_stopped && resuming.as_ref().is_none_or(JoinHandle::is_finished) {
+            resuming = Some(start_resuming(pool, word.clone()));
+        }
         let asked = Instant::now();
         let report = status::gather(Some(pool))?;
+        may_be_stopped = report.directory.is_none();
         let Some(lack) = lack(&report, &awaited, only) else {
             println!("{}", report.summary());
             report.notes.iter().for_each(|note| println!("note: {note}"));
@@ -57,6 +70,9 @@ pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> R
                 println!(
                     "node {id} is running, but {last_lack}; a bare `saltpan up` starts the others"
                 );
+                if report.directory.is_none() {
+                    println!("{}", report.problems[0]);
+                }
                 return Ok(());
             }
             _ if changed.elapsed() > NO_PROGRESS_TIMEOUT && report.directory.is_none() => {
@@ -72,6 +88,16 @@ pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> R
             _ => std::thread::sleep(asked.elapsed().clamp(POLL_EVERY, 10 * POLL_EVERY)),
         }
     }
+}
+
+/// If the word is refused or no node takes it, the status goes on saying what the pool waits for.
+fn start_resuming(pool: &StandIns, word: Resume) -> JoinHandle<()> {
+    let sockets = target::sockets(Some(pool));
+    std::thread::spawn(move || {
+        if let Ok(node) = target::connect_any(sockets) {
+            let _ = node.resume(word);
+        }
+    })
 }
 
 fn is_out_of_service(report: &Report, id: NodeId) -> bool {

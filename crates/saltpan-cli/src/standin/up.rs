@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use saltpan_node::{Config, FlashDir};
+use saltpan_proto::recovery::Resume;
 use saltpan_proto::{NodeId, PoolId, Size};
 
 use super::layout::{self, StandIns};
@@ -56,8 +57,9 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
         None => StandIns::open(dir).and_then(|_| layout::own_dir(dir))?,
     };
     let mut locks = layout::lock(&dir)?;
+    let is_new = !StandIns::exists(&dir);
     let mut pool = match args.nodes {
-        Some(count) if !StandIns::exists(&dir) => {
+        Some(count) if is_new => {
             StandIns::found(&dir, grown(&dir, Vec::new(), count, &template)?, &mut locks)
                 .with_context(|| format!("cannot make a pool in {}", dir.display()))?
         }
@@ -67,7 +69,10 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
     let stopped = prepare(&mut pool, args)?;
     let mut started = launch::start(&mut pool, &stopped)?;
     drop((locks, no_copy));
-    ready::wait(&pool, &mut started, args.node)
+    // A directory of fewer than five voters waits for this word. The layout lists the whole pool.
+    let nodes = pool.nodes.iter().map(|node| node.id);
+    let word = if is_new { Resume::default() } else { Resume::with_all_of(nodes) };
+    ready::wait(&pool, &mut started, args.node, &word)
 }
 
 /// Writes the settings of the nodes that are to start, and says which they are.

@@ -50,6 +50,9 @@ async fn heal(pool: &mut Pool) {
     }
     pool.start_all(pool.all_but(&pool.running())).await;
     sleep(seconds(3)).await;
+    if pool.nodes.len() < 5 {
+        pool.resume_if_asked(&[]).await;
+    }
     pool.await_health(seconds(20)).await;
 }
 

@@ -39,6 +39,9 @@ fn a_pool_of_any_size_comes_back_from_a_power_cut() {
             for _ in 0..2 {
                 pool.cut_power(&pool.all());
                 pool.start_all(pool.all()).await;
+                if size < 5 {
+                    pool.resume_as_asked(&[]).await;
+                }
                 pool.await_health(seconds(6)).await;
             }
             pool.cut_power(&pool.all());
@@ -93,6 +96,7 @@ fn it_comes_back_from_a_power_cut_while_it_grows() {
         sleep(pool.rng.millis(0..900)).await;
         pool.cut_power(&pool.all());
         pool.start_all(pool.all()).await;
+        pool.resume_whole(&pool.all()).await.unwrap();
         pool.await_health(seconds(10)).await;
     });
 }

@@ -41,7 +41,7 @@ pub fn address(node: usize) -> String {
 }
 
 fn word(lost: &[usize]) -> Resume {
-    Resume { lost: lost.iter().map(|&node| NodeId(node as u32)).collect() }
+    Resume::without(lost.iter().map(|&node| NodeId(node as u32)))
 }
 
 /// The voters of the `resume` that a message names, if it names one.
@@ -100,6 +100,7 @@ impl Pool {
         let founder = &pool.nodes[0];
         saltpan_consensus::found(founder.disk.mount(&founder.host), &pool.config(0)).await.unwrap();
         pool.all().into_iter().for_each(|node| pool.start(node));
+        pool.start_resume(0, &[]).await;
         pool
     }
 
@@ -243,9 +244,7 @@ impl Pool {
     pub async fn resume(&self, lost: &[usize]) -> Result<Resumed, String> {
         self.note(format_args!("resume without {lost:?}"));
         let node = self.running().into_iter().find(|node| !lost.contains(node)).unwrap();
-        let word = word(lost);
-        let resume = async |agent: Agent| agent.control.resume(word).await;
-        self.on(node, resume).await.map_err(|error| error.to_string())
+        self.give(node, word(lost)).await
     }
 
     /// Checks that the pool is stopped, and names `resume` with these voters. Then runs that.
@@ -255,6 +254,16 @@ impl Pool {
         lost.sort_unstable();
         assert!(reasons.iter().all(|why| lost_in(why).as_ref() == Some(&lost)), "{reasons:#?}");
         assert_ne!(self.resume(&lost).await.unwrap(), Resumed::ByItself);
+    }
+
+    /// What `saltpan up` says once it has started these nodes, which are all that the pool has.
+    pub async fn resume_whole(&self, nodes: &[usize]) -> Result<Resumed, String> {
+        self.give(nodes[0], Resume::with_all_of(nodes.iter().map(|&it| NodeId(it as u32)))).await
+    }
+
+    async fn give(&self, node: usize, word: Resume) -> Result<Resumed, String> {
+        let resume = async |agent: Agent| agent.control.resume(word).await;
+        self.on(node, resume).await.map_err(|error| error.to_string())
     }
 
     /// Runs any `resume` that the pool names, until its directory answers. Only `away` may be lost.

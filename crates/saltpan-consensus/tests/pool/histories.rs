@@ -61,6 +61,7 @@ async fn grow(world: World, first: usize) -> (Pool, Vec<DiskImage>) {
     pool.cut_power(&pool.all());
     pool.seeds = first;
     pool.start_all((0..first).collect()).await;
+    pool.resume(&[]).await.unwrap();
     pool.await_health(seconds(10)).await;
     let images = pool.nodes[..first.min(2)].iter().map(|node| node.disk.copy()).collect();
     pool.start_all((first..8).collect()).await;
@@ -235,6 +236,7 @@ fn when_two_pools_meet_one_halts_and_the_operator_can_still_choose_it() {
             files(&pool, node, prefix).iter().for_each(|it| pool.nodes[node].disk.delete(it));
         }
         pool.start_all(pool.all()).await;
+        pool.resume_as_asked(&[]).await;
         pool.await_health(seconds(20)).await;
     });
 }
@@ -266,7 +268,7 @@ fn a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss() {
                 sleep(pool.rng.millis(0..500)).await;
                 continue;
             }
-            if !away.is_empty() {
+            if !away.is_empty() || size < 5 {
                 pool.resume_if_asked(&away).await;
             }
             pool.await_that(seconds(30), "a leader", || pool.leader().is_some()).await;
@@ -276,6 +278,9 @@ fn a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss() {
             pool.cut_power(&pool.all());
         }
         pool.start_all(pool.all_but(&pool.running())).await;
+        if size < 5 {
+            pool.resume_if_asked(&[]).await;
+        }
         pool.await_health(seconds(30)).await;
     });
 }
@@ -344,6 +349,7 @@ fn power_cuts_in_the_middle_of_a_rebuild_lose_nothing() {
             pool.cut_power(&pool.all());
         }
         pool.start_all(pool.all_but(&lost)).await;
+        pool.resume_if_asked(&[]).await;
         pool.await_health(seconds(20)).await;
         pool.start_all(lost).await;
         pool.await_health(seconds(20)).await;
@@ -374,6 +380,7 @@ async fn grow_a_copy(world: World) -> (Pool, Pool) {
     pool.cut_power(&pool.all());
     for nodes in [0..5, 5..7] {
         pool.start_all(nodes.collect()).await;
+        pool.resume(&[]).await.unwrap();
         pool.await_health(seconds(10)).await;
     }
     sleep(seconds(1)).await;
@@ -415,17 +422,24 @@ fn the_new_nodes_of_a_copy_do_not_capture_an_original_that_has_not_run_since() {
     });
 }
 
-/// Its disk and its seeds are those of a pool of one, which must be able to restart.
+/// Their disks and their seeds are those of a small pool, so only an operator can tell.
 #[test]
-#[should_panic(expected = "failed on seeds")] // Known issue CON15.
-fn an_old_founder_that_is_its_own_seed_does_not_answer_before_the_pool_is_back() {
-    for_seeds(0..1, async |world| {
-        let (mut pool, images) = grow(world, 1).await;
+fn old_disks_that_are_their_own_seeds_do_not_answer_before_the_pool_is_back() {
+    for_seeds(0..8, async |world| {
+        let first = 1 + world.rng().index(3);
+        let (mut pool, images) = grow(world, first).await;
+        let restored = Vec::from_iter(0..images.len());
         pool.cut_power(&pool.all());
-        pool.nodes[0].disk.roll_back(&images[0]);
-        start_apart(&mut pool, &[0]);
+        restored.iter().for_each(|&node| pool.nodes[node].disk.roll_back(&images[node]));
+        start_apart(&mut pool, &restored);
+        // Nor on the word of `saltpan up`, which knows of the others.
+        pool.resume_whole(&pool.all()).await.unwrap_err();
         sleep(seconds(10)).await;
-        assert!(pool.why_stopped().await.is_some(), "it answers from the old directory");
+        let reasons = pool.why_stopped().await.expect("it answers from the old directory");
+        assert!(reasons.iter().all(|why| why.contains("are the whole pool")), "{reasons:#?}");
+        pool.network.heal();
+        pool.start_all(pool.all()).await;
+        pool.await_health(seconds(20)).await;
     });
 }
 
@@ -599,6 +613,7 @@ fn a_copy_does_not_stand_in_for_the_nodes_that_the_original_lacks() {
         }
         copy.cut_power(&copy.all());
         pool.start_all(lacking).await;
+        pool.resume_if_asked(&[]).await;
         pool.await_health(seconds(20)).await;
     });
 }
@@ -716,6 +731,7 @@ fn a_copy_takes_nothing_from_the_nodes_that_it_lacks_and_the_original_starts_aga
         }
         copy.cut_power(&copy.all());
         pool.start_all(pool.all_but(&lacking)).await;
+        pool.resume_if_asked(&[]).await;
         pool.await_health(seconds(20)).await;
     });
 }

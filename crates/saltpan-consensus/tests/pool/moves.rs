@@ -31,6 +31,7 @@ fn a_pool_finds_itself_at_new_addresses_through_one_seed() {
                 pool.seeds = 2;
                 pool.start(0);
             }
+            pool.resume_if_asked(&[]).await;
             pool.await_health(seconds(20)).await;
         }
     });

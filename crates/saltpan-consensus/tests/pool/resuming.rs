@@ -116,3 +116,47 @@ fn lost_voters_that_have_caught_up_count_again() {
         pool.await_health(seconds(10)).await;
     });
 }
+
+#[test]
+fn a_small_pool_needs_the_word_at_every_start_also_from_an_image_of_its_running_disks() {
+    for_seeds(0..4, async |world| {
+        let size = 1 + world.rng().index(4);
+        let mut pool = Pool::up(world, size).await;
+        for _ in 0..3 {
+            pool.cut_power(&pool.all());
+            pool.start_all(pool.all()).await;
+            sleep(seconds(10)).await;
+            pool.resume_as_asked(&[]).await;
+        }
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+/// The node that kept running would know if the pool had grown.
+#[test]
+fn a_pool_of_two_needs_nobody_while_its_nodes_restart_in_turn() {
+    for_seeds(0..4, async |world| {
+        let mut pool = Pool::up(world, 2).await;
+        for node in [0, 1, 0] {
+            pool.start(node);
+            pool.await_health(seconds(10)).await;
+        }
+    });
+}
+
+#[test]
+fn the_word_of_up_needs_every_node_of_its_layout_and_no_other_member() {
+    for_seeds(0..2, async |world| {
+        let mut pool = Pool::up(world, 3).await;
+        pool.cut_power(&pool.all());
+        pool.start_all(pool.all()).await;
+        for layout in [&[0, 1][..], &[0, 1, 2, 3]] {
+            let refusal = pool.resume_whole(layout).await.unwrap_err();
+            assert!(refusal.contains("nodes 0, 1, 2 are the whole pool"), "{refusal}");
+        }
+        let Ok(Resumed::From { members, .. }) = pool.resume_whole(&[0, 1, 2]).await else {
+            panic!("it was not resumed")
+        };
+        assert_eq!(members.len(), 3);
+    });
+}

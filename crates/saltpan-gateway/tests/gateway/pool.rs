@@ -121,6 +121,10 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
         saltpan_consensus::found(disk("replica"), &config).await.expect("a new pool");
     }
     let control = Control::start(host.clone(), network.clone(), disk("replica"), config).await;
+    let control = control.expect("a replica");
+    if id == 0 {
+        control.resume(Default::default()).await.expect("a new pool starts");
+    }
     let store = StoreConfig::new(POOL, 1024 * MIB);
     let store = ShardStore::open(host.clone(), disk("shards"), store).await.expect("a store");
     // A busy machine makes disks slow by turns, and reads that go round them would spoil the counts.
@@ -128,7 +132,7 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
         avoids_slow_disks: false,
         ..saltpan_engine::Config::new(node, address, MEMORY_BYTES)
     };
-    let engine = Engine::start(host, network, control.expect("a replica"), store, config);
+    let engine = Engine::start(host, network, control, store, config);
 
     fs::write(dir.join("memory.current"), "0").expect("a file");
     fs::write(dir.join("memory.stat"), "").expect("a file");

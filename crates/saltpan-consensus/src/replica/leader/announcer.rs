@@ -1,5 +1,5 @@
 //! Tells nodes that are down that the pool runs. One that is back with an old or a rebuilt directory
-//! may otherwise never hear of it, and run a second pool.
+//! may otherwise never hear of it, and ask the operator to resume a second pool.
 
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::NodeState;
@@ -9,7 +9,6 @@ use crate::replica::context::Context;
 use crate::replica::state_machine::StateMachine;
 use crate::wire::Call;
 
-/// A node that starts almost alone listens for several such rounds.
 const ROUND_TICKS: u64 = 6;
 const NODES_PER_ROUND: usize = 32;
 
