@@ -191,11 +191,11 @@ pub(crate) fn new_epoch(
 }
 
 fn apply_all(directory: &mut Directory, entries: &[Entry]) {
-    for (at, entry) in entries.iter().enumerate() {
+    for entry in entries {
         if entry.entry_type == EntryType::EntryNormal
-            && let Ok(record) = codec::decode::<Record>(&entry.data)
+            && let Ok(Record::Command(command, steps)) = codec::decode(&entry.data)
         {
-            record.apply(directory, Version(entry.index), entries.get(at + 1));
+            let _ = directory.apply_within(Version(entry.index), command, steps);
         }
     }
 }

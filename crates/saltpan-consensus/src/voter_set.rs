@@ -4,16 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raft::prelude::ConfState;
 use saltpan_proto::NodeId;
-use serde::de::{self, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::lineage::Lineage;
 
-/// Begins the encoding of a voter set that has a lineage. Older ones begin with `since`.
-const HAS_LINEAGE: u64 = u64::MAX;
-
 /// A Raft configuration, with addresses. Each entry that changes it holds the whole of the new one.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VoterSet {
     /// The index of the entry that made it.
     pub since: u64,
@@ -24,39 +20,6 @@ pub(crate) struct VoterSet {
     pub addresses: BTreeMap<NodeId, String>,
     /// The history that it belongs to.
     pub lineage: Lineage,
-}
-
-impl Serialize for VoterSet {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { since, voters, outgoing, addresses, lineage } = self;
-        (HAS_LINEAGE, (lineage, since), (voters, outgoing, addresses)).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for VoterSet {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, EitherEncoding)
-    }
-}
-
-struct EitherEncoding;
-
-impl<'de> Visitor<'de> for EitherEncoding {
-    type Value = VoterSet;
-
-    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("a voter set")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<VoterSet, A::Error> {
-        let short = || de::Error::custom("a voter set is cut short");
-        let (lineage, since) = match parts.next_element()?.ok_or_else(short)? {
-            HAS_LINEAGE => parts.next_element()?.ok_or_else(short)?,
-            since => (Lineage::default(), since),
-        };
-        let (voters, outgoing, addresses) = parts.next_element()?.ok_or_else(short)?;
-        Ok(VoterSet { since, voters, outgoing, addresses, lineage })
-    }
 }
 
 impl VoterSet {
@@ -130,19 +93,4 @@ pub(crate) fn list(nodes: impl IntoIterator<Item = NodeId>) -> String {
         names.push(format!("and {more} more"));
     }
     names.join(", ")
-}
-
-#[cfg(test)]
-mod tests {
-    use saltpan_proto::codec;
-
-    use super::*;
-
-    #[test]
-    fn a_voter_set_from_before_lineages_is_read() {
-        let set = VoterSet::alone(NodeId(3), "node-3", 77);
-        let old = codec::encode(&(set.since, &set.voters, &set.outgoing, &set.addresses));
-        assert_eq!(codec::decode(&old), Ok(set.clone()));
-        assert_eq!(codec::decode(&codec::encode(&set)), Ok(set));
-    }
 }

@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use raft::prelude::{Entry, EntryType};
-use saltpan_directory::{Directory, Effects};
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
@@ -233,54 +231,10 @@ pub(crate) enum Activity {
 /// An ordinary entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
-    /// A `Command` that format 4 logged. It is applied by the rules of that time.
-    Format4Command(Command, u64),
     /// Changes nothing. Its commit proves that the leader led after the node asked to be admitted.
     Admit(NodeId),
-    /// Like `Format4Command`, for format 5.
-    Format5Command(Command, u64),
-    /// Like `Format4Command`. Format 3 knew no such mark, so the entry got it when its log was read.
-    Format3Command(Command, u64),
-    /// Like `Format4Command`, for format 6.
-    Format6Command(Command, u64),
     /// With the steps that applying it may take.
     Command(Command, u64),
-}
-
-impl Record {
-    /// Applies its command, if it has one, by the rules under which it was logged. `next` is the entry
-    /// after it, if that is known to be committed.
-    pub fn apply(
-        self,
-        directory: &mut Directory,
-        version: Version,
-        next: Option<&Entry>,
-    ) -> Option<(Result<Applied>, Effects)> {
-        Some(match self {
-            Self::Command(command, steps) => directory.apply_within(version, command, steps),
-            Self::Format6Command(command, steps) => {
-                directory.replay_format_6(version, command, steps)
-            }
-            Self::Format5Command(command, steps) => {
-                directory.replay_format_5(version, command, steps)
-            }
-            Self::Format4Command(command, steps) => {
-                directory.replay_format_4(version, command, steps)
-            }
-            Self::Format3Command(command, steps) => {
-                let outcome = directory.replay_format_3(version, command, steps);
-                let next = next.filter(|next| next.entry_type == EntryType::EntryNormal);
-                if !matches!(
-                    next.map(|it| codec::decode(&it.data)),
-                    Some(Ok(Self::Format3Command(..)))
-                ) {
-                    directory.upgrade();
-                }
-                outcome
-            }
-            Self::Admit(_) => return None,
-        })
-    }
 }
 
 #[cfg(test)]

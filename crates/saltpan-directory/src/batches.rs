@@ -7,9 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{LockOwner, SeenLength};
-use saltpan_proto::{
-    ArrayId, Error, Incarnation, NodeId, Result, Tile, TxnId, User, Version, format_3,
-};
+use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, Tile, TxnId, User, Version};
 use serde::{Deserialize, Serialize};
 
 /// Stands for the length of an array that a batch's parts have seen with several. It has not kept them all.
@@ -47,11 +45,7 @@ pub(crate) struct Batch {
     /// The bytes of its user's own arrays that it will replace, which its quota allows for.
     pub replaced_bytes: u64,
     /// For each array, the length that the `update` ranges of its records depend on, or [`SEVERAL_LENGTHS`].
-    #[serde(deserialize_with = "format_3::lacks")]
     pub lengths: BTreeMap<ArrayId, SeenLength>,
-    /// The first and the last version at which one of its staged parts got its locks.
-    #[serde(deserialize_with = "format_3::lacks")]
-    pub grants: Option<(Version, Version)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,25 +80,13 @@ impl Batch {
             outlines: BTreeMap::new(),
             replaced_bytes: 0,
             lengths: BTreeMap::new(),
-            grants: None,
         }
     }
 
-    pub fn note_grant(&mut self, version: Version) {
-        let (first, last) = self.grants.unwrap_or((version, version));
-        self.grants = Some((first.min(version), last.max(version)));
-    }
-
-    /// When it had all its locks, unless it got them at once.
-    pub fn later_grant(&self) -> Option<Version> {
-        self.grants.filter(|(first, last)| first < last).map(|(_, last)| last)
-    }
-
-    /// Format 5 kept only the least length, as if arrays never shrank.
-    pub fn depend_on(&mut self, seen: SeenLength, replays_format_5: bool) {
+    pub fn depend_on(&mut self, seen: SeenLength) {
         let kept = self.lengths.entry(seen.array).or_insert(seen);
         if kept.rows != seen.rows {
-            kept.rows = if replays_format_5 { kept.rows.min(seen.rows) } else { SEVERAL_LENGTHS };
+            kept.rows = SEVERAL_LENGTHS;
         }
         kept.is_from_end |= seen.is_from_end;
     }
@@ -118,10 +100,6 @@ pub(crate) struct Batches {
 }
 
 impl Batches {
-    pub fn upgrade(&mut self) {
-        self.by_id.values_mut().for_each(|batch| batch.grants = None);
-    }
-
     pub fn get(&self, id: TxnId) -> Option<&Batch> {
         self.by_id.get(&id)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::{ArrayId, SnapshotInfo, Version, format_3};
+use saltpan_proto::{ArrayId, SnapshotInfo, Version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,7 +17,6 @@ pub(crate) struct Catalog {
     pub snapshots: BTreeMap<String, SnapshotInfo>,
     /// What the snapshots add to the directory's footprint.
     pub snapshot_bytes: u64,
-    #[serde(deserialize_with = "format_3::had::<Version, _, _>")]
     stamps: BTreeMap<u64, Version>,
     /// The users who have created arrays or snapshots as operators.
     pub operators: BTreeSet<u32>,
@@ -27,10 +26,6 @@ impl Catalog {
     /// Notes that an array has got or lost this name, or has new attributes or permissions.
     pub fn touch(&mut self, name: &str, version: Version) {
         self.stamps.extend(stamp_keys(name).map(|key| (key, version)));
-    }
-
-    pub fn upgrade(&mut self) {
-        self.stamps.clear();
     }
 
     /// No name, attributes or permissions under `prefix` have changed after this version.

@@ -36,36 +36,17 @@ pub struct Directory {
     pub(crate) batches: Batches,
     pub(crate) outcomes: Outcomes,
     /// For each array, the last transaction that could not stage a record because of its overlay.
-    /// A snapshot of format 4 lacks this.
-    #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) merge_waiters: BTreeMap<ArrayId, TxnId>,
-    /// A snapshot of format 5 lacks this.
-    #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) groups: Groups,
-    /// For the staging arrays whose outlines are half made. A snapshot of format 5 lacks this too.
-    #[serde(deserialize_with = "empty_if_absent")]
+    /// For the staging arrays whose outlines are half made.
     pub(crate) outliners: BTreeMap<ArrayId, Outliner>,
-    /// By snapshot, the names of the arrays that were purged from it. Likewise new in format 6.
-    #[serde(deserialize_with = "empty_if_absent")]
+    /// By snapshot, the names of the arrays that were purged from it.
     pub(crate) purged: BTreeMap<String, BTreeSet<String>>,
-    /// A snapshot of format 6 lacks this.
-    #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) member_changes: MemberChanges,
-    /// The hidden arrays of restores that a quota had no room for, each with its source. Likewise.
-    #[serde(deserialize_with = "empty_if_absent")]
+    /// The hidden arrays of restores that a quota had no room for, each with its source.
     pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
-    /// By a named snapshot's version, how many parts the prefix had that it was taken of. Likewise.
-    #[serde(deserialize_with = "empty_if_absent")]
+    /// By a named snapshot's version, how many parts the prefix had that it was taken of.
     pub(crate) snapshot_depths: BTreeMap<Version, u32>,
-    /// Set while an entry is applied that format 4 logged. It must come out as it did then.
-    #[serde(skip)]
-    pub(crate) replays_format_4: bool,
-    /// Likewise for format 5, or any earlier one.
-    #[serde(skip)]
-    pub(crate) replays_format_5: bool,
-    /// Likewise for format 6, or any earlier one.
-    #[serde(skip)]
-    pub(crate) replays_format_6: bool,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -88,13 +69,6 @@ impl<'de> Deserialize<'de> for Directory {
         directory.arrays.count_copies();
         Ok(directory)
     }
-}
-
-/// The encoding cannot say that a field is absent. But a snapshot has a checksum, so nothing else fails.
-fn empty_if_absent<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// A directory as it once was. It encodes as that directory did, and is good for nothing else.
@@ -149,9 +123,8 @@ impl Directory {
             catalog: &self.catalog,
             arrays: &self.arrays,
             series: &self.series,
-            added_to_backup: (!self.replays_format_4).then_some(0),
+            added_to_backup: 0,
             ignored: Cost::default(),
-            replays_format_5: self.replays_format_5,
             unmet: self.unmet.as_ref(),
         }
     }
@@ -190,9 +163,6 @@ impl Directory {
             member_changes: self.member_changes.clone(),
             overdrawn: self.overdrawn.clone(),
             snapshot_depths: self.snapshot_depths.clone(),
-            replays_format_4: false,
-            replays_format_5: false,
-            replays_format_6: false,
             shortages: Vec::new(),
             unmet: None,
         })
@@ -214,45 +184,6 @@ impl Directory {
     /// [`Self::apply_within`] the largest allowance.
     pub fn apply(&mut self, version: Version, command: Command) -> (Result<Applied>, Effects) {
         self.apply_within(version, command, u64::MAX)
-    }
-
-    /// [`Self::apply_within`], by the rules under which format 4 logged the entry.
-    pub fn replay_format_4(
-        &mut self,
-        version: Version,
-        command: Command,
-        allowance: u64,
-    ) -> (Result<Applied>, Effects) {
-        self.replays_format_4 = true;
-        let outcome = self.replay_format_5(version, command, allowance);
-        self.replays_format_4 = false;
-        outcome
-    }
-
-    /// Likewise for format 5.
-    pub fn replay_format_5(
-        &mut self,
-        version: Version,
-        command: Command,
-        allowance: u64,
-    ) -> (Result<Applied>, Effects) {
-        self.replays_format_5 = true;
-        let outcome = self.replay_format_6(version, command, allowance);
-        self.replays_format_5 = false;
-        outcome
-    }
-
-    /// Likewise for format 6.
-    pub fn replay_format_6(
-        &mut self,
-        version: Version,
-        command: Command,
-        allowance: u64,
-    ) -> (Result<Applied>, Effects) {
-        self.replays_format_6 = true;
-        let outcome = self.apply_within(version, command, allowance);
-        self.replays_format_6 = false;
-        outcome
     }
 
     /// Applies the log entry `version`, which must be later than all before it, in about `allowance`
@@ -371,8 +302,7 @@ impl Directory {
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 let pins = pins.into_iter().collect();
-                let gone =
-                    self.arrays.collect(horizon, &pins, &mut self.series, self.replays_format_5);
+                let gone = self.arrays.collect(horizon, &pins, &mut self.series);
                 gone.into_iter().for_each(|id| self.forget_member_changes(id));
             }
             Maintenance::Overtake { txn } => return self.overtake(txn, budget),

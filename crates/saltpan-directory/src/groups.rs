@@ -77,7 +77,7 @@ impl Directory {
 
     /// Must come before an array gets another name, attributes or permissions.
     pub(crate) fn keep_member_change(&mut self, id: ArrayId) {
-        let Some(array) = self.arrays.get(id).filter(|_| !self.replays_format_6) else { return };
+        let Some(array) = self.arrays.get(id) else { return };
         let (owner, changed) = (array.access.owner, array.last_catalog_change);
         if self.groups.has_left_any(owner, changed, self.version) {
             self.member_changes.insert((id, self.version), (owner, changed));

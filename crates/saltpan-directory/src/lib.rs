@@ -15,7 +15,6 @@ mod catalog;
 mod commands;
 mod directory;
 mod footprint;
-mod format_3;
 mod groups;
 mod index;
 mod locks;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Member, Membership, NodeState};
-use saltpan_proto::{Incarnation, NodeId, TOLERATED_LOSSES, Version, format_3};
+use saltpan_proto::{Incarnation, NodeId, TOLERATED_LOSSES, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::series::Liveness;
@@ -23,7 +23,6 @@ pub(crate) struct NodeRecord {
     pub drain: Option<Version>,
     /// When it last came into service holding nothing. It is owed a share of older data.
     pub empty_at: Version,
-    #[serde(deserialize_with = "format_3::lacks")]
     pub lapse: Option<Lapse>,
 }
 

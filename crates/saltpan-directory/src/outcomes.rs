@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use roaring::RoaringTreemap;
-use saltpan_proto::{Committed, Incarnation, NodeId, Result, ShardKey, TxnId, format_3};
+use saltpan_proto::{Committed, Incarnation, NodeId, Result, ShardKey, TxnId};
 use serde::{Deserialize, Serialize};
 
 /// An outcome is remembered for at least this long, and at most twice as long.
@@ -65,7 +65,6 @@ struct OutcomeLog {
     marked_s: u64,
     ended_s: Option<u64>,
     /// In chunks, which a frozen copy shares.
-    #[serde(deserialize_with = "format_3::had::<Vec<Answered>, _, _>")]
     answers: VecDeque<Arc<Vec<Answered>>>,
     answer_bytes: usize,
 }
@@ -155,11 +154,6 @@ impl Outcomes {
             Some(log) if log.ended_s.is_some() => TxnState::Refused,
             Some(_) => TxnState::Undecided,
         }
-    }
-
-    /// Every process that could repeat a command has ended, so no answer is needed.
-    pub fn upgrade(&mut self) {
-        self.logs.values_mut().for_each(|log| (log.answers, log.answer_bytes) = Default::default());
     }
 
     /// What a transaction was told when it was decided, if that was recent.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArrayId, Error, Result, Revision, Version, format_3};
+use crate::{ArrayId, Error, Result, Revision, Version};
 
 const MAX_NAME_BYTES: usize = 512;
 pub(crate) const MAX_AXES: usize = 32;
@@ -146,7 +146,7 @@ impl ArraySpec {
         } else if self.item_bytes == 0
             || self.dtype.is_empty()
             || self.dtype.len() > MAX_DTYPE_BYTES
-            || (self.dtype.chars().any(char::is_control) && !format_3::applies())
+            || self.dtype.chars().any(char::is_control)
         {
             "its dtype must have a name and a size".into()
         } else if self.item_bytes > MAX_ITEM_BYTES {
@@ -249,7 +249,6 @@ pub enum CatalogChange {
     /// have changed after that version, since that change would be lost.
     Rename {
         names: Vec<(String, String)>,
-        #[serde(deserialize_with = "format_3::lacks")]
         replacing: Vec<String>,
         unchanged_since: Option<Version>,
     },

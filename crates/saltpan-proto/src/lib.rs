@@ -5,7 +5,6 @@ pub mod codec;
 pub mod directory;
 mod error;
 mod extent;
-pub mod format_3;
 mod ids;
 mod index;
 pub mod job;

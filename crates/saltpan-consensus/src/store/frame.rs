@@ -15,10 +15,7 @@ use super::secret::Secret;
 pub(crate) const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 pub(crate) const HEADER_BYTES: usize = 56;
 const MAGIC: u32 = u32::from_le_bytes(*b"SPDR");
-/// That of the log. A release that knows no MAC refuses the frames that hold its secret.
-const FORMAT: u16 = 4;
-/// That of watermarks, and of a log from before frames had a MAC.
-const PLAIN_FORMAT: u16 = 3;
+pub(super) const FORMAT: u16 = 5;
 const HEADER_LABEL: &[u8] = b"header";
 const PAYLOAD_LABEL: &[u8] = b"payload";
 
@@ -51,13 +48,12 @@ impl LogRecord {
     }
 
     pub fn encode_with(&self, offset: u64, pool: PoolId, secret: Option<&Secret>) -> Bytes {
-        let is_plain = secret.is_none() && self.kind != Kind::Secret;
         let mut buffer = Buffer::new(self.size_bytes());
         let (header, rest) = buffer.split_at_mut(HEADER_BYTES);
         let (fields, checksum) = header.split_at_mut(HEADER_BYTES - 8);
         let mut cursor = &mut *fields;
         cursor.put_u32_le(MAGIC);
-        cursor.put_u16_le(if is_plain { PLAIN_FORMAT } else { FORMAT });
+        cursor.put_u16_le(FORMAT);
         cursor.put_u16_le(self.kind as u16);
         let length = self.payload.len() as u64;
         let payload_tag = tag(secret, PAYLOAD_LABEL, &self.payload);
@@ -95,7 +91,7 @@ impl LogRecord {
         let [owner, generation, place, length, payload_tag] =
             std::array::from_fn(|_| cursor.get_u64_le());
         // Only a file's first frame speaks for the file: anything further in may be a user's bytes.
-        match (offset, [PLAIN_FORMAT, FORMAT].contains(&format), owner == pool.0) {
+        match (offset, format == FORMAT, owner == pool.0) {
             (_, true, true) => {}
             (0, false, _) => return Err(StoreError::Format(format)),
             (0, true, false) => return Err(StoreError::OtherPool(PoolId(owner))),

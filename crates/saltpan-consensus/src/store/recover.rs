@@ -9,7 +9,7 @@ use saltpan_proto::{PoolId, codec};
 use saltpan_runtime::Disk;
 
 use super::frame::{Kind, LogRecord, PAGE_BYTES};
-use super::secret::{FRAMES_START, Secret, first_frames};
+use super::secret::{FRAMES_START, Secret};
 use super::{Contents, FILES, RaftSnapshot, SnapshotHead, StoreError, read_if_present, read_start};
 
 /// What the files hold.
@@ -19,20 +19,14 @@ pub(crate) struct Recovered {
     pub contents: Option<Contents>,
     /// Which file it is in.
     pub(super) file: usize,
-    /// No frame with a MAC has a higher one.
+    /// No frame has a higher one.
     pub(super) last_generation: u64,
     pub(super) secret: Option<Secret>,
-    /// A file is in the format that had no MAC.
-    pub(super) has_plain_file: bool,
-    /// `contents` is from such a file.
-    pub(super) is_format_3: bool,
 }
 
 /// Where a batch is, in the order of writing.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
-    /// Generations are counted anew from the first that has a MAC.
-    has_mac: bool,
     generation: u64,
     offset: usize,
 }
@@ -49,29 +43,23 @@ struct Scan {
 type Frames = Vec<(usize, LogRecord)>;
 
 /// Changes nothing on the disk.
-pub(super) async fn read_files(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, StoreError> {
+pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, StoreError> {
     let secrets = read_secrets(disk, pool).await?;
     let mut recovered = Recovered { secret: secrets.first().cloned(), ..Recovered::default() };
     let (mut read_to, mut last_batch) = (Place::default(), Place::default());
     for (file, name) in FILES.into_iter().enumerate() {
         let bytes = read_if_present(disk, name).await?;
-        let plain = plain_frames(&bytes, pool)?;
-        recovered.has_plain_file |= !plain.is_empty();
-        let mut scans = vec![scan(plain, false)];
         for secret in &secrets {
-            let frames = find_frames(&bytes, pool, Some(secret))?;
+            let frames = find_frames(&bytes, pool, secret)?;
             let generations = frames.iter().map(|(_, frame)| frame.generation);
             recovered.last_generation = generations.fold(recovered.last_generation, u64::max);
-            scans.push(scan(frames, true));
-        }
-        for scan in scans {
+            let scan = scan(frames);
             last_batch = last_batch.max(scan.last_batch);
             if scan.contents.is_some() && scan.read_to > read_to {
                 (recovered.contents, recovered.file, read_to) = (scan.contents, file, scan.read_to);
             }
         }
     }
-    recovered.is_format_3 = !read_to.has_mac;
     if last_batch > read_to {
         tracing::warn!("this node's copy of the directory is damaged; it will be fetched again");
         if let Some(contents) = &mut recovered.contents {
@@ -94,24 +82,11 @@ async fn read_secrets(disk: &dyn Disk, pool: PoolId) -> Result<Vec<Secret>, Stor
     Ok(secrets)
 }
 
-/// The frames of a file from before there was a MAC. Only its first pages can say that it is one,
-/// and of which generation.
-fn plain_frames(file: &Bytes, pool: PoolId) -> Result<Frames, StoreError> {
-    let first = first_frames(file, pool)?.filter(|frame| frame.kind != Kind::Secret);
-    let generations: Vec<u64> = first.map(|frame| frame.generation).collect();
-    if generations.is_empty() {
-        return Ok(Frames::new());
-    }
-    let mut frames = find_frames(file, pool, None)?;
-    frames.retain(|(_, frame)| generations.contains(&frame.generation));
-    Ok(frames)
-}
-
-fn find_frames(file: &Bytes, pool: PoolId, secret: Option<&Secret>) -> Result<Frames, StoreError> {
+fn find_frames(file: &Bytes, pool: PoolId, secret: &Secret) -> Result<Frames, StoreError> {
     let mut frames = Vec::new();
     let mut offset = 0;
     while offset < file.len() {
-        let frame = LogRecord::parse_with(file, offset, pool, secret)?;
+        let frame = LogRecord::parse_with(file, offset, pool, Some(secret))?;
         let size_bytes = frame.as_ref().map_or(PAGE_BYTES, LogRecord::size_bytes);
         frames.extend(frame.map(|frame| (offset, frame)));
         offset += size_bytes;
@@ -119,13 +94,13 @@ fn find_frames(file: &Bytes, pool: PoolId, secret: Option<&Secret>) -> Result<Fr
     Ok(frames)
 }
 
-fn scan(frames: Frames, has_mac: bool) -> Scan {
-    let place = |offset, frame: &LogRecord| Place { has_mac, generation: frame.generation, offset };
+fn scan(frames: Frames) -> Scan {
+    let place = |offset, frame: &LogRecord| Place { generation: frame.generation, offset };
     let batches = frames.iter().filter(|(_, frame)| frame.kind == Kind::Batch);
     let last_batch = batches.map(|(offset, frame)| place(*offset, frame)).max().unwrap_or_default();
     let mut scan = Scan { last_batch, ..Scan::default() };
     let generation = frames.first().map_or(0, |(_, frame)| frame.generation);
-    let mut next_offset = if has_mac { FRAMES_START } else { 0 };
+    let mut next_offset = FRAMES_START;
     let mut unbroken = frames.into_iter().take_while(|(offset, frame)| {
         let follows = *offset == next_offset && frame.generation == generation;
         next_offset = offset + frame.size_bytes();

@@ -55,19 +55,11 @@ impl Secret {
 
     /// The copies that are intact in a file.
     pub(super) fn parse(file: &Bytes, pool: PoolId) -> Result<Vec<Self>, StoreError> {
-        let copies = first_frames(file, pool)?.filter(|frame| frame.kind == Kind::Secret);
+        let [first, second] = OFFSETS.map(|offset| LogRecord::parse(file, offset, pool));
+        let copies = first?.into_iter().chain(second?).filter(|frame| frame.kind == Kind::Secret);
         // Copied, or it would keep the whole file in memory.
         Ok(copies.map(|frame| Self::new(Bytes::copy_from_slice(&frame.payload))).collect())
     }
-}
-
-/// The frames on a file's first two pages. In either format they are the log's own.
-pub(super) fn first_frames(
-    file: &Bytes,
-    pool: PoolId,
-) -> Result<impl Iterator<Item = LogRecord>, StoreError> {
-    let [first, second] = OFFSETS.map(|offset| LogRecord::parse(file, offset, pool));
-    Ok(first?.into_iter().chain(second?))
 }
 
 impl PartialEq for Secret {

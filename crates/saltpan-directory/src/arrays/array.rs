@@ -6,7 +6,7 @@ use std::ops::Range;
 use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Error, Grid, Intent, Piece, Result, SeriesId, Source,
-    Tile, User, Version, format_3,
+    Tile, User, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,13 +54,10 @@ pub(crate) struct Array {
     overlaid_bytes: u64,
     pub last_write: Version,
     pub last_append: Version,
-    #[serde(deserialize_with = "format_3::lacks")]
     pub last_truncation: Version,
     /// When it was made, or last got a name, attributes or permissions.
-    #[serde(deserialize_with = "format_3::lacks")]
     pub last_catalog_change: Version,
     /// When it left the hidden name under which it was filled, if it had one.
-    #[serde(deserialize_with = "format_3::lacks")]
     pub published_at: Version,
     /// The date of its last write, or else of its making.
     pub modified_s: u64,
@@ -466,15 +463,14 @@ impl Array {
         pinners: Pinners,
         series: &mut SeriesTable,
         budget: &StepBudget,
-        replays_format_5: bool,
     ) {
         self.pinners = pinners;
         for from in self.unneeded_epochs(horizon, held).collect::<Vec<_>>() {
             self.epochs.remove(&from);
         }
         let passed = self.passed_by(horizon);
-        self.map.collect(passed, held, series, budget, replays_format_5);
-        self.overlay.collect(passed, held, series, budget, replays_format_5);
+        self.map.collect(passed, held, series, budget);
+        self.overlay.collect(passed, held, series, budget);
         budget.try_spend(self.steps_to_collect(held));
     }
 }

@@ -41,10 +41,6 @@ impl ChangeLog {
         (self.spans, self.forgotten) = (VecDeque::new(), version);
     }
 
-    pub fn forget_all(&mut self) {
-        self.forget(self.spans.back().map_or(self.forgotten, |&(at, _)| at));
-    }
-
     /// Spans that hold every byte that has been mapped anew since `version`. `None` unless this very
     /// map changed then: a directory that was rebuilt has lost some versions that nodes have seen.
     /// Also if they are more than `most`.

@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use saltpan_proto::{Grid, Piece, Source, Tile, Version, format_3};
+use saltpan_proto::{Grid, Piece, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES, within};
@@ -127,7 +127,7 @@ impl LiveMap {
             misses = if shared > 0 { 0 } else { misses + 1 };
             if shared > 0 {
                 found.push((it, shared));
-            } else if misses == MISSES_BEFORE_SKIP && !format_3::applies() {
+            } else if misses == MISSES_BEFORE_SKIP {
                 let rest = it.bytes().end.min(tile.span.end)..tile.span.end;
                 let Some((_, run)) = mask.first_run_within(rest) else { break };
                 (near, misses) = (self.segments.from(run.start + 1), 0);
@@ -168,16 +168,6 @@ impl LiveMap {
         }
         self.count(segment.tile.span.start, segment.len, segment.weight(), segment.born);
         self.tiles.insert(&self.grid, segment);
-    }
-
-    pub fn count_anew(&mut self) {
-        (self.bytes, self.windows, self.fragmented) = Default::default();
-        for it in self.segments.clone().iter() {
-            self.count(it.start, it.len, it.weight(), it.born);
-        }
-        for it in self.tiles.all.clone().iter() {
-            self.count(it.tile.span.start, it.len, it.weight(), it.born);
-        }
     }
 
     fn count(&mut self, start: u64, len: u64, weight: u64, born: Version) {
@@ -365,16 +355,6 @@ impl LiveMap {
     /// The numbers of the fragmented windows, from `first` on.
     pub fn fragmented_from(&self, first: u64) -> impl Iterator<Item = u64> + '_ {
         self.fragmented.range(first..).copied()
-    }
-
-    /// How many windows format 3 held to be fragmented. It counted a long tile like any other fragment.
-    pub fn count_fragmented_in_format_3(&self) -> usize {
-        let mut windows = self.windows.clone();
-        for it in self.tiles.all.iter().filter(|it| it.weight() > 0) {
-            let window = windows.entry(it.tile.span.start / WINDOW_BYTES).or_default();
-            window.weight += FRAGMENT_WEIGHT - it.weight();
-        }
-        windows.values().filter(|window| window.weight >= FRAGMENTED).count()
     }
 
     pub fn fragmented_window(&self, number: u64) -> Option<Fragmentation> {

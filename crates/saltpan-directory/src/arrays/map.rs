@@ -47,17 +47,11 @@ pub(crate) struct Edit<'a> {
     pub array: ArrayId,
     pub version: Version,
     pub series: &'a mut SeriesTable,
-    pub replays_format_5: bool,
 }
 
 impl<'a> Edit<'a> {
-    pub fn new(
-        array: ArrayId,
-        version: Version,
-        series: &'a mut SeriesTable,
-        replays_format_5: bool,
-    ) -> Self {
-        Self { array, version, series, replays_format_5 }
+    pub fn new(array: ArrayId, version: Version, series: &'a mut SeriesTable) -> Self {
+        Self { array, version, series }
     }
 
     fn refer(&mut self, reference: &Reference, span: &Range<u64>) -> u64 {
@@ -72,11 +66,6 @@ impl<'a> Edit<'a> {
 impl VersionedMap {
     pub fn new(grid: Grid) -> Self {
         Self { live: LiveMap::new(grid), ..Self::default() }
-    }
-
-    pub fn upgrade(&mut self) {
-        self.live.count_anew();
-        self.changes.forget_all();
     }
 
     /// The memory of the newest version, and of the older ones that the horizon has yet to pass.
@@ -119,11 +108,9 @@ impl VersionedMap {
         pins: &BTreeSet<Version>,
         series: &mut SeriesTable,
         budget: &StepBudget,
-        replays_format_5: bool,
     ) {
         let grid = self.live.grid();
-        let no_longer_live =
-            self.retired.collect(horizon, pins, grid, series, budget, replays_format_5);
+        let no_longer_live = self.retired.collect(horizon, pins, grid, series, budget);
         self.series_bytes = self.series_bytes.saturating_sub(no_longer_live);
     }
 
@@ -446,9 +433,9 @@ mod tests {
     }
 
     /// Replaces the whole map. The first entry of every form has the same start and size class.
-    fn write(map: &mut VersionedMap, form: Form, version: u64, replays_format_5: bool) {
+    fn write(map: &mut VersionedMap, form: Form, version: u64) {
         let (mut series, grid) = (SeriesTable::default(), map.live.grid().clone());
-        let mut edit = Edit::new(ArrayId(1), Version(version), &mut series, replays_format_5);
+        let mut edit = Edit::new(ArrayId(1), Version(version), &mut series);
         let source = Source::Series { id: SeriesId([0, 0, version as u32]), offset: 0 };
         let all = grid.tile_of_run(&Piece { bytes: 0..16_000, source });
         map.unmap(&mut edit, &all, &StepBudget::unlimited());
@@ -469,31 +456,25 @@ mod tests {
     #[test]
     fn an_entry_that_is_replaced_at_its_birth_is_not_taken_for_its_successor() {
         let forms = [Form::Run, Form::Tile, Form::Runs];
-        for (unseen, successor, in_format_5) in iproduct!(forms, forms, 0..=3) {
+        for (unseen, successor) in iproduct!(forms, forms) {
             let mut map = VersionedMap::new(Grid::of(&ArraySpec::of_bytes("a", &[1000, 16])));
             let seen = |map: &VersionedMap| {
                 (map.page(Version(5), 0..16_000), map.tiles(Version(5), &mut (0..16_000), 0))
             };
-            let collect = |map: &mut VersionedMap, horizon, pins: &[_], is_old| {
+            let collect = |map: &mut VersionedMap, horizon, pins: &[_]| {
                 let (pins, budget) = (pins.iter().copied().collect(), StepBudget::unlimited());
-                map.collect(Version(horizon), &pins, &mut SeriesTable::default(), &budget, is_old);
+                map.collect(Version(horizon), &pins, &mut SeriesTable::default(), &budget);
             };
-            write(&mut map, unseen, 5, in_format_5 >= 1);
-            write(&mut map, successor, 5, in_format_5 >= 1);
+            write(&mut map, unseen, 5);
+            write(&mut map, successor, 5);
             let written = seen(&map);
-            write(&mut map, Form::Run, 9, in_format_5 >= 2);
-            if in_format_5 >= 3 {
-                collect(&mut map, 6, &[Version(5)], true);
-                if seen(&map) != written {
-                    continue;
-                }
-            }
-            let case = (unseen, successor, in_format_5);
+            write(&mut map, Form::Run, 9);
+            let case = (unseen, successor);
             for (horizon, pins) in [(7, &[][..]), (9, &[Version(5)])] {
-                collect(&mut map, horizon, pins, false);
+                collect(&mut map, horizon, pins);
                 assert!(seen(&map) == written, "{case:?}");
             }
-            collect(&mut map, 9, &[], false);
+            collect(&mut map, 9, &[]);
             assert_eq!(map.retired.entries(), 0, "{case:?}");
         }
     }

@@ -14,7 +14,7 @@ mod tiles;
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::Pin;
-use saltpan_proto::{ArrayId, Error, Result, Version, format_3};
+use saltpan_proto::{ArrayId, Error, Result, Version};
 use serde::{Deserialize, Serialize};
 
 use self::array::Pinners;
@@ -42,11 +42,9 @@ pub(crate) struct Arrays {
     pub usage: Usage,
     pub holds: Holds,
     /// No version up to this one is collected, since a silent node may be reading any of them.
-    #[serde(deserialize_with = "format_3::lacks")]
     pub kept_through: Option<Version>,
     /// The old versions that snapshots have let go, each with when, and who pays. A reader's pin may not
     /// have been reported yet, so they stay until every node has reported since.
-    #[serde(deserialize_with = "format_3::lacks")]
     let_go: BTreeMap<(ArrayId, Version), (Version, u32)>,
     /// The date of the entry that is being applied, in seconds since 1970. No promise depends on it.
     pub unix_s: u64,
@@ -133,17 +131,6 @@ impl Arrays {
         }
     }
 
-    pub fn upgrade(&mut self) {
-        for id in Vec::from_iter(self.by_id.keys().copied()) {
-            self.update(id, |array| {
-                (array.last_truncation, array.last_catalog_change, array.published_at) =
-                    Default::default();
-                array.map.upgrade();
-                array.overlay.upgrade();
-            });
-        }
-    }
-
     pub fn take_changed(&mut self) -> Vec<ArrayId> {
         std::mem::take(&mut self.changed)
     }
@@ -186,7 +173,7 @@ impl Arrays {
 
     /// Notes that a snapshot of user `uid` no longer holds an array's `version`.
     pub fn let_go(&mut self, array: ArrayId, version: Version, uid: u32, now: Version) {
-        if self.ended_epoch(Pin { array, version, uid }, now).is_some() && !format_3::applies() {
+        if self.ended_epoch(Pin { array, version, uid }, now).is_some() {
             self.let_go.insert((array, version), (now, uid));
         }
     }
@@ -238,7 +225,6 @@ impl Arrays {
         horizon: Version,
         pins: &BTreeSet<Pin>,
         series: &mut SeriesTable,
-        replays_format_5: bool,
     ) -> Vec<ArrayId> {
         let mut gone = Vec::new();
         // A delayed collection does not list the pins between its horizon and the last one.
@@ -257,7 +243,7 @@ impl Arrays {
             let pins = self.get(id).map(|it| self.pins_on(it, pins, &budget)).unwrap_or_default();
             self.update(id, |array| {
                 let (held, pinners) = (held_epochs(array, &pins), pinners(array, &pins));
-                array.collect(horizon, &held, pinners, series, &budget, replays_format_5);
+                array.collect(horizon, &held, pinners, series, &budget);
             });
             self.charge_pinners(id);
             gone.extend(self.get(id).is_none().then_some(id));

@@ -118,11 +118,9 @@ impl Retired {
         self.tiles.insert(TileSegment { died: Some(edit.version), ..segment });
     }
 
-    /// Makes way for a segment or tile that dies now. Format 5 let it take an unseen one's place.
+    /// Makes way for a segment or tile that dies now.
     fn note_death(&mut self, key: Key, edit: &mut Edit, grid: &Grid) {
-        if !edit.replays_format_5 {
-            self.free_unseen(key, grid, edit.series, edit.version);
-        }
+        self.free_unseen(key, grid, edit.series, edit.version);
         self.recent.push_back((edit.version, key));
     }
 
@@ -227,7 +225,6 @@ impl Retired {
         grid: &Grid,
         series: &mut SeriesTable,
         budget: &StepBudget,
-        replays_format_5: bool,
     ) -> u64 {
         let mut no_longer_live = 0;
         self.parked.retain(|(first, last), parked| {
@@ -238,9 +235,9 @@ impl Retired {
             still_pinned
         });
         while !budget.is_spent()
-            && let Some((key, died, was_in_bulk)) = self.next_passed(horizon, replays_format_5)
+            && let Some((key, died, was_in_bulk)) = self.next_passed(horizon)
         {
-            if !was_in_bulk && !replays_format_5 {
+            if !was_in_bulk {
                 budget.try_spend(self.free_unseen(key, grid, series, horizon));
                 // That was the one whose turn it is. A successor has a turn of its own.
                 if died == key.2 {
@@ -248,8 +245,8 @@ impl Retired {
                 }
             }
             let Some((reference, versions, entries)) = self.get(key, grid) else { continue };
-            // Format 5 may have parked it in an unseen one's stead. Its own turn is still to come.
-            if versions.end > horizon && !replays_format_5 {
+            // It may have been parked in an unseen one's stead. Its own turn is still to come.
+            if versions.end > horizon {
                 continue;
             }
             budget.try_spend(entries * RETIRE_STEPS);
@@ -281,18 +278,14 @@ impl Retired {
 
     /// A segment that died by `horizon` and that no collection has looked at, when it died or 0 if it
     /// was parked, and whether its series still counts it as live.
-    fn next_passed(
-        &mut self,
-        horizon: Version,
-        replays_format_5: bool,
-    ) -> Option<(Key, Version, bool)> {
+    fn next_passed(&mut self, horizon: Version) -> Option<(Key, Version, bool)> {
         if self.recent.front().is_some_and(|&(died, _)| died <= horizon) {
             return self.recent.pop_front().map(|(died, key)| (key, died, false));
         }
         let bulk = self.bulks.front_mut().filter(|bulk| bulk.died <= horizon)?;
         let died = bulk.died;
         // An unseen one must not displace its successor. Nothing else is ever born at version 0.
-        let life = |born| match born == died && !replays_format_5 {
+        let life = |born| match born == died {
             true => (Version(0), Version(0)),
             false => (born, died),
         };

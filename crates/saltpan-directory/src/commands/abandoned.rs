@@ -5,7 +5,7 @@
 
 use std::ops::Bound;
 
-use saltpan_proto::{Result, STAGING_PREFIX, User, format_3};
+use saltpan_proto::{Result, STAGING_PREFIX, User};
 
 use crate::Directory;
 
@@ -52,7 +52,7 @@ impl Directory {
 
     /// The names under a lockfile are its owner's, or a stranger could take one that a builder needs.
     pub(crate) fn check_may_stage(&self, user: &User, name: &str) -> Result<()> {
-        match lockfile_of(name).filter(|_| !format_3::applies()) {
+        match lockfile_of(name) {
             Some(lockfile) if lockfile != name && self.catalog.names.contains_key(lockfile) => {
                 self.names().owned(user, lockfile).map(drop)
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::{
     Access, AccessEdit, ArrayId, ArraySpec, CatalogChange, Error, Result, STAGING_PREFIX,
-    SnapshotInfo, User, Version, check_name, format_3,
+    SnapshotInfo, User, Version, check_name,
 };
 
 use crate::Directory;
@@ -29,9 +29,7 @@ impl Directory {
 
     /// Must come with every change by which a user can give an array a name.
     pub(crate) fn note_groups(&mut self, user: &User) {
-        if !self.replays_format_5 {
-            self.groups.note(user, self.version);
-        }
+        self.groups.note(user, self.version);
     }
 
     fn apply_change(
@@ -165,9 +163,6 @@ impl Directory {
         replacing: &[String],
         unchanged_since: Option<Version>,
     ) -> Result<()> {
-        if format_3::applies() {
-            self.check_unwritten(&names, unchanged_since)?;
-        }
         for name in replacing {
             let array = self.names().owned(user, name)?;
             let changed = array.last_write.max(array.last_catalog_change);
@@ -287,16 +282,14 @@ impl Directory {
         let readable =
             || self.names().under(prefix).filter(|it| it.access.may_read(user) && !is_staged(it));
         let parts = prefix.split('/').filter(|part| !part.is_empty());
-        let depth = (!self.replays_format_6).then(|| parts.count() as u32);
+        let depth = parts.count() as u32;
         let weight = weight_of_snapshot_of(&name, readable().map(|it| (&it.spec, &*it.attrs)))
-            + depth.map_or(0, |_| SNAPSHOT_DEPTH_BYTES);
+            + SNAPSHOT_DEPTH_BYTES;
         self.shares().check_catalog_room(user, user.uid, 0, weight)?;
         self.shares().check_flash(user, user.uid, 0)?;
         // It would keep a version as a view does.
         for (array, epoch) in readable().filter_map(|it| Some((it, it.epoch(self.version)?))) {
-            if !format_3::applies() {
-                self.shares().check_may_pin(user, array, epoch)?;
-            }
+            self.shares().check_may_pin(user, array, epoch)?;
         }
         let arrays: Vec<_> = readable().map(|array| array.info(true)).collect();
         if arrays.is_empty() {
@@ -308,7 +301,7 @@ impl Directory {
         let (version, created_s) = (self.version, self.arrays.unix_s);
         let snapshot =
             SnapshotInfo { name: name.clone(), owner: user.uid, version, created_s, arrays };
-        if user.operator && !self.replays_format_4 {
+        if user.operator {
             self.catalog.operators.insert(user.uid);
         }
         self.recharge_snapshot(user.uid, 0, weight);
@@ -316,7 +309,7 @@ impl Directory {
             self.arrays.update(info.id, |array| _ = array.snapshots.insert(version, user.uid));
         }
         self.catalog.snapshots.insert(name, snapshot);
-        self.snapshot_depths.extend(depth.map(|depth| (version, depth)));
+        self.snapshot_depths.insert(version, depth);
         Ok(())
     }
 
@@ -337,8 +330,8 @@ impl Directory {
         }
         let purged = self.purged.remove(name).unwrap_or_default();
         let names_bytes: u64 = purged.iter().map(|name| weight_of_purged(name)).sum();
-        let depth = self.snapshot_depths.remove(&snapshot.version);
-        let weight = weight_of_snapshot(snapshot) + depth.map_or(0, |_| SNAPSHOT_DEPTH_BYTES);
+        self.snapshot_depths.remove(&snapshot.version);
+        let weight = weight_of_snapshot(snapshot) + SNAPSHOT_DEPTH_BYTES;
         self.recharge_snapshot(snapshot.owner, weight + names_bytes, 0);
         self.catalog.snapshots.remove(name);
         Ok(())

@@ -1,13 +1,11 @@
 //! Publishing a transaction. Everything is checked before anything is changed.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use saltpan_proto::directory::{ArrayWrite, Commit, SeenLength};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     ArrayId, Error, Grid, Piece, Result, Selection, Series, SeriesId, Source, Tile, TxnId, Version,
-    format_3,
 };
 
 use crate::Directory;
@@ -31,9 +29,9 @@ impl Directory {
         budget.spend(steps_to_list(&commit.series))?;
         let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
         self.check_record(&commit, &mut new, budget)?;
-        let changes = commit.writes.iter().filter(|write| !write.is_empty());
-        let changes = changes.map(|write| (write.array, write.appended_rows.is_some()));
-        self.check_lengths(&commit.lengths, changes, None)?;
+        if commit.writes.iter().any(|write| !write.is_empty()) {
+            self.check_lengths(&commit.lengths)?;
+        }
         match self.shares().check_flash_room(&commit, budget) {
             Err(why)
                 if !budget.is_spent() && self.shares().should_await_collection(&commit, budget) =>
@@ -64,12 +62,7 @@ impl Directory {
 
         self.unmap(&cuts);
         let ids = self.list(commit.series, &new);
-        // The order decides which array pays for a series that several share.
-        let mut on_top = Vec::from_iter(by_array(on_top.into_iter()));
-        if format_3::applies() {
-            on_top.sort_by_key(|(id, _)| commit.writes.iter().position(|it| it.array == *id));
-        }
-        for (id, writes) in on_top {
+        for (id, writes) in by_array(on_top.into_iter()) {
             self.write_overlay(id, &writes, overlaid[&id]);
         }
         let appended_at = in_maps.into_iter().filter_map(|write| self.write(write)).collect();
@@ -91,37 +84,16 @@ impl Directory {
             .try_for_each(|(&id, writes)| self.check_writes(commit, id, writes, new, budget))
     }
 
-    /// Checks that a transaction's `update` ranges still mean the rows that it saw. `changes` are the
-    /// arrays that it changes, each with whether by an append.
-    ///
-    /// Format 4 let one that appends nothing rewrite the rows of an array that had grown behind them,
-    /// if a batch had all its locks by then, which it got by its `later_grant`. A reader could see that
-    /// this had no serial order. See journal/bug-DIR13-update-beside-an-append.md.
+    /// Checks that a transaction's `update` ranges still mean the rows that it saw. It must be one
+    /// that changes something. See journal/bug-DIR13-update-beside-an-append.md.
     pub(crate) fn check_lengths<'a>(
         &self,
         lengths: impl IntoIterator<Item = &'a SeenLength>,
-        changes: impl Iterator<Item = (ArrayId, bool)> + Clone,
-        later_grant: Option<Version>,
     ) -> Result<()> {
-        let mut changed = None;
         for seen in lengths {
             let Some(array) = self.arrays.get(seen.array) else { continue };
             let rows = array.spec.rows();
-            if rows == seen.rows {
-                continue;
-            }
-            let (arrays, appends) = changed.get_or_insert_with(|| {
-                let arrays = BTreeSet::from_iter(changes.clone().map(|(array, _)| array));
-                (arrays, changes.clone().any(|(_, appends)| appends))
-            });
-            let was_as_seen = |version| array.epoch(version).is_some_and(|it| it.rows == seen.rows);
-            let goes_first = self.replays_format_4
-                && rows > seen.rows
-                && !seen.is_from_end
-                && !*appends
-                && arrays.contains(&array.id)
-                && later_grant.is_none_or(was_as_seen);
-            if !goes_first && !arrays.is_empty() {
+            if rows != seen.rows {
                 let change = match seen.rows {
                     SEVERAL_LENGTHS => "had another length for one part than for another".into(),
                     then => format!("has gone from {then} to {rows} rows"),
@@ -233,8 +205,7 @@ impl Directory {
     /// Maps one write that has been checked, and [unmapped](Self::unmap). Returns its first row if it is an append.
     pub(crate) fn write(&mut self, write: &ArrayWrite) -> Option<u64> {
         let (version, mut first_row) = (self.version, None);
-        let mut edit =
-            Edit::new(write.array, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(write.array, self.version, &mut self.series);
         self.arrays.update(write.array, |array| {
             first_row = write.appended_rows.map(|_| array.spec.rows());
             let base = first_row.map_or(0, |_| array.spec.bytes());

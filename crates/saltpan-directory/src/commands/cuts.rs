@@ -96,8 +96,7 @@ impl Directory {
         let mut cuts = Vec::new();
         for (id, writes) in by_array(writes.filter(|write| write.appended_rows.is_none())) {
             let Some(array) = self.arrays.get(id) else { continue };
-            let (live, has_overlay) =
-                (&array.map.live, array.has_overlay() && !self.replays_format_4);
+            let (live, has_overlay) = (&array.map.live, array.has_overlay());
             let tiles: Vec<_> = writes.iter().flat_map(|write| &write.tiles).cloned().collect();
             if tiles.is_empty() && live.tiles().len() == 0 && !has_overlay {
                 continue;
@@ -124,9 +123,7 @@ impl Directory {
         id: TxnId,
         budget: &StepBudget,
     ) -> Result<Option<Cuts>> {
-        let Some(batch) =
-            self.batches.get(id).filter(|it| it.phase == Phase::Open && !self.replays_format_5)
-        else {
+        let Some(batch) = self.batches.get(id).filter(|it| it.phase == Phase::Open) else {
             return Ok(Some(Vec::new()));
         };
         // While another is being published there, this one waits, and then comes here again.
@@ -148,7 +145,7 @@ impl Directory {
 
     /// How far a write may fill the directory by splitting the entries of a layer of an array.
     fn level_to_cut(&self, array: &Array) -> Level {
-        let is_overlaid = array.has_overlay() && !self.replays_format_5;
+        let is_overlaid = array.has_overlay();
         if is_overlaid { Level::SplittingUnderOverlay } else { Level::Splitting }
     }
 
@@ -250,8 +247,7 @@ impl Directory {
     pub(crate) fn unmap(&mut self, cuts: &Cuts) {
         for cut in cuts {
             self.unmap_on_top(cut);
-            let mut edit =
-                Edit::new(cut.array, self.version, &mut self.series, self.replays_format_5);
+            let mut edit = Edit::new(cut.array, self.version, &mut self.series);
             self.arrays.update(cut.array, |array| {
                 let cutters = cut.outline.iter();
                 cutters.for_each(|it| _ = array.map.unmap(&mut edit, it, &StepBudget::unlimited()));
@@ -262,7 +258,7 @@ impl Directory {
     /// Likewise in the overlay alone. The map under it must be retired before any epoch starts.
     pub(crate) fn unmap_on_top(&mut self, cut: &Cut) {
         let Some(hidden_bytes) = cut.hidden_bytes else { return };
-        let mut edit = Edit::new(cut.array, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(cut.array, self.version, &mut self.series);
         self.arrays.update(cut.array, |it| it.unmap_on_top(&mut edit, &cut.outline, hidden_bytes));
     }
 }

@@ -8,9 +8,6 @@ use crate::Directory;
 use crate::budget::StepBudget;
 use crate::outcomes::{Attempt, TxnState};
 
-/// Up to format 6, every change to the catalog was taken to need this much of the directory's memory.
-const CHANGE_BYTES: u64 = 64 << 10;
-
 impl Directory {
     pub(crate) fn decide_commit(
         &mut self,
@@ -19,7 +16,6 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<Applied> {
         let txn = commit.txn;
-        let shortages = self.record_shortages(&commit);
         let publish = |directory: &mut Self| match revised {
             Some(revised) => directory.commit_revised(commit, revised, budget),
             None => directory.commit(commit, budget),
@@ -27,7 +23,7 @@ impl Directory {
         let attempt = |directory: &mut Self| match directory.deferring(publish) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             Err(_) if budget.is_spent() => Ok(Attempt::TooCostly),
-            attempt => directory.awaiting_release(shortages, attempt),
+            attempt => directory.awaiting_release(attempt),
         };
         self.decide_exactly(txn, attempt)
     }
@@ -65,15 +61,8 @@ impl Directory {
             _ => Vec::new(),
         };
         let arrays = Vec::from_iter(names.into_iter().flat_map(|name| self.names().named(name)));
-        let needs_merge = match change {
-            CatalogChange::Reflink { .. } => true,
-            CatalogChange::Delete { .. } | CatalogChange::Rename { .. } => false,
-            _ => self.replays_format_4,
-        };
-        let shortages = self.shortages(user, arrays.iter().map(|it| it.id), CHANGE_BYTES);
-        let forgoes_release = self.arrays.kept_through.is_some()
-            && !self.replays_format_6
-            && self.follows_overdraft(&change);
+        let needs_merge = matches!(change, CatalogChange::Reflink { .. });
+        let forgoes_release = self.arrays.kept_through.is_some() && self.follows_overdraft(&change);
         if arrays.iter().any(|array| array.is_being_published())
             || matches!(&change, CatalogChange::Revise { revision, .. } if self.must_await_batch(revision))
         {
@@ -84,7 +73,7 @@ impl Directory {
             if forgoes_release {
                 self.shortages.clear();
             }
-            if !is_stuck || self.replays_format_4 {
+            if !is_stuck {
                 return Ok(Applied::Busy);
             } else if !self.shortages.is_empty() {
                 return Ok(self.answer_to_wait());
@@ -101,7 +90,7 @@ impl Directory {
         };
         let applied = self.decide(txn, |it| match it.deferring(attempt) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-            attempt => it.awaiting_release(shortages, attempt),
+            attempt => it.awaiting_release(attempt),
         });
         match applied {
             Ok(Applied::OverBudget) => return applied,
@@ -115,11 +104,8 @@ impl Directory {
     /// For a change to the catalog that has shortages. A release may never come, since others may keep
     /// the same versions, so its node is told what to give up with.
     fn answer_to_wait(&self) -> Applied {
-        match self.shortages.iter().flat_map(|it| &it.needs).next() {
-            Some(need) => Applied::AwaitsCollection(need.refusal()),
-            // An entry of format 6 or earlier states no needs.
-            None => Applied::Busy,
-        }
+        let need = self.shortages.iter().flat_map(|it| &it.needs).next();
+        need.map_or(Applied::Busy, |need| Applied::AwaitsCollection(need.refusal()))
     }
 
     /// Runs `attempt` if the transaction is undecided; otherwise says again what became of it.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Error, Incarnation, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User, format_3};
+use saltpan_proto::{Error, Incarnation, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User};
 
 use crate::Directory;
 use crate::nodes::{FULL_COPIES, NodeRecord};
@@ -14,7 +14,7 @@ impl Directory {
     /// One that is drained already is kept out: its next process may have started before this was asked.
     pub(crate) fn drain(&mut self, node: NodeId, user: &User) -> Result<()> {
         let (state, record) = self.managed(node, user)?;
-        if record.drain.is_none() && (state != NodeState::Drained || !self.replays_format_5) {
+        if record.drain.is_none() {
             if state != NodeState::Drained {
                 self.check_room_without(node)?;
             }
@@ -38,8 +38,7 @@ impl Directory {
         domains.extend(members.get(&node).map(|member| &member.domain));
         // Retiring it takes no domain away that is up, and its copies have somewhere to go.
         let is_lost_already = self.nodes.state(node) == Some(NodeState::Down)
-            && self.nodes.membership.has_lost_third_domain()
-            && !format_3::applies();
+            && self.nodes.membership.has_lost_third_domain();
         let too_few = if others.len() < FULL_COPIES {
             Some((others.len(), "nodes"))
         } else {
@@ -95,11 +94,10 @@ impl Directory {
 
     pub(crate) fn drained(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.nodes.last_incarnation(node) == incarnation && self.is_emptied(node) {
-            let may_keep_out = !self.replays_format_5;
             self.change_member(node, |state, record| {
                 *state = NodeState::Drained;
                 // Without a lease, it may have a process that is starting.
-                record.drain = record.drain.filter(|_| may_keep_out && !record.leased);
+                record.drain = record.drain.filter(|_| !record.leased);
             });
         }
     }

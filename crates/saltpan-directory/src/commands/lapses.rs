@@ -3,14 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use saltpan_proto::directory::Commit;
 use saltpan_proto::share::Limit;
-use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, Tile, User, Version};
+use saltpan_proto::{Error, Incarnation, NodeId, Result, Tile, User, Version};
 
 use crate::Directory;
 use crate::arrays::LiveMap;
 use crate::budget::{MERGE_STEPS, StepBudget};
-use crate::footprint::weight_of;
 use crate::nodes::Lapse;
 use crate::outcomes::Attempt;
 use crate::rules::shares::{Level, Need, Shortage, Unmet};
@@ -39,34 +37,6 @@ impl Directory {
         self.set_lapse(node, Some(Lapse { keeps_shards_from: Incarnation(lapse.at.0), ..lapse }));
     }
 
-    /// What a record of format 6 or earlier was taken to lack, that a release might give it.
-    pub(crate) fn record_shortages(&self, commit: &Commit) -> Vec<Shortage> {
-        if self.arrays.kept_through.is_none() || !self.replays_format_6 {
-            return Vec::new();
-        }
-        let pieces = commit.writes.iter().flat_map(|write| &write.pieces);
-        let tiles = commit.writes.iter().map(|write| write.tiles.len()).sum();
-        let arrays = commit.writes.iter().map(|write| write.array);
-        self.shortages(&commit.user, arrays, weight_of(pieces, tiles, &commit.series))
-    }
-
-    /// Likewise for any change to these arrays that takes so much more memory.
-    pub(crate) fn shortages(
-        &self,
-        user: &User,
-        arrays: impl Iterator<Item = ArrayId>,
-        added_bytes: u64,
-    ) -> Vec<Shortage> {
-        if self.arrays.kept_through.is_none() || !self.replays_format_6 {
-            return Vec::new();
-        }
-        let owners = arrays.filter_map(|id| Some(self.arrays.get(id)?.access.owner));
-        let payers = BTreeSet::from_iter(owners.chain([user.uid])).into_iter();
-        let waited =
-            |&uid: &u32| self.shares().waited_in_format_6(uid, user.operator, Some(added_bytes));
-        payers.filter(waited).map(|uid| Shortage { uid, needs: BTreeSet::new() }).collect()
-    }
-
     /// What there was no room for, if a layer of an owner's array is still to be split along `cutters`.
     pub(crate) fn shortage_to_split(
         &self,
@@ -76,10 +46,6 @@ impl Directory {
         cutters: &[Tile],
     ) -> Option<Shortage> {
         self.arrays.kept_through?;
-        if self.replays_format_6 {
-            let waited = self.shares().waited_in_format_6(uid, is_operator, None);
-            return waited.then_some(Shortage { uid, needs: BTreeSet::new() });
-        }
         let (entries, foreseen) =
             layer.entries_to_split(cutters, &StepBudget::of_steps(MERGE_STEPS));
         let needs = BTreeSet::from([Need::Split { uid, is_operator, level, entries, foreseen }]);
@@ -93,7 +59,7 @@ impl Directory {
         &mut self,
         attempt: impl FnOnce(&mut Self) -> Result<Attempt>,
     ) -> Result<Attempt> {
-        if self.arrays.kept_through.is_none() || self.replays_format_6 {
+        if self.arrays.kept_through.is_none() {
             return attempt(self);
         }
         self.unmet = Some(Unmet::default());
@@ -125,24 +91,18 @@ impl Directory {
         Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))
     }
 
-    /// Has an attempt that found no room wait, if it has noted shortages or has these from an old
-    /// format. The leader hears of them.
-    pub(crate) fn awaiting_release(
-        &mut self,
-        shortages: Vec<Shortage>,
-        attempt: Result<Attempt>,
-    ) -> Result<Attempt> {
+    /// Has an attempt that found no room wait, if it has noted shortages.
+    /// The leader hears of them.
+    pub(crate) fn awaiting_release(&mut self, attempt: Result<Attempt>) -> Result<Attempt> {
         // No release makes a quota larger, whatever other limits it would lift.
-        let is_final = |why: &str| !self.replays_format_5 && why.contains(Limit::Quota.describe());
+        let is_final = |why: &str| why.contains(Limit::Quota.describe());
         match &attempt {
             Err(Error::NoSpace(why)) if is_final(why) => self.shortages.clear(),
-            Ok(Attempt::Crowded) | Err(Error::NoSpace(_)) => self.shortages.extend(shortages),
+            Ok(Attempt::Crowded) | Err(Error::NoSpace(_)) => {}
             _ => self.shortages.clear(),
         }
         match attempt {
-            Err(Error::NoSpace(_)) if !self.shortages.is_empty() && !self.replays_format_4 => {
-                Ok(Attempt::Crowded)
-            }
+            Err(Error::NoSpace(_)) if !self.shortages.is_empty() => Ok(Attempt::Crowded),
             attempt => attempt,
         }
     }

@@ -1,7 +1,7 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
 use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest, NodeState};
-use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, check_ranges, format_3};
+use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, check_ranges};
 
 use crate::Directory;
 use crate::arrays::{Array, LiveMap};
@@ -76,10 +76,8 @@ impl Directory {
             .iter()
             .take(MAX_BEGUN_RANGES)
             .filter(|it| it.intent.reads() && it.intent.writes());
-        let has_backlog = |live: &LiveMap| match format_3::applies() {
-            true => live.count_fragmented_in_format_3() > COMPACTION_BACKLOG_WINDOWS,
-            false => live.fragmented_from(0).nth(COMPACTION_BACKLOG_WINDOWS).is_some(),
-        };
+        let has_backlog =
+            |live: &LiveMap| live.fragmented_from(0).nth(COMPACTION_BACKLOG_WINDOWS).is_some();
         updates.filter_map(|range| self.arrays.get(range.array)).any(|array| {
             !self.shares().could_double(array.access.owner, asked.user.operator)
                 && has_backlog(&array.map.live)
@@ -178,7 +176,7 @@ impl Directory {
         check_ranges(asked.ranges.iter())?;
         let mut claims: Vec<Claim> = Vec::new();
         for range in &asked.ranges {
-            if asked.batch.is_some() && !range.intent.writes() && !self.replays_format_5 {
+            if asked.batch.is_some() && !range.intent.writes() {
                 budget.spend(RANGE_STEPS)?;
                 continue;
             }
@@ -274,13 +272,6 @@ impl Directory {
             return Ok((request, waiter.blocker));
         }
         let blocker = self.locks.find_blocker(&request, budget)?;
-        if format_3::applies() {
-            let first = blocker.and_then(|ticket| self.locks.by_ticket(ticket));
-            if first.is_some_and(|it| it.is_staged) {
-                self.check_deadlock(&request, budget)?;
-            }
-            return Ok((request, blocker));
-        }
         // A lock that it waits for may have become a batch's since it asked.
         if blocker.is_some() && self.locks.holders_blocking(&request, budget).any(|it| it.is_staged)
         {

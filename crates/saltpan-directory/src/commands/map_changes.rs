@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::share::Limit;
-use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User, Version, format_3};
+use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -51,9 +51,7 @@ impl Directory {
         for (write, rows) in writes.iter().zip(kept_rows) {
             self.arrays.update(write.array, |array| {
                 array.spec.shape[0] = rows;
-                if !self.replays_format_4 {
-                    array.map.forget_zeroed(array.spec.bytes());
-                }
+                array.map.forget_zeroed(array.spec.bytes());
                 (array.last_append, array.last_write) = (version, version);
                 array.last_truncation = version;
                 array.open_epoch(version);
@@ -77,7 +75,7 @@ impl Directory {
             (self.at(source, version)?, self.names().owned(user, name)?);
         source.check_may_read(user)?;
         source.check_may_read_past(user, version, epoch)?;
-        if !source.access.may_manage(user) && !format_3::applies() {
+        if !source.access.may_manage(user) {
             return Err(Error::PermissionDenied(
                 "only its owner may share an array's bytes; copy them".into(),
             ));
@@ -147,8 +145,7 @@ impl Directory {
         self.overdrawn.extend(overdraft);
         if let Some(target) = self.arrays.get(on_top.array).filter(|_| has_overlay) {
             // It is too late to fail, so the count has a bound of its own.
-            let bound =
-                StepBudget::of_steps(if format_3::applies() { u64::MAX } else { MERGE_STEPS });
+            let bound = StepBudget::of_steps(MERGE_STEPS);
             let hidden = under_writes(&target.map.live, &[&on_top], &bound);
             self.write_overlay(on_top.array, &[&on_top], hidden.bytes);
         }

@@ -51,7 +51,7 @@ impl Directory {
             match self.choose_layer(commit.txn, self.arrays.existing(id)?, &writes, budget)? {
                 Layer::Overlay(hidden_bytes) => drop(overlaid.insert(id, hidden_bytes)),
                 Layer::MergedMap if !has_tried_merge => match self.merge_overlay(id) {
-                    Attempt::Crowded if !self.replays_format_4 => has_tried_merge = true,
+                    Attempt::Crowded => has_tried_merge = true,
                     attempt => return Ok(Layers::AfterMerge(attempt)),
                 },
                 Layer::Map | Layer::MergedMap => {}
@@ -74,7 +74,7 @@ impl Directory {
         let runs = writes.iter().flat_map(|write| &write.pieces).cloned();
         if array.has_overlay() && is_large {
             // The others would start a new overlay before it came again.
-            let is_futile = !self.replays_format_4 && self.has_other_writers(txn, array, budget);
+            let is_futile = self.has_other_writers(txn, array, budget);
             return Ok(if is_futile { Layer::Map } else { Layer::MergedMap });
         } else if !array.has_overlay() && (is_large || tiles.len() + below.tiles().len() == 0) {
             return Ok(Layer::Map);
@@ -114,7 +114,7 @@ impl Directory {
 
     /// Maps writes that have been checked in their array's overlay, of which they must touch nothing.
     pub(crate) fn write_overlay(&mut self, id: ArrayId, writes: &[&ArrayWrite], hidden_bytes: u64) {
-        let mut edit = Edit::new(id, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(id, self.version, &mut self.series);
         self.arrays.update(id, |array| {
             let writes = writes.iter().map(|write| holes_as_zeros(write, array.map.live.grid()));
             array.put_on_top(&mut edit, &Vec::from_iter(writes), hidden_bytes);
@@ -127,19 +127,6 @@ impl Directory {
     ///
     /// It may never end, so it leaves alone the memory that is reserved for small commits.
     pub(crate) fn merge_overlay(&mut self, id: ArrayId) -> Attempt {
-        self.merge_using(id, self.replays_format_4)
-    }
-
-    /// Likewise for a record that `txn` is to stage. Nobody adds to the overlay meanwhile.
-    pub(crate) fn merge_to_stage(&mut self, txn: TxnId, id: ArrayId) -> Attempt {
-        if !self.replays_format_4 {
-            self.merge_waiters.retain(|_, it| self.outcomes.state(*it) == TxnState::Undecided);
-            self.merge_waiters.insert(id, txn);
-        }
-        self.merge_using(id, self.replays_format_5)
-    }
-
-    fn merge_using(&mut self, id: ArrayId, uses_reserve: bool) -> Attempt {
         // A merge starts an epoch, which would show a batch that is half published.
         let may_merge = |array: &&Array| array.has_overlay() && !array.is_being_published();
         let Some(array) = self.arrays.get(id).filter(may_merge) else {
@@ -151,7 +138,7 @@ impl Directory {
         let tiles = above.tiles().iter().map(|it| it.tile.clone()).collect();
         let all = outline(above.grid(), runs, tiles);
         for (done, cutter) in all.iter().enumerate() {
-            let has_room = uses_reserve || self.shares().has_room_to_merge(owner);
+            let has_room = self.shares().has_room_to_merge(owner);
             let room = if has_room { self.shares().room_to_split(owner, false) } else { 0 };
             let (cutters, map): (_, LayerOf) = (std::slice::from_ref(cutter), |it| &mut it.map);
             match self.split_layer((id, map), cutters, room, &budget).1 {
@@ -169,13 +156,20 @@ impl Directory {
                     return Attempt::Crowded;
                 }
             }
-            let mut edit = Edit::new(id, self.version, &mut self.series, self.replays_format_5);
+            let mut edit = Edit::new(id, self.version, &mut self.series);
             self.arrays.update(id, |array| array.merge(&mut edit, cutter, &budget));
             if budget.is_spent() {
                 break;
             }
         }
         Attempt::Busy
+    }
+
+    /// Likewise for a record that `txn` is to stage. Nobody adds to the overlay meanwhile.
+    pub(crate) fn merge_to_stage(&mut self, txn: TxnId, id: ArrayId) -> Attempt {
+        self.merge_waiters.retain(|_, it| self.outcomes.state(*it) == TxnState::Undecided);
+        self.merge_waiters.insert(id, txn);
+        self.merge_overlay(id)
     }
 }
 

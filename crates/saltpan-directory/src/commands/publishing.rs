@@ -41,13 +41,10 @@ impl Directory {
         revised: Option<&Revised>,
         budget: &StepBudget,
     ) -> Result<Applied> {
-        let shortages = self.batches.get(txn).map_or(Vec::new(), |batch| {
-            self.shortages(&batch.user, batch.staging.iter().map(|it| it.target), 0)
-        });
         let applied = self.decide(txn, |it| {
             match it.deferring(|it| it.start_publishing(txn, revised, budget)) {
                 Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-                attempt => it.awaiting_release(shortages, attempt),
+                attempt => it.awaiting_release(attempt),
             }
         });
         match applied? {
@@ -130,14 +127,15 @@ impl Directory {
             *data_bytes += staging.growth_bytes;
             *memory_bytes += staged.map.unparked_memory_bytes();
         }
-        let changes = batch.staging.iter().filter(|staging| {
+        let changes_any = batch.staging.iter().any(|staging| {
             self.arrays.get(staging.id).is_some_and(|staged| match staging.appends {
                 true => staged.spec.rows() > 0,
                 false => staged.map.live.entries() > 0,
             })
         });
-        let changes = changes.map(|it| (it.target, it.appends));
-        self.check_lengths(batch.lengths.values(), changes, batch.later_grant())?;
+        if changes_any {
+            self.check_lengths(batch.lengths.values())?;
+        }
         // The batch's own user has been paying all along.
         for (&owner, &(data_bytes, memory_bytes)) in
             growth.iter().filter(|it| *it.0 != batch.user.uid)
@@ -208,7 +206,7 @@ impl Directory {
                 continue;
             };
             let is_done = |it: &Outline| it.split == it.cutters.len();
-            let has_overlay = self.arrays.has_overlay(staging.target) && !self.replays_format_5;
+            let has_overlay = self.arrays.has_overlay(staging.target);
             if (staged.tiles().len() + target.tiles().len() == 0 && !has_overlay)
                 || outlines.get(&staging.id).is_some_and(is_done)
             {
@@ -246,7 +244,7 @@ impl Directory {
     fn outline_staged(&mut self, id: ArrayId, budget: &StepBudget) -> Option<Vec<Tile>> {
         let staged = &self.arrays.get(id)?.map.live;
         let steps = staged.entries() as u64 + steps_to_outline(staged.grid(), staged.tiles().len());
-        let cutters = if self.replays_format_5 || steps <= budget.left().max(SMALL_OUTLINE_STEPS) {
+        let cutters = if steps <= budget.left().max(SMALL_OUTLINE_STEPS) {
             budget.try_spend(steps);
             let tiles = staged.tiles().iter().map(|it| it.tile.clone()).collect();
             outline(staged.grid(), staged.within(0..u64::MAX).map(|it| it.piece()), tiles)
@@ -305,8 +303,7 @@ impl Directory {
     fn unmap_under(&mut self, id: TxnId, staging: Staging, budget: &StepBudget) -> bool {
         let outline = self.batches.get_mut(id).and_then(|it| it.outlines.get_mut(&staging.id));
         let Some(Outline { cutters, .. }) = outline else { return true };
-        let mut edit =
-            Edit::new(staging.target, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(staging.target, self.version, &mut self.series);
         self.arrays.update(staging.target, |array| {
             while cutters.pop_if(|it| array.map.unmap(&mut edit, it, budget)).is_some()
                 && !budget.is_spent()
@@ -339,7 +336,7 @@ impl Directory {
         }
         // Out before in, so that a series is charged to one map at a time.
         let version = self.version;
-        let mut edit = Edit::new(staging.id, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(staging.id, self.version, &mut self.series);
         let end = pieces.last().map_or(0, |last| last.bytes.end - shift);
         self.arrays.update(staging.id, |array| array.map.retire(&mut edit, &(0..end)));
         edit.array = staging.target;
@@ -352,7 +349,7 @@ impl Directory {
     /// Says whether the staging array has no tiles left. Moves one, if there is any.
     fn move_tiles(&mut self, staging: Staging, budget: &StepBudget) -> bool {
         let (version, mut tiles) = (self.version, Vec::new());
-        let mut edit = Edit::new(staging.id, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(staging.id, self.version, &mut self.series);
         self.arrays.update(staging.id, |array| {
             while (tiles.is_empty() || !budget.is_spent())
                 && let Some(tile) = array.map.pop_tile(&mut edit, budget)

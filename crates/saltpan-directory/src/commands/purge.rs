@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use saltpan_proto::{ArrayId, ArrayInfo, Error, Result, User, Version, check_name, format_3};
+use saltpan_proto::{ArrayId, ArrayInfo, Error, Result, User, Version, check_name};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -21,7 +21,7 @@ impl Directory {
         let deleted =
             self.arrays.old().filter(|array| array.spec.name == name && array.target.is_none());
         let listed = self.catalog.snapshots.values().flat_map(|snapshot| &snapshot.arrays);
-        let listed = listed.filter(|array| array.spec.name == name && !format_3::applies());
+        let listed = listed.filter(|array| array.spec.name == name);
         let found: Vec<&Array> = (self.names().named(name).into_iter().chain(deleted))
             .chain(listed.filter_map(|array| self.arrays.get(array.id)))
             .collect();
@@ -69,7 +69,7 @@ impl Directory {
                 for ArrayInfo { spec, .. } in
                     snapshot.arrays.extract_if(.., |it| ids.contains(&it.id))
                 {
-                    if !spec.scratch && !self.replays_format_5 {
+                    if !spec.scratch {
                         names_bytes += weight_of_purged(&spec.name);
                         self.purged.entry(snapshot.name.clone()).or_default().insert(spec.name);
                     }

@@ -105,7 +105,7 @@ impl Directory {
         }
 
         let ids = self.list(series, &new);
-        let mut edit = Edit::new(id, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(id, self.version, &mut self.series);
         self.arrays.update(id, |array| {
             pieces.iter().for_each(|piece| array.map.remap(&mut edit, piece, read_at));
             tiles.iter().for_each(|tile| array.map.remap_tile(&mut edit, tile, read_at));

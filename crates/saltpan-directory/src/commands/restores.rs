@@ -31,8 +31,7 @@ impl Directory {
         added_bytes: u64,
     ) -> bool {
         let owner = target.access.owner;
-        !self.replays_format_6
-            && target.spec.name.starts_with(STAGING_PREFIX)
+        target.spec.name.starts_with(STAGING_PREFIX)
             && source.access.owner == owner
             && source.snapshots.contains_key(&version)
             && self.shares().needs_overdraft(owner, added_bytes)

@@ -67,12 +67,12 @@ impl Directory {
 
     /// Stages a part, which decides it, or one of the records of a large transaction, which does not.
     pub(crate) fn decide_stage(&mut self, stage: Stage, budget: &StepBudget) -> Result<Applied> {
-        let (txn, shortages) = (stage.commit.txn, self.record_shortages(&stage.commit));
+        let txn = stage.commit.txn;
         self.decide_exactly(txn, |directory| {
             match directory.deferring(|it| it.stage_record(stage, budget)) {
                 Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
                 Err(Error::NotFound(why)) => Err(Error::Refused(why)),
-                attempt => directory.awaiting_release(shortages, attempt),
+                attempt => directory.awaiting_release(attempt),
             }
         })
     }
@@ -92,7 +92,7 @@ impl Directory {
             commit.writes.iter().map(|it| it.array).find(|&id| self.arrays.has_overlay(id))
         {
             match self.merge_to_stage(commit.txn, array) {
-                Attempt::Crowded if !self.replays_format_5 => {}
+                Attempt::Crowded => {}
                 attempt => return Ok(attempt),
             }
         }
@@ -129,9 +129,7 @@ impl Directory {
             self.batches.insert(id, Batch::new(user.clone(), owner.unwrap_or_default(), None));
         }
         if let Some(batch) = self.batches.get_mut(id) {
-            lengths.into_iter().for_each(|seen| batch.depend_on(seen, self.replays_format_5));
-            let granted = self.locks.get(txn).and_then(|request| request.granted);
-            granted.into_iter().for_each(|version| batch.note_grant(version));
+            lengths.into_iter().for_each(|seen| batch.depend_on(seen));
         }
         let ids = self.list(series, &new);
         let appended_at = self.write_staged(id, &user, writes, continues_append);

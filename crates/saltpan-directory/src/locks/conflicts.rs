@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use saltpan_proto::{ArrayId, ArraySpec, Result, Selection, TxnId, format_3};
+use saltpan_proto::{ArrayId, ArraySpec, Result, Selection, TxnId};
 
 use super::claim::keys_of_byte;
 use super::index::ClaimIndex;
@@ -94,10 +94,7 @@ impl Locks {
     pub(super) fn waiters_that_may_deadlock(&self, staged: &Request) -> BTreeSet<Ticket> {
         let search = StepBudget::new(PASSING_STEPS, LOCKING);
         let is_exposed = |ticket| {
-            !format_3::applies()
-                && self
-                    .by_ticket(ticket)
-                    .is_some_and(|it| !staged.is_staged_for(it) && self.holds_any(it))
+            self.by_ticket(ticket).is_some_and(|it| !staged.is_staged_for(it) && self.holds_any(it))
         };
         self.conflicts(&self.wanted, staged, is_exposed, &search).map(|it| it.ticket).collect()
     }
@@ -106,9 +103,6 @@ impl Locks {
     /// grant is being given up. The locks that its batch has been handed are no grant to it.
     fn awaited_by(&self, owner: Owner, budget: &StepBudget) -> Option<Ticket> {
         let awaited = self.latest_of(owner, false)?;
-        if format_3::applies() {
-            return (Some(awaited) > self.latest_of(owner, true)).then_some(awaited);
-        }
         let later =
             self.lookup.by_owner.range(((owner, true), awaited)..=*all_under((owner, true)).end());
         let later = later.take_while(|_| budget.try_spend(1));

@@ -9,14 +9,13 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
 use saltpan_proto::status::UserStatus;
-use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User, format_3};
+use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
 
 use crate::arrays::{Array, Arrays, Epoch};
 use crate::budget::StepBudget;
 use crate::catalog::Catalog;
 use crate::commands::cuts::{by_array, under_writes};
 use crate::footprint::{ENTRY_BYTES, weight_of};
-use crate::format_3::entries_replaced;
 use crate::index::spans::length;
 use crate::nodes::Nodes;
 use crate::series::SeriesTable;
@@ -64,7 +63,7 @@ pub(crate) enum Need {
         is_operator: bool,
         added_bytes: u64,
         level: Level,
-        added_to_backup: Option<u64>,
+        added_to_backup: u64,
     },
     /// For what the pool holds already, and another user has paid for.
     Takeover {
@@ -144,7 +143,7 @@ impl Eq for Unmet {}
 pub struct Shortage {
     /// Whose change it is, or whose entries it has to split.
     pub(crate) uid: u32,
-    /// It needs them all. There are none for an entry of format 6 or earlier.
+    /// It needs them all.
     pub(crate) needs: BTreeSet<Need>,
 }
 
@@ -155,13 +154,10 @@ pub(crate) struct Shares<'a> {
     pub catalog: &'a Catalog,
     pub arrays: &'a Arrays,
     pub series: &'a SeriesTable,
-    /// What the change that is being checked adds to a snapshot of all. `None` if no room is kept
-    /// for that snapshot, as in format 4.
-    pub added_to_backup: Option<u64>,
+    /// What the change that is being checked adds to a snapshot of all.
+    pub added_to_backup: u64,
     /// Old versions that count as freed.
     pub ignored: Cost,
-    /// Format 5 assured nobody of flash.
-    pub replays_format_5: bool,
     /// Where checks note what they lack, if they are [deferred](crate::Directory::deferring).
     pub unmet: Option<&'a Unmet>,
 }
@@ -234,38 +230,6 @@ impl Shares<'_> {
         }
     }
 
-    /// Up to format 6, a change waited if a release would move any limit of a user who paid for it.
-    /// `added_bytes` is the memory that it was taken to add, or `None` if it had entries to split.
-    pub fn waited_in_format_6(self, uid: u32, is_operator: bool, added_bytes: Option<u64>) -> bool {
-        let lifts = |from: Self, to| from.lifts_limit(to, uid, is_operator, added_bytes);
-        self.arrays.kept_through.is_some()
-            && (lifts(self, self.released()) || lifts(self.released(), self))
-    }
-
-    fn lifts_limit(
-        self,
-        after: Self,
-        uid: u32,
-        is_operator: bool,
-        added_bytes: Option<u64>,
-    ) -> bool {
-        let Some(added_bytes) = added_bytes else {
-            let room = |it: Self| it.room_to_split(uid, is_operator);
-            return room(after) > room(self) + FEW_PIECES;
-        };
-        let pinned = Cost { memory_bytes: 0, ..self.arrays.usage.of(uid, Account::Pins) };
-        let passes = |it: Self| {
-            let has_memory = |level| it.has_memory(uid, is_operator, added_bytes, level);
-            [
-                has_memory(Level::Ordinary),
-                has_memory(Level::Reserve),
-                is_operator || it.has_flash(uid, 0),
-                is_operator || it.may_keep(uid, pinned),
-            ]
-        };
-        passes(after).into_iter().zip(passes(self)).any(|(after, before)| after && !before)
-    }
-
     /// The part that is not maps or series.
     fn catalog_bytes(self) -> u64 {
         self.arrays.description_bytes() + self.catalog.snapshot_bytes
@@ -300,7 +264,7 @@ impl Shares<'_> {
         old_bytes: u64,
         new_bytes: u64,
     ) -> Result<()> {
-        let added_to_backup = self.added_to_backup.and(Some(new_bytes.saturating_sub(old_bytes)));
+        let added_to_backup = new_bytes.saturating_sub(old_bytes);
         Self { added_to_backup, ..self }.check_catalog_room(user, uid, old_bytes, new_bytes)
     }
 
@@ -400,8 +364,6 @@ impl Shares<'_> {
     pub fn check_flash_room(self, commit: &Commit, budget: &StepBudget) -> Result<()> {
         let is_limited =
             |uid| self.quota(uid).is_some() || (!commit.user.operator && !self.has_flash(uid, 0));
-        let unpaid = StepBudget::unlimited();
-        let budget = if format_3::applies() { &unpaid } else { budget };
         let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
         for (id, writes) in by_array(commit.writes.iter()) {
             let array = self.arrays.existing(id)?;
@@ -506,7 +468,7 @@ impl Shares<'_> {
         let (uid, usage) = (user.uid, &self.arrays.usage);
         let is_assured = || {
             self.arrays.holds.open_count_of(uid) < ASSURED_BATCHES
-                && (self.has_room_to_keep_more(uid) || format_3::applies())
+                && self.has_room_to_keep_more(uid)
         };
         if user.operator
             || self.may_keep(uid, usage.of(uid, Account::Pins) + usage.of(uid, Account::Batches))
@@ -573,7 +535,7 @@ impl Shares<'_> {
     fn limits_reached(self, uid: u32) -> Vec<Limit> {
         let (total, used_bytes) = (self.arrays.usage.total_of(uid), self.quota_used_bytes(uid));
         let is_operator = self.catalog.operators.contains(&uid);
-        let added_to_backup = self.added_to_backup.and(Some(self.arrays.copies.bytes_of(uid) / 8));
+        let added_to_backup = self.arrays.copies.bytes_of(uid) / 8;
         let grown = Self { added_to_backup, ..self };
         let has_memory =
             grown.has_memory(uid, is_operator, total.memory_bytes / 8, Level::Ordinary);
@@ -599,7 +561,7 @@ impl Shares<'_> {
     /// The room that users leave, besides the reserve, for an operator's snapshot of their arrays.
     /// What the operators' snapshots have taken of it is in the footprint already.
     fn kept_for_backup_bytes(self) -> u64 {
-        let Some(added_bytes) = self.added_to_backup else { return 0 };
+        let added_bytes = self.added_to_backup;
         let Arrays { copies, usage, .. } = self.arrays;
         let not_kept =
             |&it: &u32| copies.bytes_of(it) + usage.of(it, Account::Snapshots).memory_bytes;
@@ -645,8 +607,7 @@ impl Shares<'_> {
     /// operators write further. Users who hold little must not stop for that.
     fn has_assured_flash(self, held_bytes: u64, total_bytes: u64) -> bool {
         let room_bytes = self.nodes.flash_bytes / 100 * ASSURED_FLASH_PERCENT;
-        !self.replays_format_5
-            && held_bytes <= room_bytes.saturating_sub(total_bytes) / ASSURED_FLASH_DIVISOR
+        held_bytes <= room_bytes.saturating_sub(total_bytes) / ASSURED_FLASH_DIVISOR
     }
 
     fn flash_bytes(self) -> u64 {
@@ -710,9 +671,6 @@ impl Shares<'_> {
 
     /// How many entries lie wholly under some writes.
     fn entries_replaced(self, writes: &[ArrayWrite], budget: &StepBudget) -> usize {
-        if format_3::applies() {
-            return entries_replaced(self.arrays, writes);
-        }
         let in_place = by_array(writes.iter().filter(|write| write.appended_rows.is_none()));
         let covered = in_place.iter().filter_map(|(&id, writes)| {
             Some(under_writes(&self.arrays.get(id)?.map.live, writes, budget).covered)

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use saltpan_proto::{
     ArrayId, Extent, ExtentId, Garbage, Holder, NodeId, Series, SeriesId, SeriesKey, ShardKey,
-    ShardName, TxnId, Version, format_3,
+    ShardName, TxnId, Version,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -149,16 +149,6 @@ impl SeriesTable {
         Self { records, liveness, missing: self.missing.clone(), ..Self::default() }
     }
 
-    /// Charges each series to the owner of the first array that still has it.
-    pub fn upgrade(&mut self, owner_of: impl Fn(ArrayId) -> Option<u32>) {
-        for id in Vec::from_iter(self.records.iter().map(|&(id, _)| id)) {
-            self.change(id, |record| {
-                record.owner = record.uses.iter().find_map(|it| owner_of(it.0)).unwrap_or(0);
-                record.unused.clear();
-            });
-        }
-    }
-
     pub fn extent_count(&self) -> u64 {
         self.indexes.extents
     }
@@ -186,11 +176,11 @@ impl SeriesTable {
     }
 
     pub fn dead_bytes_of(&self, owner: u32) -> DeadBytes {
-        self.indexes.dead.get(&owner).filter(|_| !format_3::applies()).copied().unwrap_or_default()
+        self.indexes.dead.get(&owner).copied().unwrap_or_default()
     }
 
     pub fn all_dead_bytes(&self) -> u64 {
-        self.indexes.dead.values().filter(|_| !format_3::applies()).map(|it| it.total()).sum()
+        self.indexes.dead.values().map(|it| it.total()).sum()
     }
 
     pub fn held_bytes(&self, node: NodeId) -> u64 {

@@ -1,11 +1,11 @@
 //! What the directory keeps about one series, and which descriptors it will not keep.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use saltpan_proto::{ArrayId, Error, Extent, ExtentRef, Result, Series, Version, format_3};
+use saltpan_proto::{ArrayId, Error, Extent, ExtentRef, Result, Series, Version};
 use serde::{Deserialize, Serialize};
 
 use super::refcounts::Refcounts;
@@ -36,10 +36,7 @@ pub(crate) struct Record {
     /// Only scratch arrays use it.
     pub scratch: bool,
     /// Of the array that it was written for.
-    #[serde(deserialize_with = "format_3::lacks")]
     pub owner: u32,
-    /// Only keeps its place in snapshots. Which extents share a domain follows from the membership.
-    pub(super) unused: BTreeSet<u32>,
     /// For each array that it was written for, a span that holds all the bytes mapped to it.
     pub uses: Vec<(ArrayId, Range<u64>)>,
     pub born: Version,
@@ -64,7 +61,6 @@ impl Record {
             series: series.into(),
             scratch,
             owner,
-            unused: BTreeSet::new(),
             uses: Vec::with_capacity(1),
             born: version,
             touched: version,

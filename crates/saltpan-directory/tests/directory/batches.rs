@@ -273,10 +273,6 @@ fn a_batch_whose_outline_is_half_made_survives_snapshots_and_can_be_refused() {
     let batch = batch_of_many_tiles(&mut pool, array);
     let all = |pool: &Pool| crate::tiles::read(pool, array, pool.version(), 0..800_000).unwrap();
     let (before, publish) = (all(&pool), Command::Publish { txn: batch });
-    let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
-    old.replay_format_5(version, publish.clone(), 4096).0.unwrap();
-    let grown = codec::encode(&old).len() - codec::encode(&pool.directory).len();
-    assert!(grown > 64 << 10, "an old log must mean what it did");
 
     assert_eq!(pool.log(publish.clone()), Ok(Applied::Busy));
     for _ in 0..3 {

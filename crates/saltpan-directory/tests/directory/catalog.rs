@@ -248,9 +248,7 @@ fn a_users_groups_are_recorded_with_their_changes_but_not_by_an_old_log() {
     let answer = |ids: &[u64]| Ok(Answer::OfMembers(ids.iter().map(|&id| ArrayId(id)).collect()));
 
     let as_member = create(&mut pool, "a", vec![1, 50], 1);
-    let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
-    old.replay_format_5(version, as_member.clone(), u64::MAX).0.unwrap();
-    assert_eq!(old.query(&question), answer(&[]), "voters replay from different entries");
+    let version = Version(pool.version().0 + 1);
     pool.must(as_member);
     assert_eq!(pool.directory.query(&question), answer(&[1, 2, 3]));
     let after_leaving = create(&mut pool, "b", vec![1], 2);
@@ -285,10 +283,7 @@ fn an_old_version_is_judged_by_the_last_change_that_it_shows() {
     };
     change(&mut pool, &[50, 51], create("a"), 1);
     let left_one = change(&mut pool, &[51], create("b"), 2);
-    let (mut old, next) = (pool.directory.clone(), Version(left_one.0 + 1));
-    old.replay_format_6(next, command(&mut pool, &[51], edit("a"), 0), u64::MAX).0.unwrap();
-    assert!(!counts(&old, 50, Some(left_one)), "voters replay from different entries");
-    assert_eq!(old.footprint_bytes(), pool.directory.footprint_bytes());
+    let old = pool.directory.clone();
 
     let edited = change(&mut pool, &[51], edit("a"), 0);
     let left_both = change(&mut pool, &[], edit("b"), 0);
@@ -322,36 +317,6 @@ fn an_old_version_is_judged_by_the_last_change_that_it_shows() {
 }
 
 #[test]
-fn a_snapshot_keeps_and_pays_for_the_depth_of_its_prefix_unless_format_6_took_it() {
-    let mut pool = Pool::new(3);
-    pool.create(spec("a/b/c", &[1]));
-    let before = pool.directory.footprint_bytes();
-    let depth_of = |pool: &Pool, version| pool.directory.query(&Query::SnapshotDepth(version));
-    for (prefix, depth) in [("", 0), ("/", 0), ("a", 1), ("a/b/", 2), ("a/b/c", 3)] {
-        let change = CatalogChange::CreateSnapshot { name: "s".into(), prefix: prefix.into() };
-        let mut footprints = Vec::new();
-        for wanted in [None, Some(depth)] {
-            let (txn, change) = (pool.txn(0), change.clone());
-            let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(0) };
-            let version = Version(pool.version().0 + 1);
-            let (applied, _) = match wanted {
-                None => pool.directory.replay_format_6(version, command, u64::MAX),
-                Some(_) => pool.directory.apply(version, command),
-            };
-            applied.unwrap();
-            assert_eq!(codec::encode(&pool.directory.freeze()), codec::encode(&pool.directory));
-            pool.restore();
-            assert_eq!(depth_of(&pool, version), Ok(Answer::SnapshotDepth(wanted)));
-            footprints.push(pool.directory.footprint_bytes());
-            pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
-            assert_eq!(depth_of(&pool, version), Ok(Answer::SnapshotDepth(None)));
-            assert_eq!(pool.directory.footprint_bytes(), before);
-        }
-        assert_eq!(footprints[1], footprints[0] + 64);
-    }
-}
-
-#[test]
 fn a_snapshot_keeps_and_pays_for_the_names_that_were_purged_from_it() {
     let mut pool = Pool::new(3);
     let names = Vec::from_iter((100..400).map(|number| format!("a/{number}")));
@@ -360,12 +325,8 @@ fn a_snapshot_keeps_and_pays_for_the_names_that_were_purged_from_it() {
     pool.catalog(0, CatalogChange::CreateSnapshot { name: "s".into(), prefix: "a".into() })
         .unwrap();
     let purge = |name: &String| CatalogChange::Purge { name: name.clone() };
-    let (txn, mut old) = (pool.txn(0), pool.directory.clone());
-    let command =
-        Command::Catalog { txn, user: user(1), change: purge(&names[0]), fresh_id: ArrayId(0) };
-    old.replay_format_5(Version(old.version().0 + 1), command, u64::MAX).0.unwrap();
     let after = |after: &str| Query::Purged { snapshot: "s".into(), after: after.into() };
-    assert_eq!(old.query(&after("")), Ok(Answer::Purged(vec![])));
+    assert_eq!(pool.directory.query(&after("")), Ok(Answer::Purged(vec![])));
 
     names.iter().for_each(|name| _ = pool.catalog(1, purge(name)).unwrap());
     pool.restore();

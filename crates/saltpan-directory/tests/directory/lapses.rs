@@ -284,9 +284,6 @@ fn nothing_is_given_up_for_a_commit_that_is_over_its_quota_too() {
     leader.run_ms(10_000);
     let append = Command::Commit(leader.pool.append_record(other, 1));
 
-    let (mut old, next) = (leader.pool.directory.clone(), Version(leader.pool.version().0 + 1));
-    let then = old.replay_format_5(next, append.clone(), u64::MAX).0;
-    assert!(matches!(then, Ok(Applied::Crowded)), "an old log must mean what it did: {then:?}");
     let refusal = (0..50).find_map(|_| {
         leader.run_ms(100);
         leader.pool.log(append.clone()).err()
@@ -360,7 +357,7 @@ fn kept_versions_go_for_a_change_to_the_catalog_only_if_it_then_fits() {
         let txn = leader.pool.txn(0);
         let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(1 << 40) };
         let (mut now, next) = (leader.pool.directory.clone(), Version(leader.pool.version().0 + 1));
-        let mut old = now.clone();
+        let old = now.clone();
         let first = now.apply(next, command.clone()).0;
         let refusal = Error::NoSpace(share::Limit::DirectoryMemory.reached_by(1));
         assert!(
@@ -368,10 +365,6 @@ fn kept_versions_go_for_a_change_to_the_catalog_only_if_it_then_fits() {
             "{kind}: {first:?}"
         );
         assert_eq!(now.footprint_bytes(), old.footprint_bytes(), "{kind}: it was made too soon");
-        if kind == 0 {
-            let then = old.replay_format_6(next, command.clone(), u64::MAX).0;
-            assert_eq!(then, Ok(Applied::Busy), "an old log must mean what it did");
-        }
         assert_eq!(passes_and_releases(&mut leader, pin, &command), (fits, fits), "{kind}");
     }
 }

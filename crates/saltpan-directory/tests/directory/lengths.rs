@@ -33,7 +33,7 @@ proptest! {
 }
 
 #[test]
-fn an_update_beside_an_append_is_refused_unless_format_4_logged_it() {
+fn an_update_beside_an_append_is_refused() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[10]));
     let txn = pool.lock(1, &[update(array, 0..10)]);
@@ -43,18 +43,12 @@ fn an_update_beside_an_append_is_refused_unless_format_4_logged_it() {
     let append = pool.append_record(array, 5);
     pool.must(Command::Commit(append));
 
-    let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
-    let then = old.replay_format_4(version, command.clone(), u64::MAX).0;
-    assert!(matches!(then, Ok(Applied::Committed(_))), "{then:?}");
     assert!(matches!(pool.log(command), Err(Error::Refused(_))));
 }
 
 #[test]
 fn a_batch_is_refused_if_any_part_saw_another_length() {
-    for (lengths, in_format_5) in [[12, 10, 10], [10, 12, 10], [10, 10, 10]]
-        .into_iter()
-        .flat_map(|lengths| [(lengths, false), (lengths, true)])
-    {
+    for lengths in [[12, 10, 10], [10, 12, 10], [10, 10, 10]] {
         let mut pool = Pool::new(3);
         let (array, batch) = (pool.create(spec("a", &[lengths[0]])), pool.open_batch(0));
         for (rows, next) in [(lengths[0], lengths[1]), (lengths[1], lengths[2])] {
@@ -62,11 +56,7 @@ fn a_batch_is_refused_if_any_part_saw_another_length() {
             let extent = pool.extent(txn, 2, 1, &[0, 1, 2]);
             let lengths = vec![SeenLength { array, rows, is_from_end: true }];
             let commit = Commit { lengths, ..pool.record(txn, array, rows - 4, &extent) };
-            let (stage, version) = (stage_command(batch, commit), Version(pool.version().0 + 1));
-            let staged = match in_format_5 {
-                true => pool.directory.replay_format_5(version, stage, u64::MAX).0,
-                false => pool.log(stage),
-            };
+            let staged = pool.log(stage_command(batch, commit));
             assert!(matches!(staged, Ok(Applied::Committed(_))), "{staged:?}");
             if next < rows {
                 let lengths = vec![("a".into(), next)];
@@ -78,6 +68,6 @@ fn a_batch_is_refused_if_any_part_saw_another_length() {
         }
         let published = pool.apply(Command::Publish { txn: batch });
         let is_refused = matches!(published, Err(Error::Refused(_)));
-        assert_eq!(is_refused, lengths != [10; 3] && !in_format_5, "{lengths:?}: {published:?}");
+        assert_eq!(is_refused, lengths != [10; 3], "{lengths:?}: {published:?}");
     }
 }

@@ -5,7 +5,6 @@ mod batches;
 mod catalog;
 mod commits;
 mod costs;
-mod format_3;
 mod lapses;
 mod leader;
 mod leases;

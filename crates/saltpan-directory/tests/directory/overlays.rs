@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use saltpan_directory::Directory;
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
@@ -269,9 +268,6 @@ fn an_overlay_that_cannot_be_merged_stops_no_overwrite_and_no_truncation() {
                 let (txn, lengths) = (pool.txn(0), vec![("a".into(), rows)]);
                 let change = CatalogChange::Truncate { lengths };
                 let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(0) };
-                let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
-                let then = old.replay_format_4(version, command.clone(), u64::MAX).0;
-                assert_eq!(then, Ok(Applied::Busy), "an old log must mean what it did");
                 assert_eq!(pool.log(command), Ok(Applied::Done));
             }
         }
@@ -283,37 +279,22 @@ fn an_overlay_that_cannot_be_merged_stops_no_overwrite_and_no_truncation() {
 }
 
 /// The first rewrite's entry merges the point, runs out of room, and replaces what it has merged.
-/// Some of the three entries may have been logged by format 5.
 #[test]
 fn collection_spares_what_a_commit_wrote_over_its_own_merge() {
-    let (start, array) = small_and_crowded();
+    let (mut pool, array) = small_and_crowded();
     let point = Index(vec![Axis::ALL, Axis::At(0), Axis::At(2)]);
-    for in_format_5 in 0..=3 {
-        let (mut pool, mut entries) = (start.clone(), 0);
-        let mut log = |pool: &mut Pool, command| {
-            entries += 1;
-            if entries > in_format_5 {
-                return pool.log(command);
-            }
-            pool.directory.replay_format_5(Version(pool.version().0 + 1), command, u64::MAX).0
-        };
-        let [(horizon, written), _] = [(); 2].map(|()| {
-            let txn = lock(&mut pool, array, &point);
-            let commit = Command::Commit(pool.tile_record(txn, array, &point, 0..200, false));
-            assert!(matches!(log(&mut pool, commit), Ok(Applied::Committed(_))));
-            pool.restore();
-            (pool.version(), read(&pool, array, pool.version(), 0..SMALL_BYTES))
-        });
-        log(&mut pool, Command::Maintenance(Maintenance::Collect { horizon, pins: vec![] }))
-            .unwrap();
-        let is_whole = read(&pool, array, horizon, 0..SMALL_BYTES) == written;
-        assert_eq!(is_whole, in_format_5 < 3, "only an old log must mean what it did");
-        pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
-        (0..10).for_each(|_| pool.collect(&[]));
-        // Format 5 forgot the merged entry when it retired the other, and so leaked its series.
-        let leaked = u64::from(in_format_5 >= 2);
-        assert_eq!((pool.status().extents, pool.status().map_entries), (leaked, 0));
-    }
+    let [(horizon, written), _] = [(); 2].map(|()| {
+        let txn = lock(&mut pool, array, &point);
+        let commit = Command::Commit(pool.tile_record(txn, array, &point, 0..200, false));
+        assert!(matches!(pool.log(commit), Ok(Applied::Committed(_))));
+        pool.restore();
+        (pool.version(), read(&pool, array, pool.version(), 0..SMALL_BYTES))
+    });
+    pool.log(Command::Maintenance(Maintenance::Collect { horizon, pins: vec![] })).unwrap();
+    assert!(read(&pool, array, horizon, 0..SMALL_BYTES) == written);
+    pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+    (0..10).for_each(|_| pool.collect(&[]));
+    assert_eq!((pool.status().extents, pool.status().map_entries), (0, 0));
 }
 
 /// The part needs one entry, but had to wait for a merge, and that for compaction.
@@ -323,9 +304,6 @@ fn an_overlay_that_cannot_be_merged_stops_no_batch() {
     let (batch, day) = (pool.open_batch(0), Index(vec![Axis::At(5)]));
     let part = pool.lock_part(batch, 1, &[Declared { array, intent: Intent::Write(day.clone()) }]);
     let stage = stage_command(batch, pool.tile_record(part, array, &day, 0..1 << 16, false));
-    let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
-    let then = old.replay_format_5(version, stage.clone(), u64::MAX).0;
-    assert_eq!(then, Ok(Applied::Crowded), "an old log must mean what it did");
     let is_staged = (0..50).any(|_| {
         pool.collect(&[]);
         matches!(pool.log(stage.clone()), Ok(Applied::Committed(_)))
@@ -509,23 +487,6 @@ fn nobody_adds_to_an_overlay_while_a_part_waits_for_its_merge() {
         matches!(pool.log(stage.clone()), Ok(Applied::Committed(_)))
     });
     assert!(is_staged);
-}
-
-#[test]
-fn a_snapshot_of_format_4_ends_before_the_merge_waiters() {
-    let mut pool = Pool::new(3);
-    let change = CatalogChange::Create { spec: spec("a", &[10]), mode: 0o644 };
-    let create = Command::Catalog { txn: pool.txn(0), user: user(1), change, fresh_id: ArrayId(1) };
-    let version = Version(pool.version().0 + 1);
-    pool.directory.replay_format_4(version, create, u64::MAX).0.unwrap();
-    let encoded = codec::encode(&pool.directory);
-    // Format 5 ends after them, and format 6 after the groups, the outliners and the purged names.
-    for lacking in [&[0; 7][..], &[0; 6], &[0; 3]] {
-        let old = codec::decode(encoded.strip_suffix(lacking).expect("there are none"));
-        assert!(old.as_ref() == Ok(&pool.directory));
-    }
-    let shorter = codec::decode::<Directory>(&encoded[..encoded.len() - 8]);
-    assert!(shorter.is_err(), "there is a new table, so the cuts above are in the wrong places");
 }
 
 /// An open batch, which writes five days of its own.

@@ -336,9 +336,6 @@ fn an_old_version_that_overfills_the_flash_stops_no_user_who_holds_little() {
     assert_eq!(fill(&mut pool, 7, large, taken + 1..1024), 0);
 
     let command = commit(&mut pool, 1, small, 1);
-    let (mut old, version) = (pool.directory.clone(), Version(pool.version().0 + 1));
-    let then = old.replay_format_5(version, command.clone(), u64::MAX).0;
-    assert!(matches!(then, Err(Error::NoSpace(_))), "an old log must mean what it did: {then:?}");
     assert_eq!(pool.status().users[&1].at_limit, []);
     assert!(matches!(pool.apply(command), Ok(Applied::Committed(_))));
     assert!(fill(&mut pool, 1, small, 2..1024) <= 2, "the rest is for repair");
@@ -425,8 +422,7 @@ fn only_a_snapshot_is_restored_over_a_quota_and_not_by_an_old_log() {
     it.pool.create(spec(".staging/r/0", &[800]));
     let (txn, change) = (it.pool.txn(0), it.reflink(".staging/r/0"));
     let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(0) };
-    let (mut old, next) = (it.pool.directory.clone(), Version(it.pool.version().0 + 1));
-    assert!(is_over_quota(old.replay_format_6(next, command.clone(), u64::MAX).0));
+    let next = Version(it.pool.version().0 + 1);
     it.pool.directory.clone().apply(next, command).0.unwrap();
     it.pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
     assert!(is_over_quota(it.share(".staging/r/1")));

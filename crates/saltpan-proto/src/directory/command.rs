@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Pin;
 use crate::{
     ArrayId, Axis, CatalogChange, Committed, Declared, Extent, Grid, Incarnation, Index, NodeId,
-    Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version, format_3,
+    Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version,
 };
 
 /// One entry of the directory's log.
@@ -160,7 +160,6 @@ pub struct Commit {
     /// The incarnation in which each holder acknowledged its shards.
     pub incarnations: Vec<(NodeId, Incarnation)>,
     /// The lengths that its `update` ranges depend on. Locks hold only the rows that exist.
-    #[serde(deserialize_with = "format_3::lacks")]
     pub lengths: Vec<SeenLength>,
 }
 

@@ -73,7 +73,7 @@ pub enum Query {
     /// that of its commit if it is remembered, and otherwise one for each state that they have had.
     Landed { txn: TxnId, arrays: Vec<ArrayId>, since: Version },
     /// How many parts the prefix had that the named snapshot of this version was taken of. `None` if
-    /// it has been deleted, or is from before format 7.
+    /// it has been deleted.
     SnapshotDepth(Version),
 }
 
