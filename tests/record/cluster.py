@@ -205,7 +205,8 @@ class Cluster:
     def resume(self, via, away=()):
         """Runs the `resume` that status names, if it gives up only nodes that are `away`.
 
-        Returns whether the directory runs."""
+        Returns whether the directory runs.
+        """
         done = self.run(via, "status", "--json")
         status = json.loads(done.stdout) if done and done.stdout.startswith("{") else None
         asked = status and re.search(r"`saltpan (resume[^`]*)`", " ".join(status["problems"]))

@@ -708,6 +708,7 @@ fn large_extents_are_repaired_when_only_small_nodes_are_left() {
         memory_bytes.set(64 << 20);
         nodes.iter().for_each(|node| node.host.kill());
         let nodes = join_all((0..7).map(|number| pool.start(number))).await;
+        nodes[0].start_resume(&[7]);
         wait_s(60).await;
         assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0, "not repaired");
     });
@@ -733,6 +734,7 @@ async fn shrink(world: World, counts: [usize; 3], bytes: usize, has_snapshot: bo
     nodes.iter().for_each(|node| node.host.kill());
     let numbers = Vec::from_iter((0..founders).chain((0..added).map(|_| pool.add_machine())));
     let mut nodes = join_all(numbers.into_iter().map(|number| pool.start(number))).await;
+    nodes[0].start_resume(&[]);
     wait_s(20).await;
     nodes.drain(kept..founders).for_each(|node| node.host.kill());
     // The old version of what is rewritten is kept for five minutes, for a node that has fallen silent.
@@ -779,6 +781,7 @@ async fn start_copy_in_parts(world: World, bytes: usize) -> (Pool, Vec<Node>) {
     nodes.iter().for_each(|node| node.host.kill());
     pool.add_machine();
     let nodes = join_all((0..4).map(|number| pool.start(number))).await;
+    nodes[0].start_resume(&[]);
     wait_s(20).await;
     nodes[0].host.kill();
     for _ in 0..20_000 {
@@ -800,6 +803,7 @@ fn a_copy_in_parts_that_is_cut_short_leaves_nothing_and_is_made_again() {
             nodes[restarted].host.kill();
             pool.disks[restarted].cut_power();
             nodes[restarted] = pool.start(restarted).await;
+            nodes[restarted].start_resume(&[0]);
             wait_s(60).await;
             assert_eq!(status(&nodes[3]).await.under_protected_bytes, 0);
             assert_eq!(nodes[3].store.used_bytes(), nodes[1].store.used_bytes());
