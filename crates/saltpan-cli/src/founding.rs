@@ -9,10 +9,13 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use saltpan_net::PoolKey;
 use saltpan_node::{Config, FlashDir, Inspection};
+use saltpan_proto::NodeId;
+use saltpan_proto::recovery::Accepted;
 
 use crate::standin::{StandIns, own_dir};
 use crate::table;
 use crate::target::Target;
+use crate::words::{list, node_id};
 
 const PEER_WITHIN: Duration = Duration::from_secs(2);
 
@@ -27,6 +30,10 @@ pub struct RebuildArgs {
     // lost its directory's majority; there is no gain to measure. Use it only when those voters are
     // gone for good, and every node is stopped. See journal/histories.md.
     yes: bool,
+    /// Once the survivors run again: let the rebuild go on without these members, which are destroyed
+    #[arg(long, value_name = "K", value_parser = node_id, num_args = 1.., value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["config", "yes"])]
+    accept: Vec<NodeId>,
 }
 
 /// The key is the pool, so a pool cannot be founded twice: a second `init` either finds the key and
@@ -52,6 +59,9 @@ pub fn init(path: &Path) -> Result<()> {
 }
 
 pub fn rebuild(target: &Target, args: &RebuildArgs) -> Result<()> {
+    if !args.accept.is_empty() {
+        return accept(target, &args.accept);
+    }
     let nodes = match &args.config {
         Some(path) => vec![Config::load(path)?],
         None => {
@@ -95,10 +105,21 @@ pub fn rebuild(target: &Target, args: &RebuildArgs) -> Result<()> {
     }
     println!("node {}: {}.", best.id, saltpan_node::rebuild(best)?);
     println!(
-        "Start all the nodes, then see `saltpan status` for lost ranges. Node {} rebuilds the \
-         directory as it starts, unless it finds that the old one can go on.",
+        "Start every node that is left, then see `saltpan status`. Node {} rebuilds the directory \
+         once each member answers or has been named as destroyed, unless the old one can go on.",
         best.id
     );
+    Ok(())
+}
+
+fn accept(target: &Target, destroyed: &[NodeId]) -> Result<()> {
+    match target.connect()?.accept_rebuild(destroyed.to_vec())? {
+        Accepted::NotNeeded => println!("the directory runs by itself; nothing was changed"),
+        Accepted::Rebuilt => println!(
+            "the directory has been rebuilt without {}; see `saltpan status` for what is lost",
+            list("member", destroyed)
+        ),
+    }
     Ok(())
 }
 

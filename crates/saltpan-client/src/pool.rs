@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{BlockGrid, Call, Reply};
-use saltpan_proto::recovery::{Resume, Resumed};
+use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
 
 use crate::colleagues::LastMade;
@@ -225,6 +225,11 @@ impl Pool {
     /// Puts a draining or drained node back in service.
     pub fn undrain(&self, node: NodeId) -> Result<()> {
         unpack!(self.call(Call::Undrain { node })?, Reply::Done => ())
+    }
+
+    /// Lets a rebuild go on without these members, and returns once a directory runs. For operators.
+    pub fn accept_rebuild(&self, destroyed: Vec<NodeId>) -> Result<Accepted> {
+        unpack!(self.call(Call::AcceptRebuild { destroyed })?, Reply::Accepted(it) => it)
     }
 
     /// Lets a directory that has stopped go on, and returns once it runs. For operators.

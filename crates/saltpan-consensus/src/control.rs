@@ -1,5 +1,6 @@
 //! A node's handle on the directory: it starts the node's tasks, and makes its calls.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +9,8 @@ use saltpan_directory::first_allowance;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
-use saltpan_proto::recovery::{Resume, Resumed};
-use saltpan_proto::{Error, Incarnation, Result, Version};
+use saltpan_proto::recovery::{Accepted, Resume, Resumed};
+use saltpan_proto::{Error, Incarnation, NodeId, Result, Version};
 use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,7 +18,7 @@ use crate::client::{NoAnswer, Readers, call_leader, call_leader_of_term, discove
 use crate::shared::Shared;
 use crate::store::StoreError;
 use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
-use crate::{Config, DuplicateNode, Role, duplicates, resume, supervisor, watermark};
+use crate::{Config, DuplicateNode, Role, acceptance, duplicates, resume, supervisor, watermark};
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
 const MAX_COMMAND_BYTES: usize = 16 << 20;
@@ -146,6 +147,12 @@ impl Control {
     /// `Unavailable`, with the remedy, unless the voters that answer must hold every confirmed commit.
     pub async fn resume(&self, word: Resume) -> Result<Resumed> {
         resume::resume(&self.shared, &word).await
+    }
+
+    /// Lets a rebuild go on without these members, and returns once a directory runs. `BadValue`
+    /// unless they are exactly the silent ones.
+    pub async fn accept_rebuild(&self, destroyed: BTreeSet<NodeId>) -> Result<Accepted> {
+        acceptance::accept(&self.shared, destroyed).await
     }
 
     /// The number that tells this process from others with the same node id.

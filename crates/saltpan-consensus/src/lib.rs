@@ -12,6 +12,7 @@
 //! Nor that whoever has the pool's key has its history: see `lineage`, `rivals`, `moves` and `rebuild`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod acceptance;
 mod client;
 mod config;
 mod consent;

@@ -1,17 +1,21 @@
 //! A rebuild is provisional. The operator's command only leaves an [`Order`] beside the log. At its
 //! next start the node polls the others, and carries the order out unless the old directory lives.
+//! While any member is silent it writes nothing, and waits for the operator's [`acceptance`].
+//!
+//! [`acceptance`]: crate::acceptance
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raft::prelude::{Entry, EntryType};
 use saltpan_directory::Directory;
-use saltpan_proto::directory::{Command, Maintenance};
+use saltpan_proto::directory::{Command, Maintenance, Membership, NodeState};
 use saltpan_proto::{Error, NodeId, PoolId, Result, Version, codec};
 use saltpan_runtime::Disk;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::acceptance::Acceptance;
 use crate::lineage::{Branch, Cause};
 use crate::pool_view::PoolView;
 use crate::recovery_poll::RecoveryPoll;
@@ -90,13 +94,17 @@ pub(crate) async fn settle(
     order: Order,
 ) -> Result<(), StoreError> {
     let (node, pool) = (shared.config.node, shared.config.pool);
-    let last = recover(disk, pool).await?.contents.map(|contents| contents.last());
+    let contents = recover(disk, pool).await?.contents;
     // Otherwise a start was cut short after it had written the new log, or the log has been lost.
-    if last == Some(order.last) {
-        match poll_for_objection(shared, order).await {
+    if let Some(contents) = contents.filter(|contents| contents.last() == order.last) {
+        let members = members_in(contents).map_err(std::io::Error::other)?;
+        let objection = poll_for_objection(shared, order, &members).await;
+        *shared.acceptance.lock() = Acceptance::default();
+        match objection {
             Some(why) => tracing::error!(%node, "the directory was NOT rebuilt: {why}"),
             None => write_new_epoch(shared, disk).await?,
         }
+        shared.replica.lock().problem = None;
     }
     let contents = recover(disk, pool).await?.contents;
     if let Some(contents) = contents.filter(|it| it.last().epoch() > order.last.epoch()) {
@@ -106,22 +114,47 @@ pub(crate) async fn settle(
     Ok(disk.sync().await?)
 }
 
-/// Other voters hold their recovery polls back meanwhile, so the last round is not out of date.
-async fn poll_for_objection(shared: &Shared, order: Order) -> Option<String> {
+/// The members that a log knows of. The node's view may lack them, if the log was put here by hand.
+fn members_in(contents: Contents) -> Result<Membership> {
+    let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
+    apply_all(&mut directory, &contents.entries);
+    Ok(directory.membership().clone())
+}
+
+/// Polls until there is an objection, or every member answers or has been named as destroyed. Other
+/// voters hold their recovery polls back meanwhile, so the last round is not out of date.
+async fn poll_for_objection(shared: &Shared, order: Order, logged: &Membership) -> Option<String> {
     shared.set_problem("the directory is about to be rebuilt, unless the old one answers".into());
-    let started = Instant::now();
+    let (node, started) = (shared.config.node, Instant::now());
     loop {
-        let is_last = started.elapsed() >= GRACE_PERIOD;
-        let reports: BTreeMap<_, _> = poll_all(shared, &shared.all_addresses()).await.reports;
+        let has_listened = started.elapsed() >= GRACE_PERIOD;
+        let mut addresses = shared.all_addresses();
+        let view = shared.view.lock().clone();
+        let unheard = logged.members.iter().filter(|it| !view.addresses.contains_key(it.0));
+        addresses.extend(unheard.map(|(_, member)| member.address.clone()));
+        let reports = poll_all(shared, &addresses).await.reports;
         if shared.histories.lock().hears_live_rival() || shared.is_halted() {
             return Some("another directory of this pool is running".into());
         }
         let poll = RecoveryPoll { view: &shared.view.lock().clone(), reports: &reports };
-        if is_last || poll.has_live_quorum() || poll.has_enough_logs() {
-            return order.objection(shared.config.node, &poll);
+        if has_listened || poll.has_live_quorum() || poll.has_enough_logs() {
+            if let Some(why) = order.objection(node, &poll) {
+                return Some(why);
+            }
+            let awaited = shared.acceptance.lock().review(node, missing(node, &poll, logged));
+            shared.set_problem(awaited?);
         }
         sleep(POLL_PAUSE).await;
     }
+}
+
+/// The other members that do not answer. One that is drained has no part in any directory.
+fn missing(node: NodeId, poll: &RecoveryPoll, logged: &Membership) -> BTreeSet<NodeId> {
+    let PoolView { membership, voter_set, .. } = poll.view;
+    let newest = if logged.changed > membership.changed { logged } else { membership };
+    let members = newest.members.iter().filter(|it| it.1.state != NodeState::Drained);
+    let all = members.map(|(&member, _)| member).chain(voter_set.all_voters());
+    all.filter(|member| *member != node && !poll.reports.contains_key(member)).collect()
 }
 
 async fn write_new_epoch(shared: &Shared, disk: &dyn Disk) -> Result<(), StoreError> {

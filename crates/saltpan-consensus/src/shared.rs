@@ -9,6 +9,7 @@ use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Caller, Host, Lane, Message, Network, Service, Shares, Unreachable};
 use tokio::sync::Notify;
 
+use crate::acceptance::Acceptance;
 use crate::consent::HeldConsent;
 use crate::histories::Histories;
 use crate::identity::{Claim, Sender, Sightings};
@@ -72,6 +73,7 @@ pub(crate) struct Shared {
     pub history_changed: Notify,
     /// Until it has been carried out or dropped.
     pub rebuild_order: Mutex<Option<Order>>,
+    pub acceptance: Mutex<Acceptance>,
     /// Locked after `view`, if both are.
     pub consent: Mutex<HeldConsent>,
     claim: Mutex<Claim>,
@@ -111,6 +113,7 @@ impl Shared {
             histories: Mutex::new(histories),
             history_changed: Notify::new(),
             rebuild_order: Mutex::default(),
+            acceptance: Mutex::default(),
             consent: Mutex::default(),
             claim: Mutex::new(Claim::new(host.random())),
             claim_lost: Notify::new(),

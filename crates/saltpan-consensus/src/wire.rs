@@ -98,6 +98,8 @@ pub(crate) enum Call {
     Announce,
     /// From the node on which an operator has run `saltpan resume`.
     Consent(Consent),
+    /// Likewise for `saltpan rebuild-directory --accept`, with the members that are destroyed.
+    AcceptRebuild(BTreeSet<NodeId>),
 }
 
 /// A command, encoded by its sender so that the leader decodes it only to apply it.

@@ -8,7 +8,7 @@ use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_MEMBER_ARRAYS;
-use saltpan_proto::recovery::{Resume, Resumed};
+use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
@@ -401,6 +401,14 @@ impl Engine {
     /// Puts a draining or drained node back in service.
     pub async fn undrain(&self, user: &User, node: NodeId) -> Result<()> {
         self.change_drain(Command::Undrain { node, user: user.clone() }).await
+    }
+
+    /// Lets a rebuild go on without these members, and returns once a directory runs.
+    pub async fn accept_rebuild(&self, user: &User, destroyed: Vec<NodeId>) -> Result<Accepted> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may accept a rebuild".into()));
+        }
+        self.0.control.accept_rebuild(destroyed.into_iter().collect()).await
     }
 
     /// Lets a directory that has stopped go on, and returns once it runs.

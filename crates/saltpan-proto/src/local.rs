@@ -20,7 +20,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::job::JobRecord;
-use crate::recovery::{Resume, Resumed};
+use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
@@ -252,6 +252,8 @@ pub enum Call {
     Purged { snapshot: String, after: String },
     /// See [`Query::SnapshotDepth`](crate::directory::Query::SnapshotDepth). Answers `SnapshotDepth`.
     SnapshotDepth { version: Version },
+    /// Lets a rebuild go on without these members. For operators. Answers `Accepted`, once it runs.
+    AcceptRebuild { destroyed: Vec<NodeId> },
     /// Lets a directory that has stopped go on. For operators. Answers `Resumed`, once it runs.
     Resume(Resume),
 }
@@ -337,5 +339,6 @@ pub enum Reply {
     Accesses(Vec<Option<Access>>),
     Purged(Vec<String>),
     SnapshotDepth(Option<u32>),
+    Accepted(Accepted),
     Resumed(Resumed),
 }

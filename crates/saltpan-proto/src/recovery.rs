@@ -30,3 +30,12 @@ pub enum Resumed {
         unix_s: Option<u64>,
     },
 }
+
+/// The directory that runs after the operator has accepted a rebuild.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Accepted {
+    /// It was rebuilt on that word.
+    Rebuilt,
+    /// It needed none, and nothing was changed.
+    NotNeeded,
+}

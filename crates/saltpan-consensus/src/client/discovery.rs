@@ -151,6 +151,7 @@ async fn ask(shared: Arc<Shared>, search: Arc<Mutex<Search>>, address: String) {
 fn diagnose(voter_set: &VoterSet, reports: &BTreeMap<NodeId, &Report>) -> String {
     let of_voters = || voter_set.all_voters().filter_map(|node| reports.get(&node));
     let silent: Vec<NodeId> = voter_set.all_voters().filter(|n| !reports.contains_key(n)).collect();
+    let rebuilding = of_voters().filter(|report| report.is_rebuilding);
     if voter_set.voters.is_empty() {
         "no node that answers knows of the directory; start the pool's other nodes, and check this \
          node's seeds"
@@ -158,7 +159,7 @@ fn diagnose(voter_set: &VoterSet, reports: &BTreeMap<NodeId, &Report>) -> String
     } else if let Some(leader) = of_voters().find(|report| report.activity == Activity::Leading) {
         let node = leader.sender.node;
         format!("the directory's leader, node {node}, did not answer in time; try again")
-    } else if let Some(problem) = of_voters().find_map(|report| report.problem.clone()) {
+    } else if let Some(problem) = rebuilding.chain(of_voters()).find_map(|it| it.problem.clone()) {
         problem
     } else if voter_set.is_quorum(|node| reports.contains_key(&node)) {
         "the directory's voters have no leader that this node can reach yet; try again".into()

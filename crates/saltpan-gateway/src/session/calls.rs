@@ -173,6 +173,9 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         }
         Call::Drain { node } => engine.drain(user, node).await.map(|()| Reply::Done),
         Call::Undrain { node } => engine.undrain(user, node).await.map(|()| Reply::Done),
+        Call::AcceptRebuild { destroyed } => {
+            engine.accept_rebuild(user, destroyed).await.map(Reply::Accepted)
+        }
         Call::Resume(word) => engine.resume(user, word).await.map(Reply::Resumed),
         _ => Err(Error::BadValue("Hello may be said only once".into())),
     }
