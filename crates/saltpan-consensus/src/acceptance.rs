@@ -83,7 +83,7 @@ async fn keep_offering(shared: &Shared, destroyed: BTreeSet<NodeId>, is_taken: &
     let (offer, started) = (Call::AcceptRebuild(destroyed), Instant::now());
     let offer = shared.request(offer);
     loop {
-        let reports = poll_all(shared, &shared.all_addresses()).await.reports;
+        let reports = poll_all(shared, &shared.all_addresses()).await;
         let rebuilding = Vec::from_iter(reports.into_values().filter(|it| it.is_rebuilding));
         if rebuilding.is_empty() && !*is_taken && started.elapsed() >= GRACE_PERIOD {
             return Error::Unavailable(

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::acceptance::Acceptance;
+use crate::consent::Consent;
 use crate::lineage::{Branch, Cause};
 use crate::pool_view::PoolView;
 use crate::recovery_poll::RecoveryPoll;
@@ -132,7 +133,7 @@ async fn poll_for_objection(shared: &Shared, order: Order, logged: &Membership) 
         let view = shared.view.lock().clone();
         let unheard = logged.members.iter().filter(|it| !view.addresses.contains_key(it.0));
         addresses.extend(unheard.map(|(_, member)| member.address.clone()));
-        let reports = poll_all(shared, &addresses).await.reports;
+        let reports = poll_all(shared, &addresses).await;
         if shared.histories.lock().hears_live_rival() || shared.is_halted() {
             return Some("another directory of this pool is running".into());
         }
@@ -190,6 +191,8 @@ async fn announce(shared: &Shared, contents: &Contents) -> Result<(), StoreError
     shared.learn_voter_set(voter_set);
     // Or the recovery poll would wait for the lost nodes, which the old record has as running.
     shared.learn_membership(directory.membership());
+    // The order was the operator's word for this one start of a lone voter.
+    shared.consent.lock().give(Consent { lost: Default::default(), after: position.index });
     match watermark::flush(shared, *position).await {
         Reply::Saved { .. } => Ok(()),
         _ => Err(std::io::Error::other("the newest commit cannot be saved").into()),

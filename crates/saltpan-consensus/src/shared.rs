@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use saltpan_proto::directory::{Member, Membership};
@@ -76,6 +77,8 @@ pub(crate) struct Shared {
     pub acceptance: Mutex<Acceptance>,
     /// Locked after `view`, if both are.
     pub consent: Mutex<HeldConsent>,
+    /// See [`Report::has_taken_part`].
+    pub has_taken_part: AtomicBool,
     claim: Mutex<Claim>,
     /// Another process has this node's id, and this one must stop.
     pub claim_lost: Notify,
@@ -115,6 +118,7 @@ impl Shared {
             rebuild_order: Mutex::default(),
             acceptance: Mutex::default(),
             consent: Mutex::default(),
+            has_taken_part: AtomicBool::new(false),
             claim: Mutex::new(Claim::new(host.random())),
             claim_lost: Notify::new(),
             sightings: Mutex::default(),

@@ -39,6 +39,9 @@ fn a_pool_of_any_size_comes_back_from_a_power_cut() {
             for _ in 0..2 {
                 pool.cut_power(&pool.all());
                 pool.start_all(pool.all()).await;
+                if size < 5 {
+                    pool.resume_as_asked(&[]).await;
+                }
                 pool.await_health(seconds(6)).await;
             }
             pool.cut_power(&pool.all());
@@ -93,6 +96,7 @@ fn it_comes_back_from_a_power_cut_while_it_grows() {
         sleep(pool.rng.millis(0..900)).await;
         pool.cut_power(&pool.all());
         pool.start_all(pool.all()).await;
+        pool.resume_whole(&pool.all()).await.unwrap();
         pool.await_health(seconds(10)).await;
     });
 }
@@ -423,7 +427,7 @@ fn hazard_2_wiped_voters_never_start_an_empty_directory() {
 }
 
 /// Rebuilds the directory on the better of two survivors, as an operator would.
-async fn rebuild_from(pool: &mut Pool, survivors: &[usize]) {
+async fn rebuild_from(pool: &mut Pool, survivors: &[usize], lost: &[usize]) {
     let (tool, mut logs) = (pool.world.boot(), Vec::new());
     for &node in survivors {
         pool.kill(node);
@@ -435,6 +439,7 @@ async fn rebuild_from(pool: &mut Pool, survivors: &[usize]) {
     assert_eq!(rebuilt.kept.0, last.index);
     assert!(rebuilt.resumes_at > pool.ledger.lock().newest.0);
     pool.start_all(survivors.to_vec()).await;
+    pool.start_accept(best, lost).await;
 }
 
 #[test]
@@ -448,7 +453,7 @@ fn three_lost_voters_stop_the_pool_until_it_is_rebuilt_and_cannot_take_it_back()
         pool.cut_power(&lost);
         sleep(seconds(1)).await;
         assert_cannot_resume(&pool, "saltpan rebuild", &lost).await;
-        rebuild_from(&mut pool, &survivors).await;
+        rebuild_from(&mut pool, &survivors, &lost).await;
         pool.await_health(seconds(15)).await;
 
         // They are a majority of the old voters, and at first hear only each other.
@@ -476,7 +481,7 @@ fn old_voters_that_were_only_frozen_give_way_to_a_rebuilt_directory() {
         frozen.iter().for_each(|&node| pool.nodes[node].host.pause());
         sleep(seconds(5)).await;
         let survivors = pool.all_but(&frozen);
-        rebuild_from(&mut pool, &survivors).await;
+        rebuild_from(&mut pool, &survivors, &frozen).await;
         pool.await_health(seconds(15)).await;
         frozen.iter().for_each(|&node| pool.nodes[node].host.resume());
         sleep(seconds(2)).await;
