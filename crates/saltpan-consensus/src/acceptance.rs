@@ -87,7 +87,8 @@ async fn keep_offering(shared: &Shared, destroyed: BTreeSet<NodeId>, is_taken: &
         let rebuilding = Vec::from_iter(reports.into_values().filter(|it| it.is_rebuilding));
         if rebuilding.is_empty() && !*is_taken && started.elapsed() >= GRACE_PERIOD {
             return Error::Unavailable(
-                "no node that answers waits to rebuild the directory; see `saltpan status`".into(),
+                "no node that answers waits to rebuild the directory; see `saltpan status` on the \
+                 machine where the rebuild was ordered".into(),
             );
         }
         for report in rebuilding {

@@ -299,9 +299,10 @@ fn a_rebuild_is_carried_out_if_the_old_directory_waits_for_ever_for_a_voter_that
         sleep(seconds(10)).await;
         assert!(pool.why_stopped().await.is_some());
         pool.cut_power(&pool.all());
-        order_rebuild(&pool, survivors[pool.rng.index(3)]).await;
+        let node = survivors[pool.rng.index(3)];
+        order_rebuild(&pool, node).await;
         pool.start_all(pool.all_but(&lost)).await;
-        pool.accept(&lost).await.unwrap();
+        pool.accept_as_asked(node).await;
         pool.await_health(seconds(20)).await;
     });
 }

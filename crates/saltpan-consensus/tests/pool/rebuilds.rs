@@ -1,6 +1,7 @@
 //! A rebuild waits for the operator to name each silent member.
 
-use saltpan_consensus::rebuild;
+use saltpan_consensus::{Freshness, rebuild};
+use saltpan_proto::directory::Query;
 use saltpan_proto::recovery::Accepted;
 use saltpan_proto::{Error, NodeId, Result};
 use tokio::time::sleep;
@@ -30,6 +31,16 @@ impl Pool {
             host.spawn(async move { drop(it.control.accept_rebuild(destroyed).await) });
         };
         self.on(node, accept).await;
+    }
+
+    /// Starts the `rebuild-directory --accept` that a node names, on that node.
+    pub async fn accept_as_asked(&self, node: usize) {
+        let ask =
+            async |it: Agent| it.control.ask(Query::Membership, Freshness::Newest, seconds(5)).await;
+        let why = self.on(node, ask).await.unwrap_err().to_string();
+        let (named, _) = why.split_once("--accept ").expect(&why).1.split_once('`').unwrap();
+        let named = Vec::from_iter(named.split(' ').map(|id| id.parse().unwrap()));
+        self.start_accept(node, &named).await;
     }
 }
 
