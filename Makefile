@@ -1,44 +1,66 @@
+# make demo    build the command, and run `saltpan demo`
+# make check   lint, types and the quick tests
 # make test    set up what is missing, then run every test
-# make lint    formatters, linters and type checks
-# make demo    set up what is missing, then run `saltpan demo`
 #
 # You need Rust (https://rustup.rs), a C compiler and Python 3.11 or later.
 
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
-# Each pytest worker runs a whole pool, so more than a few only slow each other down.
-WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : 6)))
-# The regression tests have the machine to themselves, and mostly wait.
-REGRESSION_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 16 ? $(WORKERS) : 8)))
-# With few cores the suites take turns, or a compiler would starve the pools into missing deadlines.
-SUITES_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 8 ? 1 : 2)))
+CORES := $(shell nproc)
+# Each pytest worker runs a whole pool, which mostly waits for its disk or for a lease to end.
+WORKERS ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) / 2)))
+FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
+# With few cores the suites take turns, or a simulation would starve the pools into missing deadlines.
+SUITES_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : 2)))
 DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
+# The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
+LOWEST_TESTS := tests/test_xarray_dask.py tests/test_xarray_suite.py tests/test_read_back.py tests/regressions/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
+QUICK_RUST_TESTS := array budget cache directory eviction fake frames selection series store tile
 TIMED_TESTS := tests/test_costs.py tests/test_hostile.py
 # Only root can act as a second user. For anyone else those tests are counted as left out.
 NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
-.PHONY: build-tests test test-rust test-python test-regressions test-hostile test-mpi test-planted lint lint-rust lint-python lint-deploy format demo docs install wheel packages
+.PHONY: check check-rust check-python build-tests build-rust-tests build-planted test test-rust test-python test-lowest test-hostile test-mpi test-planted test-rare lint lint-rust lint-python lint-deploy format demo docs install install-lowest wheel packages
 
+check:
+	$(MAKE) -j --keep-going --output-sync=target lint-rust lint-python check-rust check-python
+
+# The unit tests, and those that need no pool.
+check-rust:
+	$(APART) cargo test --locked --workspace --no-fail-fast --lib --bins $(QUICK_RUST_TESTS:%=--test %) $(NEED_ROOT)
+
+check-python: install
+	$(APART) $(BIN)/pytest -q -n $(WORKERS) --dist worksteal -m quick
+
+# Nothing is compiled while a pool runs. The longest suite has one job, and the others share the second.
 test: packages
-	$(MAKE) -j$(SUITES_AT_ONCE) --keep-going --output-sync=target test-rust test-python test-planted
-	$(MAKE) --old-file=install --keep-going test-regressions test-hostile
+	$(MAKE) -j --keep-going --output-sync=target build-tests
+	$(MAKE) -j$(SUITES_AT_ONCE) $(BUILT) --keep-going --output-sync=target test-python test-rust test-planted test-lowest
+	$(MAKE) $(BUILT) test-hostile
 
-build-tests:
+BUILT := --old-file=install --old-file=install-lowest --old-file=build-planted
+build-tests: install install-lowest build-planted build-rust-tests
+
+build-rust-tests:
 	$(APART) cargo test --locked --workspace --no-run
 
 test-rust:
 	$(APART) cargo test --locked --workspace --no-fail-fast $(NEED_ROOT)
 
 test-python: install
-	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 --ignore tests/regressions $(TIMED_TESTS:%=--ignore %)
+	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 $(TIMED_TESTS:%=--ignore %)
 
-# Many of these spin a node or fill its flash, so they do not run beside the others.
-test-regressions: install
-	$(APART) $(BIN)/pytest -n $(REGRESSION_WORKERS) --dist worksteal --durations 10 tests/regressions
+# With the lowest versions of xarray and the others that pyproject.toml allows.
+test-lowest: install-lowest
+	$(APART) $(VENV)/lowest/bin/pytest -q -n $(FEW_WORKERS) --dist worksteal $(LOWEST_TESTS)
+
+# The known issues that most runs do not show.
+test-rare: install
+	$(BIN)/pytest -n $(FEW_WORKERS) --rare-bugs
 
 # These time a victim's commits, which other tests on the same disk would delay, so they run alone.
 test-hostile: install
@@ -49,9 +71,11 @@ test-mpi: packages install
 	SALTPAN_TEST_ALL_MPI=1 $(BIN)/pytest -n 2 tests/test_mpi.py
 
 # Shows that the history checker catches bugs that are planted in real nodes.
-test-planted: install
+test-planted: install build-planted
+	SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan) $(BIN)/pytest -n $(FEW_WORKERS) -k planted tests/test_history.py
+
+build-planted:
 	$(APART) cargo build --locked --release -p saltpan-cli --features saltpan-proto/planted --target-dir target/planted
-	SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan) $(BIN)/pytest -n 2 -k planted tests/test_history.py
 
 lint: lint-rust lint-python lint-deploy
 
@@ -73,13 +97,27 @@ format: $(VENV)/locked
 	cargo fmt --all
 	$(BIN)/ruff format
 
-demo: install
-	PATH="$(abspath $(BIN)):$$PATH" saltpan demo
+# It needs no Python.
+demo:
+	@echo "Building saltpan. The first time takes a minute or more."
+	$(APART) cargo build --quiet --locked --release -p saltpan-cli -p saltpan-bench
+	target/release/saltpan demo
 
 # The package and the command, into the virtual environment. Cargo rebuilds only what has changed.
+# setuptools would keep files that have been deleted since in its `build` folder.
 install: $(VENV)/locked
 	@echo "Building saltpan. The first time takes a few minutes."
-	$(APART) $(BIN)/pip install --quiet --no-build-isolation --no-deps --force-reinstall .
+	rm -rf build out/wheel
+	$(APART) $(BIN)/pip wheel --quiet --no-build-isolation --no-deps --wheel-dir out/wheel .
+	$(BIN)/pip install --quiet --no-deps --force-reinstall out/wheel/*.whl
+
+install-lowest: install $(VENV)/lowest/locked
+	$(VENV)/lowest/bin/pip install --quiet --no-deps --force-reinstall out/wheel/*.whl
+
+$(VENV)/lowest/locked: requirements-lowest.lock | $(VENV)
+	$(PYTHON) -m venv $(VENV)/lowest
+	$(VENV)/lowest/bin/pip install --quiet --requirement $<
+	touch $@
 
 # The documentation site, into out/site. A broken link fails it.
 docs: $(VENV)/site/locked

@@ -48,19 +48,41 @@ def pytest_sessionfinish(session: pytest.Session) -> None:
                 segment.unlink()
 
 
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """A test that is marked `open_bug(ID)` is expected to fail, but for its control cases.
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--rare-bugs", action="store_true", help="run only the tests of rare bugs")
 
-    `cases=` names parts of the ids of the cases that fail, if others pass too. `strict=True` is for
-    a failure that is certain.
-    """
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    """Marks as `quick` the tests that share a pool, and sets the tests of rare bugs apart."""
+    selected, others = [], []
     for item in items:
-        case = item.name.partition("[")[2]
-        for mark in item.iter_markers("open_bug"):
-            fails = any(part in case for part in mark.kwargs.get("cases", [""]))
-            if fails and "control" not in case:
-                strict = mark.kwargs.get("strict", False)
-                item.add_marker(pytest.mark.xfail(reason=f"bug {mark.args[0]}", strict=strict))
+        if "stand_ins" in item.fixturenames and not item.get_closest_marker("slow"):
+            item.add_marker("quick")
+        is_rare = _expect_open_bug(item)
+        (selected if is_rare == config.getoption("rare_bugs") else others).append(item)
+    config.hook.pytest_deselected(items=others)
+    items[:] = selected
+
+
+def _expect_open_bug(item: pytest.Item) -> bool:
+    """A test that is marked `open_bug(ID, raises=...)` must fail so, but for its control cases.
+
+    `cases=` names parts of the ids of the cases that fail, if others pass too. With `shows="often"`
+    a run may pass. With `shows="rarely"` most do, so only `--rare-bugs` runs it; this returns True.
+    """
+    case, mark = item.name.partition("[")[2], item.get_closest_marker("open_bug")
+    if (
+        not mark
+        or "control" in case
+        or not any(it in case for it in mark.kwargs.get("cases", [""]))
+    ):
+        return False
+    shows, raises = mark.kwargs.get("shows", "always"), mark.kwargs.get("raises", AssertionError)
+    assert shows in ("always", "often", "rarely"), item.nodeid
+    reason = f"bug {mark.args[0]}"
+    item.add_marker(pytest.mark.xfail(reason=reason, raises=raises, strict=shows == "always"))
+    return shows == "rarely"
 
 
 @pytest.fixture

@@ -20,7 +20,7 @@ from test_xarray_dask import workers_on
 ONES = xr.Dataset({"v": (("t", "x"), np.ones((4, 3)))})
 
 
-@pytest.mark.open_bug("DS122", cases=["view"], strict=True)
+@pytest.mark.open_bug("DS122", cases=["view"], raises=saltpan.Unavailable)
 @pytest.mark.parametrize("case", ["region", "append", "masked", "view"])
 def test_a_task_moves_off_a_worker_whose_node_has_died(start_pool, case):
     stand_ins = start_pool(5)
@@ -122,7 +122,7 @@ def test_the_versions_of_one_graph_share_one_wait(pool, idle_client, monkeypatch
     assert waits == [10]
 
 
-@pytest.mark.open_bug("DS123")
+@pytest.mark.open_bug("DS123", raises=pytest.fail.Exception)
 def test_a_dataset_that_is_persisted_twice_keeps_its_version(pool, idle_client):
     dataset, is_kept = _persisted(pool)
     dataset = (dataset * 2).persist()

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 
-@pytest.mark.open_bug("DIR31")
+@pytest.mark.open_bug("DIR31", raises=AssertionError, shows="rarely")
 def test_a_node_makes_its_share_of_500k_lookups_a_second(public_dir):
     command = [sys.executable, "-m", "tests.record", "--seed", "10211", "--nodes", "5"]
     command += ["--seconds", "25", "--roles", "seeker", "--faults", "none", "--ballast", "0"]

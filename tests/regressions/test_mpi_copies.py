@@ -58,7 +58,7 @@ def test_a_failed_receive_with_items_beyond_the_end_of_a_view_stops_the_program(
     assert status != 0 and "MPI gave no length" in printed
 
 
-@pytest.mark.open_bug("CL49")
+@pytest.mark.open_bug("CL49", raises=AssertionError)
 def test_the_first_item_of_a_receive_may_run_past_the_end(run_threads):
     assert run_threads("first") == (0, "0 wrong\n")
 
@@ -369,7 +369,7 @@ def test_a_copy_whose_gaps_have_no_room_stops_the_program(run_c):
     assert "pass parts that lie far apart in separate calls" in printed, printed
 
 
-@pytest.mark.open_bug("CL84")
+@pytest.mark.open_bug("CL84", raises=AssertionError)
 def test_a_pair_and_a_view_that_lie_far_apart_are_sent_together(run_c):
     printed = run_c(MPICH, "apart", ranks=2, options=["-no-pie"])
     assert printed.count("all right") == 2, printed

@@ -139,7 +139,7 @@ def test_an_early_wait_spoils_no_commit_where_code_is_fixed(stand_ins, public_di
     assert reports(run_with_fixed_code(stand_ins, public_dir, kept, "view")) == [outcome] * 3
 
 
-@pytest.mark.open_bug("CL31", strict=True)
+@pytest.mark.open_bug("CL31", raises=AssertionError)
 def test_a_program_that_waits_through_an_early_address_commits_where_code_is_fixed(
     stand_ins, public_dir
 ):

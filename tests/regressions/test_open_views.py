@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import signal
+import subprocess
 import sys
 import time
 
@@ -184,7 +185,13 @@ def _store_to_a_view(array, values):
     [
         pytest.param(lambda array, values: array.__setitem__(..., values), id="whole"),
         pytest.param(lambda array, values: array.__setitem__(..., values[::-1]), id="in slabs"),
-        pytest.param(_store_to_a_view, id="to a view", marks=pytest.mark.open_bug("K20")),
+        pytest.param(
+            _store_to_a_view,
+            id="to a view",
+            marks=pytest.mark.open_bug(
+                "K20", raises=(AssertionError, saltpan.Unavailable), shows="often"
+            ),
+        ),
     ],
 )
 def test_a_write_that_cannot_fit_in_any_case_costs_a_paused_node_nothing(start_pool, assign):
@@ -377,7 +384,7 @@ def test_mpi_called_through_ctypes_is_right_or_stops(stand_ins, public_dir, prel
 
 
 @pytest.mark.parametrize("first", ["arrays", "imports"], ids=["arrays first", "control"])
-@pytest.mark.open_bug("K12")
+@pytest.mark.open_bug("K12", raises=AssertionError, shows="often")
 def test_a_program_whose_arrays_spill_may_import_afterwards(start_pool, first):
     """The arrays that came first were given 160 MiB of heap, which cannot be spilled later, so the
     kernel kills the program at its import. In the other order it runs."""
@@ -415,7 +422,7 @@ _READER_OF_A_STOPPED_POOL = """
 """
 
 
-@pytest.mark.open_bug("CL63")
+@pytest.mark.open_bug("CL63", raises=subprocess.TimeoutExpired, shows="rarely")
 def test_a_view_waits_about_a_minute_for_a_pool_that_has_stopped(start_pool):
     stand_ins = start_pool(5, memory="128MiB")
     stand_ins.connect(1).create("a", 300 * MIB, "u1")[:] = noise(0, 300 * MIB)
@@ -426,7 +433,7 @@ def test_a_view_waits_about_a_minute_for_a_pool_that_has_stopped(start_pool):
     assert program.wait(100) == -signal.SIGBUS
 
 
-@pytest.mark.open_bug("K20")
+@pytest.mark.open_bug("K20", raises=(AssertionError, saltpan.Unavailable), shows="often")
 def test_a_copy_in_too_many_pieces_in_any_case_costs_a_paused_node_nothing(start_pool):
     """It is staged in several records. A release makes room for the next one, but not for all."""
     stand_ins = start_pool(5, memory="140MiB")

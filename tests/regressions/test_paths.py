@@ -41,7 +41,7 @@ _RECORDS = r"""
         ("fopen", 400),
         ("recvmmsg", 400),
         ("stat", 400),
-        pytest.param("poll", 400, marks=pytest.mark.open_bug("CL48")),
+        pytest.param("poll", 400, marks=pytest.mark.open_bug("CL48", raises=AssertionError)),
         pytest.param("stat", 20, id="control"),
     ],
 )

@@ -291,7 +291,7 @@ def test_a_fork_that_cannot_make_stores_wait_gives_no_wrong_values(run_c):
     assert run_c(RECORDS + source, seconds=60, SALTPAN_HEAP="0") == "right"
 
 
-@pytest.mark.open_bug("CL26")
+@pytest.mark.open_bug("CL26", raises=AssertionError)
 def test_a_child_has_what_was_spilled_while_the_oldest_fork_handler_waited(run_c):
     source = r"""
         static volatile int is_asked;

@@ -173,7 +173,7 @@ def test_a_reader_with_a_small_quota_cannot_stop_an_owner_from_rewriting(start_p
                     break
 
 
-@pytest.mark.open_bug("SEC32", strict=True)
+@pytest.mark.open_bug("SEC32", raises=saltpan.NoSpace)
 def test_a_reader_over_its_limit_can_still_read_a_second_version(start_pool, second_user):
     """The read would end at once, but nothing makes it, and the flash has no room to keep it."""
     stand_ins, size = start_pool(8, "--flash", "128MiB"), 200 * MIB
@@ -248,7 +248,7 @@ def test_a_kept_version_that_an_operator_rewrites_leaves_flash_for_a_small_user(
         assert np.array_equal(small.open("small/1")[:], noise(2, 1 << 16))
 
 
-@pytest.mark.open_bug("ST46")
+@pytest.mark.open_bug("ST46", raises=saltpan.NoSpace, shows="often")
 def test_a_commit_that_replaces_a_dead_holder_takes_room_that_is_freed_meanwhile():
     with machines(6, "64MiB") as cluster:
         cluster.start(*cluster.nodes)

@@ -472,7 +472,13 @@ def test_a_rise_is_blamed_on_the_user_who_leaves_answers_unread(start_pool, as_u
 
 
 @pytest.mark.parametrize(
-    "when", ["before", pytest.param("after", marks=pytest.mark.open_bug("SEC36"))]
+    "when",
+    [
+        "before",
+        pytest.param(
+            "after", marks=pytest.mark.open_bug("SEC36", raises=AssertionError, shows="often")
+        ),
+    ],
 )
 def test_a_small_rise_of_another_cause_does_not_shift_the_blame(start_pool, as_user, when):
     """Both users are blamed for a large rise, and only the victim for a small one."""
@@ -521,7 +527,7 @@ def test_many_mappings_of_one_users_cache_do_not_stall_others(start_pool, as_use
     assert beside < 3 * alone + 3, (beside, alone)
 
 
-@pytest.mark.open_bug("SEC33")
+@pytest.mark.open_bug("SEC33", raises=AssertionError, shows="often")
 def test_many_mappings_of_one_users_workspace_do_not_stall_others(start_pool, as_user):
     """The node maps 16 chunks of a workspace at most. To map another it waits for the file's lock,
     which a program holds while it frees pages, and holds the lock on its own mappings meanwhile."""
@@ -575,7 +581,7 @@ def running_node(stand_ins, *wrapper):
             node.kill()
 
 
-@pytest.mark.open_bug("SEC29", strict=True)
+@pytest.mark.open_bug("SEC29", raises=AssertionError)
 def test_a_user_who_takes_a_nodes_port_does_not_keep_it_from_starting(start_pool, as_user):
     stand_ins = start_pool(3)
     config = stand_ins.dir / "conf/node-0.toml"
@@ -640,7 +646,7 @@ def test_a_user_who_takes_the_port_of_the_metrics_does_not_keep_a_node_from_star
 
 
 @pytest.mark.parametrize("filled_mib", [1, 300], ids=["control", "filled"])
-@pytest.mark.open_bug("SEC30")
+@pytest.mark.open_bug("SEC30", raises=AssertionError, shows="often")
 def test_a_user_who_enters_a_stand_ins_cap_cannot_get_it_killed(start_pool, as_user, filled_mib):
     """Under cgroup v1 anyone may enter, for `saltpan exec`. The kernel kills the process with the
     most memory, and the pages of a file in memory count for no process."""
@@ -807,7 +813,7 @@ def test_a_user_who_keeps_compaction_waiting_cannot_fill_the_pool(start_pool, as
 
 
 @pytest.mark.parametrize("has_snapshot", [False, True], ids=["alone", "snapshot"])
-@pytest.mark.open_bug("SEC31", cases=["snapshot"])
+@pytest.mark.open_bug("SEC31", cases=["snapshot"], raises=AssertionError)
 def test_dead_bytes_do_not_take_a_user_past_their_quota(start_pool, as_user, has_snapshot):
     """The dead bytes of an extent that is over half live are not charged, and compaction cannot free
     them while a snapshot has that extent."""

@@ -160,7 +160,7 @@ def test_an_early_thread_that_blocks_all_signals_may_use_a_view_without_exec(run
 
 
 @pytest.mark.parametrize("preload", [False, True], ids=["without exec", "control"])
-@pytest.mark.open_bug("CL24")
+@pytest.mark.open_bug("CL24", raises=AssertionError)
 def test_an_early_python_thread_that_blocks_all_signals_may_use_a_view(
     stand_ins, monkeypatch, preload
 ):

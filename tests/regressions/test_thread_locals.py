@@ -29,7 +29,7 @@ def _start_heat(stand_ins, dir, more):
     return subprocess.Popen(command, env=stand_ins.env, stdout=subprocess.PIPE, text=True)
 
 
-@pytest.mark.open_bug("CL73")
+@pytest.mark.open_bug("CL73", raises=subprocess.TimeoutExpired)
 def test_a_program_ends_with_its_last_thread(stand_ins, tmp_path):
     more = """#include <pthread.h>
     int main(int n, char **words) { heat(n, words), fflush(stdout), pthread_exit(0); }"""
@@ -41,7 +41,7 @@ def test_a_program_ends_with_its_last_thread(stand_ins, tmp_path):
             program.kill()
 
 
-@pytest.mark.open_bug("CL73")
+@pytest.mark.open_bug("CL73", raises=AssertionError)
 def test_the_clients_threads_take_no_copies_of_thread_local_variables(stand_ins, tmp_path):
     more = """__thread char work[10 << 20];
     int main(int n, char **words) {

@@ -140,7 +140,7 @@ def test_temporaries_that_no_flash_takes_are_read_back(start_pool, unprivileged,
     assert ends_within(program, 120) == "right"
 
 
-@pytest.mark.open_bug("CL75")
+@pytest.mark.open_bug("CL75", raises=AssertionError)
 @pytest.mark.usefixtures("all_spilled")
 def test_more_temporaries_than_descriptors_are_read_back(start_pool, unprivileged):
     """Each one that goes to a file takes a descriptor. The usual limit of 1024 only takes longer."""
@@ -201,7 +201,7 @@ def test_ranks_that_end_transactions_of_tiny_views_together_commit(at_one_gigabi
         ends_within(rank, 120)
 
 
-@pytest.mark.open_bug("CL50")
+@pytest.mark.open_bug("CL50", raises=AssertionError, shows="often")
 def test_ranks_that_end_thousands_of_views_of_a_few_pages_commit(at_one_gigabit, second_user):  # noqa: F811
     """Views of up to 16 KiB are always private copies."""
     code = """
