@@ -16,7 +16,9 @@ def launch(stand_ins: StandIns, node: int) -> subprocess.Popen[bytes]:
 
 
 def await_advice(stand_ins: StandIns, command: str) -> None:
-    wait_until(lambda: f"`saltpan {command}`" in stand_ins.command("status", check=False).stdout, command)
+    wait_until(
+        lambda: f"`saltpan {command}`" in stand_ins.command("status", check=False).stdout, command
+    )
 
 
 def order_rebuild(stand_ins: StandIns, node: int) -> None:

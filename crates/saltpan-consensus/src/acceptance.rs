@@ -88,7 +88,8 @@ async fn keep_offering(shared: &Shared, destroyed: BTreeSet<NodeId>, is_taken: &
         if rebuilding.is_empty() && !*is_taken && started.elapsed() >= GRACE_PERIOD {
             return Error::Unavailable(
                 "no node that answers waits to rebuild the directory; see `saltpan status` on the \
-                 machine where the rebuild was ordered".into(),
+                 machine where the rebuild was ordered"
+                    .into(),
             );
         }
         for report in rebuilding {

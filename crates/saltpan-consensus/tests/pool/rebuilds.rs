@@ -35,8 +35,9 @@ impl Pool {
 
     /// Starts the `rebuild-directory --accept` that a node names, on that node.
     pub async fn accept_as_asked(&self, node: usize) {
-        let ask =
-            async |it: Agent| it.control.ask(Query::Membership, Freshness::Newest, seconds(5)).await;
+        let ask = async |it: Agent| {
+            it.control.ask(Query::Membership, Freshness::Newest, seconds(5)).await
+        };
         let why = self.on(node, ask).await.unwrap_err().to_string();
         let (named, _) = why.split_once("--accept ").expect(&why).1.split_once('`').unwrap();
         let named = Vec::from_iter(named.split(' ').map(|id| id.parse().unwrap()));
