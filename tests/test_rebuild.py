@@ -5,9 +5,9 @@ import subprocess
 
 import numpy as np
 import pytest
-from standins import COMMAND, StandIns, noise, wait_until
 
 import saltpan
+from standins import COMMAND, StandIns, noise, wait_until
 
 
 def launch(stand_ins: StandIns, node: int) -> subprocess.Popen[bytes]:

@@ -38,7 +38,13 @@ impl Acceptance {
             return None;
         }
         self.missing = missing;
-        Some(format!("node {node} waits to rebuild the directory; {}", self.remedy()))
+        self.problem(node)
+    }
+
+    /// What the operator should know, while it waits.
+    pub fn problem(&self, node: NodeId) -> Option<String> {
+        (!self.missing.is_empty())
+            .then(|| format!("node {node} waits to rebuild the directory; {}", self.remedy()))
     }
 
     /// Takes the operator's word that these members are destroyed.

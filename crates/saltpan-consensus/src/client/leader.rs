@@ -55,8 +55,9 @@ pub(crate) async fn call_leader_of_term(
     let reply = call_until_answered(shared, request, Route::AnyWay, hold, &mut maybe_logged);
     let reply = timeout(within, reply).await;
     reply.map_err(|_| {
-        let rival = shared.histories.lock().problem();
-        NoAnswer { maybe_logged, why: rival.unwrap_or_else(|| shared.diagnosis.lock().clone()) }
+        let rebuild = shared.acceptance.lock().problem(shared.config.node);
+        let own = rebuild.or_else(|| shared.histories.lock().problem());
+        NoAnswer { maybe_logged, why: own.unwrap_or_else(|| shared.diagnosis.lock().clone()) }
     })
 }
 
