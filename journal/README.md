@@ -97,6 +97,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [ordinary-programs](ordinary-programs.md) | Do programs that we did not write run unchanged, and how fast? |
 | [fancy-indexing](fancy-indexing.md) | How can points in no order cost less than a round trip each, and what does one cost? |
 | [fill-value](fill-value.md) | How does the map tell unwritten bytes from written zeros? |
+| [write-views-start-as-fill](write-views-start-as-fill.md) | How is what a program leaves untouched committed as the fill value, at any size? |
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |
 | [stand-ins-and-status](stand-ins-and-status.md) | How do `up` and `status` avoid hopeful answers? |
 | [slurm](slurm.md) | What did the Slurm files do under a real Slurm? |

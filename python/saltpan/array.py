@@ -201,7 +201,7 @@ class Array:
         pattern: Pattern = "sequential",
         timeout: float | None = None,
     ) -> Transaction[NDArray[Any]]:
-        """Declare a range to replace. Its view starts as zeros, and nothing is fetched.
+        """Declare a range to replace. Its view starts as the fill value, and nothing is fetched.
 
         The range is held exclusively from begin to end. The arguments are those of `read`.
         """

@@ -204,12 +204,12 @@ class Attempt:
         self._note("saw", tile=tile.part(*rows).encode(), own=own, **fields, **marks)
 
     def _write(self, number: int) -> list:
-        """Returns the effects in order, each a tile and whether it gets the stamp or zeros."""
+        """Returns the effects in order, each a tile and whether it gets the stamp or the fill value."""
         step = self._plan.steps[number]
         if step.walk:
             walks.write(self._views[number], step.tile, step.walk, self.stamp)
-            zeros = [[step.tile.encode(), False]] * (step.intent == "write")
-            return zeros + [[patch.encode(), True] for patch in step.walk.patches]
+            cleared = [[step.tile.encode(), False]] * (step.intent == "write")
+            return cleared + [[patch.encode(), True] for patch in step.walk.patches]
         for row, chunk in stamps.chunks(step.tile, *step.written):
             values = stamps.stored(self.stamp, chunk)
             if self._views:

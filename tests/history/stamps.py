@@ -56,13 +56,13 @@ def stored(stamp: int, tile: Tile) -> np.ndarray:
     return _scaled(stamps, tile, inverse=False)
 
 
-def unwritten(array: str, rows: int) -> np.ndarray:
-    """The stamps that a reader works out from an array that nobody has written."""
-    layout = ARRAYS[array]
-    values = np.zeros((rows, layout.columns), layout.dtype)
+def unwritten(tile: Tile) -> np.ndarray:
+    """The stamps that a reader works out from a tile that holds the fill value."""
+    layout = ARRAYS[tile.array]
+    values = np.zeros((len(tile.rows), len(tile.columns)), layout.dtype)
     if not layout.fill:
         return values
-    return _scaled(values + layout.fill, Tile.of_rows(array, 0, rows), inverse=True)
+    return _scaled(values + layout.fill, tile, inverse=True)
 
 
 def chunks(tile: Tile, first: int = 0, stop: int | None = None) -> Iterator[tuple[int, Tile]]:

@@ -54,6 +54,18 @@ static void fill_values(void) {
     OK(saltpan_copy_out(txn, 0, 0, got, sizeof got));
     EXPECT(got[0] == land && got[1] == sea && got[2] == land);
     OK(saltpan_end(txn));
+    void *view;
+    range = saltpan_write(filled, 0, SALTPAN_END);
+    OK(saltpan_begin(pool, &range, 1, NULL, &txn));
+    OK(saltpan_view(txn, 0, &view, NULL));
+    EXPECT(((float *)view)[1] == land);
+    ((float *)view)[2] = 0;
+    OK(saltpan_end(txn));
+    range = saltpan_update(filled, 0, SALTPAN_END);
+    OK(saltpan_begin(pool, &range, 1, NULL, &txn));
+    OK(saltpan_copy_out(txn, 0, 0, got, sizeof got));
+    EXPECT(got[0] == land && got[1] == land && got[2] == 0);
+    OK(saltpan_end(txn));
     saltpan_close(filled);
     OK(saltpan_delete(pool, "filled"));
 }

@@ -24,6 +24,15 @@ program calls
   call saltpan_view(txn, 1, x)
   if (any(x /= -9)) error stop 21
   call saltpan_end(txn)
+  call saltpan_begin(pool, [saltpan_write(grid)], txn)
+  call saltpan_view(txn, 1, x)
+  if (any(x /= -9)) error stop 121
+  x(2, 1) = 0
+  call saltpan_end(txn)
+  call saltpan_begin(pool, [saltpan_read(grid)], txn)
+  call saltpan_view(txn, 1, x)
+  if (count(x == -9) /= 5 .or. x(2, 1) /= 0) error stop 122
+  call saltpan_end(txn)
   call saltpan_close(grid)
   call saltpan_delete(pool, "filled")
   call saltpan_create(pool, "grid", "i4", [10_int64, 6_int64], grid)

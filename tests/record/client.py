@@ -187,7 +187,9 @@ class Client:
                     elif cut:
                         txn.write_from(h.turn(values[:cut]), range=number)
                     if cut < rows and ((view and intent == "write") or draw.random() < 0.5):
-                        effects.append([h.key, "zero", tail])  # Else the rest keeps its value.
+                        # Else the rest keeps its value.
+                        is_untouched = view and intent == "write" and FAMILIES[h.family].fill
+                        effects.append([h.key, "fill" if is_untouched else "zero", tail])
                         if not view:
                             txn.write_from(values[cut:] * 0, start=values[:cut].size, range=number)
                         elif intent == "update":

@@ -80,7 +80,7 @@ saltpan_status saltpan_create(saltpan_pool *pool, const char *name, const char *
                               const int64_t *shape, unsigned flags, saltpan_array **array);
 
 /* Likewise, but every element reads as `*fill_value`, one element of `dtype`, until it is written.
- * NULL stands for zeros. The view of a write-only or appended range still starts as zeros. */
+ * NULL stands for zeros. The view of a write-only or appended range starts as that value too. */
 saltpan_status saltpan_create_filled(saltpan_pool *pool, const char *name, const char *dtype,
                                      int axes, const int64_t *shape, const void *fill_value,
                                      unsigned flags, saltpan_array **array);
@@ -166,8 +166,8 @@ saltpan_status saltpan_begin(saltpan_pool *pool, const saltpan_range *ranges, in
                              const saltpan_options *options, saltpan_txn **txn);
 
 /* A flat view of the range numbered `range`: exactly its elements, packed in C order, whatever its
- * size. The view of a write or an append starts as zeros and replaces the whole range. It is
- * valid until the transaction is released, and writable until it commits.
+ * size. The view of a write or an append starts as the fill value and replaces the whole range.
+ * It is valid until the transaction is released, and writable until it commits.
  *
  * MPI may be given a view. So may a system call, under `saltpan exec`; otherwise pin or copy its
  * bytes first. If its bytes are lost, the program says so and dies of SIGBUS. */

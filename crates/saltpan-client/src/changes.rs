@@ -11,6 +11,8 @@ use std::sync::LazyLock;
 use saltpan_proto::PAGE_BYTES;
 use twox_hash::XxHash3_128;
 
+use crate::blank::Blank;
+
 const PAGE: usize = PAGE_BYTES as usize;
 
 /// Each run costs an entry in the directory, so more than this many in a block are stored as one.
@@ -21,7 +23,8 @@ static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(0));
 
 /// What the node has for some bytes.
 pub(crate) enum Baseline {
-    Zeros,
+    /// Nothing, so they hold this.
+    Blank(Blank),
     Hashes(Box<[u128]>),
 }
 
@@ -33,8 +36,14 @@ impl Baseline {
     /// The runs of `bytes` to store, as offsets that count from `start`.
     pub(crate) fn changes(&self, bytes: &[u8], start: u64) -> Vec<Range<u64>> {
         let mut runs: Vec<Range<u64>> = Vec::new();
-        let has_changed = |nth: usize, page: &[u8]| match self {
-            Self::Zeros => *page != [0; PAGE][..page.len()],
+        let mut blank_page = [0; PAGE];
+        let mut has_changed = |nth: usize, page: &[u8]| match self {
+            Self::Blank(blank) => {
+                if nth == 0 || !blank.repeats_after(PAGE_BYTES) {
+                    blank.shifted((nth * PAGE) as i64).paint(&mut blank_page);
+                }
+                *page != blank_page[..page.len()]
+            }
             Self::Hashes(before) => hash(page) != before[nth],
         };
         for (nth, page) in
@@ -47,11 +56,11 @@ impl Baseline {
             }
         }
         // Data with some pages that stay as they were, such as land, is best kept in one run, which then
-        // continues its neighbours' entry in the map. Over zeros, only a page here and there is not: it
-        // is probably one column of many, and the zeros between would have to be fetched again.
+        // continues its neighbours' entry in the map. Over blank bytes, only a page here and there is
+        // not: it is probably one column of many, and the bytes between would have to be fetched again.
         let lengths = || runs.iter().map(|run| run.end - run.start);
         let is_dense = match self {
-            Self::Zeros => lengths().any(|len| len > 2 * PAGE_BYTES),
+            Self::Blank(_) => lengths().any(|len| len > 2 * PAGE_BYTES),
             Self::Hashes(_) => 2 * lengths().sum::<u64>() > bytes.len() as u64,
         };
         if is_dense {
@@ -90,14 +99,24 @@ mod tests {
     #[test]
     fn zeros_over_zeros_are_not_stored() {
         let mut bytes = vec![0; 3 * PAGE + 1];
-        assert!(Baseline::Zeros.changes(&bytes, 0).is_empty());
+        let zeros = Baseline::Blank(Blank::default());
+        assert!(zeros.changes(&bytes, 0).is_empty());
         bytes[3 * PAGE] = 1;
-        assert_eq!(
-            Baseline::Zeros.changes(&bytes, 0).pop(),
-            Some(3 * PAGE_BYTES..bytes.len() as u64)
-        );
+        assert_eq!(zeros.changes(&bytes, 0).pop(), Some(3 * PAGE_BYTES..bytes.len() as u64));
         bytes[PAGE..].fill(1);
-        assert_eq!(Baseline::Zeros.changes(&bytes, 0).pop(), Some(0..bytes.len() as u64));
+        assert_eq!(zeros.changes(&bytes, 0).pop(), Some(0..bytes.len() as u64));
+    }
+
+    #[test]
+    fn zeros_over_a_fill_value_are_stored_and_the_fill_value_is_not() {
+        let blank = Blank::new(&vec![1, 2].into(), 3).shifted(-1);
+        let mut bytes = vec![0; 4 * PAGE + 1];
+        blank.paint(&mut bytes);
+        assert_eq!(bytes[..5], [0, 1, 2, 0, 1]);
+        let baseline = Baseline::Blank(blank);
+        assert!(baseline.changes(&bytes, 0).is_empty());
+        bytes[PAGE..2 * PAGE].fill(0);
+        assert_eq!(baseline.changes(&bytes, 0).pop(), Some(PAGE_BYTES..2 * PAGE_BYTES));
     }
 
     #[test]

@@ -20,6 +20,7 @@
 mod allocator;
 mod background;
 mod batch;
+mod blank;
 mod cancellation;
 mod changes;
 mod colleagues;

@@ -74,8 +74,7 @@ struct OpenRange {
     remote: RemoteRange,
     intent: Intent,
     hints: Hints,
-    /// Whether unwritten bytes have a value that the range does not show: their old one, or for
-    /// appended rows a fill value other than zeros.
+    /// Whether unwritten bytes have a value that the range does not show: their old one.
     has_hidden_bytes: bool,
     /// Copy calls hold this shared, so that a view is never made halfway through one.
     view: RwLock<Option<View>>,
@@ -89,7 +88,7 @@ impl OpenRange {
     }
 
     /// Unwritten bytes of a write-only range keep a value that was never fetched, and that the user
-    /// may have no right to read. Zeros in their place would be wrong data.
+    /// may have no right to read. The fill value in their place would be wrong data.
     fn check_readable(&self, bytes: Range<u64>) -> Result<()> {
         if self.has_hidden_bytes && lock(&self.copied_to).gaps(&bytes).next().is_some() {
             let problem = "a write range cannot be read where it has not been written; use update";
@@ -113,11 +112,7 @@ impl Transaction {
                 remote: RemoteRange { txn: Arc::clone(&remote), id, position, grid },
                 intent: declared.intent.clone(),
                 hints: *hints,
-                has_hidden_bytes: match declared.intent {
-                    Intent::Write(_) => true,
-                    Intent::Append(_) => !opened.array.spec.fill.is_zeros(),
-                    Intent::Read(_) | Intent::Update(_) => false,
-                },
+                has_hidden_bytes: matches!(declared.intent, Intent::Write(_)),
                 view: RwLock::default(),
                 copied_to: Mutex::default(),
             }
@@ -242,7 +237,7 @@ impl Transaction {
     }
 
     /// The flat view of a range; the same one each time. Taking the view of a write-only range
-    /// writes all of it: whatever is not stored to becomes zeros.
+    /// writes all of it: whatever is not stored to becomes the array's fill value.
     pub fn view(&self, range: usize) -> Result<View> {
         let open = self.open()?;
         let (position, opened, range) = (range, self.opened.get(range), open.range(range, 0, 0)?);
@@ -262,7 +257,7 @@ impl Transaction {
             range: range.remote.clone(),
             opened: opened.cloned(),
             writable: range.intent.writes(),
-            initial: if untouched { InitialBytes::Zeros } else { InitialBytes::Node },
+            initial: if untouched { InitialBytes::Blank } else { InitialBytes::Node },
             hints: range.hints,
             bytes,
         };
@@ -273,7 +268,7 @@ impl Transaction {
         Ok(place.insert(view).clone())
     }
 
-    /// Writes zeros over a write-only range as its view would, but takes no addresses.
+    /// Gives a write-only range the fill value as its view would, but takes no addresses.
     #[doc(hidden)]
     pub fn clear(&self, range: usize) -> Result<()> {
         let open = self.open()?;

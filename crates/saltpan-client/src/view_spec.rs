@@ -6,7 +6,8 @@ use crate::{Hints, Opened};
 /// What a view holds where the program has not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum InitialBytes {
-    Zeros,
+    /// Its array's fill value, or a temporary's zeros.
+    Blank,
     /// Whatever the node says.
     Node,
 }

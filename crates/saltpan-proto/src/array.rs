@@ -103,6 +103,11 @@ impl Fill {
         self.0.is_empty()
     }
 
+    /// The virtual series that reads as this value.
+    pub fn series(&self) -> crate::SeriesId {
+        if self.is_zeros() { crate::SeriesId::ZEROS } else { crate::SeriesId::FILL }
+    }
+
     /// The element's first bytes. The others are zeros.
     pub fn leading_bytes(&self) -> &[u8] {
         &self.0

@@ -209,12 +209,12 @@ pub struct Piece {
 }
 
 impl Piece {
-    /// The pieces that map `bytes` to [`SeriesId::ZEROS`]. Neighbours continue each other there,
-    /// so the directory can join them.
-    pub fn zeros(bytes: Range<u64>) -> impl Iterator<Item = Self> {
+    /// The pieces that map `bytes` to a [virtual](SeriesId::is_virtual) series. Neighbours continue
+    /// each other there, so the directory can join them.
+    pub fn in_virtual(id: SeriesId, bytes: Range<u64>) -> impl Iterator<Item = Self> {
         let step = SeriesId::ZEROS_BYTES;
         (bytes.start / step..bytes.end.div_ceil(step)).filter_map(move |number| {
-            let source = Source::Series { id: SeriesId::ZEROS, offset: 0 };
+            let source = Source::Series { id, offset: 0 };
             Self { bytes: number * step..(number + 1) * step, source }.clip(&bytes)
         })
     }

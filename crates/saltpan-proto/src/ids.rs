@@ -59,8 +59,16 @@ impl SeriesId {
     /// Stands for [`ZEROS_BYTES`](Self::ZEROS_BYTES) of zeros, and has no record and no shards.
     /// Zeros that are written to an array with another fill value are mapped to it.
     pub const ZEROS: Self = Self([u32::MAX; 3]);
-    /// The length of [`ZEROS`](Self::ZEROS).
+    /// Likewise for an array's fill value, where that is not zeros. It is a hole in an upper layer of
+    /// a map, where a gap would let the lower layer show.
+    pub const FILL: Self = Self([u32::MAX, u32::MAX, u32::MAX - 1]);
+    /// The length of [`ZEROS`](Self::ZEROS), and of [`FILL`](Self::FILL).
     pub const ZEROS_BYTES: u64 = 1 << 31;
+
+    /// Whether it has no record and no shards.
+    pub fn is_virtual(self) -> bool {
+        self == Self::ZEROS || self == Self::FILL
+    }
 
     /// The id of one of its extents.
     pub fn extent(self, number: u32) -> ExtentId {

@@ -186,7 +186,7 @@ pub enum Call {
     /// may be reused, which is how pressure slows a writer. Later loads and pins see the bytes.
     /// It may instead answer `Doomed`. Once a store of a writer has failed, all its later ones do.
     Store { range: RangeRef, packed: Vec<Range<u64>>, slot: u32 },
-    /// Writes zeros over all of a write-only range that has not been stored to. Answers `Done`.
+    /// Gives the fill value to all of a write-only range that has not been stored to. Answers `Done`.
     Clear { range: RangeRef },
     /// Answers `Committed`, once every store has been answered. The transaction stays readable.
     Commit { txn: Handle, within_ms: u64 },

@@ -334,12 +334,12 @@ impl Grid {
         self.restrict(tile, &bounds, &span?)
     }
 
-    /// The tiles that map a tile's bytes to [`SeriesId::ZEROS`].
-    pub fn zeros(&self, tile: &Tile) -> impl Iterator<Item = Tile> {
+    /// The tiles that map a tile's bytes to a [virtual](SeriesId::is_virtual) series.
+    pub fn in_virtual(&self, id: SeriesId, tile: &Tile) -> impl Iterator<Item = Tile> {
         let (whole, step) = (self.repacked(tile, Source::Hole), SeriesId::ZEROS_BYTES);
         (0..self.len(tile).div_ceil(step)).filter_map(move |number| {
             let part = self.clip_in_source(&whole, number * step..(number + 1) * step)?;
-            Some(Tile { source: Source::Series { id: SeriesId::ZEROS, offset: 0 }, ..part })
+            Some(Tile { source: Source::Series { id, offset: 0 }, ..part })
         })
     }
 

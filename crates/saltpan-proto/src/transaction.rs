@@ -15,8 +15,8 @@ const MAX_DECLARED_AXES: usize = 8 * MAX_RANGES;
 pub enum Intent {
     /// Read a snapshot. Takes no lock.
     Read(Index),
-    /// Write without reading: the old bytes are never fetched, and unwritten ones read as zeros
-    /// inside the transaction.
+    /// Write without reading: the old bytes are never fetched, and unwritten ones read as the fill
+    /// value inside the transaction.
     Write(Index),
     /// Read and write.
     Update(Index),

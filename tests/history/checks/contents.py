@@ -28,7 +28,8 @@ class _Model:
 
     def __init__(self, log_rows: int) -> None:
         self._stamps = {
-            name: unwritten(name, layout.rows or log_rows) for name, layout in ARRAYS.items()
+            name: unwritten(Tile.of_rows(name, 0, layout.rows or log_rows))
+            for name, layout in ARRAYS.items()
         }
         self.log_rows = 0
 
@@ -42,7 +43,7 @@ class _Model:
             stamps = self._stamps[tile.array][tile.index]
             if undo is not None:
                 undo.append((stamps, stamps.copy()))
-            stamps[...] = shortened(txn.stamp, tile.array) if stamped else 0
+            stamps[...] = shortened(txn.stamp, tile.array) if stamped else unwritten(tile)
 
     def writers(self, tile: Tile) -> set[int]:
         return set(np.unique(self._stamps[tile.array][tile.index]).tolist())

@@ -51,7 +51,7 @@ class Transaction:
     begun: float | None = None
     version: int | None = None
     sights: list[Sight] = field(default_factory=list)
-    writes: list[tuple[Tile, bool]] = field(default_factory=list)  # False means zeros.
+    writes: list[tuple[Tile, bool]] = field(default_factory=list)  # False means the fill value.
     ending: float | None = None
     abort: bool = False
     dying: bool = False

@@ -60,11 +60,10 @@ class Contents(Timeline):
         first = 0 if "/" in family else spec.shape[0]
         rows = max([first, *(c[2][0][1] for c in changes), *(r["box"][0][1] for r in reads)]) + 8
         floor = np.zeros((rows, *spec.shape[1:]), "i8")  # The newest commit that is surely there.
-        zeroed, absent = (
-            np.full(floor.shape, -1),
-            np.full(rows, -1),
-        )  # The newest that may have done so.
-        zeroed[:first], absent[first:] = (-1 if spec.fill else 0), 0
+        # The newest that may have left zeros, the fill value, or no row at all.
+        blanked = {"zero": np.full(floor.shape, -1), "fill": np.full(floor.shape, -1)}
+        absent = np.full(rows, -1)
+        blanked["fill" if spec.fill else "zero"][:first], absent[first:] = 0, 0
         bounds = {
             op["op"]: (lo, hi) for op, how, _, lo, hi, _ in changes if how in ("stamp", "append")
         }
@@ -72,7 +71,7 @@ class Contents(Timeline):
         for op, how, box in self.changes[key]:
             if "part_of" in op and op["staged"] != "no" and how != "append":
                 parts[op["part_of"]].append((op, how, box))
-        line = [(c[3], 0, n, c) for n, c in enumerate(changes) if c[1] in ("zero", "cut")]
+        line = [(c[3], 0, n, c) for n, c in enumerate(changes) if c[1] in (*blanked, "cut")]
         line += [(c[4], 1, n, c) for n, c in enumerate(changes) if c[5]]
         line += [
             (v << SUB | (1 << SUB) - 1, 2, n, r)
@@ -88,12 +87,12 @@ class Contents(Timeline):
         locked = set()
         for at, step, _, item in sorted(line, key=lambda each: each[:3]):
             if step == 2:
-                self.judge_read(item, at, floor, zeroed, bounds, parts, first, is_gone)
+                self.judge_read(item, at, floor, blanked, bounds, parts, is_gone)
                 continue
             op, how, box, lo, hi, _ = item
             where = np.s_[box[0][1] :] if how == "cut" else index(box)
             if step == 0:
-                target = (absent if how == "cut" else zeroed)[where]
+                target = (absent if how == "cut" else blanked[how])[where]
                 np.maximum(target, hi, out=target)
                 continue
             if lo == hi and op["op"] not in locked and op.get("locks"):
@@ -117,7 +116,7 @@ class Contents(Timeline):
                 )
             np.maximum(floor[where], lo, out=floor[where])
 
-    def judge_read(self, read, at, floor, zeroed, bounds, parts, first, is_gone):
+    def judge_read(self, read, at, floor, blanked, bounds, parts, is_gone):
         op, key, box = self.ops[read["read"]], read["array"], read["box"]
         family, where, shape = key.split("#")[0], index(box), extent(box)
         writers, lengths = unpack(read["seen"])
@@ -143,30 +142,29 @@ class Contents(Timeline):
                 op,
                 str(read["writers"][:5]),
             )
-        need, may_zero, own = floor[where], zeroed[where], {}
+        own = {}
         if "part_of" in op and read["how"] == "update":  # The batch's earlier parts lie on top.
-            need, may_zero = floor.copy(), zeroed.copy()
+            floor, blanked = floor.copy(), {how: each.copy() for how, each in blanked.items()}
             for part, how, b in parts[op["part_of"]]:
                 if part is not op and part["slo"] < op["sv"]:
-                    if how == "zero":
-                        np.maximum(may_zero[index(b)], at + part["shi"], out=may_zero[index(b)])
+                    if how in blanked:
+                        target = blanked[how][index(b)]
+                        np.maximum(target, at + part["shi"], out=target)
                     own[part["op"]] = 0, at + part["shi"]
                     if part["staged"] == "yes" and part["shi"] < op["sv"]:
-                        np.maximum(need[index(b)], at + part["slo"], out=need[index(b)])
-            need, may_zero = need[where], may_zero[where]
+                        np.maximum(floor[index(b)], at + part["slo"], out=floor[index(b)])
+        need = floor[where]
         names, newest = np.array(read["writers"], "u4"), []
         for number in read["writers"]:
             lo, hi = own.get(number) or bounds.get(number) or (0, -1)
-            newest.append(0 if number == FILL else hi if lo <= at else -1)
+            newest.append(hi if lo <= at else -1)
         have = np.repeat(np.array(newest, "i8")[np.searchsorted(names, writers)], lengths).reshape(
             shape
         )
         if ZERO in read["writers"] or FILL in read["writers"]:
             each = np.repeat(writers, lengths).reshape(shape)
-            have = np.where(each == ZERO, may_zero, have)
-            have[
-                (each == FILL) & (np.arange(*box[0]) >= first).reshape(-1, *[1] * (len(box) - 1))
-            ] = -1
+            have = np.where(each == ZERO, blanked["zero"][where], have)
+            have = np.where(each == FILL, blanked["fill"][where], have)
         wrong = have < need
         self.figures["elements read"] += wrong.size
         self.figures["most runs in a read"] = max(self.figures["most runs in a read"], len(writers))

@@ -16,6 +16,7 @@ use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES, Size};
 
 use super::event::Event;
 use super::overflow::Overflow;
+use crate::blank::Blank;
 use crate::link::Link;
 use crate::memory::Slot;
 use crate::remote::RemoteRange;
@@ -65,7 +66,9 @@ pub(super) struct Backing {
     /// The least that it can be given. Without write-protection, a piece could lose a store.
     grain_bytes: u64,
     events: Sender<Event>,
-    /// The offsets that may differ from zeros at the node.
+    /// What it holds where nothing has been written, from its first byte on.
+    blank: Blank,
+    /// The offsets that may not be blank at the node.
     at_node: RangeSet<u64>,
     /// By their numbers.
     storing: BTreeMap<u64, Store>,
@@ -89,6 +92,7 @@ impl Backing {
             span,
             range,
             view,
+            blank: Blank::of(opened.as_ref()),
             opened,
             hints,
             grain_bytes,
@@ -160,6 +164,11 @@ impl Backing {
     pub(super) fn packed(&self, offsets: &Range<u64>) -> Range<u64> {
         let BlockGrid { lead, len } = self.range.grid;
         offsets.start.saturating_sub(lead)..offsets.end.saturating_sub(lead).min(len)
+    }
+
+    /// What it holds from an offset on, unless that [is at the node](Self::is_at_node).
+    pub(super) fn blank_from(&self, offset: u64) -> Blank {
+        self.blank.shifted(offset as i64 - self.range.grid.lead as i64)
     }
 
     pub(super) fn is_at_node(&self, offsets: &Range<u64>) -> bool {

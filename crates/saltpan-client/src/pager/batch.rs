@@ -22,13 +22,16 @@ pub(super) enum Contents {
     /// It has no memory yet.
     Queued,
     Loading,
+    /// Nothing has been written to it.
+    Blank,
+    /// A read-only block, of which the node says so.
     Zeros,
     /// A block in a slot of the node's cache.
     Cached(u32),
     /// A block in a workspace slot, which its stores share. Once the program can write it, also what
     /// the node has for it.
     Own(Arc<Slot>, Option<Baseline>),
-    /// Those pieces that are not zeros, end to end: in their call's slot, or kept for later.
+    /// Those pieces that are not blank, end to end: in their call's slot, or kept for later.
     Gathered(Slot),
     Staged(Vec<u8>),
     /// Pieces in the view, with what the node has for each if they can be written.
@@ -79,12 +82,12 @@ impl Batch {
             .collect()
     }
 
-    /// Asks the node for it, unless it is all zeros. It is `ahead` if nobody waits for it yet.
+    /// Asks the node for it, unless it is all blank. It is `ahead` if nobody waits for it yet.
     pub(super) fn load(&mut self, backing: &Backing, batch: BatchId, ahead: bool) -> Result<()> {
         self.runs.iter().try_for_each(|run| backing.check_kept(run))?;
         let (range, mut packed) = (backing.range.name(), self.remote_runs(backing));
         let (call, slot) = if packed.is_empty() {
-            self.contents = Contents::Zeros;
+            self.contents = Contents::Blank;
             return Ok(());
         } else if self.is_block && !backing.is_writable() && !backing.has_overflowed() {
             let block = self.runs[0].start / BLOCK_BYTES;
@@ -139,7 +142,7 @@ impl Batch {
 
     /// Copies its pieces into the view.
     pub(super) fn show_pieces(&mut self, backing: &Backing) {
-        let mut contents = std::mem::replace(&mut self.contents, Contents::Zeros);
+        let mut contents = std::mem::replace(&mut self.contents, Contents::Blank);
         let mut rest: &[u8] = match &mut contents {
             // SAFETY: the node has answered, so it has done with the slot, and no view maps it.
             Contents::Gathered(slot) => unsafe { slot.bytes() },
@@ -148,8 +151,11 @@ impl Batch {
         };
         let install = |run: &Range<u64>| {
             if !backing.is_at_node(run) {
-                must(backing.span.install(backing.addresses(run), None));
-                return backing.is_writable().then_some(Baseline::Zeros);
+                let blank = backing.blank_from(run.start);
+                let mut pages = (!blank.is_zeros()).then(|| vec![0; len(run)]);
+                pages.iter_mut().for_each(|pages| blank.paint(pages));
+                must(backing.span.install(backing.addresses(run), pages.as_deref()));
+                return backing.is_writable().then_some(Baseline::Blank(blank));
             }
             let mut pages = rest.split_off(..len(&backing.packed(run))).expect("they were fetched");
             // The view's first and last pages may have bytes that are not the range's.
@@ -169,17 +175,19 @@ impl Batch {
     /// Makes a block fit to be mapped. For one that will be written, that takes a pass over it.
     pub(super) fn prepare_block(&mut self, backing: &Backing) {
         let in_slot = backing.in_slot(&self.runs[0]);
+        let blank = backing.blank_from(self.runs[0].start.max(backing.range.grid.lead));
         // SAFETY: no call names the slot, and the program cannot reach it yet.
         unsafe {
             match &mut self.contents {
-                _ if !backing.is_writable() => {}
-                Contents::Zeros => {
+                Contents::Blank if backing.is_writable() || !blank.is_zeros() => {
                     let mut slot = must_have(backing.link().memory.take_slot());
-                    if !slot.fresh {
-                        slot.visit(|bytes| bytes[in_slot].fill(0));
+                    if !(slot.fresh && blank.is_zeros()) {
+                        slot.visit(|bytes| blank.paint(&mut bytes[in_slot]));
                     }
-                    self.contents = Contents::Own(slot.into(), Some(Baseline::Zeros));
+                    let baseline = backing.is_writable().then_some(Baseline::Blank(blank));
+                    self.contents = Contents::Own(slot.into(), baseline);
                 }
+                _ if !backing.is_writable() => {}
                 // One that a fork has hidden keeps its baseline.
                 Contents::Own(slot, baseline @ None) => {
                     let slot = Arc::get_mut(slot).expect("it has never been stored");

@@ -111,7 +111,7 @@ impl View {
     }
 
     pub(crate) fn temporary(session: &Arc<Session>, range: RemoteRange) -> Result<Self> {
-        let (initial, hints) = (InitialBytes::Zeros, Hints::default());
+        let (initial, hints) = (InitialBytes::Blank, Hints::default());
         Self::open(
             session,
             ViewSpec { range, opened: None, writable: true, initial, hints, bytes: None },

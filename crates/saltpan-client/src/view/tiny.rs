@@ -1,6 +1,7 @@
 //! A view so small that it is simply a copy in the program's own memory. It takes no faults and no
 //! part of the allowance, and its writes travel in the same packet as the commit.
 
+use crate::blank::Blank;
 use crate::changes::Baseline;
 use crate::fork::{self, InChild};
 use crate::mapping::{self, Mapping, Rights};
@@ -27,14 +28,17 @@ impl Tiny {
         let mut tiny = Self { mapping, range: spec.range, baseline: None };
         // SAFETY: the mapping is this long, and nobody else knows of it yet.
         let bytes = unsafe { std::slice::from_raw_parts_mut(tiny.start(), len) };
+        let blank = Blank::of(spec.opened.as_ref());
         if let Some(read) = spec.bytes {
             bytes.copy_from_slice(&read);
         } else if spec.initial == InitialBytes::Node {
             copy::read(&tiny.range, 0, bytes)?;
+        } else if !blank.is_zeros() {
+            blank.paint(bytes);
         }
         match (spec.writable, spec.initial) {
             (false, _) => tiny.protect()?,
-            (true, InitialBytes::Zeros) => tiny.baseline = Some(Baseline::Zeros),
+            (true, InitialBytes::Blank) => tiny.baseline = Some(Baseline::Blank(blank)),
             (true, InitialBytes::Node) => tiny.baseline = Some(Baseline::of(bytes)),
         }
         Ok(tiny)

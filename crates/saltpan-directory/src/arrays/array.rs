@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArraySpec, Error, Grid, Intent, Piece, Result, SeriesId, Source,
-    Tile, User, Version, format_3,
+    Access, ArrayId, ArrayInfo, ArraySpec, Error, Grid, Intent, Piece, Result, Source, Tile, User,
+    Version, format_3,
 };
 use serde::{Deserialize, Serialize};
 
@@ -208,9 +208,9 @@ impl Array {
         self.open_epoch(edit.version);
     }
 
-    /// The zeros of an upper layer are a hole again, where that reads as zeros.
+    /// What stood for a hole in an upper layer is a hole again.
     pub fn source_in_map(&self, on_top: Source) -> Source {
-        let is_hole = on_top.series() == Some(SeriesId::ZEROS) && self.spec.fill.is_zeros();
+        let is_hole = on_top.series() == Some(self.spec.fill.series());
         if is_hole { Source::Hole } else { on_top }
     }
 

@@ -116,7 +116,7 @@ impl Directory {
     pub(crate) fn write_overlay(&mut self, id: ArrayId, writes: &[&ArrayWrite], hidden_bytes: u64) {
         let mut edit = Edit::new(id, self.version, &mut self.series, self.replays_format_5);
         self.arrays.update(id, |array| {
-            let writes = writes.iter().map(|write| holes_as_zeros(write, array.map.live.grid()));
+            let writes = writes.iter().map(|write| holes_on_top(write, array));
             array.put_on_top(&mut edit, &Vec::from_iter(writes), hidden_bytes);
         });
     }
@@ -180,24 +180,25 @@ impl Directory {
 }
 
 /// A write as it goes into an upper layer. Where that has no entry the lower one shows, so a hole needs one.
-pub(crate) fn holes_as_zeros(write: &ArrayWrite, grid: &Grid) -> ArrayWrite {
+pub(crate) fn holes_on_top(write: &ArrayWrite, array: &Array) -> ArrayWrite {
+    let (grid, fill) = (array.map.live.grid(), array.spec.fill.series());
     let mut on_top = ArrayWrite { pieces: Vec::new(), tiles: Vec::new(), ..*write };
     for piece in &write.pieces {
         match piece.source {
-            Source::Hole => on_top.pieces.extend(Piece::zeros(piece.bytes.clone())),
+            Source::Hole => on_top.pieces.extend(Piece::in_virtual(fill, piece.bytes.clone())),
             _ => on_top.pieces.push(piece.clone()),
         }
     }
     for tile in &write.tiles {
         match tile.source {
-            Source::Hole => grid.zeros(tile).for_each(|zeros| on_top.push_tile(grid, zeros)),
+            Source::Hole => grid.in_virtual(fill, tile).for_each(|it| on_top.push_tile(grid, it)),
             _ => on_top.tiles.push(tile.clone()),
         }
     }
     on_top
 }
 
-/// How many runs and tiles [`holes_as_zeros`] gives.
+/// How many runs and tiles [`holes_on_top`] gives.
 pub(crate) fn entries_on_top(write: &ArrayWrite, grid: &Grid) -> u64 {
     let runs = write.pieces.iter().map(|piece| (piece.source, length(&piece.bytes)));
     let all = runs.chain(write.tiles.iter().map(|tile: &Tile| (tile.source, grid.len(tile))));

@@ -10,7 +10,7 @@ use crate::Directory;
 use crate::arrays::Array;
 use crate::batches::{Batch, Staging};
 use crate::budget::{StepBudget, TILE_STEPS, steps_to_list};
-use crate::commands::overlays::{entries_on_top, holes_as_zeros};
+use crate::commands::overlays::{entries_on_top, holes_on_top};
 use crate::footprint::{weight_of, weight_of_array};
 use crate::outcomes::{Attempt, TxnState};
 use crate::rules::protection::NewSeries;
@@ -173,7 +173,7 @@ impl Directory {
             let more = entries_on_top(write, grid)
                 .saturating_sub((write.pieces.len() + write.tiles.len()) as u64);
             budget.spend(more.saturating_mul(8 * TILE_STEPS))?;
-            holes_as_zeros(write, grid)
+            holes_on_top(write, target)
         };
         staged.array = id;
         staging.map_or(Ok(()), |it| it.map.charge_for(&staged.pieces, !appends, budget))?;

@@ -58,7 +58,7 @@ impl NewSeries {
                     (*only_scratch, *owner) =
                         (*only_scratch && array.spec.scratch, array.access.owner);
                 }
-                None if id == SeriesId::ZEROS && end <= SeriesId::ZEROS_BYTES => {}
+                None if id.is_virtual() && end <= SeriesId::ZEROS_BYTES => {}
                 _ => return Err(malformed("a piece lies outside its series")),
             }
         }
@@ -97,7 +97,7 @@ impl Protection<'_> {
                 return Err(malformed("a shard was placed by another transaction"));
             }
             let is_repeated = new.insert(series.id, (series.bytes(), true, 0)).is_some();
-            if is_repeated || series.id == SeriesId::ZEROS || self.series.get(series.id).is_some() {
+            if is_repeated || series.id.is_virtual() || self.series.get(series.id).is_some() {
                 return Err(malformed("the id of a series is in use"));
             }
         }

@@ -8,9 +8,7 @@
 use std::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
-use saltpan_proto::{
-    BLOCK_BYTES, Bounds, FRAME_BYTES, Grid, Opened, Selection, SeriesId, Source, Tile,
-};
+use saltpan_proto::{BLOCK_BYTES, Bounds, FRAME_BYTES, Grid, Opened, Selection, Source, Tile};
 
 /// Models have halos of one to four cells. A wider one costs more to read, and is no less right.
 const MAX_EDGE_CELLS: u64 = 4;
@@ -168,7 +166,7 @@ impl<E: Clone + Eq> Edges<E> {
         let copied: RangeSet<_> = self.copied.iter().map(|(packed, _)| packed.clone()).collect();
         for tile in written {
             let (packed, mut next) = (selection.packed_within(tile.span.clone()), tile.span.start);
-            let is_stored = tile.source.series().is_some_and(|id| id != SeriesId::ZEROS);
+            let is_stored = tile.source.series().is_some_and(|id| !id.is_virtual());
             for copied in copied.overlapping(&packed).filter(|_| is_stored) {
                 let both = copied.start.max(packed.start)..copied.end.min(packed.end);
                 let span = selection.span_of(both.clone());

@@ -40,7 +40,7 @@ impl Locator {
         parts: &mut Vec<TilePart>,
     ) -> Result<()> {
         while let Source::Series { id, offset } = tile.source {
-            if id == SeriesId::ZEROS {
+            if id.is_virtual() {
                 parts.push(TilePart { tile, location: None, offset: 0, layer });
                 break;
             }

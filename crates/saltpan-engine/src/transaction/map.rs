@@ -222,7 +222,7 @@ impl ArrayMap {
             let now = host.now();
             needed.retain(|&id| {
                 let cached = cache.get(id, now).map(|cached| locator.series.insert(id, cached));
-                cached.is_none() && id != SeriesId::ZEROS
+                cached.is_none() && !id.is_virtual()
             });
             if needed.is_empty() {
                 return Ok(locator);

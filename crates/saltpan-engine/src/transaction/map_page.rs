@@ -58,7 +58,7 @@ impl Page {
         let (mut entries, mut zeros) = (Vec::new(), Vec::new());
         for Piece { bytes, source } in page.pieces {
             match source {
-                Source::Hole => {}
+                Source::Hole | Source::Series { id: SeriesId::FILL, .. } => {}
                 Source::Series { id: SeriesId::ZEROS, .. } => zeros.push(bytes),
                 Source::Series { id, offset } => entries.push(Entry { bytes, series: id, offset }),
             }

@@ -35,7 +35,7 @@ pub struct Plan {
     pub(super) parts: Vec<Part>,
     /// These lie between the `parts`, and over `unwritten`.
     pub(super) tiles: Vec<TilePart>,
-    /// The packed offsets that were never written. Empty if the fill value is zeros.
+    /// The packed offsets that hold the fill value, and are in no extent. Empty if that is zeros.
     unwritten: RangeSet<u64>,
 }
 
@@ -128,7 +128,7 @@ impl Plan {
             (Grid::of(spec), &self.range.selection, self.packed.start).hash(&mut hasher);
             self.tiles.iter().for_each(|part| (&part.tile, part.layer).hash(&mut hasher));
         }
-        if self.has_unwritten() {
+        if self.has_unwritten() || !self.tiles.is_empty() {
             (&spec.fill, spec.item_bytes, self.packed.start % spec.item_bytes).hash(&mut hasher);
         }
         for run in self.unwritten.iter() {
@@ -139,12 +139,14 @@ impl Plan {
 
     /// Puts the fill value where it belongs in `out`, which is as long as the plan.
     pub(super) fn paint_unwritten(&self, out: &mut [u8]) {
-        let spec = &self.range.array.spec;
-        for run in self.unwritten.iter() {
-            let place =
-                (run.start - self.packed.start) as usize..(run.end - self.packed.start) as usize;
-            spec.fill.paint(spec.item_bytes, run.start, &mut out[place]);
-        }
+        self.unwritten.iter().for_each(|run| self.paint_fill(run, out));
+    }
+
+    /// Likewise at some `packed` offsets.
+    pub(super) fn paint_fill(&self, packed: &Range<u64>, out: &mut [u8]) {
+        let (spec, start) = (&self.range.array.spec, self.packed.start);
+        let place = (packed.start - start) as usize..(packed.end - start) as usize;
+        spec.fill.paint(spec.item_bytes, packed.start, &mut out[place]);
     }
 
     /// How many bytes it stands for.
@@ -224,8 +226,18 @@ impl Plan {
     }
 
     pub(super) fn push_written(&mut self, packed: Range<u64>, written: Written) {
-        if let Written::In { extent, shift } = written {
-            self.push(Part { packed, origin: Origin::Own(extent), shift, strided: false });
+        match written {
+            Written::In { extent, shift } => {
+                self.push(Part { packed, origin: Origin::Own(extent), shift, strided: false });
+            }
+            Written::Fill => self.push_unwritten(packed),
+            Written::Zeros => {}
+        }
+    }
+
+    pub(super) fn push_unwritten(&mut self, packed: Range<u64>) {
+        if !self.range.array.spec.fill.is_zeros() && !packed.is_empty() {
+            self.unwritten.insert(packed);
         }
     }
 
@@ -240,9 +252,7 @@ impl Plan {
     ) -> Result<()> {
         let range = self.range.clone();
         let selection = &range.selection;
-        if !range.array.spec.fill.is_zeros() && !packed.is_empty() {
-            self.unwritten.insert(packed.clone());
-        }
+        self.push_unwritten(packed.clone());
         let Range { start, end } = selection.span();
         let ahead_bytes = if end - start <= SHORT_RANGE_BYTES { MAP_AHEAD_BYTES } else { 0 };
         let limit = end.saturating_add(ahead_bytes).min(range.array.spec.bytes().max(end));

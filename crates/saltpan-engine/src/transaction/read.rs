@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Grid, Result, Selection};
+use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Grid, Result, Selection, SeriesId};
 use saltpan_runtime::Buffer;
 
 use super::Layer;
@@ -128,11 +128,15 @@ async fn add_tiles(
         (packed.start - plan.packed.start) as usize..(packed.end - plan.packed.start) as usize
     };
     let mut pacer = Pacer::default();
-    for zeros in tiles.iter().filter(|part| part.location.is_none()) {
+    for part in tiles.iter().filter(|part| part.location.is_none()) {
         pacer.count_tile().await;
-        for crossing in zeros.crossings(&grid, selection) {
+        let is_fill = part.tile.source.series() == Some(SeriesId::FILL);
+        for crossing in part.crossings(&grid, selection) {
             for runs in crossing.runs() {
-                runs.each().for_each(|(_, packed)| out[place(packed)].fill(0));
+                runs.each().for_each(|(_, packed)| match is_fill {
+                    true => plan.paint_fill(&packed, out),
+                    false => out[place(packed)].fill(0),
+                });
                 pacer.count_group(runs.count()).await;
             }
         }
@@ -166,7 +170,7 @@ async fn add_tiles(
     }
 }
 
-/// The fetches for those of the `tiles` that are not zeros.
+/// The fetches for those of the `tiles` that are stored.
 fn tile_windows<'a>(
     tiles: &'a [&'a TilePart],
     grid: &'a Grid,

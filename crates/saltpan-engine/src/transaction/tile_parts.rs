@@ -20,7 +20,7 @@ const MOST_GROUPS_IN_WINDOW: usize = 16 << 10;
 #[derive(Clone)]
 pub(crate) struct TilePart {
     pub tile: Tile,
-    /// Absent for written zeros.
+    /// Absent for a virtual series.
     pub location: Option<Arc<Location>>,
     /// Where its first byte lies in the extent.
     pub offset: u64,

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
 use saltpan_proto::{
-    BLOCK_BYTES, Error, ExtentId, FRAME_BYTES, Grid, Opened, PAGE_BYTES, Piece, Result, Source,
-    TOO_MANY_PIECES, Tile,
+    BLOCK_BYTES, Error, ExtentId, FRAME_BYTES, Grid, Opened, PAGE_BYTES, Piece, Result, SeriesId,
+    Source, TOO_MANY_PIECES, Tile,
 };
 
 use super::compaction::Compaction;
@@ -29,13 +29,13 @@ const MOST_ISLANDS_WITH_EDGES: u64 = 1024;
 /// Where written bytes are.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Written {
+    /// The array's fill value, which is a hole in its map.
+    Fill,
+    /// Zeros, where the fill value is something else.
     Zeros,
     /// The byte at packed offset `p` is at `p + shift` in the extent. An extent that nothing names
     /// any more is dropped, which frees its shards.
-    In {
-        extent: Arc<OpenExtent>,
-        shift: i64,
-    },
+    In { extent: Arc<OpenExtent>, shift: i64 },
 }
 
 impl Written {
@@ -73,6 +73,8 @@ impl Moved {
 pub(super) struct WriteSet {
     len: u64,
     protection: Protection,
+    /// What zeros are, given the array's fill value.
+    zeros: Written,
     pub compressor: Compressor,
     /// All that was written, counting overwrites.
     taken_bytes: AtomicU64,
@@ -92,6 +94,7 @@ impl WriteSet {
         Self {
             len: opened.selection.len(),
             protection,
+            zeros: if opened.array.spec.fill.is_zeros() { Written::Fill } else { Written::Zeros },
             compressor: Compressor::new(Grain::of(opened)),
             taken_bytes: AtomicU64::new(0),
             written: Mutex::default(),
@@ -238,7 +241,7 @@ impl WriteSet {
         outgoing.check_writable()?;
         for &(mut offset, mut bytes) in runs {
             if is_worth_a_hole(bytes) {
-                self.written.lock().insert(offset..offset + bytes.len() as u64, Written::Zeros);
+                self.written.lock().insert(offset..offset + bytes.len() as u64, self.zeros.clone());
                 continue;
             }
             while !bytes.is_empty() {
@@ -295,11 +298,11 @@ impl WriteSet {
         if rest < next.len() as u64 { self.len } else { rest }
     }
 
-    /// Writes zeros wherever nothing has been written.
+    /// Writes the fill value wherever nothing has been written.
     pub fn clear(&self) {
         let mut written = self.written.lock();
         for gap in written.gaps(&(0..self.len)).collect::<Vec<_>>() {
-            written.insert(gap, Written::Zeros);
+            written.insert(gap, Written::Fill);
         }
     }
 
@@ -323,7 +326,7 @@ impl WriteSet {
     pub fn forget_stranded(&self, packed: Range<u64>) {
         while let Some(run) = self.next_stranded(packed.clone()) {
             self.has_forgotten.store(true, Ordering::Relaxed);
-            self.written.lock().insert(run, Written::Zeros);
+            self.written.lock().insert(run, self.zeros.clone());
         }
     }
 
@@ -383,11 +386,11 @@ impl WriteSet {
         self.stored().into_iter().map(|(_, extent)| extent).chain(of_edges).collect()
     }
 
-    /// The runs that are not zeros, each with its extent.
+    /// The runs that are stored, each with its extent.
     fn stored(&self) -> Vec<(Range<u64>, Arc<OpenExtent>)> {
         let with_extent = |(run, written): (&Range<u64>, &Written)| match written {
             Written::In { extent, .. } => Some((run.clone(), extent.clone())),
-            Written::Zeros => None,
+            Written::Fill | Written::Zeros => None,
         };
         self.written.lock().iter().filter_map(with_extent).collect()
     }
@@ -425,7 +428,8 @@ impl WriteSet {
         };
         let piece_of = |(packed, written): (&Range<u64>, &Written)| {
             let source = match written {
-                Written::Zeros => Source::Hole,
+                Written::Fill => Source::Hole,
+                Written::Zeros => Source::Series { id: SeriesId::ZEROS, offset: 0 },
                 Written::In { extent, shift } => {
                     start_of(extent.id()).advanced_by(packed.start.wrapping_add_signed(*shift))
                 }
@@ -435,13 +439,13 @@ impl WriteSet {
         let written = Piece::joined(self.written.lock().iter().map(piece_of).collect());
         for Piece { bytes: packed, source } in written {
             match source {
-                Source::Hole if !array.spec.fill.is_zeros() => {
+                Source::Series { id: id @ SeriesId::ZEROS, .. } => {
                     let left = zeros_left.checked_sub(packed.end - packed.start);
                     zeros_left = left.ok_or_else(|| too_many_zeros(&array.spec.name))?;
                     // Shifted, so that the zeros of contiguous ranges continue each other.
                     let shift = selection.span().start;
                     for Piece { bytes, source } in
-                        Piece::zeros(packed.start + shift..packed.end + shift)
+                        Piece::in_virtual(id, packed.start + shift..packed.end + shift)
                     {
                         push(bytes.start - shift..bytes.end - shift, source)?;
                     }
