@@ -204,7 +204,7 @@ class Attempt:
         self._note("saw", tile=tile.part(*rows).encode(), own=own, **fields, **marks)
 
     def _write(self, number: int) -> list:
-        """Returns the effects in order, each a tile and whether it gets the stamp or the fill value."""
+        """Returns the effects in order: a tile, and whether it gets the stamp or the fill value."""
         step = self._plan.steps[number]
         if step.walk:
             walks.write(self._views[number], step.tile, step.walk, self.stamp)
