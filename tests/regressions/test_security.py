@@ -707,10 +707,12 @@ def test_a_read_with_steps_across_many_tiles_does_not_stop_the_node(start_pool, 
     hostile = as_user(stand_ins)
     hostile(f"""
         array = pool.create("a", (1 << 22, 8192), "u1", fill_value=1)
+        zeros = np.zeros(1 << 22, "u1")
         for at in range(0, {columns}, 500):
             odd = range(2 * at + 1, 2 * min(at + 500, {columns}), 2)
-            with pool.transaction(*(array.write(np.s_[:, column]) for column in odd)):
-                pass
+            with pool.transaction(*(array.write(np.s_[:, it]) for it in odd)).copying() as txn:
+                for number in range(len(odd)):
+                    txn.write_from(zeros, range=number)
         time.sleep(1.5)
         for at in range(0, 1 << 22, 1 << 19):
             index = np.s_[at : at + (1 << 19), ::8190]

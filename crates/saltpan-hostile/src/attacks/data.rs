@@ -124,7 +124,7 @@ pub fn open_stores(attacker: &mut Attacker) -> Attempt {
     })
 }
 
-/// Zeros over many strided ranges: a few bytes on the socket, and a record of millions of runs.
+/// Holes over many strided ranges: a few bytes on the socket, and a record of millions of runs.
 pub fn clears(attacker: &mut Attacker) -> Attempt {
     let fill = vec![attacker.dice.pick(&[0, 9])].into();
     let spec = ArraySpec { fill, ..calls::spec(&attacker.name(), &[1 << 29, 1 << 29]) };

@@ -1,5 +1,6 @@
 //! Tiles, which are one entry of the map however many runs they have, until others cut them up.
 
+use saltpan_proto::local::{BlockGrid, Reply};
 use saltpan_proto::{ArraySpec, Axis, BLOCK_BYTES, Index, Intent};
 
 use crate::attacker::Attacker;
@@ -7,6 +8,10 @@ use crate::calls::{self, at, range, slice, whole};
 use crate::connection::{Attempt, fresh};
 use crate::dice::Dice;
 use crate::report::note;
+
+/// Nothing is ever put in it.
+const ZEROS_SLOT: u32 = 1;
+const MOST_BLOCKS_OF_ZEROS: u64 = 4;
 
 /// Thin across one axis, a box anywhere, or a single element.
 fn tile(dice: &mut Dice, axes: u64, side: u64) -> Index {
@@ -20,7 +25,7 @@ fn tile(dice: &mut Dice, axes: u64, side: u64) -> Index {
 }
 
 /// Tiles of many axes that cut across each other, and reads of the map that they leave. Zeros over
-/// a fill value are entries like any other, and need no bytes.
+/// a fill value are entries like any other, and need no flash. The rest of each tile is a hole.
 pub fn crossing_tiles(attacker: &mut Attacker) -> Attempt {
     let (axes, side) =
         attacker.dice.pick(&[(2, 1 << 15), (3, 1 << 10), (4, 128), (8, 12), (20, 3)]);
@@ -40,9 +45,15 @@ pub fn crossing_tiles(attacker: &mut Attacker) -> Attempt {
                 }
                 (array, Intent::Write(index))
             };
-            if let Ok(txn) = node.begin((0..count).map(member).collect()) {
-                (0..count)
-                    .try_for_each(|number| node.flood(512, calls::clear(range(txn, number))))?;
+            let (txn, members) = (fresh(), (0..count).map(member).collect());
+            if let Ok(Reply::Begun { ranges, .. }) = node.call(calls::begin(txn, members))? {
+                for (number, opened) in (0..).zip(ranges) {
+                    let (range, grid) = (range(txn, number), BlockGrid::of(&opened.selection));
+                    for block in 0..grid.blocks().min(MOST_BLOCKS_OF_ZEROS) {
+                        node.flood(512, calls::store(range, [grid.packed(block)], ZEROS_SLOT))?;
+                    }
+                    node.flood(512, calls::clear(range))?;
+                }
                 drop(node.call(calls::commit(txn))?);
                 node.forget(txn)?;
             }
