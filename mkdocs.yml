@@ -66,7 +66,6 @@ nav:
       - docs/limits.md
       - docs/known-issues.md
       - docs/benchmarks.md
-      - docs/results-0.1.md
   - For developers:
       - docs/design.md
       - docs/architecture.md

@@ -128,6 +128,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 
 | Entry | The question |
 |---|---|
+| [results-0.1](results-0.1.md), [results-0.2](results-0.2.md), [changes-in-0.2](changes-in-0.2.md) | What did each release measure, and what changed between them? |
 | [campaign](campaign.md) | How does the main job get exact answers on any number of ranks? |
 | [baseline](baseline.md) | What did the first complete version take? |
 | [bottlenecks](bottlenecks.md) | What held the campaign back, and in which order did it fall? |

@@ -1,7 +1,7 @@
 # The campaign's bottlenecks, in the order in which they fell
 
 All on an idle VM with 32 cores of an AMD EPYC and one virtio disk, which all eight nodes share. The runs are in
-`bench/results/campaign-steps.txt`, and the final figures in the [results of 0.1](../docs/results-0.1.md).
+`bench/results/campaign-steps.txt`, and the final figures in the [results of 0.1](results-0.1.md).
 
 | Bottleneck | How it showed | Change | Seconds a sweep: stencil, k-means |
 |---|---|---|---|

@@ -78,7 +78,7 @@ and a job on two nodes read 21 MiB from flash in the five sweeps after its first
 ## Again for 0.2, on a quiet machine
 
 93b4c3e, on an idle virtual machine with 32 cores of an AMD EPYC ([raw](../bench/results/one-machine-0.2.txt)). Everything ran in turn, and every answer was right. **The runs have four sweeps, not 30**, so that
-they fitted in half an hour. The field then compresses 1.9 times instead of 2.6, and starting a job weighs more, so these ratios cannot be set beside [those of 0.1](../docs/results-0.1.md).
+they fitted in half an hour. The field then compresses 1.9 times instead of 2.6, and starting a job weighs more, so these ratios cannot be set beside [those of 0.1](results-0.1.md).
 
 ### Tuning Dask again
 
