@@ -10,6 +10,7 @@ use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Caller, Host, Lane, Message, Network, Service, Shares, Unreachable};
 use tokio::sync::Notify;
 
+use crate::acceptance::Acceptance;
 use crate::consent::HeldConsent;
 use crate::histories::Histories;
 use crate::identity::{Claim, Sender, Sightings};
@@ -73,6 +74,7 @@ pub(crate) struct Shared {
     pub history_changed: Notify,
     /// Until it has been carried out or dropped.
     pub rebuild_order: Mutex<Option<Order>>,
+    pub acceptance: Mutex<Acceptance>,
     /// Locked after `view`, if both are.
     pub consent: Mutex<HeldConsent>,
     /// See [`Report::has_taken_part`].
@@ -114,6 +116,7 @@ impl Shared {
             histories: Mutex::new(histories),
             history_changed: Notify::new(),
             rebuild_order: Mutex::default(),
+            acceptance: Mutex::default(),
             consent: Mutex::default(),
             has_taken_part: AtomicBool::new(false),
             claim: Mutex::new(Claim::new(host.random())),

@@ -1,10 +1,10 @@
 //! What the operator says to a directory that has stopped.
 
 use saltpan_proto::NodeId;
-use saltpan_proto::recovery::{Resume, Resumed};
+use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_runtime::fake::SeededRng;
 
-use crate::cluster::{Cluster, operator};
+use crate::cluster::{Cluster, Node, operator};
 
 /// Declares lost those of the `faulty` nodes that the directory waits for. Each list is tried, since
 /// one that names a node that answers is refused.
@@ -21,6 +21,17 @@ pub async fn resume_if_asked(cluster: &Cluster, rng: &SeededRng, faulty: &[usize
 /// What `saltpan up` says. It moves only a directory of fewer than five voters.
 pub async fn resume_whole_pool(cluster: &Cluster, rng: &SeededRng) {
     resume(cluster, rng, Resume::with_all_of(cluster.numbers().map(|it| NodeId(it as u32)))).await;
+}
+
+/// Lets a rebuild go on without these nodes.
+pub async fn accept_rebuild(cluster: &Cluster, rng: &SeededRng, destroyed: &[usize]) {
+    let destroyed = destroyed.iter().map(|&node| NodeId(node as u32)).collect();
+    let accept = async |node: Node| node.engine.accept_rebuild(&operator(), destroyed).await;
+    let accepted = cluster.on_any(rng, accept).await;
+    tracing::debug!(target: "sim", "`rebuild-directory --accept` gives {accepted:?}");
+    if let Some(Ok(Accepted::Rebuilt)) = accepted {
+        cluster.history().count("rebuilds by the operator's word", 1);
+    }
 }
 
 /// Whether the directory runs afterwards.

@@ -1,6 +1,6 @@
 //! Two histories of one pool's directory: neither wins merely by being heard.
 
-use saltpan_consensus::{Freshness, inspect, rebuild};
+use saltpan_consensus::{Freshness, inspect};
 use saltpan_proto::directory::{Applied, Command, Query};
 use saltpan_proto::{Error, Outcome, TxnId};
 use saltpan_runtime::fake::{DiskImage, World};
@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
 use crate::harness::{Pool, address, for_seeds, seconds};
+use crate::rebuilds::order_rebuild;
 
 fn set_apart(pool: &Pool, some: &[usize]) {
     for &one in some {
@@ -18,21 +19,16 @@ fn set_apart(pool: &Pool, some: &[usize]) {
 }
 
 /// With a ledger of their own, since they will run a second pool.
-fn start_apart(pool: &mut Pool, nodes: &[usize]) {
+pub fn start_apart(pool: &mut Pool, nodes: &[usize]) {
     set_apart(pool, nodes);
     let ledger = std::mem::take(&mut pool.ledger);
     nodes.iter().for_each(|&node| pool.start(node));
     pool.ledger = ledger;
 }
 
-fn files(pool: &Pool, node: usize, prefix: &str) -> Vec<String> {
+pub fn files(pool: &Pool, node: usize, prefix: &str) -> Vec<String> {
     let names = pool.nodes[node].disk.files().into_iter().map(|(name, _)| name);
     names.filter(|name| name.starts_with(prefix)).collect()
-}
-
-async fn order_rebuild(pool: &Pool, node: usize) {
-    pool.kill(node);
-    rebuild(pool.nodes[node].disk.mount(&pool.world.boot()), &pool.config(node)).await.unwrap();
 }
 
 /// Also after a restart out of everyone's reach. The others then have all that was acknowledged.
@@ -116,6 +112,8 @@ fn a_rebuild_on_a_node_that_was_cut_off_halts_when_it_meets_the_pool() {
         sleep(seconds(6)).await;
         order_rebuild(&pool, node).await;
         start_apart(&mut pool, &[node]);
+        // An operator who takes the others for destroyed.
+        pool.start_accept(node, &pool.all_but(&[node])).await;
         pool.await_that(seconds(15), "it leads", || {
             pool.agent(node).is_some_and(|agent| agent.control.role().leader)
         })
@@ -153,6 +151,7 @@ fn lost_voters_that_knew_more_follow_a_rebuild_and_keep_their_logs_aside() {
         pool.ledger.lock().newest.1 = None;
         order_rebuild(&pool, survivors[0]).await;
         pool.start_all(pool.all_but(&lost)).await;
+        pool.accept(&lost).await.unwrap();
         pool.await_health(seconds(20)).await;
         pool.start_all(lost.clone()).await;
         pool.await_health(seconds(15)).await;
@@ -186,6 +185,7 @@ async fn give_up_six(world: World) -> (Pool, Vec<usize>) {
     pool.cut_power(&pool.all());
     order_rebuild(&pool, leader).await;
     pool.start_all(pool.all_but(&lost)).await;
+    pool.accept(&lost).await.unwrap();
     pool.await_health(seconds(20)).await;
     (pool, lost)
 }
@@ -299,8 +299,10 @@ fn a_rebuild_is_carried_out_if_the_old_directory_waits_for_ever_for_a_voter_that
         sleep(seconds(10)).await;
         assert!(pool.why_stopped().await.is_some());
         pool.cut_power(&pool.all());
-        order_rebuild(&pool, survivors[pool.rng.index(3)]).await;
+        let node = survivors[pool.rng.index(3)];
+        order_rebuild(&pool, node).await;
         pool.start_all(pool.all_but(&lost)).await;
+        pool.accept_as_asked(node).await;
         pool.await_health(seconds(20)).await;
     });
 }
@@ -322,6 +324,7 @@ fn a_rebuild_is_not_carried_out_on_the_survivor_with_the_shorter_log() {
             pool.cut_power(&survivors);
             order_rebuild(&pool, node).await;
             pool.start_all(survivors.clone()).await;
+            pool.start_accept(node, &pool.all_but(&survivors)).await;
             sleep(seconds(8)).await;
         }
         pool.await_health(seconds(20)).await;
@@ -340,6 +343,7 @@ fn power_cuts_in_the_middle_of_a_rebuild_lose_nothing() {
         order_rebuild(&pool, node).await;
         for _ in 0..4 {
             pool.all_but(&lost).into_iter().for_each(|node| pool.start(node));
+            pool.start_accept(node, &lost).await;
             let started = pool.world.now();
             while files(&pool, node, "directory-replaced").is_empty() {
                 assert!(pool.world.now() < started + seconds(10));
@@ -349,6 +353,7 @@ fn power_cuts_in_the_middle_of_a_rebuild_lose_nothing() {
             pool.cut_power(&pool.all());
         }
         pool.start_all(pool.all_but(&lost)).await;
+        pool.start_accept(node, &lost).await;
         pool.resume_if_asked(&[]).await;
         pool.await_health(seconds(20)).await;
         pool.start_all(lost).await;
@@ -366,9 +371,11 @@ fn a_rebuild_waits_for_room_to_set_the_log_aside() {
         order_rebuild(&pool, 0).await;
         pool.nodes[0].disk.set_full(true);
         pool.start(0);
+        pool.start_accept(0, &[1, 2, 3, 4]).await;
         sleep(seconds(15)).await;
         assert!(pool.voters().is_empty() && files(&pool, 0, "directory-replaced").is_empty());
         pool.nodes[0].disk.set_full(false);
+        pool.accept(&[1, 2, 3, 4]).await.unwrap();
         pool.await_health(seconds(20)).await;
         assert_eq!(files(&pool, 0, "directory-replaced").len(), 1);
     });
@@ -440,19 +447,6 @@ fn old_disks_that_are_their_own_seeds_do_not_answer_before_the_pool_is_back() {
         pool.network.heal();
         pool.start_all(pool.all()).await;
         pool.await_health(seconds(20)).await;
-    });
-}
-
-/// All that it has and hears is as if it were the one survivor.
-#[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC6.
-fn a_node_that_is_rebuilt_while_it_is_cut_off_runs_no_directory() {
-    for_seeds(0..1, async |world| {
-        let mut pool = Pool::up(world, 5).await;
-        order_rebuild(&pool, 0).await;
-        start_apart(&mut pool, &[0]);
-        sleep(seconds(15)).await;
-        assert!(!pool.voters().contains(&0), "it runs a second directory");
     });
 }
 
@@ -784,6 +778,7 @@ async fn outcomes_across_a_rebuild(world: World, is_made_there: bool) -> [Option
     pool.cut_power(&pool.all());
     order_rebuild(&pool, survivor).await;
     start_apart(&mut pool, &[survivor]);
+    pool.accept(&pool.all_but(&[survivor])).await.unwrap();
     [before, outcome(&pool, survivor, txn).await]
 }
 
@@ -821,6 +816,7 @@ fn a_rebuild_keeps_the_outcomes_that_the_survivor_knew() {
         pool.cut_power(&pool.all());
         order_rebuild(&pool, 0).await;
         pool.start(0);
+        pool.accept(&[1, 2, 3, 4]).await.unwrap();
         assert_eq!(outcome(&pool, 0, committed).await, Some(Outcome::Committed));
         for txn in [refused, of_ended_life] {
             assert_eq!(outcome(&pool, 0, txn).await, Some(Outcome::Refused));
