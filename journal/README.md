@@ -544,6 +544,7 @@ The designs and checks that several of them share:
 - [Three suspicions about the client](client-loose-ends.md)
 - [Pages of a spill that are dropped with the library unaware](dropped-pages.md)
 - [Two histories of one directory](histories.md)
+- [Consent and addresses: no second history answers](consent-and-addresses.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)
 - [One change to a dataset is one commit](one-commit.md)

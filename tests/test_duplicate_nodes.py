@@ -33,6 +33,7 @@ class Clone:
         settings |= {"dir": "flash", "socket": "node.sock"} | (
             changes or {"address": free_address()}
         )
+        self.address = settings["address"]
         self.config, self.log = home / "node.toml", home / "node.log"
         self.config.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items()))
         self.process: subprocess.Popen | None = None
@@ -100,7 +101,9 @@ def test_a_clone_of_a_running_node_stops_and_disturbs_nothing(start_pool, clone)
 
 
 @pytest.mark.parametrize(("role", "cold"), [("voter", False), ("other", False), ("leader", True)])
-def test_of_clones_that_start_at_one_instant_exactly_one_serves(start_pool, clone, role, cold):
+def test_of_clones_that_start_at_one_instant_only_the_recorded_one_serves(
+    start_pool, clone, role, cold
+):
     stand_ins = filled(start_pool)
     node = choose(stand_ins, role)
     stopped = range(6) if cold else [node]
@@ -110,21 +113,28 @@ def test_of_clones_that_start_at_one_instant_exactly_one_serves(start_pool, clon
         each.start()
     with ThreadPoolExecutor() as threads:
         list(threads.map(lambda other: stand_ins.up("--node", other), set(stopped) - {node}))
-    wait_until(lambda: sum(each.has_stopped() for each in clones) >= 2, "two clones to stop", 30)
+    if cold:
+        stand_ins.command("resume", "--lost", node)
+    wait_until(
+        lambda: f"`saltpan move-node {node} " in stand_ins.command("status").stdout, "advice"
+    )
+    assert not any(each.has_stopped() or "joined" in each.log.read_text() for each in clones)
+    survivor = clones[1]
+    stand_ins.command("move-node", node, survivor.address)
     stand_ins.wait_for_health()
-    [survivor] = [each for each in clones if not each.has_stopped()]
     for each in set(clones) - {survivor}:
         each.check_gave_way(node)
     assert stand_ins.counters("pid")[node] == survivor.process.pid
     check_survives_two_losses(stand_ins, node)
 
 
-def test_a_frozen_node_is_replaced_at_once_and_stops_when_it_wakes(start_pool, clone):
+def test_a_frozen_node_is_replaced_once_it_is_moved_and_stops_when_it_wakes(start_pool, clone):
     stand_ins = filled(start_pool)
     node = choose(stand_ins, "leader")
     stand_ins.signal(signal.SIGSTOP, node)
     replacement = clone(stand_ins, node)
     replacement.start()
+    stand_ins.command("move-node", node, replacement.address)
     wait_until(lambda: "joined the pool" in replacement.log.read_text(), "the replacement", 30)
     stand_ins.signal(signal.SIGCONT, node)
     log = stand_ins.dir / f"log/node-{node}.log"

@@ -115,6 +115,9 @@ class Cluster:
     def _knobs(self, node: int) -> Path:
         return self.dir / "run" / f"node-{node}.knobs"
 
+    def address(self, node: int) -> str:
+        return tomllib.loads(self._config(node).read_text())["address"]
+
     def flash(self, node: int) -> Path:
         return self.dir / f"node-{node}"
 

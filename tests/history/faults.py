@@ -75,7 +75,7 @@ def rollback(cluster: Cluster, node: int, draw: random.Random) -> Fault:
 def clone(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     """A second process with its id: beside it, in a race with its restart, or while it is frozen.
 
-    Exactly one may go on. If that is the clone, the original comes back with what is an old disk.
+    Its address is not on record, so it must stop, and the original go on.
     """
     when = draw.choice(["beside", "race", "frozen"])
     if when == "race":
@@ -91,10 +91,8 @@ def clone(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     statuses = [cluster.exit_status(node), copy.poll()]
     copy.kill()
     copy.wait()
-    if set(statuses) != {None, DUPLICATE_NODE}:
+    if statuses != [None, DUPLICATE_NODE]:
         raise TroubleError(f"node {node} and its clone ({when}) ended with {statuses}")
-    if statuses[0] is not None:
-        _restart(cluster, node)
 
 
 def _flip_bits(path: Path, draw: random.Random) -> None:

@@ -173,6 +173,13 @@ class Cluster:
         shell(script, "nsenter", "--net", f"--target={self.spaces[n].pid}")
         self.configure(n, "address", f"{self.address(n)}:7461")
 
+    def renumber(self):
+        """Gives every node, all of which are stopped, the present addresses."""
+        addresses = [f"{n}={self.address(n)}:7461" for n in self.nodes]
+        for n in self.nodes:
+            command = [self.command, "renumber", "--config", self.dir / f"conf/node-{n}.toml"]
+            subprocess.run([*command, *addresses], check=True, stdout=subprocess.DEVNULL)
+
     def set_seeds(self, seeds):
         for n in self.nodes + self.spares:
             self.configure(n, "seeds", [f"{self.address(each)}:7461" for each in seeds])

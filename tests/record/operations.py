@@ -229,7 +229,7 @@ class Operator(Nemesis):
         )
 
     def move_some(self):
-        """Two nodes come back at new addresses, of which the running ones are not told."""
+        """Two nodes come back at new addresses, of which only the directory is told."""
         cluster = self.cluster
         if not cluster.has_net:
             return self.pair()
@@ -238,9 +238,16 @@ class Operator(Nemesis):
             cluster.move(n)
         cluster.set_seeds(cluster.nodes)
         self.hold()
+        moved = [each["node"] for each in self.harms]
+        via, deadline = next(n for n in cluster.nodes if n not in moved), now() + RECOVERY_S
+        for n in moved:
+            words = ("move-node", n, f"{cluster.address(n)}:7461")
+            while not (done := cluster.run(via, *words)) or done.returncode:
+                if now() > deadline:
+                    raise Trouble(67, f"{words} fails: {done and done.stderr[-300:]}")
 
     def move_all(self):
-        """After a power cut every machine has a new address, and the nodes know two of them."""
+        """After a power cut every machine has a new address, and two of those are the seeds."""
         cluster = self.cluster
         if not cluster.has_net:
             return self.power_cut()
@@ -248,6 +255,7 @@ class Operator(Nemesis):
         for n in cluster.nodes:
             cluster.move(n)
         cluster.set_seeds(self.draw.sample(cluster.nodes, 2))
+        cluster.renumber()
         cluster.start(*cluster.nodes)
         self.await_protection()
         cluster.set_seeds(cluster.nodes)

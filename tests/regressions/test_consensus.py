@@ -215,8 +215,7 @@ def test_the_log_of_a_pool_that_is_often_restarted_stays_bounded(start_pool):
 
 @pytest.mark.parametrize("seeds", [2, 5])
 def test_a_pool_restarts_with_new_addresses_if_one_seed_runs(start_pool, seeds):
-    """If nobody passed a moved voter's address on, voters that are not seeds would never find each
-    other, and status would ask for a rebuild. Five seeds are the control."""
+    """`up` renumbers the pool, also when its nodes are started one by one."""
     stand_ins = start_pool(5)
     stand_ins.wait_for_health()
     data = noise(4, MIB)

@@ -190,9 +190,9 @@ def test_nothing_from_before_a_rebuild_is_deleted_for_a_while():
 
 
 @contextlib.contextmanager
-def copy_of(original: Cluster) -> Iterator[Cluster]:
-    """A stopped pool's disks and key on other machines, which have their own addresses and
-    seeds."""
+def copy_of(original: Cluster, nodes: list[int]) -> Iterator[Cluster]:
+    """These nodes' disks and the key on other machines, which have their own addresses and seeds.
+    At worst, the list of addresses has the original's for the nodes that the copy lacks."""
     other = copy.copy(original)
     other.dir, other._processes = original.dir.with_name(f"{original.dir.name}-copy"), {}
     subprocess.run(["cp", "-a", original.dir, other.dir], check=True)
@@ -200,6 +200,12 @@ def copy_of(original: Cluster) -> Iterator[Cluster]:
         for config in (other.dir / "conf").iterdir():
             text = config.read_text().replace(str(original.dir), str(other.dir))
             config.write_text(text.replace("127.0.0.1", "127.0.0.2"))
+        addresses = [
+            f"{node}={(other if node in nodes else original).address(node)}" for node in other.nodes
+        ]
+        for node in nodes:
+            config = other.dir / "conf" / f"node-{node}.toml"
+            subprocess.run([other.command, "renumber", "--config", config, *addresses], check=True)
         yield other
     finally:
         other.stop()
@@ -217,7 +223,7 @@ def test_restarting_a_copy_of_a_pool_does_not_take_the_original_over(left_out):
         missing = sorted(set(original.nodes) - set(voters_of(original)))[:left_out]
         copied = [node for node in original.nodes if node not in missing]
         original.stop()
-        with copy_of(original) as trial:
+        with copy_of(original, copied) as trial:
             trial.start(*copied)
             once_available(lambda: store(trial, 0, "a", noise(1, 8 * MIB)))
             for seed in range(200):
@@ -248,7 +254,7 @@ def test_a_copy_that_restarts_does_not_capture_an_original_that_has_not_run_sinc
         missing = min(set(original.nodes) - set(voters_of(original)))
         copied = [node for node in original.nodes if node != missing]
         original.stop()
-        with copy_of(original) as trial:
+        with copy_of(original, copied) as trial:
             trial.start(*copied)
             for node in copied:  # Each has then joined the copy.
                 once_available(lambda: store(trial, node, "a", noise(1, 100)))  # noqa: B023

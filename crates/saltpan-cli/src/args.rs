@@ -12,6 +12,7 @@ use crate::founding::RebuildArgs;
 use crate::job::JobArgs;
 use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
+use crate::moving::RenumberArgs;
 use crate::standin::UpArgs;
 use crate::words::node_id;
 
@@ -153,6 +154,16 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Record a stopped node's new address. It is refused at any other
+    MoveNode {
+        /// The node
+        #[arg(value_name = "K", value_parser = node_id)]
+        node: NodeId,
+        /// Its new `address`, like node3.cluster:461
+        address: String,
+    },
+    /// Give a stopped pool, or a copy of one, new addresses: run on each of its machines
+    Renumber(RenumberArgs),
     /// Let a directory that has stopped go on. `saltpan status` says when it waits for this
     Resume {
         /// Go on without these voters, whose old logs never vote again

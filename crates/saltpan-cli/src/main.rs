@@ -12,6 +12,7 @@ mod job;
 mod key;
 mod locate;
 mod locks;
+mod moving;
 mod package;
 mod preload;
 mod resume;
@@ -49,6 +50,8 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),
+        Command::MoveNode { node, address } => moving::move_node(&target, node, &address),
+        Command::Renumber(args) => moving::renumber(&args),
         Command::Resume { lost } => resume::run(&target, lost),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
         Command::Status { json } => status::print(&target, json),

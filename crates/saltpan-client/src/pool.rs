@@ -237,6 +237,11 @@ impl Pool {
         unpack!(self.call(Call::Resume(word))?, Reply::Resumed(resumed) => resumed)
     }
 
+    /// Records a stopped node's new address. For operators.
+    pub fn move_node(&self, node: NodeId, address: &str) -> Result<()> {
+        unpack!(self.call(Call::MoveNode { node, address: address.into() })?, Reply::Done => ())
+    }
+
     /// This connection's figures: the node's, such as hits by tier, and from its views `faults`,
     /// `refaults` (of blocks evicted shortly before) and `stalled_us` (summed over threads).
     pub fn account(&self) -> Result<Counters> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use saltpan_directory::first_allowance;
 use saltpan_proto::directory::{
-    Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
+    Answer, Applied, Command, Heartbeat, HeartbeatReply, Member, Membership, NodeState, Query,
 };
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::{Error, Incarnation, NodeId, Result, Version};
@@ -17,8 +17,11 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::client::{NoAnswer, Readers, call_leader, call_leader_of_term, discovery};
 use crate::shared::Shared;
 use crate::store::StoreError;
+use crate::supervisor::POLL_TIMEOUT;
 use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
-use crate::{Config, DuplicateNode, Role, acceptance, duplicates, resume, supervisor, watermark};
+use crate::{
+    Config, DuplicateNode, Role, acceptance, duplicates, renumbering, resume, supervisor, watermark,
+};
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
 const MAX_COMMAND_BYTES: usize = 16 << 20;
@@ -51,20 +54,29 @@ impl Control {
         config: Config,
     ) -> Result<Self> {
         let (mut view, generation) = watermark::load(&*disk, config.pool).await?;
+        let renumbering = renumbering::load(&*disk, config.pool).await.unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read whether the pool has been renumbered");
+            None
+        });
+        let is_renumbered = renumbering.is_some();
+        view.set_renumbering(renumbering);
         view.learn_address(config.node, &config.address);
         let shared = Arc::new(Shared::new(host.clone(), network.clone(), config, view));
         let opened = match supervisor::open(&shared, &*disk).await {
             Err(error @ (StoreError::OtherPool(_) | StoreError::Format(_))) => Err(error)?,
             opened => opened,
         };
-        // The voter set in its log may have an address that it has since left.
+        // The voter set in its log may have an address that it left before it had joined.
         shared.view.lock().learn_address(shared.config.node, &shared.config.address);
         supervisor::read_notes(&shared, &*disk).await;
         network.serve(Service::Directory, shared.clone());
         host.spawn(supervisor::supervise(shared.clone(), disk.clone(), opened));
+        if is_renumbered {
+            host.spawn(supervisor::end_renumbering(shared.clone(), disk.clone()));
+        }
         host.spawn(watermark::keep(shared.clone(), disk, generation));
         host.spawn(discovery::run(shared.clone()));
-        host.spawn(duplicates::watch_until_joined(shared.clone()));
+        host.spawn(duplicates::watch(shared.clone()));
         Ok(Self { shared, readers: Arc::default(), under_way: Arc::new(Shares::new(SHARE_KIB)) })
     }
 
@@ -153,6 +165,39 @@ impl Control {
     /// unless they are exactly the silent ones.
     pub async fn accept_rebuild(&self, destroyed: BTreeSet<NodeId>) -> Result<Accepted> {
         acceptance::accept(&self.shared, destroyed).await
+    }
+
+    /// Turns down a move of a node that is unknown or still runs, or to another node's address.
+    pub async fn check_move(&self, node: NodeId, address: &str, within: Duration) -> Result<()> {
+        self.ask(Query::Membership, Freshness::Newest, within).await?;
+        let members = self.last_membership().members;
+        let Some(member) = members.get(&node) else {
+            return Err(Error::NotFound(format!(
+                "this pool has no node {node}; see `saltpan status`"
+            )));
+        };
+        if member.address == address {
+            return Ok(());
+        }
+        let is_there =
+            |other: &Member| other.address == address && other.state != NodeState::Drained;
+        if let Some((other, _)) = members.iter().find(|(_, other)| is_there(other)) {
+            return Err(Error::BadValue(format!(
+                "{address} is node {other}'s address; move or drain that node first"
+            )));
+        }
+        match timeout(POLL_TIMEOUT, self.shared.poll(&member.address, false)).await {
+            Ok(Ok(report)) if report.sender.node == node => Err(Error::BadValue(format!(
+                "node {node} still runs at {}; stop it first",
+                member.address
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// The members that have lately called from other addresses than those on record.
+    pub fn misplaced_callers(&self) -> Vec<(NodeId, String)> {
+        self.shared.misplaced_callers()
     }
 
     /// The number that tells this process from others with the same node id.

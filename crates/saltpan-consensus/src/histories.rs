@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::moves::Contacts;
 use crate::pool_view::PoolView;
 use crate::rivals::{Ruling, Standing, explain, is_up, judge};
 use crate::shared::Shared;
 
 /// How long a renewed lease shows that the directory is live, and a message that a rival is there.
-pub(crate) const RECENT: Duration = Duration::from_secs(3);
+const RECENT: Duration = Duration::from_secs(3);
 const LOG_EVERY: Duration = Duration::from_secs(60);
 
 /// What a node knows of the life of its own history, and of others.
@@ -18,7 +17,6 @@ const LOG_EVERY: Duration = Duration::from_secs(60);
 pub(crate) struct Histories {
     /// When the last heartbeat was sent that renewed this node's lease.
     pub renewed_at: Option<Instant>,
-    pub contacts: Contacts,
     members_up: usize,
     /// The last that was heard, and what to tell the operator.
     rival: Option<(Instant, String)>,
@@ -48,33 +46,6 @@ impl Histories {
     pub fn problem(&self) -> Option<String> {
         let rival = self.rival.as_ref().filter(|(at, _)| is_recent(Some(*at)));
         self.halted.clone().or(rival.map(|(_, why)| why.clone()))
-    }
-
-    /// See [`Shared::trust_in`].
-    pub fn note_unknown_caller(&mut self, Standing { node, address, .. }: &Standing) {
-        let why = format!(
-            "node {node} calls from {address}, which is not on record, and most voters do not \
-             answer at their own addresses; if the pool has moved, and that is no copy of it, add \
-             the new addresses to this node's `seeds` and restart it"
-        );
-        self.note_doubt(why);
-    }
-
-    /// This node is a [stray](Contacts::is_stray), and another has refused it.
-    pub fn note_refused_by(&mut self, Standing { node, address, .. }: &Standing) {
-        self.note_doubt(format!(
-            "this node and all its `seeds` have new addresses, so node {node} at {address} takes it \
-             for part of a copy of the pool; if it has moved, and is no copy, start all of this \
-             node's `seeds`, or add {address} to them and restart it"
-        ));
-    }
-
-    fn note_doubt(&mut self, why: String) {
-        if self.logged_at.is_none_or(|at| at.elapsed() > LOG_EVERY) {
-            tracing::warn!("{why}");
-            self.logged_at = Some(Instant::now());
-        }
-        self.rival = Some((Instant::now(), why));
     }
 
     fn note(&mut self, ruling: Ruling, other: &Standing) {
@@ -119,7 +90,6 @@ impl Shared {
             members_up: histories.members_up,
             is_live: is_recent(histories.renewed_at) && histories.halted.is_none(),
             leads: false,
-            is_stray: histories.contacts.is_stray(view, &self.config),
         }
     }
 
@@ -128,8 +98,8 @@ impl Shared {
         self.pass_gate(other, |_| true)
     }
 
-    /// Takes in a leader's announcement. It may be that of a copy, which still has this address, so
-    /// it is news only to a node whose directory is from before the pool grew.
+    /// Takes in a leader's announcement. It
+    /// is news only to a node whose directory is from before the pool grew.
     pub fn handle_announcement(&self, other: &Standing) {
         self.pass_gate(other, |view| {
             let has_grown = (1..other.voters).contains(&view.voter_set.voters.len());
@@ -149,9 +119,6 @@ impl Shared {
         match ruling {
             Ruling::Accept => {
                 if is_news(&mut view) {
-                    if view.addresses.get(&other.node) == Some(&other.address) {
-                        self.histories.lock().contacts.handle_heard(other.node);
-                    }
                     view.voter_set.lineage.learn(&other.lineage);
                     view.learn_commit(other.committed);
                 }

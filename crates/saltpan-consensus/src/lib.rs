@@ -8,8 +8,8 @@
 //! No node trusts its own disk after a restart. Its `supervisor` keeps it out of Raft until a live
 //! leader has admitted it, or a `recovery_poll` of the other nodes has shown how far its log may be
 //! behind. That poll must hear every voter, or have the operator's `consent`, which `resume` hands
-//! out. Nor does it trust that it is the only process with its id: see `identity` and `duplicates`.
-//! Nor that whoever has the pool's key has its history: see `lineage`, `rivals`, `moves` and `rebuild`.
+//! out. Nor does it trust that it is the only process with its id: see `identity`, `misplaced` and
+//! `duplicates`. Nor that whoever has the pool's key has its history: see `lineage`, `rivals` and `rebuild`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod acceptance;
@@ -23,7 +23,7 @@ mod identity;
 mod inbox;
 mod lineage;
 mod match_indexes;
-mod moves;
+mod misplaced;
 mod operator;
 mod pool_view;
 mod position;
@@ -31,6 +31,7 @@ mod promise;
 mod rebuild;
 mod reconfiguration;
 mod recovery_poll;
+mod renumbering;
 mod replica;
 mod resume;
 mod rivals;
@@ -48,6 +49,7 @@ pub use control::Control;
 pub use identity::DuplicateNode;
 pub use operator::{Inspection, Rebuilt, found, inspect, rebuild};
 pub use position::Position;
+pub use renumbering::{AddressRecord, Addresses, address_record, renumber};
 pub use saltpan_runtime::on_behalf_of;
 pub use shared::Role;
 pub use wire::Freshness;

@@ -57,11 +57,6 @@ impl Lineage {
         self.0.last().map(|branch| branch.after)
     }
 
-    /// The [`Branch::after`] of the last branch that was logged by this index.
-    pub fn last_after_by(&self, index: u64) -> Option<u64> {
-        self.0.iter().map(|branch| branch.after).rfind(|&after| after < index)
-    }
-
     /// The date of the last rebuild.
     pub fn rebuilt_at_s(&self) -> Option<u64> {
         self.0.iter().rev().find_map(|branch| match branch.cause {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::acceptance::Acceptance;
 use crate::consent::Consent;
 use crate::lineage::{Branch, Cause};
+use crate::misplaced::explain_own;
 use crate::pool_view::PoolView;
 use crate::recovery_poll::RecoveryPoll;
 use crate::shared::Shared;
@@ -131,11 +132,15 @@ async fn poll_for_objection(shared: &Shared, order: Order, logged: &Membership) 
         let has_listened = started.elapsed() >= GRACE_PERIOD;
         let mut addresses = shared.all_addresses();
         let view = shared.view.lock().clone();
-        let unheard = logged.members.iter().filter(|it| !view.addresses.contains_key(it.0));
+        let unheard = logged.members.iter().filter(|it| view.address_on_record(*it.0).is_none());
         addresses.extend(unheard.map(|(_, member)| member.address.clone()));
         let reports = poll_all(shared, &addresses).await;
         if shared.histories.lock().hears_live_rival() || shared.is_halted() {
             return Some("another directory of this pool is running".into());
+        }
+        // Nobody answers such a node, however many run.
+        if let Some(on_record) = shared.recorded_elsewhere() {
+            return Some(explain_own(&shared.config, &on_record));
         }
         let poll = RecoveryPoll { view: &shared.view.lock().clone(), reports: &reports };
         if has_listened || poll.has_live_quorum() || poll.has_enough_logs() {

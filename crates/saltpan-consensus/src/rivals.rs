@@ -28,8 +28,6 @@ pub(crate) struct Standing {
     /// A leader has just renewed its lease.
     pub is_live: bool,
     pub leads: bool,
-    /// See [`Contacts::is_stray`](crate::moves::Contacts::is_stray).
-    pub is_stray: bool,
 }
 
 impl Standing {
@@ -56,8 +54,7 @@ pub(crate) enum Ruling {
 pub(crate) fn judge(view: &PoolView, own: &Standing, other: &Standing) -> Ruling {
     let (ours, theirs) = (own.history(), other.history());
     if !ours.is_forked_from(theirs) {
-        let is_takeover =
-            other.committed.epoch() > own.committed.epoch() || may_be_copy(view, other);
+        let is_takeover = other.committed.epoch() > own.committed.epoch();
         // A new history's first commit comes just before its branch.
         let is_other = own.committed.contradicts(other.committed) || (own.is_live && is_takeover);
         return if is_other { Ruling::Ignore } else { Ruling::Accept };
@@ -77,19 +74,11 @@ pub(crate) fn judge(view: &PoolView, own: &Standing, other: &Standing) -> Ruling
     }
 }
 
-/// Whether it has restarted the directory at another address than the one on record. A pool that has
-/// moved looks the same, so this node learns of that only from those that it asks itself.
-pub(crate) fn may_be_copy(view: &PoolView, other: &Standing) -> bool {
-    other.history().branch_from(view.history()).is_some()
-        && is_elsewhere(view, other)
-        && !view.has_restarted_at(other.node, &other.address)
-}
-
 /// A copy's new nodes have no address on record. But old disks and those that a rebuild gave up must
 /// hear nodes that they do not know.
-pub(crate) fn is_elsewhere(view: &PoolView, other: &Standing) -> bool {
-    match view.membership.members.get(&other.node) {
-        Some(member) => member.address != other.address,
+fn is_elsewhere(view: &PoolView, other: &Standing) -> bool {
+    match view.address_on_record(other.node) {
+        Some(address) => address != other.address,
         None => {
             view.voter_set.voters.len() > MOST_VOTERS_OF_OLD_DISKS
                 && view.committed.epoch() == other.committed.epoch()

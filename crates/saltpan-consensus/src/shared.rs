@@ -1,6 +1,6 @@
 //! What the client, the service and the replica of one node have in common.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -13,9 +13,9 @@ use tokio::sync::Notify;
 use crate::acceptance::Acceptance;
 use crate::consent::HeldConsent;
 use crate::histories::Histories;
-use crate::identity::{Claim, Sender, Sightings};
+use crate::identity::{Claim, Sender};
 use crate::inbox::Inbox;
-use crate::moves::Trust;
+use crate::misplaced::{Misplaced, explain_caller, explain_own};
 use crate::pool_view::PoolView;
 use crate::rebuild::Order;
 use crate::store::HUNG_AFTER;
@@ -82,9 +82,8 @@ pub(crate) struct Shared {
     claim: Mutex<Claim>,
     /// Another process has this node's id, and this one must stop.
     pub claim_lost: Notify,
-    pub sightings: Mutex<Sightings>,
-    /// Where other nodes say that voters have moved to. Locked after `view`, if both are.
-    address_hints: Mutex<BTreeMap<NodeId, String>>,
+    /// Locked after `view`, if both are.
+    pub misplaced: Mutex<Misplaced>,
     pub leader: Mutex<Option<Leader>>,
     /// Not a `watch`: one task may have many calls waiting, and that would wake them in random order.
     pub leader_changed: Notify,
@@ -121,8 +120,7 @@ impl Shared {
             has_taken_part: AtomicBool::new(false),
             claim: Mutex::new(Claim::new(host.random())),
             claim_lost: Notify::new(),
-            sightings: Mutex::default(),
-            address_hints: Mutex::default(),
+            misplaced: Mutex::default(),
             host,
             network,
             config,
@@ -153,12 +151,11 @@ impl Shared {
     }
 
     pub fn instance(&self) -> u64 {
-        self.claim.lock().rank().instance
+        self.claim.lock().instance
     }
 
     pub fn sender(&self) -> Sender {
-        let succeeds = self.claim.lock().succeeds;
-        Sender { node: self.config.node, address: self.config.address.clone(), succeeds }
+        Sender { node: self.config.node, address: self.config.address.clone() }
     }
 
     /// The directory's record of this node, as last heard. It may be that of another process.
@@ -170,18 +167,42 @@ impl Shared {
         self.view.lock().addresses.get(&node).cloned()
     }
 
-    pub fn is_fenced(&self) -> bool {
-        let sender = self.sender();
-        sender.is_fenced(&self.view.lock().membership)
+    /// Whether its own record has another address for this node. It then answers nobody.
+    pub fn is_misplaced(&self) -> bool {
+        !self.view.lock().admits(self.config.node, &self.config.address)
+    }
+
+    /// See [`Misplaced::recorded_elsewhere`].
+    pub fn recorded_elsewhere(&self) -> Option<String> {
+        let view = self.view.lock();
+        self.misplaced.lock().recorded_elsewhere(&view, &self.config)
+    }
+
+    pub fn misplaced_callers(&self) -> Vec<(NodeId, String)> {
+        let view = self.view.lock();
+        self.misplaced.lock().callers(&view)
+    }
+
+    /// Why the directory does not answer this node, and what an operator can do about it.
+    pub fn why_unanswered(&self) -> String {
+        if let Some(on_record) = self.recorded_elsewhere() {
+            return explain_own(&self.config, &on_record);
+        }
+        let rebuild = self.acceptance.lock().problem(self.config.node);
+        let own = rebuild.or_else(|| self.histories.lock().problem());
+        let why = own.unwrap_or_else(|| self.diagnosis.lock().clone());
+        match self.misplaced_callers().first() {
+            Some((node, address)) => format!("{why}; {}", explain_caller(*node, address)),
+            None => why,
+        }
     }
 
     /// Notes where a node is, and says whether the sender may speak for it.
-    pub fn hear_from(&self, sender: &Sender, trust: Trust) -> bool {
+    pub fn hear_from(&self, sender: &Sender) -> bool {
         let mut view = self.view.lock();
-        self.sightings.lock().add(sender, &view.membership);
         let is_duplicate = sender.node == self.config.node && sender.address != self.config.address;
-        let may_speak = !is_duplicate && !sender.is_fenced(&view.membership);
-        if may_speak && trust == Trust::Full {
+        let may_speak = !is_duplicate && view.admits(sender.node, &sender.address);
+        if may_speak {
             view.learn_address(sender.node, &sender.address);
         }
         may_speak
@@ -196,19 +217,45 @@ impl Shared {
         self.request(Call::Poll { sender: self.sender(), membership })
     }
 
-    /// Makes one call, and takes in the news that comes with its reply. A node of another history
-    /// counts as silent.
-    pub async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Reply, Unreachable> {
-        if self.is_halted() {
+    /// Makes one call, and learns nothing from it.
+    pub async fn exchange(
+        &self,
+        to: &str,
+        lane: Lane,
+        request: Message,
+    ) -> Result<Response, Unreachable> {
+        if self.is_halted() || to.is_empty() {
             return Err(Unreachable::NotSent);
         }
         let response = self.network.call(to, lane, Service::Directory, request).await?;
-        let response: Response = response.decode().map_err(|_| Unreachable::Lost)?;
+        response.decode().map_err(|_| Unreachable::Lost)
+    }
+
+    /// Makes one call, and takes in the news that comes with its reply. A node of another history
+    /// counts as silent.
+    pub async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Reply, Unreachable> {
+        let response = self.exchange(to, lane, request).await?;
+        if let Reply::Misplaced(refusal) = response.reply {
+            let view = self.view.lock();
+            self.misplaced.lock().handle_refusal(&view, refusal);
+            return Err(Unreachable::NotSent);
+        }
+        self.take_response(to, response)
+    }
+
+    /// Passes another node's request on. A refusal of its address is no news of this node's.
+    pub async fn pass_on(&self, to: &str, request: Message) -> Result<Reply, Unreachable> {
+        match self.exchange(to, Lane::Control, request).await? {
+            Response { reply: Reply::Misplaced(_), .. } => Err(Unreachable::NotSent),
+            response => self.take_response(to, response),
+        }
+    }
+
+    fn take_response(&self, to: &str, response: Response) -> Result<Reply, Unreachable> {
         self.relay_route.lock().take_if(|relay_route| relay_route.leader == to);
-        if self.doubts_answer(to, &response.standing) || !self.accept(&response.standing) {
+        if !self.accept(&response.standing) {
             return Err(Unreachable::Lost);
         }
-        self.note_answer(to, &response.standing, &response.reply);
         if let Some(voter_set) = &response.voter_set {
             self.learn_voter_set(voter_set);
         }
@@ -254,24 +301,11 @@ impl Shared {
         if let Some(membership) = report.membership.take() {
             self.learn_membership(&membership);
         }
-        self.take_address_hints(to, &mut report);
         // A process that only poses as its node says nothing about that node.
-        if !self.hear_from(&report.sender, Trust::Full) {
+        if !self.hear_from(&report.sender) {
             return Err(Unreachable::Lost);
         }
-        self.note_speaker(to);
         Ok(report)
-    }
-
-    /// A node that has stayed is called by those that have moved, and needs no hints. Nor are its own
-    /// taken unless it is a seed: every copy of the pool calls it, and two copies must not meet.
-    fn take_address_hints(&self, from: &str, report: &mut Report) {
-        let (view, Config { node, address, seeds, .. }) = (self.view.lock(), &self.config);
-        let is_trusted = seeds.iter().any(|seed| seed == from)
-            || view.has_moved(report.sender.node, &report.sender.address);
-        if is_trusted && view.has_moved(*node, address) {
-            self.address_hints.lock().append(&mut report.moved_voters);
-        }
     }
 
     pub fn learn_voter_set(&self, voter_set: &VoterSet) {
@@ -288,8 +322,6 @@ impl Shared {
             let view = self.view.lock();
             self.histories.lock().count_members(&view);
             drop(view);
-            // The directory may have an address that this node has left, or that of a duplicate.
-            self.view.lock().learn_address(self.config.node, &self.config.address);
             if let Some(member) = membership.members.get(&self.config.node) {
                 self.with_claim(|claim| claim.handle_member(member));
             }
@@ -309,8 +341,7 @@ impl Shared {
     /// Every address at which a node of the pool might answer.
     pub fn all_addresses(&self) -> BTreeSet<String> {
         let view = self.view.lock();
-        let hints = self.address_hints.lock();
-        view.addresses.values().chain(&self.config.seeds).chain(hints.values()).cloned().collect()
+        view.addresses.values().chain(&self.config.seeds).cloned().collect()
     }
 
     /// Waits for work on this node's log. If that takes too long, its flash [hangs](Report::is_hung).

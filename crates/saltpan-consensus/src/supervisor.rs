@@ -24,7 +24,7 @@ use crate::shared::{ReplicaStatus, Shared};
 use crate::store::{Aside, Contents, Store, StoreError, recover, set_aside};
 use crate::voter_set::list;
 use crate::wire::{LogState, Record, Report};
-use crate::{Position, duplicates};
+use crate::{Position, renumbering};
 
 const RETRY_FLASH_AFTER: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
@@ -94,6 +94,19 @@ pub(crate) async fn read_notes(shared: &Shared, disk: &dyn Disk) {
     *shared.rebuild_order.lock() = order;
 }
 
+/// Ends a renumbering once the directory's own record has taken over. The first leader logs the list
+/// before it lets any node join.
+pub(crate) async fn end_renumbering(shared: Arc<Shared>, disk: Arc<dyn Disk>) {
+    while !shared.with_claim(|claim| claim.has_joined()) {
+        sleep(POLL_PAUSE).await;
+    }
+    shared.view.lock().set_renumbering(None);
+    let logged = shared.view.lock().membership.changed;
+    while *shared.saved_membership.lock() < logged || renumbering::remove(&*disk).await.is_err() {
+        sleep(RETRY_FLASH_AFTER).await;
+    }
+}
+
 /// Runs for as long as the node does, starting from what [`open`] gave.
 pub(crate) async fn supervise(
     shared: Arc<Shared>,
@@ -141,7 +154,7 @@ async fn serve_once(
         let view = shared.view.lock();
         committed.epoch() != view.committed.epoch() || log.contents.is_forked_from(view.history())
     };
-    let (conditions, diverged, is_resumed, sightings) = tokio::select! {
+    let (conditions, diverged, is_resumed) = tokio::select! {
         biased;
         () = shared.history_changed.notified() => return Ok(()),
         admission = admission(shared, committed) => {
@@ -152,14 +165,10 @@ async fn serve_once(
                 return retire(shared, disk, opened.map(|opened| opened.store), why).await;
             }
             let conditions = Conditions { term: admission.entry.term, min_last: admission.entry };
-            (conditions, admission.diverged, false, admission.sightings)
+            (conditions, admission.diverged, false)
         }
-        (conditions, sightings) = hold_recovery_poll(shared) => (conditions, false, true, sightings),
+        conditions = hold_recovery_poll(shared) => (conditions, false, true),
     };
-    // A duplicate that was still running may have voted since these conditions were set.
-    if !duplicates::await_none(shared, sightings).await {
-        return Ok(());
-    }
     let usable = !diverged && committed.epoch() == conditions.min_last.epoch();
     let Opened { store, contents } = match opened {
         Some(opened) if usable && !is_of_another_history(&opened) => opened,
@@ -225,14 +234,12 @@ async fn retire(
     Ok(())
 }
 
-/// Returns once this node may vote without having been admitted, which may be never. Also says
-/// where its id has been heard.
-async fn hold_recovery_poll(shared: &Shared) -> (Conditions, BTreeSet<String>) {
+/// Returns once this node may vote without having been admitted, which may be never.
+async fn hold_recovery_poll(shared: &Shared) -> Conditions {
     let mut promise = Promise::default();
     let mut live_quorum_since = None;
     let mut silent_since: BTreeMap<NodeId, Instant> = BTreeMap::new();
     loop {
-        duplicates::check_old_address(shared).await;
         let mut reports = BTreeMap::new();
         let verdict = take_round(shared, &mut live_quorum_since, &mut reports).await;
         let earlier = std::mem::take(&mut silent_since);
@@ -243,10 +250,7 @@ async fn hold_recovery_poll(shared: &Shared) -> (Conditions, BTreeSet<String>) {
                 let is_binding = promise.binds(shared, &reports, conditions).await;
                 if is_binding && silent_since.values().all(|since| since.elapsed() >= GRACE_PERIOD)
                 {
-                    return (
-                        conditions,
-                        reports.into_values().flat_map(|it| it.sightings).collect(),
-                    );
+                    return conditions;
                 }
                 shared.set_problem(format!(
                     "the directory is restarting, and gives nodes {} a moment to answer",
@@ -276,10 +280,10 @@ async fn take_round(
     }
     reports.extend(poll_all(shared, &(&shared.all_addresses() - &voters)).await);
     let (sender, view) = (shared.sender(), &*shared.view.lock());
-    let may_vote = view.voter_set.votes(sender.node) && !sender.is_fenced(&view.membership);
+    let may_vote = view.voter_set.votes(sender.node) && view.admits(sender.node, &sender.address);
     drop_failed_logs(view, reports);
     let poll = RecoveryPoll { view, reports };
-    may_vote.then(|| match poll.verdict_for(&sender) {
+    may_vote.then(|| match poll.verdict() {
         wait @ Verdict::Wait(_) => wait,
         resume => other_history(shared, &poll)
             .or_else(|| poll.lacks_consent(shared.consent.lock().lost(&view.voter_set.lineage)))

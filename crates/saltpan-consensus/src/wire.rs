@@ -1,6 +1,6 @@
 //! The messages of `Service::Directory`, and the entries of the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Position;
 use crate::consent::Consent;
-use crate::identity::{Rank, Sender};
+use crate::identity::Sender;
 use crate::match_indexes::MatchIndexes;
+use crate::misplaced::Refusal;
 use crate::rivals::Standing;
 use crate::voter_set::VoterSet;
 
@@ -144,6 +145,8 @@ pub(crate) enum Reply {
     Declined {
         maybe_logged: bool,
     },
+    /// The caller is not at its address on record. Nothing else in the response is news.
+    Misplaced(Refusal),
 }
 
 /// The winner of the latest election that a node has heard of.
@@ -181,17 +184,14 @@ pub(crate) struct Admission {
     pub is_in_voter_set: bool,
     /// The node's log claims a commit that the directory does not have, so it cannot be built on.
     pub diverged: bool,
-    /// See [`Report::sightings`].
-    pub sightings: BTreeSet<String>,
 }
 
 /// What a node says about its part in the directory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub sender: Sender,
-    pub rank: Rank,
-    /// The addresses from which it has heard the asker's node id.
-    pub sightings: BTreeSet<String>,
+    /// See [`Claim::instance`](crate::identity::Claim::instance).
+    pub instance: u64,
     pub log_state: LogState,
     pub activity: Activity,
     /// This process has run a replica, so it knows of all that its log has held since.
@@ -208,8 +208,8 @@ pub(crate) struct Report {
     /// Why it cannot take part, for the operator.
     pub problem: Option<String>,
     pub membership: Option<Membership>,
-    /// The voters that it has heard at other addresses than those on record.
-    pub moved_voters: BTreeMap<NodeId, String>,
+    /// Where it calls the voters.
+    pub voter_addresses: BTreeSet<String>,
 }
 
 /// What a node's log amounts to. All zeros if it has none.

@@ -313,6 +313,7 @@ impl Directory {
             Maintenance::Overtake { txn } => return self.overtake(txn, budget),
             Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),
             Maintenance::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
+            Maintenance::Move { node, address } => self.move_node(node, address),
             Maintenance::SetDate { unix_s } => self.arrays.unix_s = unix_s,
             Maintenance::DeleteAbandoned { lockfile } => self.delete_abandoned(&lockfile),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),

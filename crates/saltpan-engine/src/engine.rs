@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
-use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Query};
+use saltpan_proto::directory::{
+    Answer, Applied, Command, LockOwner, Maintenance, NodeState, Query,
+};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_MEMBER_ARRAYS;
-use saltpan_proto::recovery::{Accepted, Resume, Resumed};
+use saltpan_proto::recovery::{Accepted, Resume, Resumed, check_address};
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
@@ -395,12 +397,12 @@ impl Engine {
         if user.operator {
             drain_room::check(&self.0, node).await?;
         }
-        self.change_drain(Command::Drain { node, user: user.clone() }).await
+        self.change_member(Command::Drain { node, user: user.clone() }).await
     }
 
     /// Puts a draining or drained node back in service.
     pub async fn undrain(&self, user: &User, node: NodeId) -> Result<()> {
-        self.change_drain(Command::Undrain { node, user: user.clone() }).await
+        self.change_member(Command::Undrain { node, user: user.clone() }).await
     }
 
     /// Lets a rebuild go on without these members, and returns once a directory runs.
@@ -419,8 +421,18 @@ impl Engine {
         self.0.control.resume(word).await
     }
 
+    /// Records a stopped node's new address.
+    pub async fn move_node(&self, user: &User, node: NodeId, address: String) -> Result<()> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may move a node".into()));
+        }
+        check_address(&address)?;
+        self.0.control.check_move(node, &address, DIRECTORY_TIMEOUT).await?;
+        self.change_member(Command::Maintenance(Maintenance::Move { node, address })).await
+    }
+
     /// These commands have no id to ask about, but can be given twice.
-    async fn change_drain(&self, command: Command) -> Result<()> {
+    async fn change_member(&self, command: Command) -> Result<()> {
         match self.0.control.submit(command, DIRECTORY_TIMEOUT).await {
             Ok(applied) => applied.map(drop),
             Err(silence) if silence.maybe_logged => Err(Error::Unavailable(format!(

@@ -81,6 +81,7 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
         processes: node.programs.get().map_or(Vec::new(), |programs| programs.processes()),
         ages_ms: node.ids.ages_ms(MAX_AGES),
         written_by: Vec::from_iter(node.written_by.lock().clone()),
+        misplaced: node.control.misplaced_callers(),
         at_limit: node.refusals.at_limit(node.host.now()),
     }
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use saltpan_engine::LayoutPolicy;
 use saltpan_net::PoolKey;
+use saltpan_proto::recovery::{check_address, check_socket_address};
 use saltpan_proto::{NodeId, PAGE_BYTES, Size};
 use serde::{Deserialize, Serialize};
 
@@ -134,19 +135,10 @@ impl Config {
     }
 
     fn check_addresses(&self) -> Result<()> {
-        for address in
-            self.seeds.iter().chain([&self.address]).chain(&self.listen).chain(&self.metrics)
-        {
-            let valid = address.rsplit_once(':').is_some_and(|(host, port)| {
-                !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
-            });
-            ensure!(valid, "{address:?} is not an address; write one like \"host.example:461\"");
+        for address in self.seeds.iter().chain(&self.listen).chain(&self.metrics) {
+            check_socket_address(address)?;
         }
-        ensure!(
-            !self.address.starts_with("0.0.0.0:") && !self.address.starts_with("[::]:"),
-            "others cannot dial {}; put it in `listen`, and this machine's name in `address`",
-            self.address
-        );
+        check_address(&self.address)?;
         ensure!(!self.seeds.is_empty(), "`seeds` is empty; list the addresses of a few nodes");
         Ok(())
     }

@@ -17,6 +17,6 @@ mod wear;
 pub use config::{Config, LogFormat};
 pub use daemon::{PortInUse, run};
 pub use flash_dir::FlashDir;
-pub use offline::{found, inspect, rebuild};
-pub use saltpan_consensus::{DuplicateNode, Inspection};
+pub use offline::{address_record, found, inspect, rebuild, renumber};
+pub use saltpan_consensus::{Addresses, DuplicateNode, Inspection};
 pub use socket::{Presence, presence};

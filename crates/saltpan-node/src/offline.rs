@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use saltpan_consensus::{Inspection, Rebuilt};
+use saltpan_consensus::{AddressRecord, Addresses, Inspection, Rebuilt};
+use saltpan_flash::DirectDisk;
 use saltpan_runtime::{Disk, Metrics};
+use tokio::runtime::Runtime;
 
 use crate::config::Config;
 use crate::flash_dir::{FlashDir, REPLICA};
@@ -30,6 +32,28 @@ pub fn rebuild(config: &Config) -> Result<Rebuilt> {
     with_replica(config, saltpan_consensus::rebuild)
 }
 
+/// The addresses that the node's flash has. The node may be running.
+pub fn address_record(config: &Config) -> Result<AddressRecord> {
+    let path = config.dir.join(REPLICA);
+    if !path.try_exists()? {
+        return Ok(AddressRecord::default());
+    }
+    let disk = DirectDisk::open(&path, Metrics::default())?;
+    let config = config.consensus(&config.load_key()?);
+    Ok(runtime()?.block_on(saltpan_consensus::address_record(disk, &config))?)
+}
+
+/// Gives a stopped node the new addresses of its whole pool.
+pub fn renumber(config: &Config, addresses: &Addresses) -> Result<()> {
+    with_replica(config, async |disk, config| {
+        saltpan_consensus::renumber(disk, config, addresses).await
+    })
+}
+
+fn runtime() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}
+
 fn with_replica<T>(
     config: &Config,
     work: impl AsyncFnOnce(Arc<dyn Disk>, &saltpan_consensus::Config) -> saltpan_proto::Result<T>,
@@ -44,6 +68,5 @@ fn run<T>(
     config: &saltpan_consensus::Config,
     work: impl AsyncFnOnce(Arc<dyn Disk>, &saltpan_consensus::Config) -> saltpan_proto::Result<T>,
 ) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async { Ok(work(dir.disk(REPLICA, &Metrics::default())?, config).await?) })
+    runtime()?.block_on(async { Ok(work(dir.disk(REPLICA, &Metrics::default())?, config).await?) })
 }

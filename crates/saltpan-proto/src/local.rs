@@ -256,6 +256,8 @@ pub enum Call {
     AcceptRebuild { destroyed: Vec<NodeId> },
     /// Lets a directory that has stopped go on. For operators. Answers `Resumed`, once it runs.
     Resume(Resume),
+    /// Records a stopped node's new address. For operators. Answers `Done`.
+    MoveNode { node: NodeId, address: String },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.

@@ -1,10 +1,12 @@
-//! What an operator says to a directory that has stopped, and is told in return.
+//! What an operator says of lost and moved nodes, and is told in return.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Version};
+use crate::{Error, NodeId, Result, Version};
+
+const MAX_HOST_BYTES: usize = 255;
 
 /// The operator's word that the directory may go on from the voters that answer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,4 +55,29 @@ pub enum Accepted {
     Rebuilt,
     /// It needed none, and nothing was changed.
     NotNeeded,
+}
+
+/// Turns down what other nodes could not dial.
+pub fn check_address(address: &str) -> Result<()> {
+    check_socket_address(address)?;
+    if address.starts_with("0.0.0.0:") || address.starts_with("[::]:") {
+        return Err(Error::BadValue(format!(
+            "others cannot dial {address}; put it in `listen`, and the machine's name in `address`"
+        )));
+    }
+    Ok(())
+}
+
+/// Turns down what is not `host:port`.
+pub fn check_socket_address(address: &str) -> Result<()> {
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        (1..=MAX_HOST_BYTES).contains(&host.len())
+            && !host.contains(char::is_whitespace)
+            && port.parse::<u16>().is_ok_and(|port| port != 0)
+    });
+    is_valid.then_some(()).ok_or_else(|| {
+        Error::BadValue(format!(
+            "{address:?} is not an address; write one like \"host.example:461\""
+        ))
+    })
 }

@@ -58,6 +58,8 @@ pub struct NodeReport {
     pub ages_ms: Vec<(TxnId, u64)>,
     /// The shard bytes that it has written to flash for each payer, also before its last start.
     pub written_by: Vec<(Payer, u64)>,
+    /// The members that have lately called it from other addresses than those on record.
+    pub misplaced: Vec<(NodeId, String)>,
 }
 
 /// What a program has done on one connection, from its start.

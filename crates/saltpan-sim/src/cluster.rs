@@ -83,6 +83,10 @@ pub fn address(node: usize) -> String {
     format!("node-{node}:1")
 }
 
+pub fn clone_address(node: usize) -> String {
+    format!("clone-{node}:1")
+}
+
 pub fn operator() -> User {
     User { uid: 0, gids: vec![0], operator: true }
 }
@@ -153,7 +157,7 @@ impl Cluster {
         disk.roll_back(&self.disks[number].copy());
         let clone = fake.clone();
         fake.host().spawn(async move {
-            let address = format!("clone-{number}:1");
+            let address = clone_address(number);
             let node = cluster.assemble(number, &fake, fake.host(), &disk, address).await;
             node.control.duplicate().await;
             tracing::info!(target: "sim", "the clone of node {number} gives way");

@@ -1,4 +1,4 @@
-//! What the operator says to a directory that has stopped.
+//! What the operator says of lost and moved nodes.
 
 use saltpan_proto::NodeId;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
@@ -21,6 +21,15 @@ pub async fn resume_if_asked(cluster: &Cluster, rng: &SeededRng, faulty: &[usize
 /// What `saltpan up` says. It moves only a directory of fewer than five voters.
 pub async fn resume_whole_pool(cluster: &Cluster, rng: &SeededRng) {
     resume(cluster, rng, Resume::with_all_of(cluster.numbers().map(|it| NodeId(it as u32)))).await;
+}
+
+/// Whether the node's new address is known to have been recorded.
+pub async fn move_node(cluster: &Cluster, rng: &SeededRng, node: usize, address: String) -> bool {
+    let id = NodeId(node as u32);
+    let record = async move |node: Node| node.engine.move_node(&operator(), id, address).await;
+    let moved = cluster.on_any(rng, record).await;
+    tracing::debug!(target: "sim", "`move-node {id}` gives {moved:?}");
+    moved == Some(Ok(()))
 }
 
 /// Lets a rebuild go on without these nodes.

@@ -24,6 +24,8 @@ pub const FIRST_DOMAIN_SEED: u64 = 20_000_000;
 pub const FIRST_REVISION_SEED: u64 = 9_000_000;
 /// Seeds below this have no disk from before the pool grew, and no rebuild.
 pub const FIRST_HISTORY_SEED: u64 = 30_000_000;
+/// Seeds below this have no voter that is declared lost after a power cut.
+pub const FIRST_RESUME_SEED: u64 = 50_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -60,6 +62,8 @@ pub struct Scenario {
     pub has_revisions: bool,
     /// Whether disks go back to before the pool grew, and the directory is rebuilt.
     pub has_histories: bool,
+    /// Whether the directory is resumed without nodes that return late from a power cut.
+    pub has_resumes: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -92,6 +96,7 @@ impl Scenario {
             changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,
+            has_resumes: seed >= FIRST_RESUME_SEED,
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };

@@ -38,6 +38,10 @@ impl Started {
         }
     }
 
+    pub fn has_changed_port(&self) -> bool {
+        self.port_changes > 0
+    }
+
     fn lost_its_port(&mut self) -> Result<bool> {
         Ok(self.child.try_wait()?.and_then(|status| status.code())
             == Some(exit::PORT_IN_USE.into()))
@@ -76,11 +80,7 @@ pub fn start(pool: &mut StandIns, ids: &[NodeId]) -> Result<Vec<Started>> {
 
 /// Gives a stopped node a free port, and tells the others' files.
 pub fn move_port(pool: &mut StandIns, index: usize) -> Result<()> {
-    let new = ports::free_address(&pool.nodes)?;
-    let old = std::mem::replace(&mut pool.nodes[index].address, new.clone());
-    let seeds = pool.nodes.iter_mut().flat_map(|node| &mut node.seeds);
-    seeds.filter(|seed| **seed == old).for_each(|seed| seed.clone_from(&new));
-    pool.nodes.iter().try_for_each(|node| pool.save(node))
+    pool.set_address(pool.nodes[index].id, &ports::free_address(&pool.nodes)?)
 }
 
 /// Starts a node that outlives this command, its terminal and its pipes.

@@ -130,6 +130,14 @@ impl StandIns {
         save().with_context(|| format!("cannot write {}", path.display()))
     }
 
+    /// Changes a node's address in its own file, and among the others' seeds.
+    pub fn set_address(&mut self, id: NodeId, address: &str) -> Result<()> {
+        let old = std::mem::replace(&mut self.nodes[id.0 as usize].address, address.into());
+        let seeds = self.nodes.iter_mut().flat_map(|node| &mut node.seeds);
+        seeds.filter(|seed| **seed == old).for_each(|seed| *seed = address.into());
+        self.nodes.iter().try_for_each(|node| self.save(node))
+    }
+
     pub fn config_path(&self, id: NodeId) -> PathBuf {
         config_path(&self.dir, id)
     }

@@ -1,5 +1,6 @@
 //! Pools of stand-in nodes on this machine: `up`, `down` and `exec`.
 
+mod addresses;
 mod cgroup;
 mod copies;
 mod launch;
@@ -17,6 +18,7 @@ use anyhow::{Result, bail};
 use saltpan_node::presence;
 use saltpan_proto::NodeId;
 
+pub use self::addresses::move_node;
 pub use self::cgroup::oom_kills;
 pub use self::layout::{StandIns, own_dir};
 pub use self::up::{UpArgs, up};

@@ -8,8 +8,9 @@ use saltpan_node::{Config, FlashDir};
 use saltpan_proto::recovery::Resume;
 use saltpan_proto::{NodeId, PoolId, Size};
 
+use super::launch::Started;
 use super::layout::{self, StandIns};
-use super::{cgroup, copies, launch, ports, process, ready};
+use super::{addresses, cgroup, copies, launch, ports, process, ready};
 use crate::words::node_id;
 
 const MAX_NODES: i64 = 1024;
@@ -67,12 +68,27 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
     };
     let no_copy = copies::exclude(&pool)?;
     let stopped = prepare(&mut pool, args)?;
-    let mut started = launch::start(&mut pool, &stopped)?;
+    let mut started = start(&mut pool, stopped)?;
     drop((locks, no_copy));
     // A directory of fewer than five voters waits for this word. The layout lists the whole pool.
     let nodes = pool.nodes.iter().map(|node| node.id);
     let word = if is_new { Resume::default() } else { Resume::with_all_of(nodes) };
     ready::wait(&pool, &mut started, args.node, &word)
+}
+
+/// Starts these nodes at addresses that are on record. A port may be taken at the last moment.
+fn start(pool: &mut StandIns, mut starting: Vec<NodeId>) -> Result<Vec<Started>> {
+    let mut started: Vec<Started> = Vec::new();
+    while !starting.is_empty() {
+        let stopped = addresses::record(pool, &starting)?;
+        started.retain(|node| !stopped.contains(&node.id));
+        starting.retain(|id| !stopped.contains(id) && started.iter().all(|node| node.id != *id));
+        starting.extend(stopped);
+        let more = launch::start(pool, &starting)?;
+        starting = more.iter().filter(|node| node.has_changed_port()).map(|node| node.id).collect();
+        started.extend(more);
+    }
+    Ok(started)
 }
 
 /// Writes the settings of the nodes that are to start, and says which they are.

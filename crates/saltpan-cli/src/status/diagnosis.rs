@@ -1,10 +1,10 @@
 //! What a report's metrics mean: the pool's health, its problems, and what to do about each. Pure.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::Size;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::share::Limit;
+use saltpan_proto::{NodeId, Size};
 
 use super::report::{Health, Node, Report};
 use crate::accounts::user_name;
@@ -14,6 +14,7 @@ impl Report {
     /// Fills in `health`, `problems` and `notes`.
     pub(super) fn diagnosed(mut self) -> Self {
         self.diagnose_directory();
+        self.diagnose_addresses();
         self.diagnose_nodes();
         let members = self.nodes.iter().filter(|node| node.state != NodeState::Drained).count();
         self.notes.extend(small_pool_cost(members));
@@ -96,6 +97,22 @@ impl Report {
                 self.voters_wanted()
             ));
         }
+    }
+
+    /// A caller whose node answers is a clone, and stops by itself.
+    fn diagnose_addresses(&mut self) {
+        let callers = BTreeSet::from_iter(self.nodes.iter().flat_map(|node| &node.misplaced));
+        let waits = |(id, address): &&(NodeId, String)| {
+            self.directory.is_some()
+                && self.node(*id).is_some_and(|node| !node.answering && node.address != *address)
+        };
+        let problems = Vec::from_iter(callers.into_iter().filter(waits).map(|(id, address)| {
+            format!(
+                "node {id} calls from {address}, which is not its address on record: if it has \
+                 moved there, run `saltpan move-node {id} {address}`; if that is a copy, stop it"
+            )
+        }));
+        self.problems.extend(problems);
     }
 
     fn diagnose_nodes(&mut self) {

@@ -78,6 +78,9 @@ pub struct Node {
     pub processes: Vec<JobProcesses>,
     #[serde(skip)]
     pub ages_ms: Vec<(TxnId, u64)>,
+    /// The members that call it from other addresses than those on record.
+    #[serde(skip)]
+    pub misplaced: Vec<(NodeId, String)>,
     /// What its flash has taken for each payer, over all its starts.
     pub written_by: Vec<(Payer, u64)>,
     #[serde(flatten)]
@@ -116,6 +119,7 @@ impl Node {
             programs: report.programs,
             processes: report.processes,
             ages_ms: report.ages_ms,
+            misplaced: report.misplaced,
             written_by: report.written_by,
             counters: report.counters,
         }

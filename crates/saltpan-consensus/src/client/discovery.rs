@@ -98,10 +98,6 @@ fn retry_pause(shared: &Shared) -> Duration {
 
 fn addresses_to_ask(shared: &Shared, search: &mut Search) -> BTreeSet<String> {
     let mut addresses = shared.view.lock().voter_addresses();
-    // Only its seeds can show that it belongs here.
-    if shared.standing().is_stray {
-        addresses.extend(shared.config.seeds.iter().chain([&shared.config.address]).cloned());
-    }
     let has_leader = addresses.iter().any(|voter| search.activity(voter) == Activity::Leading);
     search.rounds_without_leader = if has_leader { 0 } else { search.rounds_without_leader + 1 };
     let is_absent =
@@ -125,11 +121,15 @@ fn addresses_to_ask(shared: &Shared, search: &mut Search) -> BTreeSet<String> {
 /// The first poll of a search is not held, so that a relay or a diagnosis does not wait for it.
 async fn ask(shared: Arc<Shared>, search: Arc<Mutex<Search>>, address: String) {
     let sender = shared.sender();
-    let call = if search.lock().activity(&address) > Activity::Absent {
+    // Of two nodes that disagree on an address, one has missed a move.
+    let may_be_behind =
+        shared.recorded_elsewhere().is_some() || !shared.misplaced_callers().is_empty();
+    let membership = may_be_behind.then(|| shared.view.lock().membership.changed);
+    let call = if !may_be_behind && search.lock().activity(&address) > Activity::Absent {
         let term = shared.leader.lock().as_ref().map_or(0, |leader| leader.term);
         Call::AwaitLeader { sender, after_term: term }
     } else {
-        Call::Poll { sender, membership: None }
+        Call::Poll { sender, membership }
     };
     let report = timeout(POLL_TIMEOUT, shared.ask_for_report(&address, shared.request(call))).await;
     let report = report.ok().and_then(Result::ok);
@@ -139,7 +139,7 @@ async fn ask(shared: Arc<Shared>, search: Arc<Mutex<Search>>, address: String) {
         search.reports.insert(address.clone(), (report, Instant::now()));
         let reports = search.reports.values().filter_map(|(report, _)| report.as_ref());
         let reports = reports.map(|report| (report.sender.node, report)).collect();
-        let diagnosis = diagnose(&shared.view.lock().voter_set, &reports);
+        let diagnosis = diagnose(shared.config.node, &shared.view.lock().voter_set, &reports);
         *shared.diagnosis.lock() = diagnosis;
     }
     if let Some(pause) = pause {
@@ -148,10 +148,12 @@ async fn ask(shared: Arc<Shared>, search: Arc<Mutex<Search>>, address: String) {
     search.lock().under_way.remove(&address);
 }
 
-fn diagnose(voter_set: &VoterSet, reports: &BTreeMap<NodeId, &Report>) -> String {
+fn diagnose(own: NodeId, voter_set: &VoterSet, reports: &BTreeMap<NodeId, &Report>) -> String {
     let of_voters = || voter_set.all_voters().filter_map(|node| reports.get(&node));
     let silent: Vec<NodeId> = voter_set.all_voters().filter(|n| !reports.contains_key(n)).collect();
     let rebuilding = of_voters().filter(|report| report.is_rebuilding);
+    let mut best_informed =
+        rebuilding.chain(reports.get(&own).filter(|_| voter_set.votes(own))).chain(of_voters());
     if voter_set.voters.is_empty() {
         "no node that answers knows of the directory; start the pool's other nodes, and check this \
          node's seeds"
@@ -159,7 +161,7 @@ fn diagnose(voter_set: &VoterSet, reports: &BTreeMap<NodeId, &Report>) -> String
     } else if let Some(leader) = of_voters().find(|report| report.activity == Activity::Leading) {
         let node = leader.sender.node;
         format!("the directory's leader, node {node}, did not answer in time; try again")
-    } else if let Some(problem) = rebuilding.chain(of_voters()).find_map(|it| it.problem.clone()) {
+    } else if let Some(problem) = best_informed.find_map(|it| it.problem.clone()) {
         problem
     } else if voter_set.is_quorum(|node| reports.contains_key(&node)) {
         "the directory's voters have no leader that this node can reach yet; try again".into()

@@ -54,11 +54,7 @@ pub(crate) async fn call_leader_of_term(
     let mut maybe_logged = false;
     let reply = call_until_answered(shared, request, Route::AnyWay, hold, &mut maybe_logged);
     let reply = timeout(within, reply).await;
-    reply.map_err(|_| {
-        let rebuild = shared.acceptance.lock().problem(shared.config.node);
-        let own = rebuild.or_else(|| shared.histories.lock().problem());
-        NoAnswer { maybe_logged, why: own.unwrap_or_else(|| shared.diagnosis.lock().clone()) }
-    })
+    reply.map_err(|_| NoAnswer { maybe_logged, why: shared.why_unanswered() })
 }
 
 /// Asks the leader whether this node is in the voter set, until it answers. An answer from behind

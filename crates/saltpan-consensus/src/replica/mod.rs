@@ -27,7 +27,7 @@ use std::time::Duration;
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::{Absences, Scheduler};
 use saltpan_proto::directory::Answer;
-use saltpan_proto::{Incarnation, VOTERS, codec};
+use saltpan_proto::{VOTERS, codec};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -119,7 +119,6 @@ impl Replica {
         mut queues: Queues,
         mut events: mpsc::Receiver<Event>,
     ) -> Result<Infallible, Exit> {
-        let succeeds = self.cx.shared.sender().succeeds;
         self.advance().map_err(Exit::Failed)?;
         // Time for the other voters to end their recovery polls, or for a live leader to be heard.
         let voter_set = &self.state.voter_set;
@@ -135,7 +134,7 @@ impl Replica {
                 waiting = self.writer.progress() => {
                     self.handle_written(waiting.map_err(Exit::Failed)?);
                 }
-                _ = ticker.tick() => self.tick(succeeds)?,
+                _ = ticker.tick() => self.tick()?,
                 Some(event) = events.recv() => self.handle_event(event)?,
                 Some((call, responder)) = queues.urgent.recv() => self.handle_call(call, responder),
                 Some((call, responder)) = queues.calls.recv() => self.handle_call(call, responder),
@@ -239,11 +238,10 @@ impl Replica {
         Ok(())
     }
 
-    /// For `succeeds`, see [`crate::identity::Sender::succeeds`]; this is its value at the start.
-    fn tick(&mut self, succeeds: Incarnation) -> Result<(), Exit> {
+    fn tick(&mut self) -> Result<(), Exit> {
         self.cx.ticks += 1;
-        // Another process has been this node meanwhile, and may have voted.
-        if self.cx.shared.is_fenced() || self.cx.shared.sender().succeeds != succeeds {
+        // The node has been moved, so another process may vote for it.
+        if self.cx.shared.is_misplaced() {
             return Err(Exit::StartOver);
         }
         self.writer.tick();
@@ -291,10 +289,15 @@ impl Replica {
             tracing::info!(%node, term, leading = led_term.is_some(), "the lead changed");
             self.leadership = led_term.map(Leadership::new);
         }
-        if let Some(leader) = self.leadership.as_mut().filter(|_| self.state.applied.term == term) {
-            leader.scheduler.get_or_insert_with(|| {
-                Scheduler::new(self.cx.now(), &self.state.directory).after(&self.absences)
-            });
+        if let Some(leader) = &mut self.leadership
+            && leader.scheduler.is_none()
+            && self.state.applied.term == term
+        {
+            let scheduler = Scheduler::new(self.cx.now(), &self.state.directory);
+            leader.scheduler = Some(scheduler.after(&self.absences));
+            if self.is_resumed {
+                leader.log_renumbering(&self.cx, &self.state);
+            }
         }
     }
 

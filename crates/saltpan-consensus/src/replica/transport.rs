@@ -75,7 +75,7 @@ impl Transport {
         has_room: bool,
     ) -> Option<Message> {
         // Its sender may have been replaced while the message waited in the queue.
-        let is_fenced = envelope.from.is_fenced(&cx.shared.view.lock().membership);
+        let is_fenced = !cx.shared.view.lock().admits(envelope.from.node, &envelope.from.address);
         if envelope.epoch != raft.min_last.epoch() || is_fenced {
             return None;
         }

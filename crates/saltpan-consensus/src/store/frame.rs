@@ -26,6 +26,7 @@ pub(crate) enum Kind {
     Batch = 3,
     Watermark = 4,
     Secret = 5,
+    Renumbering = 6,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,8 +103,14 @@ impl LogRecord {
             return Ok(None);
         }
         let payload = file.slice(start..start + length as usize);
-        let kinds =
-            [Kind::SnapshotHead, Kind::SnapshotPart, Kind::Batch, Kind::Watermark, Kind::Secret];
+        let kinds = [
+            Kind::SnapshotHead,
+            Kind::SnapshotPart,
+            Kind::Batch,
+            Kind::Watermark,
+            Kind::Secret,
+            Kind::Renumbering,
+        ];
         let kind = kinds.into_iter().find(|&known| known as u16 == kind);
         let kind = kind.filter(|_| tag(secret, PAYLOAD_LABEL, &payload) == payload_tag);
         Ok(kind.map(|kind| Self { kind, generation, payload }))

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_consensus::{Config, Control, Freshness};
-use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::directory::{Answer, Command, Maintenance, Query};
 use saltpan_proto::recovery::{Resume, Resumed};
 use saltpan_proto::{ArrayListing, NodeId, PoolId, VOTERS};
 use saltpan_runtime::fake::{FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 
 use crate::agent::Agent;
@@ -129,6 +129,41 @@ impl Pool {
             slow_to_join: Vec::new(),
             domains: self.domains,
         }
+    }
+
+    /// Runs `saltpan renumber` on these stopped nodes, with the present addresses of the `listed`.
+    pub async fn renumber(&self, nodes: &[usize], listed: &[usize]) {
+        let entry = |&node: &usize| (NodeId(node as u32), self.addresses[node].clone());
+        let addresses = listed.iter().map(entry).collect();
+        for &node in nodes {
+            let disk = self.nodes[node].disk.mount(&self.world.boot());
+            saltpan_consensus::renumber(disk, &self.config(node), &addresses).await.unwrap();
+        }
+    }
+
+    /// Runs `saltpan move-node` on `via`, with the node's present address.
+    pub async fn record_move(&self, via: usize, node: usize) -> Result<(), String> {
+        self.note(format_args!("move {node}"));
+        let (node, address) = (NodeId(node as u32), self.addresses[node].clone());
+        let record = async move |Agent { control, .. }: Agent| {
+            control.check_move(node, &address, seconds(5)).await.map_err(|it| it.to_string())?;
+            let command = Command::Maintenance(Maintenance::Move { node, address });
+            control.submit(command, seconds(5)).await.map(drop).map_err(|it| it.why)
+        };
+        self.on(via, record).await
+    }
+
+    /// Why a node cannot get the newest version.
+    pub async fn why_unanswered(&self, node: usize) -> String {
+        let ask =
+            async |it: Agent| it.control.ask(Query::Status, Freshness::Newest, seconds(1)).await;
+        self.on(node, ask).await.unwrap_err().to_string()
+    }
+
+    /// Whether the node finds, within five seconds, that it must stop for another process.
+    pub async fn gives_way(&self, node: usize) -> bool {
+        self.on(node, async |it: Agent| timeout(seconds(5), it.control.duplicate()).await.is_ok())
+            .await
     }
 
     /// Starts a node, killing it first if it runs.

@@ -4,7 +4,7 @@ use saltpan_consensus::{Freshness, inspect};
 use saltpan_proto::directory::{Applied, Command, Query};
 use saltpan_proto::{Error, Outcome, TxnId};
 use saltpan_runtime::fake::{DiskImage, World};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::agent::Agent;
 use crate::harness::{Pool, address, for_seeds, seconds};
@@ -241,11 +241,6 @@ fn when_two_pools_meet_one_halts_and_the_operator_can_still_choose_it() {
     });
 }
 
-fn move_node(pool: &mut Pool, node: usize) {
-    pool.kill(node);
-    pool.addresses[node].push('+');
-}
-
 #[test]
 fn a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss() {
     for_seeds(0..4, async |world| {
@@ -257,11 +252,18 @@ fn a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss() {
         for _ in 0..[2, 5, 24][pool.rng.index(3)] {
             let rest = pool.all_but(&away);
             let count = if pool.rng.percent(70) { size } else { 1 + pool.rng.index(size) };
-            let cut = pool.choose(count, rest.clone());
+            let mut cut = pool.choose(count, rest.clone());
             pool.cut_power(&[&cut[..], &away].concat());
             if away.len() < 2 && size > 4 && pool.rng.percent(20) {
                 let node = pool.choose(1, cut.clone())[0];
-                move_node(&mut pool, node);
+                pool.addresses[node].push('+');
+                let via = pool.running().first().copied();
+                // With no directory to log it, the whole pool is renumbered.
+                if via.is_none() || pool.record_move(via.unwrap(), node).await.is_err() {
+                    pool.cut_power(&pool.all());
+                    pool.renumber(&pool.all(), &pool.all()).await;
+                    cut = rest;
+                }
             }
             pool.start_all(cut).await;
             if pool.rng.percent(30) {
@@ -286,24 +288,36 @@ fn a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss() {
 }
 
 #[test]
-fn a_rebuild_is_carried_out_if_the_old_directory_waits_for_ever_for_a_voter_that_moved() {
+fn a_rebuild_is_carried_out_on_survivors_that_have_been_renumbered() {
     for_seeds(0..4, async |world| {
         let mut pool = Pool::up(world, 8).await;
         pool.ledger.lock().is_closed = true;
         sleep(seconds(4)).await;
         let mut lost = pool.choose(5, pool.voters());
-        let survivors = lost.split_off(2);
+        let survivors = lost.split_off(3);
+        let (left, rebuilt) = (pool.all_but(&lost), survivors[pool.rng.index(2)]);
         pool.cut_power(&pool.all());
-        move_node(&mut pool, survivors[0]);
-        pool.start_all(pool.all_but(&lost)).await;
-        sleep(seconds(10)).await;
-        assert!(pool.why_stopped().await.is_some());
-        pool.cut_power(&pool.all());
-        let node = survivors[pool.rng.index(3)];
-        order_rebuild(&pool, node).await;
-        pool.start_all(pool.all_but(&lost)).await;
-        pool.accept_as_asked(node).await;
+        pool.addresses[survivors[0]].push('+');
+        pool.renumber(&left, &left).await;
+        order_rebuild(&pool, rebuilt).await;
+        pool.start_all(left).await;
+        pool.accept_as_asked(rebuilt).await;
         pool.await_health(seconds(20)).await;
+    });
+}
+
+/// Nobody answers it, so it would take every other member for silent.
+#[test]
+fn a_rebuild_is_not_carried_out_on_a_node_that_is_not_at_its_address() {
+    for_seeds(0..2, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        order_rebuild(&pool, 0).await;
+        pool.addresses[0].push('+');
+        pool.start(0);
+        sleep(seconds(10)).await;
+        assert!(files(&pool, 0, "directory-rebuild").is_empty());
+        pool.record_move(1, 0).await.unwrap();
+        pool.await_health(seconds(15)).await;
     });
 }
 
@@ -381,54 +395,6 @@ fn a_rebuild_waits_for_room_to_set_the_log_aside() {
     });
 }
 
-/// A stopped pool of nodes 0 to 6, and a running copy that lacks node 6, and has five new nodes as voters.
-async fn grow_a_copy(world: World) -> (Pool, Pool) {
-    let mut pool = Pool::found(world, 12, 12).await;
-    pool.cut_power(&pool.all());
-    for nodes in [0..5, 5..7] {
-        pool.start_all(nodes.collect()).await;
-        pool.resume(&[]).await.unwrap();
-        pool.await_health(seconds(10)).await;
-    }
-    sleep(seconds(1)).await;
-    pool.cut_power(&pool.all());
-    let mut copy = pool.copy();
-    copy.ledger.lock().is_closed = true;
-    copy.start_all(copy.all_but(&[6])).await;
-    for node in 0..6 {
-        copy.await_health(seconds(20)).await;
-        copy.kill(node);
-    }
-    copy.await_health(seconds(20)).await;
-    copy.start_all((0..6).collect()).await;
-    copy.await_health(seconds(20)).await;
-    (pool, copy)
-}
-
-#[test]
-fn a_copy_that_has_outgrown_the_original_halts_none_of_its_nodes() {
-    for_seeds(0..3, async |world| {
-        let (mut pool, _copy) = grow_a_copy(world).await;
-        pool.start_all((0..7).collect()).await;
-        sleep(seconds(10)).await;
-        pool.await_health(seconds(10)).await;
-    });
-}
-
-#[test]
-fn the_new_nodes_of_a_copy_do_not_capture_an_original_that_has_not_run_since() {
-    for_seeds(0..3, async |world| {
-        let (mut pool, mut copy) = grow_a_copy(world).await;
-        copy.cut_power(&copy.all());
-        pool.start(6);
-        copy.start_all(copy.all_but(&[6])).await;
-        sleep(seconds(10)).await;
-        copy.cut_power(&copy.all());
-        pool.start_all((0..6).collect()).await;
-        pool.await_health(seconds(20)).await;
-    });
-}
-
 /// Their disks and their seeds are those of a small pool, so only an operator can tell.
 #[test]
 fn old_disks_that_are_their_own_seeds_do_not_answer_before_the_pool_is_back() {
@@ -446,307 +412,6 @@ fn old_disks_that_are_their_own_seeds_do_not_answer_before_the_pool_is_back() {
         assert!(reasons.iter().all(|why| why.contains("are the whole pool")), "{reasons:#?}");
         pool.network.heal();
         pool.start_all(pool.all()).await;
-        pool.await_health(seconds(20)).await;
-    });
-}
-
-#[test]
-fn a_node_of_the_original_that_runs_alone_does_not_join_a_copy() {
-    for_seeds(0..1, async |world| {
-        let mut pool = Pool::up(world, 7).await;
-        let node = pool.all_but(&pool.voters())[0];
-        pool.cut_power(&pool.all());
-        let mut copy = pool.copy();
-        pool.ledger = copy.ledger.clone();
-        pool.start(node);
-        copy.start_all(copy.all_but(&[node])).await;
-        sleep(seconds(15)).await;
-        assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
-    });
-}
-
-/// The node's lease is still fresh when the copy calls.
-#[test]
-fn a_node_does_not_join_a_copy_that_starts_as_its_own_pool_stops() {
-    for_seeds(0..6, async |world| {
-        let mut pool = Pool::up(world, 7).await;
-        let mut staying = pool.choose(1, pool.all());
-        // It goes on renewing leases for a moment.
-        staying.extend(pool.leader().filter(|_| pool.rng.percent(50)));
-        pool.cut_power(&pool.all_but(&staying));
-        let mut copy = pool.copy();
-        pool.ledger = copy.ledger.clone();
-        copy.start_all(copy.all_but(&staying)).await;
-        sleep(seconds(15)).await;
-        for node in staying {
-            assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
-        }
-    });
-}
-
-/// A firewall stands between the copied machines and their originals. The node's own pool runs all
-/// the while that the copy calls, and stops only afterwards.
-#[test]
-fn a_node_that_a_copy_has_called_does_not_join_it_later() {
-    for_seeds(0..2, async |world| {
-        let mut pool = Pool::up(world, 7).await;
-        let node = pool.all_but(&pool.voters())[0];
-        pool.ledger.lock().is_closed = true;
-        sleep(seconds(4)).await;
-        let (mut copy, copied) = (pool.copy(), pool.all_but(&[node]));
-        pool.ledger = copy.ledger.clone();
-        for &original in &copied {
-            copy.addresses.iter().for_each(|other| pool.network.cut(&address(original), other));
-        }
-        copy.start_all(copied.clone()).await;
-        copy.await_that(seconds(30), "the copy runs", || copy.voters().len() == 5).await;
-        pool.cut_power(&copied);
-        sleep(seconds(10)).await;
-        assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
-    });
-}
-
-/// The same firewall, but the original has stopped: only three voters run, and `node`.
-async fn joins_a_copy_beside_a_stopped_pool(world: World, is_voter: bool) -> bool {
-    let mut pool = Pool::up(world, 7).await;
-    let mut running = pool.choose(3, pool.voters());
-    running.extend((!is_voter).then(|| pool.all_but(&pool.voters())[0]));
-    let node = running[running.len() - 1];
-    pool.cut_power(&pool.all());
-    let (mut copy, copied) = (pool.copy(), pool.all_but(&[node]));
-    pool.ledger = copy.ledger.clone();
-    for &original in &copied {
-        copy.addresses.iter().for_each(|other| pool.network.cut(&address(original), other));
-    }
-    pool.start_all(running).await;
-    sleep(seconds(2)).await;
-    copy.start_all(copied).await;
-    sleep(seconds(15)).await;
-    pool.write(node, seconds(2)).await.is_ok()
-}
-
-#[test]
-fn a_non_voter_of_a_stopped_pool_does_not_join_a_copy_that_reaches_only_it() {
-    for_seeds(0..2, async |world| assert!(!joins_a_copy_beside_a_stopped_pool(world, false).await));
-}
-
-#[test]
-fn a_voter_of_a_stopped_pool_does_not_join_a_copy_that_reaches_only_it() {
-    for_seeds(0..2, async |world| assert!(!joins_a_copy_beside_a_stopped_pool(world, true).await));
-}
-
-/// The voter takes two of the copy's voters for moved. The others start once its own have stopped,
-/// at once or later, and it may be cut off meanwhile.
-#[test]
-fn a_voter_does_not_join_a_copy_that_starts_in_two_steps() {
-    for (pause_s, is_cut_off) in [(0, false), (5, false), (0, true)] {
-        for_seeds(5..6, async |world| {
-            let mut pool = Pool::up(world, 7).await;
-            let running = pool.choose(3, pool.voters());
-            let (node, others) = (running[0], running[1..].to_vec());
-            pool.cut_power(&pool.all());
-            let mut copy = pool.copy();
-            pool.ledger = copy.ledger.clone();
-            for original in pool.all_but(&[node]) {
-                copy.addresses.iter().for_each(|other| pool.network.cut(&address(original), other));
-            }
-            pool.start_all(running.clone()).await;
-            sleep(seconds(2)).await;
-            copy.start_all(pool.all_but(&running)).await;
-            sleep(seconds(5)).await;
-            pool.cut_power(&others);
-            sleep(seconds(pause_s)).await;
-            if is_cut_off {
-                copy.addresses.iter().for_each(|other| pool.network.cut(&address(node), other));
-            }
-            copy.start_all(others).await;
-            if is_cut_off {
-                copy.resume_if_asked(&[node]).await;
-                copy.await_that(seconds(30), "the copy runs", || copy.voters().len() == 5).await;
-                pool.network.heal();
-            }
-            sleep(seconds(12)).await;
-            assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
-        });
-    }
-}
-
-#[test]
-fn two_voters_of_a_copy_do_not_join_a_stopped_pool_that_lacks_their_originals() {
-    for_seeds(0..1, async |world| {
-        let mut pool = Pool::up(world, 5).await;
-        pool.cut_power(&pool.all());
-        let mut copy = pool.copy();
-        copy.ledger = pool.ledger.clone();
-        pool.start_all(vec![0, 1, 2]).await;
-        copy.start_all(vec![3, 4]).await;
-        sleep(seconds(15)).await;
-        assert!(copy.write(3, seconds(2)).await.is_err(), "it writes to the original");
-    });
-}
-
-/// All of the copy is started, so its seeds answer until they find their originals.
-#[test]
-fn a_copy_does_not_stand_in_for_the_nodes_that_the_original_lacks() {
-    for_seeds(0..8, async |world| {
-        let size = [3, 5, 7][world.rng().index(3)];
-        let mut pool = Pool::up(world, size).await;
-        let lacking = pool.choose(if size == 3 { 1 } else { 2 }, pool.all());
-        let has_stopped = pool.rng.percent(50);
-        pool.cut_power(&if has_stopped { pool.all() } else { lacking.clone() });
-        let mut copy = pool.copy();
-        copy.ledger = pool.ledger.clone();
-        if has_stopped {
-            pool.start_all(pool.all_but(&lacking)).await;
-        }
-        sleep(seconds(5)).await;
-        copy.start_all(copy.all()).await;
-        sleep(seconds(15)).await;
-        for &node in &lacking {
-            assert!(copy.write(node, seconds(2)).await.is_err(), "it writes to the original");
-        }
-        copy.cut_power(&copy.all());
-        pool.start_all(lacking).await;
-        pool.resume_if_asked(&[]).await;
-        pool.await_health(seconds(20)).await;
-    });
-}
-
-/// The seed stops as a clone, but the others hear it first.
-#[test]
-fn a_copys_only_seed_does_not_lead_it_to_the_original() {
-    for_seeds(0..4, async |world| {
-        let pool = Pool::up(world, 5).await;
-        pool.cut_power(&[4]);
-        let mut copy = pool.copy();
-        (copy.ledger, copy.seeds) = (pool.ledger.clone(), 1);
-        sleep(seconds(5)).await;
-        copy.start_all(vec![4]).await;
-        copy.start(0);
-        sleep(seconds(15)).await;
-        assert!(copy.write(4, seconds(2)).await.is_err(), "it writes to the original");
-    });
-}
-
-/// It has no original, and learns the original's addresses from its seeds.
-#[test]
-fn a_node_that_is_added_to_a_copy_does_not_join_the_original() {
-    for_seeds(0..8, async |world| {
-        let mut pool = Pool::found(world, 6, 6).await;
-        pool.kill(5);
-        pool.await_health(seconds(10)).await;
-        sleep(seconds(1)).await;
-        let mut copy = pool.copy();
-        (copy.ledger, copy.seeds) = (pool.ledger.clone(), 1 + pool.rng.index(5));
-        copy.start_all(copy.all()).await;
-        sleep(seconds(15)).await;
-        assert!(copy.write(5, seconds(2)).await.is_err(), "it writes to the original");
-        pool.start(5);
-        pool.await_health(seconds(10)).await;
-    });
-}
-
-/// Their disks, their seeds and all that they hear are those of two voters that have moved.
-#[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC16.
-fn two_voters_of_a_copy_whose_seeds_name_the_original_do_not_join_it() {
-    for_seeds(0..1, async |world| {
-        let mut pool = Pool::up(world, 5).await;
-        pool.cut_power(&pool.all());
-        let mut copy = pool.copy();
-        (copy.ledger, copy.addresses[0]) = (pool.ledger.clone(), address(0));
-        pool.start_all(vec![0, 1, 2]).await;
-        copy.start_all(vec![3, 4]).await;
-        sleep(seconds(15)).await;
-        assert!(copy.write(3, seconds(2)).await.is_err(), "it writes to the original");
-    });
-}
-
-#[test]
-fn a_clone_finds_its_original_in_a_pool_that_has_stopped() {
-    for_seeds(0..4, async |world| {
-        let pool = Pool::up(world, 5).await;
-        let original = pool.choose(1, pool.all())[0];
-        pool.cut_power(&pool.all_but(&[original]));
-        sleep(seconds(5)).await;
-        let mut copy = pool.copy();
-        copy.start(original);
-        let stops = async |it: Agent| timeout(seconds(5), it.control.duplicate()).await.is_ok();
-        assert!(copy.on(original, stops).await, "two processes are one node");
-    });
-}
-
-/// Node 0 is its own only seed, and runs alone. Says whether it can write once a copy has started.
-async fn lone_seed_joins_a_copy(world: World, is_seed_of_copy: bool) -> bool {
-    let mut pool = Pool::up(world, 5).await;
-    pool.cut_power(&pool.all());
-    let mut copy = pool.copy();
-    (pool.seeds, pool.ledger) = (1, copy.ledger.clone());
-    if is_seed_of_copy {
-        (copy.seeds, copy.addresses[0]) = (1, address(0));
-    }
-    pool.start(0);
-    copy.start_all(copy.all_but(&[0])).await;
-    sleep(seconds(15)).await;
-    pool.write(0, seconds(2)).await.is_ok()
-}
-
-#[test]
-fn a_node_that_is_its_own_only_seed_does_not_join_a_copy_that_has_other_seeds() {
-    for_seeds(0..2, async |world| assert!(!lone_seed_joins_a_copy(world, false).await));
-}
-
-/// Every disk and every configuration is that of a pool that has moved, but for its seed.
-#[test]
-fn a_node_that_is_its_own_only_seed_does_not_join_a_copy_that_names_it() {
-    for_seeds(0..1, async |world| assert!(!lone_seed_joins_a_copy(world, true).await));
-}
-
-#[test]
-fn a_copy_takes_nothing_from_the_nodes_that_it_lacks_and_the_original_starts_again() {
-    for_seeds(0..8, async |world| {
-        let size = [3, 5, 7][world.rng().index(3)];
-        let mut pool = Pool::up(world, size).await;
-        let lacks_voter = size < 7 || pool.rng.percent(30);
-        let lacking =
-            if lacks_voter { pool.choose(1, pool.voters()) } else { pool.all_but(&pool.voters()) };
-        // They have been running all along, or have just started.
-        pool.cut_power(&pool.all_but(&lacking));
-        sleep(seconds(5)).await;
-        if pool.rng.percent(50) {
-            pool.start_all(lacking.clone()).await;
-        }
-        let mut copy = pool.copy();
-        copy.start_all(copy.all_but(&lacking)).await;
-        sleep(seconds(15)).await;
-        assert!(lacks_voter || copy.leader().is_some());
-        for &node in &lacking {
-            assert!(pool.write(node, seconds(2)).await.is_err(), "it writes to the copy");
-        }
-        copy.cut_power(&copy.all());
-        pool.start_all(pool.all_but(&lacking)).await;
-        pool.resume_if_asked(&[]).await;
-        pool.await_health(seconds(20)).await;
-    });
-}
-
-#[test]
-fn a_node_that_stays_follows_a_pool_that_has_moved_once_its_seeds_say_so() {
-    for_seeds(0..6, async |world| {
-        let mut pool = Pool::up(world, 7).await;
-        let stays = pool.choose(1, (1..7).collect())[0];
-        pool.cut_power(&pool.all());
-        pool.start(stays);
-        pool.all_but(&[stays]).into_iter().for_each(|node| move_node(&mut pool, node));
-        pool.start_all(pool.all_but(&[stays])).await;
-        sleep(seconds(1)).await;
-        let ask =
-            async |it: Agent| it.control.ask(Query::Status, Freshness::Newest, seconds(1)).await;
-        let why = pool.on(stays, ask).await.unwrap_err().to_string();
-        assert!(why.contains("this node's `seeds`"), "{why}");
-        sleep(pool.rng.millis(0..8000)).await;
-        pool.seeds = 1;
-        pool.start(stays);
         pool.await_health(seconds(20)).await;
     });
 }

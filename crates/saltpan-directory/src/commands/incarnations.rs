@@ -32,6 +32,13 @@ impl Directory {
             let problem = format!("an address or domain has at most {MAX_LABEL_BYTES} bytes");
             return Err(Error::BadValue(problem));
         }
+        let known = self.nodes.membership.members.get(&node);
+        if known.is_some_and(|known| known.address != member.address) {
+            return Err(Error::Unavailable(format!(
+                "node {node} has another address on record; run `saltpan move-node {node} {}`",
+                member.address
+            )));
+        }
         self.end_incarnation(node, last);
         let known = self.nodes.membership.members.get(&node);
         if known.is_some_and(|known| known.instance != member.instance) {
@@ -62,6 +69,15 @@ impl Directory {
             if known.state == NodeState::Drained { known.state } else { NodeState::Joining };
         let member = Member { incarnation: Incarnation(self.version.0), state, ..known.clone() };
         self.join(node, after, member, record.directory_bytes)
+    }
+
+    /// Its lease runs out as usual: the process that has it is no longer heard.
+    pub(crate) fn move_node(&mut self, node: NodeId, address: String) {
+        let member = self.nodes.membership.members.get_mut(&node);
+        if let Some(member) = member.filter(|member| member.address != address) {
+            (member.address, member.instance) = (address, 0);
+            self.change_member(node, |_, _| {});
+        }
     }
 
     pub(crate) fn ready(&mut self, node: NodeId, incarnation: Incarnation) -> Result<()> {

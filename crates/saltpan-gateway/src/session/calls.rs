@@ -176,6 +176,9 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::AcceptRebuild { destroyed } => {
             engine.accept_rebuild(user, destroyed).await.map(Reply::Accepted)
         }
+        Call::MoveNode { node, address } => {
+            engine.move_node(user, node, address).await.map(|()| Reply::Done)
+        }
         Call::Resume(word) => engine.resume(user, word).await.map(Reply::Resumed),
         _ => Err(Error::BadValue("Hello may be said only once".into())),
     }

@@ -14,7 +14,8 @@ use crate::{
 pub enum Command {
     /// Ends the node's last incarnation and starts a new one, as `Joining`. A repeat by the same process
     /// gives the same incarnation, and a Join whose `after` is not the node's last incarnation (0 for none) is
-    /// turned down, so a delayed one cannot end a later incarnation. Answers `Joined`.
+    /// turned down, so a delayed one cannot end a later incarnation. So is one from another address than
+    /// the one on record. Answers `Joined`.
     Join {
         node: NodeId,
         after: Incarnation,
@@ -125,6 +126,9 @@ pub enum Maintenance {
     Release { node: NodeId, lapsed_at: Version, keeps_shards: bool },
     /// Like `Release`, of the shards alone.
     ReleaseShards { node: NodeId, lapsed_at: Version },
+    /// Records a member's new address, on an operator's word. The process that it had can no longer
+    /// join. An empty address is none.
+    Move { node: NodeId, address: String },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

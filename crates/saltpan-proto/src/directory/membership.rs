@@ -33,7 +33,7 @@ impl NodeState {
 /// One node, as the directory knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    /// `host:port`, as other nodes reach it.
+    /// `host:port`, as other nodes reach it. It is part of its identity: only an operator changes it.
     pub address: String,
     /// Nodes that may fail together share a domain.
     pub domain: String,

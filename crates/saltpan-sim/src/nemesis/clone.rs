@@ -1,13 +1,17 @@
-//! A second process with a node's id, on a copy of its disk. Exactly one of the two may go on.
+//! A second process with a node's id, on a copy of its disk. It has another address, so it never serves
+//! unless the operator records that. Exactly one of the two may go on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use saltpan_runtime::fake::{FakeHost, SeededRng};
 use tokio::time::sleep;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, address, clone_address};
 use crate::history::Excuse;
-use crate::{Promise, Violation, health};
+use crate::{Promise, Violation, health, operator};
+
+const REPLACED_AFTER: Duration = Duration::from_secs(2);
 
 /// Starts the clone beside its original, together with it, or while that is frozen.
 pub async fn strike(cluster: &Arc<Cluster>, rng: &SeededRng, node: usize) -> Result<(), Violation> {
@@ -23,7 +27,12 @@ pub async fn strike(cluster: &Arc<Cluster>, rng: &SeededRng, node: usize) -> Res
             cluster.excuse(Excuse::Frozen(node));
             original.pause();
             let clone = cluster.start_clone(node);
-            sleep(rng.millis(0..6000)).await;
+            let length = rng.millis(0..6000);
+            // The operator replaces a node that has been frozen for long.
+            if length > REPLACED_AFTER {
+                operator::move_node(cluster, rng, node, clone_address(node)).await;
+            }
+            sleep(length).await;
             original.resume();
             cluster.withdraw(|excuse| excuse == Excuse::Frozen(node));
             clone
@@ -60,6 +69,13 @@ pub async fn await_one_survivor(
     let survivor = if clone.is_dead() { "the original" } else { "the clone" };
     cluster.history().count(format!("clones: {survivor} went on"), 1);
     clone.kill();
+    if cluster.host(node).is_none() {
+        let is_back = async || match operator::move_node(cluster, rng, node, address(node)).await {
+            true => Ok(()),
+            false => Err(format!("node {node} cannot be moved back")),
+        };
+        health::eventually(Promise::Progress, is_back).await?;
+    }
     cluster.start(node);
     Ok(())
 }

@@ -20,7 +20,7 @@ use self::fault::{Fault, Loss, Strike, draw_bad_conditions};
 pub use self::histories::Histories;
 use crate::cluster::{Cluster, address};
 use crate::history::Excuse;
-use crate::{Violation, health, operator};
+use crate::{Promise, Violation, health, operator};
 
 pub struct Nemesis {
     cluster: Arc<Cluster>,
@@ -69,6 +69,9 @@ impl Nemesis {
         if scenario.has_histories && self.rng.percent(50) {
             Histories { cluster: &self.cluster, rng: &self.rng }.strike(&self.first_images).await;
             return Ok(());
+        }
+        if scenario.has_resumes && scenario.nodes >= 5 && self.rng.percent(25) {
+            return self.resume_without_some().await;
         }
         let domains = BTreeSet::from_iter(self.cluster.effective_domains()).len();
         match self.rng.index(20) {
@@ -256,6 +259,31 @@ impl Nemesis {
             join_all(self.cluster.numbers().map(restart)).await;
             sleep(self.rng.millis(0..1500)).await;
         }
+    }
+
+    /// One or two nodes stay away after a power cut, and are declared lost. The others must commit
+    /// again. The two then return, with their old logs or worse.
+    async fn resume_without_some(&self) -> Result<(), Violation> {
+        let Self { cluster, rng, .. } = self;
+        let mut late = vec![self.aim.choose().await];
+        if rng.percent(70) {
+            late.push(self.aim.choose().await);
+        }
+        self.announce("ResumeWithoutSome", format_args!("{late:?}"));
+        cluster.excuse(Excuse::Outage);
+        for _ in 0..[1, 1, 2][rng.index(3)] {
+            self.aim.await_commit().await;
+            cluster.cut_all_power();
+            cluster.numbers().filter(|node| !late.contains(node)).for_each(|it| cluster.start(it));
+            let runs = async || {
+                operator::resume_if_asked(cluster, rng, &late).await;
+                health::status(cluster, rng).await.map(drop)
+            };
+            health::eventually(Promise::Progress, runs).await?;
+            sleep(self.draw_length()).await;
+        }
+        late.into_iter().filter(|_| rng.percent(30)).for_each(|it| self.inflict_lasting_loss(it));
+        Ok(())
     }
 
     /// With no leader to ask, the voters must still let only one of the two vote.

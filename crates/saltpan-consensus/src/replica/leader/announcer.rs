@@ -22,7 +22,8 @@ impl Announcer {
             return;
         }
         let members = state.directory.membership().members.range(self.0..);
-        let mut down = members.filter(|(_, member)| member.state == NodeState::Down);
+        let mut down = members
+            .filter(|(_, member)| member.state == NodeState::Down && !member.address.is_empty());
         for (_, member) in down.by_ref().take(NODES_PER_ROUND) {
             let request = cx.shared.request(Call::Announce);
             cx.shared.network.send(&member.address, Service::Directory, request);

@@ -85,7 +85,18 @@ impl Leadership {
         self.pipeline.submit(submission, responder);
     }
 
-    /// A node that has moved must join first. That fences the process at its old address, which
+    /// Logs the addresses with which the pool has restarted, ahead of all else.
+    pub fn log_renumbering(&mut self, cx: &Context, state: &StateMachine) {
+        let Some(addresses) = cx.shared.view.lock().renumbering.clone() else { return };
+        for (&node, member) in &state.directory.membership().members {
+            let address = addresses.get(&node).cloned().unwrap_or_default();
+            if address != member.address {
+                self.pipeline.stage(Maintenance::Move { node, address });
+            }
+        }
+    }
+
+    /// A node's move must have been applied first. That fences the process at its old address, which
     /// then cannot help to commit the admission.
     pub fn handle_admit(
         &mut self,
@@ -184,7 +195,6 @@ impl Leadership {
             entry,
             is_in_voter_set: state.voter_set.contains(node),
             diverged: claim.index >= log.first_index() && !log.match_term(claim.index, claim.term),
-            sightings: cx.shared.sightings.lock().addresses_of(node),
         }));
     }
 

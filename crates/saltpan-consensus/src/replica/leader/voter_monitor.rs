@@ -161,13 +161,9 @@ pub(in crate::replica) fn log_branch(
         id: cx.shared.host.random() as u32,
         cause,
     });
-    // Voters that have moved may join much later. Until then, only this tells them from a copy's.
+    // After a renumbering, no address of the old machines may be handed on.
     for (&node, address) in &mut next.addresses {
-        let takes_part = node == cx.node() || raft.match_index(node) > 0;
-        let heard_at = cx.shared.address_of(node).filter(|_| takes_part);
-        if let Some(at) = heard_at.or_else(|| state.member(node).map(|it| it.address.clone())) {
-            *address = at;
-        }
+        *address = cx.shared.address_of(node).unwrap_or_default();
     }
     let (change_type, node_id) = (ConfChangeType::AddNode, raft_id(cx.node()));
     let mut change = ConfChangeV2::default();
