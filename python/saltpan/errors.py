@@ -5,7 +5,15 @@ A bad range, shape or dtype raises `IndexError`, `ValueError` or `TypeError`, as
 
 
 class Error(Exception):
-    """The base of every error from the pool."""
+    """The base of every error from the pool.
+
+    Attributes:
+        reason: A word for the cause, if programs may need to tell it from others of its kind.
+        name: The array, group or snapshot that the reason is about, if any.
+    """
+
+    reason: str | None = None
+    name: str | None = None
 
     def __str__(self) -> str:
         # The other arguments are kept in `args` so that pickling restores them.
@@ -34,6 +42,14 @@ class Refused(Error):
     """The commit did not happen and never will. Run the transaction again."""
 
 
+class Conflict(Refused, Unavailable):
+    """Something that a change relied on has changed meanwhile, so nothing was done. Try again.
+
+    Its `reason` is "deleted", "renamed", "made", "changed", "children", "tree", "written",
+    "resized" or "shortened".
+    """
+
+
 class NoSpace(Refused):
     """A refusal for want of flash or quota. Delete something, then run the transaction again."""
 
@@ -51,7 +67,7 @@ class OutcomeUnknown(Error):
 
 
 class NotFound(Error):
-    """There is no such array, snapshot or remembered transaction."""
+    """There is no such array, group, snapshot or remembered transaction."""
 
 
 class AlreadyExists(Error):
@@ -59,7 +75,7 @@ class AlreadyExists(Error):
 
 
 class PermissionDenied(Error):
-    """The array's owner, group and mode do not let this user do that."""
+    """The permissions of an array or a group do not let this user do that."""
 
 
 class Deadlock(Error):

@@ -3,7 +3,7 @@
 use std::ffi::{CString, c_char, c_int, c_uint};
 use std::ptr::null;
 
-use saltpan_client::{Pool, default_mode};
+use saltpan_client::Pool;
 use saltpan_proto::{ArrayInfo, ArraySpec, CatalogChange, Error, Result};
 
 use crate::argument::{Out, give_shape, items, required, text, unsigned};
@@ -118,15 +118,14 @@ unsafe extern "C" fn saltpan_create_filled(
         let fill = unsafe { items(fill_value, fill_bytes, "fill_value") }?.to_vec().into();
         let shape = shape.iter().map(|&length| unsigned(length, "an axis's length"));
         let spec = ArraySpec {
-            name: name.into(),
             shape: shape.collect::<Result<_>>()?,
             dtype,
             item_bytes,
             scratch: flags & SCRATCH != 0,
-            attrs: "{}".into(),
             fill,
+            ..ArraySpec::of_bytes(name, &[])
         };
-        let info = match pool.create(spec.clone(), default_mode()) {
+        let info = match pool.create(spec.clone(), None) {
             Err(Error::AlreadyExists(_)) if flags & EXIST_OK != 0 => open_alike(pool, &spec),
             created => created,
         };

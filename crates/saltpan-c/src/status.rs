@@ -20,7 +20,12 @@ pub fn status(body: impl FnOnce() -> Result<()>) -> c_int {
     if LAST_ERROR.try_with(|last| last.replace(message())).is_err() {
         drop(LATE_ERROR.replace(Some(ManuallyDrop::new(message()))).map(ManuallyDrop::into_inner));
     }
+    code(error)
+}
+
+fn code(error: Error) -> c_int {
     match error {
+        Error::Because { .. } => code(error.without_reason()),
         Error::RangeLost { .. } => 1,
         Error::Unavailable(_) => 2,
         Error::Refused(_) => 3,

@@ -1,13 +1,13 @@
-//! Arrays, snapshots and quotas.
+//! Arrays, groups, snapshots and quotas.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use clap::Subcommand;
-use saltpan_client::Pool;
+use saltpan_client::{Listing, Pool};
 use saltpan_proto::{
-    AccessEdit, ArrayInfo, CatalogChange, Error, Expected, Revision, STAGING_PREFIX, Size,
-    check_name,
+    Access, ArrayId, ArrayInfo, CatalogChange, Edit, Error, Expected, GroupInfo, Reason, Revision,
+    STAGING_PREFIX, STICKY, Size, check_name,
 };
 
 use crate::accounts::{group_id, group_name, user_id, user_name};
@@ -16,50 +16,68 @@ use crate::target::Target;
 use crate::words::{count, date};
 
 /// So many of the longest names fit in one message.
-const ARRAYS_PER_CHANGE: usize = 8192;
+const NAMES_PER_CHANGE: usize = 8192;
 
 #[derive(Subcommand)]
 pub enum CatalogCommand {
-    /// List arrays
+    /// List arrays, or groups
     Ls {
-        /// Only this array and those under it
+        /// Only what has this name or is under it
         prefix: Option<String>,
         /// One line for each dataset, with its totals
         #[arg(short, long)]
         summarize: bool,
+        /// List the groups, with their permissions
+        #[arg(short, long, conflicts_with = "summarize")]
+        groups: bool,
     },
-    /// Rename an array, or a dataset: all the arrays under a name, at once
+    /// Make empty groups, and those above them that are missing
+    Mkdir {
+        /// In octal, such as 775, or 1777 for a folder that all may add to
+        #[arg(short, long, value_parser = mode)]
+        mode: Option<u16>,
+        /// The groups
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// Rename an array, or a group with all that is in it, at once
     Mv {
         /// Its name now
         from: String,
-        /// A name that has no arrays at or under it
+        /// A name that is free
         to: String,
     },
-    /// Delete arrays
+    /// Delete arrays and empty groups
     Rm {
-        /// Also every array under each name
+        /// Also all that is in each group
         #[arg(short, long)]
         // Off by default, so that one name deletes one array. It saves naming each; there is no
         // gain to measure. Use it to delete a dataset. See journal/bug-DS12-empty-names.md.
         recursive: bool,
-        /// The arrays
+        /// The arrays and groups
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
-    /// Change who may read and write arrays
+    /// Change who may read and write arrays, and who may add to groups
     Chmod {
+        /// Also all that is in each group. Arrays get only the mode's read and write bits
+        #[arg(short = 'R', long)]
+        recursive: bool,
         /// In octal, such as 640
         #[arg(value_parser = mode)]
         mode: u16,
-        /// The arrays
+        /// The arrays and groups
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
-    /// Change the owner or group of arrays
+    /// Change the owner or the Unix group of arrays and groups
     Chown {
+        /// Also all that is in each group
+        #[arg(short = 'R', long)]
+        recursive: bool,
         /// USER, USER:GROUP or :GROUP
         owner: String,
-        /// The arrays
+        /// The arrays and groups
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
@@ -103,22 +121,27 @@ pub enum SnapshotCommand {
 fn mode(text: &str) -> Result<u16, &'static str> {
     u16::from_str_radix(text, 8)
         .ok()
-        .filter(|&mode| mode <= 0o777)
+        .filter(|&mode| mode <= STICKY | 0o777)
         .ok_or("write a mode in octal, like 640")
 }
 
 pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
     let pool = target.connect()?;
     let changes = match command {
-        CatalogCommand::Ls { prefix, summarize } => {
-            return list(&pool, prefix.unwrap_or_default().trim_end_matches('/'), summarize);
+        CatalogCommand::Ls { prefix, summarize, groups } => {
+            return list(
+                &pool,
+                prefix.unwrap_or_default().trim_end_matches('/'),
+                summarize,
+                groups,
+            );
         }
-        CatalogCommand::Mv { from, to } => {
-            for name in pool.move_arrays(&from, &to)? {
-                eprintln!("saltpan: warning: {name:?} is another user's, and stays");
-            }
-            return Ok(());
+        CatalogCommand::Mkdir { mode, names } => {
+            let edits =
+                names.iter().map(|name| Edit::create_group(name.trim_end_matches('/'), mode));
+            vec![Revision::of(edits).into()]
         }
+        CatalogCommand::Mv { from, to } => return Ok(pool.rename(&from, &to, None)?),
         CatalogCommand::Quota { user: Some(user), limit: Some(limit) } => {
             let size = (limit != "none")
                 .then(|| limit.parse::<Size>())
@@ -127,31 +150,39 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
             vec![CatalogChange::SetQuota { uid: user_id(&user)?, bytes: size.map(|size| size.0) }]
         }
         CatalogCommand::Quota { .. } => return list_quotas(&pool),
-        CatalogCommand::Rm { recursive, names } => {
-            return delete(&pool, resolve(&pool, &names, recursive)?);
-        }
-        CatalogCommand::Chmod { mode, names } => {
-            revisions(&resolve(&pool, &names, false)?, |it, name| {
-                it.access.push(AccessEdit { name, owner: None, group: None, mode: Some(mode) });
+        CatalogCommand::Rm { recursive, names } => return delete(&pool, &names, recursive),
+        CatalogCommand::Chmod { recursive, mode, names } => {
+            revisions(&resolve(&pool, &names, recursive)?, |it| {
+                let mode = if recursive && !it.is_group { mode & 0o666 } else { mode };
+                Edit::SetAccess {
+                    name: it.name.clone(),
+                    owner: None,
+                    group: None,
+                    mode: Some(mode),
+                }
             })
         }
-        CatalogCommand::Chown { owner, names } => {
+        CatalogCommand::Chown { recursive, owner, names } => {
             let (user, group) = owner.split_once(':').unwrap_or((&owner, ""));
             let owner = (!user.is_empty()).then(|| user_id(user)).transpose()?;
             let group = (!group.is_empty()).then(|| group_id(group)).transpose()?;
-            revisions(&resolve(&pool, &names, false)?, |it, name| {
-                it.access.push(AccessEdit { name, owner, group, mode: None });
+            revisions(&resolve(&pool, &names, recursive)?, |it| Edit::SetAccess {
+                name: it.name.clone(),
+                owner,
+                group,
+                mode: None,
             })
         }
-        CatalogCommand::Purge { names } => {
-            names.into_iter().map(|name| CatalogChange::Purge { name }).collect()
-        }
+        CatalogCommand::Purge { names } => names
+            .into_iter()
+            .map(|name| CatalogChange::Purge { name, unchanged_since: None })
+            .collect(),
         CatalogCommand::Snapshot(SnapshotCommand::Ls) => return list_snapshots(&pool),
         CatalogCommand::Snapshot(SnapshotCommand::Create { name, prefix }) => {
             vec![CatalogChange::CreateSnapshot { name, prefix }]
         }
         CatalogCommand::Snapshot(SnapshotCommand::Rm { name }) => {
-            vec![CatalogChange::DeleteSnapshot { name }]
+            vec![CatalogChange::DeleteSnapshot { name, unchanged_since: None }]
         }
     };
     make_all(&pool, changes)
@@ -173,29 +204,53 @@ fn make_all(pool: &Pool, changes: Vec<CatalogChange>) -> Result<()> {
     Ok(())
 }
 
-/// Edits these very arrays in one change, or in as few as their names fit in.
-fn revisions(arrays: &[ArrayInfo], edit: impl Fn(&mut Revision, String)) -> Vec<CatalogChange> {
-    let revise = |arrays: &[ArrayInfo]| {
-        let expected = arrays.iter().map(Expected::named).collect();
-        let mut revision = Revision { expected, ..Revision::default() };
-        arrays.iter().for_each(|array| edit(&mut revision, array.spec.name.clone()));
-        revision.into()
-    };
-    arrays.chunks(ARRAYS_PER_CHANGE).map(revise).collect()
+/// An array or a group that a command has found.
+struct Found {
+    id: ArrayId,
+    name: String,
+    access: Access,
+    is_group: bool,
 }
 
-/// Other users' arrays do not keep the caller's own, since anyone can put one among a dataset's.
-fn delete(pool: &Pool, arrays: Vec<ArrayInfo>) -> Result<()> {
-    let deleting = |arrays: &[ArrayInfo]| revisions(arrays, |it, name| it.deleted.push(name));
-    let uid = rustix::process::geteuid().as_raw();
-    let (own, others): (Vec<_>, Vec<_>) = arrays.into_iter().partition(|it| it.access.owner == uid);
-    // Only an operator may delete any of the others, so a denial comes with the first change.
-    let all = [&others[..], &own].concat();
-    match make_all(pool, deleting(&all)) {
+impl From<ArrayInfo> for Found {
+    fn from(ArrayInfo { id, spec, access, .. }: ArrayInfo) -> Self {
+        Self { id, name: spec.name, access, is_group: false }
+    }
+}
+
+impl From<GroupInfo> for Found {
+    fn from(GroupInfo { id, name, access, .. }: GroupInfo) -> Self {
+        Self { id, name, access, is_group: true }
+    }
+}
+
+/// Edits these very arrays and groups in one change, or in as few as their names fit in.
+fn revisions(found: &[Found], edit: impl Fn(&Found) -> Edit) -> Vec<CatalogChange> {
+    let revise = |some: &[Found]| {
+        let expected = some.iter().map(|it| Expected::named(it.id, &it.name)).collect();
+        Revision { expected, ..Revision::of(some.iter().map(&edit)) }.into()
+    };
+    found.chunks(NAMES_PER_CHANGE).map(revise).collect()
+}
+
+fn delete(pool: &Pool, names: &[String], recursive: bool) -> Result<()> {
+    let named = BTreeSet::from_iter(names.iter().map(|name| name.trim_end_matches('/')));
+    let is_covered =
+        |name: &str| name.match_indices('/').any(|(end, _)| named.contains(&name[..end]));
+    let mut found = resolve(pool, names, false)?;
+    found.retain(|it| !(recursive && is_covered(&it.name)));
+    found.reverse();
+    let deleting = |found| revisions(found, |it| Edit::Delete { name: it.name.clone(), recursive });
+    match make_all(pool, deleting(&found)) {
         Err(denied)
-            if !own.is_empty()
-                && matches!(denied.downcast_ref(), Some(Error::PermissionDenied(_))) =>
+            if recursive && matches!(denied.downcast_ref(), Some(Error::PermissionDenied(_))) =>
         {
+            // What others have put in a shared folder does not keep the caller's own arrays there.
+            let (mut own, uid) = (resolve(pool, names, true)?, rustix::process::geteuid().as_raw());
+            own.retain(|it| it.access.owner == uid && !it.is_group);
+            if own.is_empty() {
+                return Err(denied);
+            }
             make_all(pool, deleting(&own))?;
             bail!("deleted only your own arrays: {denied}")
         }
@@ -203,29 +258,76 @@ fn delete(pool: &Pool, arrays: Vec<ArrayInfo>) -> Result<()> {
     }
 }
 
-/// Looks every name up first, so that one mistyped name leaves all the arrays as they are.
-fn resolve(pool: &Pool, names: &[String], recursive: bool) -> Result<Vec<ArrayInfo>> {
-    let mut found = BTreeMap::new();
-    for name in names {
-        let name = if recursive { name.trim_end_matches('/') } else { name };
+/// Looks every name up first, so that one mistyped name leaves everything as it is.
+fn resolve(pool: &Pool, names: &[String], recursive: bool) -> Result<Vec<Found>> {
+    let mut found = Vec::new();
+    for name in names.iter().map(|name| name.trim_end_matches('/')) {
         check_name(name)?;
-        let arrays = if recursive { pool.list(name)? } else { vec![pool.open(name)?] };
-        ensure!(!arrays.is_empty(), "there is no array at or under {name:?}; see `saltpan ls`");
-        found.extend(arrays.into_iter().map(|array| (array.spec.name.clone(), array)));
+        match pool.open(name) {
+            Err(error) if error.reason() == Some(Reason::IsGroup) && recursive => {
+                let Listing { arrays, groups, .. } = pool.list_tree(name, false)?;
+                found.extend(arrays.into_iter().map(Found::from));
+                found.extend(groups.into_iter().map(Found::from));
+            }
+            Err(error) if error.reason() == Some(Reason::IsGroup) => {
+                found.push(pool.open_group(name)?.into());
+            }
+            array => found.push(array?.into()),
+        }
     }
-    Ok(found.into_values().collect())
+    found.sort_by(|a, b| a.name.cmp(&b.name));
+    found.dedup_by_key(|it| it.id);
+    Ok(found)
 }
 
-fn list(pool: &Pool, prefix: &str, summarize: bool) -> Result<()> {
-    let is_hidden = |it: &ArrayInfo| prefix.is_empty() && it.spec.name.starts_with(STAGING_PREFIX);
-    let (staged, arrays): (Vec<_>, Vec<_>) = pool.list(prefix)?.into_iter().partition(is_hidden);
-    if summarize { list_datasets(prefix, &arrays) } else { list_arrays(&arrays) }?;
+fn list(pool: &Pool, prefix: &str, summarize: bool, only_groups: bool) -> Result<()> {
+    let Listing { arrays, groups, .. } = pool.list_tree(prefix, false)?;
+    match (summarize, only_groups) {
+        (true, _) => list_datasets(prefix, &arrays),
+        (_, true) => list_groups(&groups),
+        _ => list_arrays(&arrays),
+    }?;
+    if !only_groups {
+        mention_empty(&arrays, &groups);
+    }
+    let staged =
+        if prefix.is_empty() { pool.list_staged(STAGING_PREFIX)?.arrays } else { Vec::new() };
     let staged_bytes = staged.iter().map(|array| array.written_bytes).sum();
     if staged_bytes > 0 {
         let size = Size(staged_bytes);
         eprintln!("Unfinished imports and writes hold {size}; see `saltpan ls -s .staging`.");
     }
     Ok(())
+}
+
+/// A group that has no arrays would not show in a list of arrays, although its name is taken.
+fn mention_empty(arrays: &[ArrayInfo], groups: &[GroupInfo]) {
+    let is_empty = |group: &&GroupInfo| {
+        let start = group.sort_key();
+        let next = arrays.get(arrays.partition_point(|it| it.spec.name < start));
+        next.is_none_or(|it| !it.spec.name.starts_with(&start))
+    };
+    if let [first, others @ ..] = &Vec::from_iter(groups.iter().filter(is_empty))[..] {
+        let all = count(1 + others.len(), "group");
+        eprintln!(
+            "Not shown: {all} with no arrays, such as {:?}; see `saltpan ls -g`.",
+            first.name
+        );
+    }
+}
+
+fn list_groups(groups: &[GroupInfo]) -> Result<()> {
+    let row = |GroupInfo { name, access, modified_s, unsettled, .. }: &GroupInfo| {
+        vec![
+            name.clone(),
+            user_name(access.owner),
+            group_name(access.group),
+            format!("{:03o}", access.mode),
+            date(*modified_s),
+            if *unsettled { "unsettled" } else { "" }.into(),
+        ]
+    };
+    print(&["NAME", "OWNER", "GROUP", "MODE", "CREATED", ""], groups.iter().map(row).collect())
 }
 
 fn list_arrays(arrays: &[ArrayInfo]) -> Result<()> {

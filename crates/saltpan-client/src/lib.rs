@@ -21,8 +21,8 @@ mod allocator;
 mod background;
 mod batch;
 mod cancellation;
+mod catalog;
 mod changes;
-mod colleagues;
 mod copy;
 mod deferral;
 mod descriptor;
@@ -56,15 +56,17 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use allocator::NeverWaiting;
 pub use batch::Batch;
 pub use cancellation::uncancelled;
+pub use catalog::default_mode;
 pub use deferral::deferring_signals;
 pub use interrupt::set_interrupt_check;
-pub use pool::{BeginOptions, Pool, default_mode};
+pub use listing::Listing;
+pub use pool::{BeginOptions, Pool};
 pub use saltpan_proto::local::Hints;
 pub use saltpan_proto::status::{self, Counters, PoolStatus};
 pub use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Axis, BLOCK_BYTES, CatalogChange, Committed, Declared,
-    Error, Expected, Index, Intent, NodeId, Opened, Outcome, PoolId, Result, Revision, Selection,
-    SnapshotSummary, TxnId, Version,
+    Edit, Error, Expected, GroupInfo, Index, Intent, NodeId, Opened, Outcome, PoolId, Reason,
+    Result, Revision, Selection, SnapshotSummary, TxnId, Version,
 };
 pub use transaction::Transaction;
 pub use trap::{

@@ -3,22 +3,35 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use saltpan_proto::local::{Call, MAX_MEMBER_ARRAYS, Reply};
-use saltpan_proto::{Access, ArrayListing, Page, STAGING_PREFIX, SnapshotSummary};
+use saltpan_proto::local::{Call, MAX_ACCESSES, Reply};
+use saltpan_proto::{Access, ArrayListing, STAGING_PREFIX, SnapshotSummary, TreePage};
 
 use crate::wire::unpack;
-use crate::{ArrayId, ArrayInfo, Error, Pool, Result, Version};
+use crate::{ArrayId, ArrayInfo, Error, GroupInfo, Pool, Reason, Result, Version};
 
 /// A listing that is still torn after this long, and after as many passes, is given up.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_PASSES: usize = 4;
-/// A page has about 900 arrays with short names.
-const FIRST_PAGES: usize = 32;
+
+/// The arrays and groups at or under a name.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    /// In the order of their names.
+    pub arrays: Vec<ArrayInfo>,
+    /// Likewise.
+    pub groups: Vec<GroupInfo>,
+    /// The groups above that name, outermost first and without their attributes.
+    pub ancestors: Vec<GroupInfo>,
+    /// See [`Pool::stamp`].
+    pub stamp: Version,
+    /// A version at which their names, attributes and permissions were as listed.
+    pub version: Version,
+}
 
 /// One walk through the pages of a listing.
 #[derive(Default)]
 struct Pass {
-    arrays: Vec<ArrayInfo>,
+    listing: Listing,
     /// That of its first page.
     stamp: Option<Version>,
     is_torn: bool,
@@ -27,63 +40,51 @@ struct Pass {
 }
 
 impl Pool {
-    /// The arrays under a prefix, all of them for `""`, with their attributes left empty.
+    /// The arrays at or under a name, with their attributes left empty. For `""`, all that are not hidden.
     pub fn list(&self, prefix: &str) -> Result<Vec<ArrayInfo>> {
-        Ok(self.arrays(ArrayListing { prefix: prefix.into(), ..ArrayListing::default() })?.1)
+        Ok(self.list_tree(prefix, false)?.arrays)
     }
 
-    /// [`Self::list`], with the attributes.
-    pub fn list_with_attrs(&self, prefix: &str) -> Result<Vec<ArrayInfo>> {
-        let listing =
-            ArrayListing { prefix: prefix.into(), with_attrs: true, ..ArrayListing::default() };
-        Ok(self.arrays(listing)?.1)
+    /// Those and the groups, as they were at one version.
+    pub fn list_tree(&self, prefix: &str, with_attrs: bool) -> Result<Listing> {
+        self.whole(ArrayListing { prefix: prefix.into(), with_attrs, ..ArrayListing::default() })
     }
 
-    /// The start of [`Self::list`], up to the first page that has an array of `owner`. It is not of one
-    /// version and has a bounded length, so nobody can hold this up.
-    pub(crate) fn list_first(&self, prefix: &str, owner: u32) -> Result<Vec<ArrayInfo>> {
-        let mut listing = ArrayListing { prefix: prefix.into(), ..ArrayListing::default() };
-        let mut arrays = Vec::<ArrayInfo>::new();
-        for _ in 0..FIRST_PAGES {
-            let page = self.page(&listing)?;
-            let is_last = page.is_last || page.items.iter().any(|it| it.access.owner == owner);
-            arrays.extend(page.items);
-            if is_last {
-                break;
-            }
-            listing.after = arrays.last().map(|last| last.spec.name.clone());
-        }
-        Ok(arrays)
-    }
-
-    /// The staged arrays whose names are longer than `start`, and begin with it. They are not of one
-    /// version, so nobody can hold this up. An array that keeps its name throughout is among them.
-    pub fn list_staged(&self, start: &str) -> Result<Vec<ArrayInfo>> {
-        let mut listing = ArrayListing { prefix: STAGING_PREFIX.into(), ..ArrayListing::default() };
-        let mut arrays = Vec::<ArrayInfo>::new();
+    /// What is hidden, and has a name that is longer than `start` and begins with it. That is not of
+    /// one version, so nobody can hold this up. What keeps its name throughout is in it.
+    pub fn list_staged(&self, start: &str) -> Result<Listing> {
+        let (prefix, after) = (STAGING_PREFIX.into(), Some(start.into()));
+        let mut asked = ArrayListing { prefix, after, ..ArrayListing::default() };
+        let mut listing = Listing::default();
         loop {
-            listing.after = Some(arrays.last().map_or(start, |last| &last.spec.name).into());
-            let page = self.page(&listing)?;
-            let expected = arrays.len() + page.items.len();
-            arrays.extend(page.items.into_iter().take_while(|it| it.spec.name.starts_with(start)));
-            if page.is_last || arrays.len() < expected {
-                return Ok(arrays);
+            let page = self.page(&asked)?;
+            listing
+                .arrays
+                .extend(page.items.into_iter().filter(|it| it.spec.name.starts_with(start)));
+            listing.groups.extend(page.groups.into_iter().filter(|it| it.name.starts_with(start)));
+            if page.is_last || !page.last.starts_with(start) {
+                return Ok(listing.sorted());
             }
+            asked.after = Some(page.last);
         }
     }
 
-    /// A number that changes whenever an array under `prefix` is made, deleted or renamed, or gets new
-    /// attributes or permissions. If it is the same before a listing and after a begin, the listing is
-    /// of that version.
+    /// A number that changes whenever an array or a group at or under `prefix` is made, deleted or
+    /// renamed, or gets new attributes or permissions. If it is the same before a listing and after a
+    /// begin, the listing is of that version.
     pub fn stamp(&self, prefix: &str) -> Result<Version> {
-        let (prefix, after) = (prefix.into(), Some(char::MAX.into()));
-        Ok(self.page(&ArrayListing { prefix, after, ..ArrayListing::default() })?.stamp)
+        Ok(self.empty_page(prefix)?.stamp)
     }
 
-    /// The version at which to begin to read a named snapshot, and its arrays as they were then.
-    pub fn open_snapshot(&self, name: &str) -> Result<(Version, Vec<ArrayInfo>)> {
+    /// A version that has every change that was made before this call.
+    pub fn version(&self) -> Result<Version> {
+        Ok(self.empty_page("")?.version)
+    }
+
+    /// A named snapshot's arrays and groups as they were. Begin at its version to read them.
+    pub fn open_snapshot(&self, name: &str) -> Result<Listing> {
         let snapshot = Some(name.into());
-        self.arrays(ArrayListing { snapshot, with_attrs: true, ..ArrayListing::default() })
+        self.whole(ArrayListing { snapshot, with_attrs: true, ..ArrayListing::default() })
     }
 
     /// The names of the arrays that their owners have purged from a snapshot, scratch arrays apart.
@@ -101,17 +102,11 @@ impl Pool {
         }
     }
 
-    /// How many parts the prefix had that the named snapshot of this version was taken of, if that is known.
-    #[doc(hidden)]
-    pub fn snapshot_depth(&self, version: Version) -> Result<Option<u32>> {
-        unpack!(self.call(Call::SnapshotDepth { version })?, Reply::SnapshotDepth(it) => it)
-    }
-
     /// The permissions that these arrays have now, or had when they were deleted, if any version is kept.
     #[doc(hidden)]
     pub fn accesses(&self, arrays: &[ArrayId]) -> Result<Vec<Option<Access>>> {
         let mut found = Vec::new();
-        for some in arrays.chunks(MAX_MEMBER_ARRAYS) {
+        for some in arrays.chunks(MAX_ACCESSES) {
             let reply = self.call(Call::Accesses { arrays: some.into() })?;
             found.extend(unpack!(reply, Reply::Accesses(it) => it)?);
         }
@@ -134,51 +129,72 @@ impl Pool {
 
     /// The names, attributes and permissions of one version. After a torn pass, the next asks only
     /// for what has changed. That usually fits one page, which no change can tear.
-    fn arrays(&self, listing: ArrayListing) -> Result<(Version, Vec<ArrayInfo>)> {
+    fn whole(&self, asked: ArrayListing) -> Result<Listing> {
         let (started, mut pass) = (Instant::now(), Pass::default());
         for passes in 1.. {
-            pass = self.pass_after(pass, listing.clone())?;
-            if let Some(stamp) = pass.stamp.filter(|_| !pass.is_torn) {
-                return Ok((stamp, pass.arrays));
+            pass = self.pass_after(pass, asked.clone())?;
+            if pass.stamp.is_some() && !pass.is_torn {
+                return Ok(pass.listing.sorted());
             } else if passes >= MIN_PASSES && started.elapsed() > TIMEOUT {
                 break;
             }
         }
-        if let Some(name) = listing.snapshot {
+        if let Some(name) = asked.snapshot {
             let why = format!("snapshot {name:?} keeps being replaced; open it later");
             return Err(Error::Unavailable(why));
         }
         let example = pass.changed.map(|(name, uid)| format!(", such as {name:.80} of user {uid}"));
-        Err(Error::Unavailable(format!(
+        Err(Reason::TornListing.error(format!(
             "too many arrays keep changing to be listed{}; list a longer prefix",
             example.unwrap_or_default()
         )))
     }
 
-    fn pass_after(&self, earlier: Pass, mut listing: ArrayListing) -> Result<Pass> {
-        listing.changed_after = earlier.stamp;
-        let mut known: HashMap<ArrayId, _> =
-            earlier.arrays.into_iter().map(|array| (array.id, array)).collect();
+    fn pass_after(&self, earlier: Pass, mut asked: ArrayListing) -> Result<Pass> {
+        asked.changed_after = earlier.stamp;
+        let Listing { arrays, groups, .. } = earlier.listing;
+        let mut arrays: HashMap<_, _> = arrays.into_iter().map(|it| (it.id, it)).collect();
+        let mut groups: HashMap<_, _> = groups.into_iter().map(|it| (it.id, it)).collect();
         let mut pass = Pass::default();
         loop {
-            let mut page = self.page(&listing)?;
+            let page = self.page(&asked)?;
             pass.is_torn |= *pass.stamp.get_or_insert(page.stamp) != page.stamp;
             let first = page.items.first().map(|it| (it.spec.name.clone(), it.access.owner));
             pass.changed = pass.changed.or(first);
+            let listing = &mut pass.listing;
             for id in &page.unchanged {
-                let Some(array) = known.remove(id) else { return Ok(Pass::default()) };
-                page.items.push(array);
+                match (arrays.remove(id), groups.remove(id)) {
+                    (Some(array), _) => listing.arrays.push(array),
+                    (_, Some(group)) => listing.groups.push(group),
+                    _ => return Ok(Pass::default()),
+                }
             }
-            page.items.sort_by(|a, b| a.spec.name.cmp(&b.spec.name));
-            listing.after = page.items.last().map(|last| last.spec.name.clone());
-            pass.arrays.extend(page.items);
+            listing.arrays.extend(page.items);
+            listing.groups.extend(page.groups);
+            if asked.after.replace(page.last).is_none() {
+                (listing.stamp, listing.version) = (page.stamp, page.version);
+                listing.ancestors = page.ancestors;
+            }
             if page.is_last {
                 return Ok(pass);
             }
         }
     }
 
-    fn page(&self, listing: &ArrayListing) -> Result<Page<ArrayInfo>> {
-        unpack!(self.call(Call::Arrays(listing.clone()))?, Reply::Arrays(page) => page)
+    fn empty_page(&self, prefix: &str) -> Result<TreePage> {
+        let (prefix, after) = (prefix.into(), Some(char::MAX.into()));
+        self.page(&ArrayListing { prefix, after, ..ArrayListing::default() })
+    }
+
+    fn page(&self, asked: &ArrayListing) -> Result<TreePage> {
+        unpack!(self.call(Call::Arrays(asked.clone()))?, Reply::Arrays(page) => page)
+    }
+}
+
+impl Listing {
+    fn sorted(mut self) -> Self {
+        self.arrays.sort_by(|a, b| a.spec.name.cmp(&b.spec.name));
+        self.groups.sort_by(|a, b| a.name.cmp(&b.name));
+        self
     }
 }

@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::status::{LockCursor, LockStatus};
 
-use crate::colleagues::LastMade;
+use crate::catalog::apply_umask;
 use crate::fork::ProcessOwned;
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::wire::{unexpected, unpack};
 use crate::{
-    ArrayId, ArrayInfo, ArraySpec, Batch, CatalogChange, Committed, Counters, Declared, Error,
-    Expected, Hints, Index, Intent, NodeId, Outcome, PoolId, PoolStatus, Result, Revision,
-    Transaction, TxnId, Version, View, locate, lock, wire,
+    ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, Hints, Index, Intent,
+    NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate, lock,
+    wire,
 };
 
 /// A running node answers well within this, if only to say that it has no quorum.
@@ -51,7 +51,6 @@ pub struct Pool {
     memory_bytes: u64,
     socket: Arc<Path>,
     session: Arc<ProcessOwned<Mutex<Arc<Session>>>>,
-    last_made: Arc<LastMade>,
 }
 
 impl Pool {
@@ -77,7 +76,6 @@ impl Pool {
             memory_bytes: session.memory_bytes,
             socket: socket.into(),
             session: Arc::new(ProcessOwned::new(Mutex::new(session))),
-            last_made: Arc::default(),
         })
     }
 
@@ -112,66 +110,6 @@ impl Pool {
         &self.socket
     }
 
-    /// Makes an array of its fill value, with a Unix mode such as `0o640` or [`default_mode`].
-    pub fn create(&self, spec: ArraySpec, mode: u16) -> Result<ArrayInfo> {
-        spec.check()?;
-        let name = spec.name.clone();
-        // Trust passes on to whoever may write the new array, and the owner has not chosen those.
-        if mode & 0o022 == 0 {
-            self.join_beside(&name, &self.last_made)?;
-        }
-        let id = self.change_with_id(CatalogChange::Create { spec, mode })?;
-        self.last_made.record(&name);
-        self.open(&name).map_err(|error| match error {
-            Error::Unavailable(_) => Error::OutcomeUnknown(id),
-            error => error,
-        })
-    }
-
-    /// Looks an array up, at the newest version.
-    pub fn open(&self, name: &str) -> Result<ArrayInfo> {
-        unpack!(self.call(Call::Array { name: name.into() })?, Reply::Array(array) => array)
-    }
-
-    /// Renames the array `from` and all those under it at once. There must be none at or under `to`.
-    ///
-    /// Strangers' arrays among the caller's own cannot be moved, and stay. Returns their names.
-    pub fn move_arrays(&self, from: &str, to: &str) -> Result<Vec<String>> {
-        let (from, to) = (from.trim_end_matches('/'), to.trim_end_matches('/'));
-        saltpan_proto::check_name(from).and(saltpan_proto::check_name(to))?;
-        match self.move_listed(self.list(from)?, from, to) {
-            Err(denied @ Error::PermissionDenied(_)) => {
-                let uid = rustix::process::geteuid().as_raw();
-                let (own, others): (Vec<_>, Vec<_>) =
-                    self.list_with_attrs(from)?.into_iter().partition(|it| it.access.owner == uid);
-                if own.is_empty()
-                    || !others.iter().all(|other| is_stranger(other, &own))
-                    || self.has_members_array(&own, &others)?
-                {
-                    return Err(denied);
-                }
-                self.move_listed(own, from, to)?;
-                Ok(others.into_iter().map(|it| it.spec.name).collect())
-            }
-            moved => moved.map(|()| Vec::new()),
-        }
-    }
-
-    fn move_listed(&self, arrays: Vec<ArrayInfo>, from: &str, to: &str) -> Result<()> {
-        let renamed = |it: &ArrayInfo| (it.spec.name.clone(), it.spec.name.replacen(from, to, 1));
-        let names: Vec<_> = arrays.iter().map(renamed).collect();
-        if names.is_empty() {
-            let problem = format!("there is no array at or under {from:?}; see `saltpan ls`");
-            return Err(Error::NotFound(problem));
-        } else if let Some(ArrayInfo { spec, .. }) = self.list(to)?.first() {
-            let problem = format!("{:?} exists; choose another name than {to:?}", spec.name);
-            return Err(Error::AlreadyExists(problem));
-        }
-        let expected = arrays.iter().map(Expected::named).collect();
-        let complete = vec![(from.into(), Version(0)), (to.into(), Version(0))];
-        self.change(Revision { expected, complete, names, ..Revision::default() }.into())
-    }
-
     /// Changes the catalog. If the answer is lost, the error is [`Error::OutcomeUnknown`].
     pub fn change(&self, change: CatalogChange) -> Result<()> {
         self.change_with_id(change).map(drop)
@@ -179,6 +117,10 @@ impl Pool {
 
     /// [`Self::change`], for a caller with a further step that may fail after the change is made.
     pub fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
+        let mut change = change.spelled_out();
+        if let CatalogChange::Revise { revision, .. } = &mut change {
+            apply_umask(revision);
+        }
         let session = self.session()?;
         let (link, wait_limit) = (&session.link, WaitLimit::interruptible(Some(ANSWER_LIMIT)));
         let ticket =
@@ -354,31 +296,6 @@ impl std::fmt::Debug for Pool {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "Pool({} through node {})", self.id, self.node)
     }
-}
-
-/// The mode that a new file would get: `0o666` less the umask. Private, if that cannot be read.
-pub fn default_mode() -> u16 {
-    // The system call can only read the umask by changing it, under the feet of other threads.
-    let status = std::fs::read("/proc/self/status").unwrap_or_default();
-    let status = String::from_utf8_lossy(&status);
-    let umask = status.lines().find_map(|line| line.strip_prefix("Umask:"));
-    0o666 & !umask.and_then(|octal| u16::from_str_radix(octal.trim(), 8).ok()).unwrap_or(0o077)
-}
-
-/// Whether the arrays show `other` to be no part of the dataset of `own`: see python/saltpan/_owners.py.
-fn is_stranger(other: &ArrayInfo, own: &[ArrayInfo]) -> bool {
-    let is_shared = |it: &ArrayInfo| {
-        let write_bit = if it.access.group == other.access.group { 0o020 } else { 0o002 };
-        it.access.mode & write_bit != 0 || joins(it, other.access.owner)
-    };
-    other.access.owner != 0 && !own.iter().any(is_shared)
-}
-
-/// Whether an array's attributes name a user as a colleague.
-fn joins(array: &ArrayInfo, uid: u32) -> bool {
-    let lists = array.spec.attrs.split("\"joins\": [").skip(1);
-    let mut uids = lists.flat_map(|rest| rest.split(']').take(1)).flat_map(|list| list.split(','));
-    uids.any(|text| text.trim().parse() == Ok(uid))
 }
 
 fn thread_id() -> u64 {

@@ -324,7 +324,10 @@ impl Transaction {
         let within = deadline.saturating_duration_since(running_time() + ANSWER_MARGIN);
         let within_ms = within.as_millis() as u64;
         let (_, answer) = link.ask(match revision {
-            Some(revision) => Call::CommitRevised { txn, within_ms, revision: revision.into() },
+            Some(mut revision) => {
+                crate::catalog::apply_umask(&mut revision);
+                Call::CommitRevised { txn, within_ms, revision: revision.into() }
+            }
             None => Call::Commit { txn, within_ms },
         });
         match link.verdict(&answer, WaitLimit::until(deadline)) {

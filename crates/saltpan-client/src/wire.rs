@@ -29,7 +29,9 @@ pub(crate) const GREETING_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) fn put_frame(out: &mut Vec<u8>, message: &ToNode) -> Result<()> {
     let body = codec::encode(message);
     if body.len() > MAX_FRAME_BYTES {
-        return Err(Error::BadValue("the request is over 16 MiB; split it up".into()));
+        return Err(
+            saltpan_proto::Reason::TooLarge.error("the request is over 16 MiB; split it up")
+        );
     }
     out.extend_from_slice(&(body.len() as u32).to_le_bytes());
     out.extend_from_slice(&body);

@@ -40,6 +40,12 @@ pub(crate) const TILE_STEPS: u64 = 40;
 pub(crate) const SERIES_STEPS: u64 = 64;
 /// To look a name up, and to check or change what it stands for.
 pub(crate) const NAME_STEPS: u64 = 64;
+/// To go through one more group on the way to a name, and to note a change there.
+pub(crate) const LEVEL_STEPS: u64 = 12;
+/// To look at one array or group in a walk of the tree.
+pub(crate) const VISIT_STEPS: u64 = 8;
+/// To make an array or a group, or to free one.
+pub(crate) const CREATE_STEPS: u64 = 128;
 /// A log entry merges an overlay for about this long.
 pub(crate) const MERGE_STEPS: u64 = 2 << 20;
 /// A collection stops here, and the next one goes on.
@@ -57,11 +63,13 @@ pub(crate) fn steps_to_list(series: &[Series]) -> u64 {
     series.iter().map(steps).sum()
 }
 
-/// To check and apply a revision, apart from the attributes and other arrays that it finds.
+/// To look a revision's names up, apart from what it makes and what it finds under them.
 pub(crate) fn steps_to_revise(revision: &Revision) -> u64 {
-    let receipt_bytes = revision.receipt.as_ref().map_or(0, |it| it.attrs.len());
-    let names = revision.all_names().map(|name| NAME_STEPS + name.len() as u64 / 4);
-    names.sum::<u64>() + revision.expected.len() as u64 * NAME_STEPS / 4 + receipt_bytes as u64 / 64
+    let steps = |name: &String| {
+        let levels = name.bytes().filter(|&byte| byte == b'/').count() as u64;
+        NAME_STEPS / 2 + levels * LEVEL_STEPS + name.len() as u64 / 4
+    };
+    revision.all_names().map(steps).sum::<u64>() + revision.expected.len() as u64 * NAME_STEPS / 4
 }
 
 /// The allowance with which a command is first logged: enough for most commands of its size.
@@ -85,7 +93,9 @@ pub fn first_allowance(command: &Command) -> u64 {
         Command::Maintenance(Maintenance::ReviewWaiters { .. }) => 32 * BASE_STEPS,
         // A small batch takes one entry, and a large one a few hundredths of a second at a time.
         Command::Publish { .. } | Command::PublishRevised { .. } => BASE_STEPS,
-        Command::Maintenance(Maintenance::FinishBatches { .. }) => 256 * BASE_STEPS,
+        Command::Maintenance(Maintenance::FinishBatches { .. } | Maintenance::FreeDeleted) => {
+            256 * BASE_STEPS
+        }
         _ => 0,
     };
     let revising = match command {

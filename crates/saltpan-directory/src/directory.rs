@@ -11,7 +11,6 @@ use crate::batches::Batches;
 use crate::budget::{LOCKING, PUBLISHING, StepBudget};
 use crate::catalog::Catalog;
 use crate::commands::outliner::Outliner;
-use crate::groups::{Groups, MemberChanges};
 use crate::locks::Locks;
 use crate::nodes::Nodes;
 use crate::outcomes::{Attempt, Outcomes};
@@ -39,24 +38,15 @@ pub struct Directory {
     /// A snapshot of format 4 lacks this.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) merge_waiters: BTreeMap<ArrayId, TxnId>,
-    /// A snapshot of format 5 lacks this.
-    #[serde(deserialize_with = "empty_if_absent")]
-    pub(crate) groups: Groups,
     /// For the staging arrays whose outlines are half made. A snapshot of format 5 lacks this too.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) outliners: BTreeMap<ArrayId, Outliner>,
     /// By snapshot, the names of the arrays that were purged from it. Likewise new in format 6.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) purged: BTreeMap<String, BTreeSet<String>>,
-    /// A snapshot of format 6 lacks this.
-    #[serde(deserialize_with = "empty_if_absent")]
-    pub(crate) member_changes: MemberChanges,
     /// The hidden arrays of restores that a quota had no room for, each with its source. Likewise.
     #[serde(deserialize_with = "empty_if_absent")]
     pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
-    /// By a named snapshot's version, how many parts the prefix had that it was taken of. Likewise.
-    #[serde(deserialize_with = "empty_if_absent")]
-    pub(crate) snapshot_depths: BTreeMap<Version, u32>,
     /// Set while an entry is applied that format 4 logged. It must come out as it did then.
     #[serde(skip)]
     pub(crate) replays_format_4: bool,
@@ -157,7 +147,7 @@ impl Directory {
     }
 
     pub(crate) fn losses(&self) -> Losses<'_> {
-        Losses { nodes: &self.nodes, series: &self.series }
+        Losses { nodes: &self.nodes, arrays: &self.arrays, series: &self.series }
     }
 
     pub(crate) fn verdicts(&self) -> Verdicts<'_> {
@@ -184,12 +174,9 @@ impl Directory {
             batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
             merge_waiters: self.merge_waiters.clone(),
-            groups: self.groups.clone(),
             outliners: self.outliners.clone(),
             purged: self.purged.clone(),
-            member_changes: self.member_changes.clone(),
             overdrawn: self.overdrawn.clone(),
-            snapshot_depths: self.snapshot_depths.clone(),
             replays_format_4: false,
             replays_format_5: false,
             replays_format_6: false,
@@ -371,15 +358,14 @@ impl Directory {
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 let pins = pins.into_iter().collect();
-                let gone =
-                    self.arrays.collect(horizon, &pins, &mut self.series, self.replays_format_5);
-                gone.into_iter().for_each(|id| self.forget_member_changes(id));
+                self.arrays.collect(horizon, &pins, &mut self.series, self.replays_format_5);
             }
             Maintenance::Overtake { txn } => return self.overtake(txn, budget),
             Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),
             Maintenance::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
             Maintenance::SetDate { unix_s } => self.arrays.unix_s = unix_s,
-            Maintenance::DeleteAbandoned { lockfile } => self.delete_abandoned(&lockfile),
+            Maintenance::DeleteAbandoned { stage } => self.delete_abandoned(stage),
+            Maintenance::FreeDeleted => self.free_deleted(1),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
             Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
             Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),

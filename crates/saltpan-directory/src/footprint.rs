@@ -2,7 +2,7 @@
 //!
 //! Every voter must decide alike, so this is reckoned from counts and never measured.
 
-use saltpan_proto::{ArraySpec, Piece, Series, SnapshotInfo, Source};
+use saltpan_proto::{GroupInfo, Piece, Series, SnapshotInfo, Source};
 
 /// Each includes its part of a Raft snapshot. An entry is priced as if it were retired, which is dearer,
 /// since deleting an array must never be refused.
@@ -17,8 +17,6 @@ pub(crate) const HOLE_BYTES: u64 = 96;
 const ARRAY_BYTES: u64 = 2560;
 const ARRAY_IN_SNAPSHOT_BYTES: u64 = 576;
 const PURGED_NAME_BYTES: u64 = 128;
-pub(crate) const MEMBER_CHANGE_BYTES: u64 = 160;
-pub(crate) const SNAPSHOT_DEPTH_BYTES: u64 = 64;
 /// While a Raft snapshot is made, a name or attributes are in the directory, its frozen copy and the encoding.
 const COPIES_OF_TEXT: u64 = 3;
 
@@ -43,41 +41,32 @@ pub(crate) fn weight_of<'a>(
         + series.iter().map(weight_of_series).sum::<u64>()
 }
 
-pub(crate) fn weight_of_text(text: &str) -> u64 {
-    COPIES_OF_TEXT * text.len() as u64
+pub(crate) fn weight_of_text(text_bytes: usize) -> u64 {
+    COPIES_OF_TEXT * text_bytes as u64
 }
 
-fn weight_of_texts(spec: &ArraySpec, attrs: &str) -> u64 {
-    weight_of_text(&spec.name)
-        + weight_of_text(&spec.dtype)
-        + weight_of_text(attrs)
-        + COPIES_OF_TEXT * spec.fill.leading_bytes().len() as u64
+/// The weight of an array or a group whose texts are so long together.
+pub(crate) fn weight_of_array(text_bytes: usize) -> u64 {
+    ARRAY_BYTES + weight_of_text(text_bytes)
 }
 
-pub(crate) fn weight_of_array(spec: &ArraySpec, attrs: &str) -> u64 {
-    ARRAY_BYTES + weight_of_texts(spec, attrs)
-}
-
-/// What an array adds to a snapshot.
-pub(crate) fn weight_of_copy(spec: &ArraySpec, attrs: &str) -> u64 {
-    ARRAY_IN_SNAPSHOT_BYTES + weight_of_texts(spec, attrs)
+/// What it adds to a snapshot.
+pub(crate) fn weight_of_copy(text_bytes: usize) -> u64 {
+    ARRAY_IN_SNAPSHOT_BYTES + weight_of_text(text_bytes)
 }
 
 /// What is left of that once the array has been purged.
 pub(crate) fn weight_of_purged(name: &str) -> u64 {
-    PURGED_NAME_BYTES + weight_of_text(name)
+    PURGED_NAME_BYTES + weight_of_text(name.len())
 }
 
 pub(crate) fn weight_of_snapshot(snapshot: &SnapshotInfo) -> u64 {
-    let specs = snapshot.arrays.iter().map(|array| &array.spec);
-    weight_of_snapshot_of(&snapshot.name, specs.map(|spec| (spec, &*spec.attrs)))
+    let groups = snapshot.groups.iter().chain(&snapshot.ancestors).map(GroupInfo::text_bytes);
+    let arrays = snapshot.arrays.iter().map(|array| array.spec.text_bytes());
+    weight_of_snapshot_of(&snapshot.name, arrays.chain(groups))
 }
 
-/// The weight of a snapshot of these arrays and their attributes, before any of them is copied.
-pub(crate) fn weight_of_snapshot_of<'a>(
-    name: &str,
-    arrays: impl Iterator<Item = (&'a ArraySpec, &'a str)>,
-) -> u64 {
-    let arrays = arrays.map(|(spec, attrs)| weight_of_copy(spec, attrs));
-    ARRAY_IN_SNAPSHOT_BYTES + weight_of_text(name) + arrays.sum::<u64>()
+/// The weight of a snapshot of arrays and groups with texts so long, before any of them is copied.
+pub(crate) fn weight_of_snapshot_of(name: &str, texts: impl Iterator<Item = usize>) -> u64 {
+    weight_of_copy(name.len()) + texts.map(weight_of_copy).sum::<u64>()
 }

@@ -1,7 +1,7 @@
 //! Taking over a directory of format 3, and the rules of that time that no longer have a place elsewhere.
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Command};
-use saltpan_proto::{Error, Result, Version, codec, format_3};
+use saltpan_proto::{Result, Version, codec, format_3};
 
 use crate::arrays::Arrays;
 use crate::budget::StepBudget;
@@ -29,27 +29,10 @@ impl Directory {
     /// Works out all that format 3 did not keep from what it did keep, and from nothing else. So voters
     /// agree, although each has its snapshot at another entry.
     pub fn upgrade(&mut self) {
-        self.catalog.upgrade();
         self.arrays.upgrade();
         self.series.upgrade(|id| self.arrays.get(id).map(|array| array.access.owner));
         self.batches.upgrade();
         self.outcomes.upgrade();
-    }
-
-    /// A rename replaced arrays by moving them aside, and looked only for writes to them.
-    pub(crate) fn check_unwritten(
-        &self,
-        names: &[(String, String)],
-        since: Option<Version>,
-    ) -> Result<()> {
-        for (_, to) in names {
-            if let Some((since, replaced)) = since.zip(self.names().named(to).ok())
-                && (replaced.last_write > since || replaced.is_being_published())
-            {
-                return Err(Error::Refused(format!("{to:?} was written meanwhile; run it again")));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@
 //! state on every voter. [`Scheduler`] is what the leader knows besides, from its clock and the
 //! heartbeats. It changes nothing itself: it proposes commands, and hands out tasks.
 //!
-//! The state is in `nodes`, `catalog`, `groups`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
+//! The state is in `nodes`, `catalog`, `tree`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
 //! it, `queries` read it, and `rules` has what both need to know. `directory` says which command is where.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -16,7 +16,6 @@ mod commands;
 mod directory;
 mod footprint;
 mod format_3;
-mod groups;
 mod index;
 mod locks;
 mod nodes;
@@ -25,6 +24,7 @@ mod queries;
 mod rules;
 mod scheduler;
 mod series;
+mod tree;
 mod usage;
 
 pub use budget::{first_allowance, next_allowance};

@@ -7,14 +7,14 @@ use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
-use saltpan_proto::local::MAX_MEMBER_ARRAYS;
+use saltpan_proto::local::MAX_ACCESSES;
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, Index, Intent,
-    NodeId, Outcome, Page, Result, SnapshotSummary, TxnId, User, Version, check_name,
-    check_name_length, check_ranges,
+    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, GroupInfo, Index,
+    Intent, NodeId, Outcome, Page, Result, SnapshotSummary, TreePage, TxnId, User, Version,
+    check_name, check_name_length, check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, sleep, timeout};
@@ -218,31 +218,23 @@ impl Engine {
         unpack!(self.0.ask(Query::Array { name: name.into() }).await?, Answer::Array(it) => it)
     }
 
-    /// A page of arrays, now.
-    pub async fn arrays(&self, listing: ArrayListing) -> Result<Page<ArrayInfo>> {
+    /// The group of this name, now.
+    pub async fn group(&self, name: &str) -> Result<GroupInfo> {
+        check_name(name)?;
+        unpack!(self.0.ask(Query::Group { name: name.into() }).await?, Answer::Group(it) => it)
+    }
+
+    /// A page of arrays and groups, now.
+    pub async fn arrays(&self, listing: ArrayListing) -> Result<TreePage> {
         let names = [&listing.snapshot, &listing.after].into_iter().flatten();
         names.chain([&listing.prefix]).try_for_each(|name| check_name_length(name))?;
         unpack!(self.0.ask(Query::Arrays(listing)).await?, Answer::Arrays(arrays) => arrays)
     }
 
-    /// See [`Query::OfMembers`].
-    pub async fn of_members(
-        &self,
-        group: u32,
-        arrays: Vec<(ArrayId, u32)>,
-        at: Option<Version>,
-    ) -> Result<Vec<ArrayId>> {
-        if arrays.len() > MAX_MEMBER_ARRAYS {
-            return Err(Error::BadValue(format!("ask about at most {MAX_MEMBER_ARRAYS} arrays")));
-        }
-        let question = Query::OfMembers { group, arrays, at };
-        unpack!(self.0.ask(question).await?, Answer::OfMembers(it) => it)
-    }
-
     /// See [`Query::Accesses`].
     pub async fn accesses(&self, arrays: Vec<ArrayId>) -> Result<Vec<Option<Access>>> {
-        if arrays.len() > MAX_MEMBER_ARRAYS {
-            return Err(Error::BadValue(format!("ask about at most {MAX_MEMBER_ARRAYS} arrays")));
+        if arrays.len() > MAX_ACCESSES {
+            return Err(Error::BadValue(format!("ask about at most {MAX_ACCESSES} arrays")));
         }
         unpack!(self.0.ask(Query::Accesses(arrays)).await?, Answer::Accesses(it) => it)
     }
@@ -251,11 +243,6 @@ impl Engine {
     pub async fn purged(&self, snapshot: String, after: String) -> Result<Vec<String>> {
         check_name_length(&snapshot).and(check_name_length(&after))?;
         unpack!(self.0.ask(Query::Purged { snapshot, after }).await?, Answer::Purged(it) => it)
-    }
-
-    /// See [`Query::SnapshotDepth`].
-    pub async fn snapshot_depth(&self, version: Version) -> Result<Option<u32>> {
-        unpack!(self.0.ask(Query::SnapshotDepth(version)).await?, Answer::SnapshotDepth(it) => it)
     }
 
     /// A page of the named snapshots, from after this name.

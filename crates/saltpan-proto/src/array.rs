@@ -2,11 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArrayId, Error, Result, Revision, Version, format_3};
+use crate::{ArrayId, Edit, Error, GroupInfo, Result, Revision, STICKY, Version};
 
-const MAX_NAME_BYTES: usize = 512;
+/// The longest name of an array, a group or a snapshot.
+pub const MAX_NAME_BYTES: usize = 512;
+/// A hidden name may be this much longer, so that a stage can mirror any name.
+const STAGE_NAME_BYTES: usize = 128;
 pub(crate) const MAX_AXES: usize = 32;
-pub(crate) const MAX_ATTRS_BYTES: usize = 1 << 20;
+const MAX_ATTRS_BYTES: usize = 1 << 20;
+const MAX_DIM_BYTES: usize = 1024;
 const MAX_DTYPE_BYTES: usize = 4096;
 const MAX_FILL_BYTES: u64 = 4096;
 /// The most that NumPy can describe. A larger element would keep Python programs from opening the
@@ -26,14 +30,14 @@ pub struct User {
     pub operator: bool,
 }
 
-/// An array's owner, group and mode, with their Unix meaning.
+/// The owner, Unix group and mode of an array or a group, with their Unix meaning.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     /// The owner's user id.
     pub owner: u32,
     /// The group id.
     pub group: u32,
-    /// Read and write bits, such as `0o640`.
+    /// Read and write bits, such as `0o640`. A group's may have [`STICKY`] too.
     pub mode: u16,
 }
 
@@ -48,7 +52,12 @@ impl Access {
         self.bits_for(user) & 0o2 != 0
     }
 
-    /// Whether `user` may delete or rename the array, or change who may use it.
+    /// Whether only a child's owner, or the group's, may remove or rename that child.
+    pub fn is_sticky(self) -> bool {
+        self.mode & STICKY != 0
+    }
+
+    /// Whether `user` is its owner or an operator, and so may change who may use it.
     pub fn may_manage(self, user: &User) -> bool {
         user.operator || user.uid == self.owner
     }
@@ -83,6 +92,12 @@ pub struct ArraySpec {
     pub attrs: String,
     /// What an element holds until it is written.
     pub fill: Fill,
+    /// A name for each axis, if they have names.
+    #[serde(default)]
+    pub dims: Option<Vec<String>>,
+    /// How a file kept it, as a JSON object, or else empty. The pool does not interpret it.
+    #[serde(default)]
+    pub storage: String,
 }
 
 /// An element's bytes, without the zeros at their end. So the default stands for all zeros.
@@ -126,16 +141,12 @@ impl ArraySpec {
     /// An array of bytes that starts as zeros, and has no attributes.
     pub fn of_bytes(name: &str, shape: &[u64]) -> Self {
         let (name, shape, dtype, attrs) = (name.into(), shape.into(), "|u1".into(), "{}".into());
-        Self { name, shape, dtype, item_bytes: 1, scratch: false, attrs, fill: Fill::default() }
+        let (fill, storage) = Default::default();
+        Self { name, shape, dtype, item_bytes: 1, scratch: false, attrs, fill, dims: None, storage }
     }
 
     /// Turns down a description that no array may have. The other methods assume that it passed.
     pub fn check(&self) -> Result<()> {
-        self.check_with_attrs(self.attrs.len())
-    }
-
-    /// Likewise, if it had attributes of this length.
-    pub fn check_with_attrs(&self, attrs_bytes: usize) -> Result<()> {
         check_name(&self.name)?;
         let row_bytes = self.shape.iter().skip(1).try_fold(self.item_bytes, |bytes, &length| {
             bytes.checked_mul(length.max(1)).filter(|&bytes| bytes <= MAX_ARRAY_BYTES)
@@ -146,7 +157,7 @@ impl ArraySpec {
         } else if self.item_bytes == 0
             || self.dtype.is_empty()
             || self.dtype.len() > MAX_DTYPE_BYTES
-            || (self.dtype.chars().any(char::is_control) && !format_3::applies())
+            || self.dtype.chars().any(char::is_control)
         {
             "its dtype must have a name and a size".into()
         } else if self.item_bytes > MAX_ITEM_BYTES {
@@ -155,12 +166,18 @@ impl ArraySpec {
             format!("shape {:?} is too large: an array has at most 1 EiB", self.shape)
         } else if self.fill.0.len() as u64 > self.item_bytes.min(MAX_FILL_BYTES) {
             "its fill value must be one element, of at most 4 KiB".into()
-        } else if attrs_bytes > MAX_ATTRS_BYTES {
+        } else if self.attrs.len().max(self.storage.len()) > MAX_ATTRS_BYTES {
             "its attributes are over 1 MiB; store large values as arrays".into()
         } else {
-            return Ok(());
+            return self.dims.iter().try_for_each(|dims| check_dims(dims, self.shape.len()));
         };
         Err(Error::BadValue(format!("bad array {:?}: {problem}", self.name)))
+    }
+
+    /// How long its texts and its fill value are together.
+    pub fn text_bytes(&self) -> usize {
+        let texts = [&self.name, &self.dtype, &self.attrs, &self.storage].map(String::len);
+        texts.iter().sum::<usize>() + self.fill.0.len() + self.dims.as_deref().map_or(0, dims_bytes)
     }
 
     /// The length of axis 0, or 1 for an array with no axes.
@@ -179,9 +196,36 @@ impl ArraySpec {
     }
 }
 
-/// Turns down a name that an array or a snapshot may not have.
+/// The memory that the names of axes take.
+pub fn dims_bytes(dims: &[String]) -> usize {
+    dims.iter().map(|dim| size_of::<String>() + dim.len()).sum()
+}
+
+/// Turns down names that an array with so many axes may not give them.
+pub fn check_dims(dims: &[String], axes: usize) -> Result<()> {
+    let problem = if dims.len() != axes.min(MAX_AXES) {
+        format!("dims must be a name for each of the {axes} axes, of which {MAX_AXES} is the most")
+    } else if dims.iter().any(|dim| dim.len() > MAX_DIM_BYTES) {
+        format!("the name of an axis has at most {MAX_DIM_BYTES} bytes")
+    } else {
+        return Ok(());
+    };
+    Err(Error::BadValue(problem))
+}
+
+/// Turns down attributes, a storage or a layout that is too long.
+pub(crate) fn check_text(text: &str) -> Result<()> {
+    if text.len() > MAX_ATTRS_BYTES {
+        let problem = "the attributes are over 1 MiB; store large values as arrays";
+        return Err(Error::BadValue(problem.into()));
+    }
+    Ok(())
+}
+
+/// Turns down a name that an array, a group or a snapshot may not have.
 pub fn check_name(name: &str) -> Result<()> {
-    let problem = if name.len() > MAX_NAME_BYTES {
+    let spare_bytes = if name.starts_with(STAGING_PREFIX) { STAGE_NAME_BYTES } else { 0 };
+    let problem = if name.len() > MAX_NAME_BYTES + spare_bytes {
         "it is longer than 512 bytes"
     } else if name.chars().any(char::is_control) {
         "it has a control character"
@@ -207,9 +251,11 @@ pub struct ArrayInfo {
     pub written_bytes: u64,
     /// When it was last written, or else made, in seconds since 1970. Not given for a range.
     pub modified_s: u64,
+    /// Orders it among the children of its group. Not given for a range.
+    pub position: u64,
 }
 
-/// A named version of every array under a prefix, kept until it is deleted.
+/// A named version of every array and group under a prefix, kept until it is deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotInfo {
     /// Its name.
@@ -222,34 +268,35 @@ pub struct SnapshotInfo {
     pub created_s: u64,
     /// The arrays as they were then. They stay readable even if they are deleted later.
     pub arrays: Vec<ArrayInfo>,
+    /// The groups that it was taken of whole, in the order of [`GroupInfo::sort_key`].
+    pub groups: Vec<GroupInfo>,
+    /// The groups above those, outermost first and without their attributes.
+    pub ancestors: Vec<GroupInfo>,
 }
 
 /// Turns down text that is too long to be a name or a prefix, before it is sent anywhere.
 pub fn check_name_length(text: &str) -> Result<()> {
     // A prefix may end in a slash.
-    if text.len() > MAX_NAME_BYTES + 1 { check_name(text) } else { Ok(()) }
+    let name = text.strip_suffix('/').unwrap_or(text);
+    if name.len() > MAX_NAME_BYTES { check_name(name) } else { Ok(()) }
 }
 
-/// Datasets are built under `.staging/ID/`, while their builder holds a lock on the array
-/// `.staging/ID`. Nothing there is listed by default, or kept for long without that lock.
+/// Datasets are built under `.staging/ID/`, while their builder holds the lock on that
+/// group. Nothing there is listed by default, or kept for long without that lock.
 pub const STAGING_PREFIX: &str = ".staging/";
 
 /// A change to the catalog. Each happens whole or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum CatalogChange {
-    /// Makes an array that holds only its fill value, owned by the caller.
+    /// Short for an [`Edit::CreateArray`].
     Create { spec: ArraySpec, mode: u16 },
-    /// Deletes an array. Readers that have it open keep their version.
+    /// Short for an [`Edit::Delete`] that is not recursive.
     Delete { name: String },
-    /// Renames arrays together, each `(from, to)`: how an import becomes visible at once.
-    ///
-    /// The arrays in `replacing` are deleted in the same change, so they take no later commit. With
-    /// `unchanged_since`, it is `Refused` if the bytes, name, attributes or permissions of one of them
-    /// have changed after that version, since that change would be lost.
+    /// Short for deleting the arrays in `replacing`, and then an [`Edit::Rename`]. With
+    /// `unchanged_since`, those arrays must be [unchanged](Revision::unchanged).
     Rename {
         names: Vec<(String, String)>,
-        #[serde(deserialize_with = "format_3::lacks")]
         replacing: Vec<String>,
         unchanged_since: Option<Version>,
     },
@@ -258,20 +305,21 @@ pub enum CatalogChange {
     /// Makes the array `name` share what is written of these `bytes` of another, as it was at
     /// `version`. `BadValue` if that is more than one change can map.
     Reflink { source: ArrayId, version: Version, name: String, bytes: std::ops::Range<u64> },
-    /// Replaces an array's attributes. `Refused` if they are no longer those in `replacing`.
+    /// Short for an [`Edit::SetAttrs`].
     SetAttrs { name: String, attrs: String, replacing: Option<String> },
-    /// Changes who may use an array. Only an operator may give it away.
+    /// Short for an [`Edit::SetAccess`].
     SetAccess { name: String, owner: Option<u32>, group: Option<u32>, mode: Option<u16> },
-    /// Keeps the newest version of the array `prefix` and of the readable arrays under it.
+    /// Keeps the newest version of the groups and the readable arrays at or under `prefix`.
     CreateSnapshot { name: String, prefix: String },
-    /// Lets a snapshot's version go.
-    DeleteSnapshot { name: String },
+    /// Lets a snapshot's version go, unless it was made after `unchanged_since`.
+    DeleteSnapshot { name: String, unchanged_since: Option<Version> },
     /// Removes an array, or deleted ones of that name, from other users' snapshots, and closes its
-    /// old versions to them. For its owner.
-    Purge { name: String },
+    /// old versions to them. For its owner. It fails if one of them has been made, changed, written
+    /// or put in a snapshot after `unchanged_since`.
+    Purge { name: String, unchanged_since: Option<Version> },
     /// Limits the written bytes of the arrays that a user owns. For operators.
     SetQuota { uid: u32, bytes: Option<u64> },
-    /// Makes a revision, and with it a `Truncate` to these `lengths`.
+    /// Makes a revision, and with it a `Truncate` to these `lengths`, by the names before its edits.
     Revise { revision: Box<Revision>, lengths: Vec<(String, u64)> },
 }
 
@@ -281,7 +329,36 @@ impl From<Revision> for CatalogChange {
     }
 }
 
+impl From<Edit> for CatalogChange {
+    fn from(edit: Edit) -> Self {
+        Revision::of([edit]).into()
+    }
+}
+
 impl CatalogChange {
+    /// The `Revise` that it is short for, or else itself.
+    pub fn spelled_out(self) -> Self {
+        let delete = |name| Edit::Delete { name, recursive: false };
+        match self {
+            Self::Create { spec, mode } => Edit::CreateArray { spec, mode: Some(mode) }.into(),
+            Self::Delete { name } => delete(name).into(),
+            Self::Rename { names, replacing, unchanged_since } => {
+                let seen = replacing.iter().filter_map(|it| Some((it.clone(), unchanged_since?)));
+                let unchanged = seen.collect();
+                let rename = Edit::Rename { names, replace: false, inherit: false };
+                let edits = replacing.into_iter().map(delete).chain([rename]);
+                Revision { unchanged, ..Revision::of(edits) }.into()
+            }
+            Self::SetAttrs { name, attrs, replacing } => {
+                Edit::SetAttrs { name, attrs, replacing }.into()
+            }
+            Self::SetAccess { name, owner, group, mode } => {
+                Edit::SetAccess { name, owner, group, mode }.into()
+            }
+            other => other,
+        }
+    }
+
     /// Whether its cost depends on how many arrays it names or finds.
     pub fn touches_many_arrays(&self) -> bool {
         matches!(
@@ -292,13 +369,11 @@ impl CatalogChange {
 
     /// Turns down a change that is too large to be valid, before it reaches the log.
     pub fn check_size(&self) -> Result<()> {
-        let too_large = |problem: &str| Err(Error::BadValue(problem.into()));
         match self {
             Self::Create { spec, .. } => spec.check(),
-            Self::SetAttrs { attrs, replacing, .. }
-                if attrs.len().max(replacing.as_ref().map_or(0, String::len)) > MAX_ATTRS_BYTES =>
-            {
-                too_large("the attributes are over 1 MiB; store large values as arrays")
+            Self::SetAttrs { name, attrs, replacing } => {
+                replacing.iter().chain([attrs]).try_for_each(|text| check_text(text))?;
+                check_name(name)
             }
             Self::Rename { names, replacing, .. } => {
                 replacing.iter().try_for_each(|name| check_name(name))?;
@@ -313,10 +388,9 @@ impl CatalogChange {
             }
             Self::Delete { name }
             | Self::Reflink { name, .. }
-            | Self::SetAttrs { name, .. }
             | Self::SetAccess { name, .. }
-            | Self::Purge { name }
-            | Self::DeleteSnapshot { name } => check_name(name),
+            | Self::Purge { name, .. }
+            | Self::DeleteSnapshot { name, .. } => check_name(name),
             Self::SetQuota { .. } => Ok(()),
         }
     }

@@ -35,7 +35,7 @@ pub enum Error {
     /// Contact was lost after the commit was sent. Ask any node for the outcome.
     #[error("contact was lost after transaction {0} was sent; ask the pool for its outcome")]
     OutcomeUnknown(TxnId),
-    /// There is no such array, snapshot, node or remembered transaction.
+    /// There is no such array, group, snapshot, node or remembered transaction.
     #[error("{0}")]
     NotFound(String),
     /// The name is taken.
@@ -53,4 +53,129 @@ pub enum Error {
     /// Any other bad argument: NumPy's `ValueError`.
     #[error("{0}")]
     BadValue(String),
+    /// One of the kinds above, with a cause that a program may act on. See [`Self::without_reason`].
+    #[error("{message}")]
+    Because {
+        /// The cause.
+        reason: Reason,
+        /// The array, group or snapshot that it is about, if any.
+        name: Option<String>,
+        /// What to tell a user.
+        message: String,
+    },
+}
+
+/// A cause of failure that callers tell from others of its kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// A condition of a change did not hold.
+    Conflict(Conflict),
+    /// The name lies under a hidden group that has been deleted.
+    StageGone,
+    /// An array was asked for, and the name is a group's.
+    IsGroup,
+    /// A group was asked for, and the name is an array's.
+    IsArray,
+    /// The names kept changing while they were listed.
+    TornListing,
+    /// A wait for a change has timed out.
+    NoChange,
+    /// A restore would take its owner past their quota.
+    Quota,
+    /// A revision is more than one message or log entry may be.
+    TooLarge,
+}
+
+/// What has happened to something that a change relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Conflict {
+    /// It is gone, though another may have its name.
+    Deleted,
+    /// It has another name.
+    Renamed,
+    /// A name that was free has been taken.
+    Made,
+    /// Its name, attributes or permissions have changed.
+    Changed,
+    /// Something under a group has been made, deleted or renamed.
+    Children,
+    /// Something at or under a name has changed in the catalog.
+    Tree,
+    /// Its bytes have changed.
+    Written,
+    /// Its length has changed.
+    Resized,
+    /// It has been truncated.
+    Shortened,
+}
+
+impl Reason {
+    /// The word by which programs in other languages know it.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Conflict(Conflict::Deleted) => "deleted",
+            Self::Conflict(Conflict::Renamed) => "renamed",
+            Self::Conflict(Conflict::Made) => "made",
+            Self::Conflict(Conflict::Changed) => "changed",
+            Self::Conflict(Conflict::Children) => "children",
+            Self::Conflict(Conflict::Tree) => "tree",
+            Self::Conflict(Conflict::Written) => "written",
+            Self::Conflict(Conflict::Resized) => "resized",
+            Self::Conflict(Conflict::Shortened) => "shortened",
+            Self::StageGone => "stage_gone",
+            Self::IsGroup => "is_group",
+            Self::IsArray => "is_array",
+            Self::TornListing => "torn_listing",
+            Self::NoChange => "no_change",
+            Self::Quota => "quota",
+            Self::TooLarge => "too_large",
+        }
+    }
+
+    /// The error for it.
+    pub fn error(self, message: impl Into<String>) -> Error {
+        Error::Because { reason: self, name: None, message: message.into() }
+    }
+
+    /// Likewise, about something that has a name.
+    pub fn error_of(self, name: &str, message: String) -> Error {
+        Error::Because { reason: self, name: Some(name.into()), message }
+    }
+}
+
+impl Conflict {
+    /// The error for a change that relied on `name`.
+    pub fn of(self, name: &str) -> Error {
+        let what = match self {
+            Self::Deleted => "deleted or replaced",
+            Self::Children => "given other members",
+            Self::Tree => "changed",
+            other => Reason::Conflict(other).word(),
+        };
+        let message =
+            format!("{name:?} was {what} meanwhile, so nothing was changed; run it again");
+        Reason::Conflict(self).error_of(name, message)
+    }
+}
+
+impl Error {
+    /// Its cause, if that has a type.
+    pub fn reason(&self) -> Option<Reason> {
+        match self {
+            Self::Because { reason, .. } => Some(*reason),
+            _ => None,
+        }
+    }
+
+    /// The error of the same kind that is not [`Self::Because`].
+    pub fn without_reason(self) -> Self {
+        let Self::Because { reason, message, .. } = self else { return self };
+        match reason {
+            Reason::Conflict(_) => Self::Refused(message),
+            Reason::StageGone | Reason::IsGroup | Reason::IsArray => Self::NotFound(message),
+            Reason::TornListing | Reason::NoChange => Self::Unavailable(message),
+            Reason::Quota => Self::NoSpace(message),
+            Reason::TooLarge => Self::BadValue(message),
+        }
+    }
 }

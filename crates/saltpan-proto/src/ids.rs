@@ -41,7 +41,7 @@ id! {
     Version(u64), "{}"
 }
 id! {
-    /// An array, whatever it is called now. Drawn at random by the node that creates it.
+    /// An array or a group, whatever it is called now. Drawn at random by the node that creates it.
     ArrayId(u64), "{:016x}"
 }
 id! {
@@ -111,6 +111,11 @@ impl TxnId {
 }
 
 impl ArrayId {
+    /// The id of one of several things that a change makes, when its node has drawn only this one.
+    pub fn derived(self, number: u64) -> Self {
+        Self(mix(mix(0, self.0), number))
+    }
+
     /// The hidden array in which a batch stages what it writes to `target`, or what it appends. It is
     /// computed, not drawn, so that a part's node can pin it without asking.
     pub fn staging(batch: TxnId, target: Self, appends: bool) -> Self {

@@ -6,6 +6,7 @@ pub mod directory;
 mod error;
 mod extent;
 pub mod format_3;
+mod group;
 mod ids;
 mod index;
 pub mod job;
@@ -23,17 +24,18 @@ mod tile;
 mod transaction;
 
 pub use array::{
-    Access, ArrayInfo, ArraySpec, CatalogChange, Fill, STAGING_PREFIX, SnapshotInfo, User,
-    check_name, check_name_length,
+    Access, ArrayInfo, ArraySpec, CatalogChange, Fill, MAX_NAME_BYTES, STAGING_PREFIX,
+    SnapshotInfo, User, check_dims, check_name, check_name_length, dims_bytes,
 };
-pub use error::{Error, Result};
+pub use error::{Conflict, Error, Reason, Result};
 pub use extent::{
     Extent, Holder, Layout, Piece, ShardKey, ShardName, Source, shard_bytes_on_flash,
 };
+pub use group::{GroupInfo, STICKY};
 pub use ids::{ArrayId, ExtentId, Incarnation, NodeId, PoolId, SeriesId, TxnId, Version};
 pub use index::{Axis, Index};
-pub use listing::{ArrayListing, Page, SnapshotSummary};
-pub use revision::{AccessEdit, AttrsEdit, Expected, Revision};
+pub use listing::{ArrayListing, Page, SnapshotSummary, TreePage};
+pub use revision::{Edit, Expected, Revision};
 pub use selection::Selection;
 pub use series::{ExtentRef, Garbage, HolderSet, Series, SeriesKey};
 pub use size::Size;

@@ -2,35 +2,53 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArrayId, Version};
+use crate::{ArrayId, ArrayInfo, GroupInfo, Version};
 
-/// Asks for a page of arrays, in the order of their names.
+/// Asks for a page of arrays and groups, in the order of their names. A group's counts with a slash
+/// at its end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArrayListing {
-    /// The array of this name and those under it; all of them if it is empty.
+    /// What has this name, and all under it. If it is empty, all that is not hidden.
     pub prefix: String,
-    /// The arrays of this snapshot, in place of the newest.
+    /// What this snapshot has, in place of the newest.
     pub snapshot: Option<String>,
-    /// Without this, attributes are left empty. They can be far larger than all the rest.
+    /// Without this, attributes, storage and layouts are left empty. They can be far larger than the rest.
     pub with_attrs: bool,
-    /// The last name of the page before.
+    /// The [`TreePage::last`] of the page before.
     pub after: Option<String>,
-    /// The stamp of an earlier listing. Arrays that it had as they are now come as ids alone.
+    /// The stamp of an earlier listing. What that had as it is now comes as an id alone.
     pub changed_after: Option<Version>,
 }
 
-/// A part of a listing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page<T> {
-    /// Empty only in a last page, or beside `unchanged`.
-    pub items: Vec<T>,
-    /// The arrays whose name, attributes and permissions are no newer than `changed_after`.
+/// A part of an [`ArrayListing`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TreePage {
+    /// The arrays.
+    pub items: Vec<ArrayInfo>,
+    /// The groups.
+    pub groups: Vec<GroupInfo>,
+    /// In a first page, the groups above the prefix, outermost first and without their attributes.
+    pub ancestors: Vec<GroupInfo>,
+    /// The arrays and groups that are no newer than `changed_after`.
     pub unchanged: Vec<ArrayId>,
+    /// Where the next page goes on.
+    pub last: String,
     /// Whether the listing ends here.
     pub is_last: bool,
-    /// For a snapshot's arrays, its version. For the newest arrays, it changes whenever a name or
-    /// attributes under the prefix do. If it differs between two pages, they may not belong together.
+    /// For a snapshot, its version. Otherwise it changes whenever a name, attributes or permissions
+    /// under the prefix do. If it differs between two pages, they may not belong together.
     pub stamp: Version,
+    /// The version that the page shows.
+    pub version: Version,
+}
+
+/// A part of a listing of other things.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    /// Empty only in a last page.
+    pub items: Vec<T>,
+    /// Whether the listing ends here.
+    pub is_last: bool,
 }
 
 /// A named snapshot, without its arrays.

@@ -23,14 +23,14 @@ use crate::job::JobRecord;
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
-    Error, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision, Selection,
-    SnapshotSummary, TxnId, Version,
+    Error, GroupInfo, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision, Selection,
+    SnapshotSummary, TreePage, TxnId, Version,
 };
 
 /// The version of this protocol.
 pub const PROTOCOL: u32 = 6;
-/// The most arrays in one [`Call::OfMembers`] or [`Call::Accesses`].
-pub const MAX_MEMBER_ARRAYS: usize = 1024;
+/// The most arrays in one [`Call::Accesses`].
+pub const MAX_ACCESSES: usize = 1024;
 
 /// Where a real machine's node listens, unless it is told otherwise.
 pub const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
@@ -241,16 +241,13 @@ pub enum Call {
     /// Asks to keep so much more in private copies, whose stores only an end call can send. Answers
     /// `Done`, or `Declined` if the user's programs have their share.
     ReserveCopies { bytes: u64 },
-    /// See [`Query::OfMembers`](crate::directory::Query::OfMembers). It takes at most
-    /// [`MAX_MEMBER_ARRAYS`]. Answers `OfMembers`.
-    OfMembers { group: u32, arrays: Vec<(ArrayId, u32)>, at: Option<Version> },
     /// See [`Query::Accesses`](crate::directory::Query::Accesses). It takes at most
-    /// [`MAX_MEMBER_ARRAYS`]. Answers `Accesses`.
+    /// [`MAX_ACCESSES`]. Answers `Accesses`.
     Accesses { arrays: Vec<ArrayId> },
     /// See [`Query::Purged`](crate::directory::Query::Purged). Answers `Purged`.
     Purged { snapshot: String, after: String },
-    /// See [`Query::SnapshotDepth`](crate::directory::Query::SnapshotDepth). Answers `SnapshotDepth`.
-    SnapshotDepth { version: Version },
+    /// Answers `Group`.
+    Group { name: String },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -292,7 +289,7 @@ pub enum Reply {
     },
     Done,
     Array(ArrayInfo),
-    Arrays(Page<ArrayInfo>),
+    Arrays(TreePage),
     Snapshots(Page<SnapshotSummary>),
     Begun {
         id: TxnId,
@@ -330,8 +327,7 @@ pub enum Reply {
     Salvaged {
         packed: Range<u64>,
     },
-    OfMembers(Vec<ArrayId>),
     Accesses(Vec<Option<Access>>),
     Purged(Vec<String>),
-    SnapshotDepth(Option<u32>),
+    Group(GroupInfo),
 }

@@ -1,40 +1,32 @@
-//! One change to a dataset: what it relies on, and what it does to the catalog.
+//! One change to the catalog's tree: what it relies on, and what it does.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, ArrayId, ArrayInfo, ArraySpec, Error, Result, Version, check_name};
+use crate::array::{check_dims, check_text};
+use crate::{Access, ArrayId, ArraySpec, Result, Version, check_name};
 
 /// Conditions, and edits to the catalog. It is made alone or as part of a commit, in one log entry,
-/// and is `Refused` with that commit unless every condition holds.
-///
-/// Edits go by the names that arrays have before it. `expected` ties those names to ids.
+/// and fails with that commit unless every condition holds and every edit can be made.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct Revision {
-    /// The arrays that it relies on.
+    /// The arrays and groups that it relies on.
     pub expected: Vec<Expected>,
-    /// Each `(prefix, version)`: no array under the prefix but the expected ones has been made, or has
-    /// got its name, attributes or permissions, since. A stranger's does not count: one whose owner is not the caller or an operator,
-    /// and can write none of the expected arrays.
-    pub complete: Vec<(String, Version)>,
     /// Names that must be free.
     pub absent: Vec<String>,
-    /// Arrays to rename, each `(from, to)`.
-    pub names: Vec<(String, String)>,
-    /// Arrays to delete. The commit may not write them.
-    pub deleted: Vec<String>,
-    /// At most one for each array.
-    pub attrs: Vec<AttrsEdit>,
-    /// At most one for each array.
-    pub access: Vec<AccessEdit>,
-    /// A private array to make, by which a repeat can tell that it has happened.
-    pub receipt: Option<ArraySpec>,
+    /// Each `(name, version)`: nothing at or under the name has been made, deleted, changed or
+    /// written since. A name that is free passes.
+    pub unchanged: Vec<(String, Version)>,
+    /// Made in order, after the conditions. Each goes by the names that the earlier ones have left.
+    pub edits: Vec<Edit>,
+    /// The caller's, for what gets no mode of its own. Without one, that is private.
+    pub umask: Option<u16>,
 }
 
-/// An array as it was seen. Each version that is given is the latest at which that part of it may
-/// have changed.
+/// An array or a group as it was seen. Each version that is given is the latest at which that part
+/// of it may have changed. What is said of an array's bytes holds for every array under a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct Expected {
     /// Its identity. It must not have been deleted.
     pub id: ArrayId,
@@ -42,8 +34,14 @@ pub struct Expected {
     pub name: Option<String>,
     /// Its permissions, if they matter.
     pub access: Option<Access>,
-    /// Its name, attributes and permissions.
+    /// Its name, attributes, dimensions, storage or layout, and permissions.
     pub entry: Option<Version>,
+    /// Its entry, and which children it has: see [`GroupInfo::version`](crate::GroupInfo::version).
+    pub version: Option<Version>,
+    /// Which arrays and groups are under it, at any depth.
+    pub names: Option<Version>,
+    /// Those, its entry, and theirs.
+    pub tree: Option<Version>,
     /// Its bytes, appended ones included.
     pub bytes: Option<Version>,
     /// Its length.
@@ -53,59 +51,129 @@ pub struct Expected {
 }
 
 impl Expected {
-    /// Only that an array still has its name.
-    pub fn named(array: &ArrayInfo) -> Self {
-        Self { id: array.id, name: Some(array.spec.name.clone()), ..Self::default() }
+    /// Only that an array or a group still has its name.
+    pub fn named(id: ArrayId, name: &str) -> Self {
+        Self { id, name: Some(name.into()), ..Self::default() }
     }
 }
 
-/// Replaces the text `old` in attributes, at each `(name, byte)`. `Refused` if it is not there.
-/// Every variable has a copy of its group's attributes, so a text for each would not fit in a message.
+/// One step of a [`Revision`]. Those that give a name also make the groups above it that are missing.
+/// What gets no `mode` has the permissions that its group and the umask give it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the struct explains its fields")]
-pub struct AttrsEdit {
-    pub places: Vec<(String, usize)>,
-    pub old: String,
-    pub new: String,
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Edit {
+    /// Makes an array that holds only its fill value.
+    CreateArray { spec: ArraySpec, mode: Option<u16> },
+    /// Makes an empty group. With `exist_ok`, one that is there already stays as it is.
+    CreateGroup {
+        name: String,
+        #[serde(default = "empty_object")]
+        attrs: String,
+        #[serde(default = "empty_object")]
+        layout: String,
+        mode: Option<u16>,
+        #[serde(default)]
+        exist_ok: bool,
+    },
+    /// Moves arrays or whole groups at once, each `(from, to)`.
+    Rename {
+        names: Vec<(String, String)>,
+        /// Deletes whatever has a new name, with all that is under it.
+        #[serde(default)]
+        replace: bool,
+        /// Gives all that is moved the permissions of what had its name, or else those of a new child.
+        #[serde(default)]
+        inherit: bool,
+    },
+    /// Deletes an array or an empty group, or if `recursive` any group. Readers keep their version.
+    Delete {
+        name: String,
+        #[serde(default)]
+        recursive: bool,
+    },
+    /// Replaces the attributes of an array or a group, if they are still those in `replacing`.
+    SetAttrs { name: String, attrs: String, replacing: Option<String> },
+    /// Replaces a group's layout.
+    SetLayout { name: String, layout: String },
+    /// Names an array's axes, or takes their names away.
+    SetDims { name: String, dims: Option<Vec<String>> },
+    /// Replaces an array's storage.
+    SetStorage { name: String, storage: String },
+    /// Changes who may use an array or a group. Only an operator may give it away.
+    SetAccess { name: String, owner: Option<u32>, group: Option<u32>, mode: Option<u16> },
 }
 
-/// As [`CatalogChange::SetAccess`](crate::CatalogChange::SetAccess).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the struct explains its fields")]
-pub struct AccessEdit {
-    pub name: String,
-    pub owner: Option<u32>,
-    pub group: Option<u32>,
-    pub mode: Option<u16>,
+fn empty_object() -> String {
+    "{}".into()
+}
+
+impl Edit {
+    /// Makes a group that has no attributes, and must not exist.
+    pub fn create_group(name: &str, mode: Option<u16>) -> Self {
+        let (name, attrs, layout) = (name.into(), empty_object(), empty_object());
+        Self::CreateGroup { name, attrs, layout, mode, exist_ok: false }
+    }
+
+    /// Moves one array or group to a free name.
+    pub fn rename(from: &str, to: &str) -> Self {
+        Self::Rename { names: vec![(from.into(), to.into())], replace: false, inherit: false }
+    }
+
+    fn names(&self) -> impl Iterator<Item = &String> {
+        let (name, pairs) = match self {
+            Self::Rename { names, .. } => (None, &names[..]),
+            Self::CreateArray { spec: ArraySpec { name, .. }, .. }
+            | Self::CreateGroup { name, .. }
+            | Self::Delete { name, .. }
+            | Self::SetAttrs { name, .. }
+            | Self::SetLayout { name, .. }
+            | Self::SetDims { name, .. }
+            | Self::SetStorage { name, .. }
+            | Self::SetAccess { name, .. } => (Some(name), &[][..]),
+        };
+        name.into_iter().chain(pairs.iter().flat_map(|(from, to)| [from, to]))
+    }
+
+    fn check(&self) -> Result<()> {
+        match self {
+            Self::CreateArray { spec, .. } => spec.check(),
+            Self::CreateGroup { attrs, layout, .. } => check_text(attrs).and(check_text(layout)),
+            Self::SetAttrs { attrs, replacing, .. } => {
+                replacing.iter().chain([attrs]).try_for_each(|text| check_text(text))
+            }
+            Self::SetLayout { layout: text, .. } | Self::SetStorage { storage: text, .. } => {
+                check_text(text)
+            }
+            Self::SetDims { dims: Some(dims), .. } => check_dims(dims, dims.len()),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Revision {
-    /// Every name that it mentions, but for the receipt's.
-    pub fn all_names(&self) -> impl Iterator<Item = &String> {
-        (self.expected.iter().flat_map(|it| &it.name))
-            .chain(self.complete.iter().map(|(prefix, _)| prefix))
-            .chain(&self.absent)
-            .chain(self.names.iter().flat_map(|(from, to)| [from, to]))
-            .chain(&self.deleted)
-            .chain(self.attrs.iter().flat_map(|it| &it.places).map(|(name, _)| name))
-            .chain(self.access.iter().map(|it| &it.name))
+    /// One that has no conditions.
+    pub fn of(edits: impl IntoIterator<Item = Edit>) -> Self {
+        Self { edits: edits.into_iter().collect(), ..Self::default() }
     }
 
-    /// Whether it changes any array that is there already.
+    /// Every name that it mentions.
+    pub fn all_names(&self) -> impl Iterator<Item = &String> {
+        (self.expected.iter().flat_map(|it| &it.name))
+            .chain(&self.absent)
+            .chain(self.unchanged.iter().map(|(name, _)| name))
+            .chain(self.edits.iter().flat_map(Edit::names))
+    }
+
+    /// Whether it changes any array or group that is there already.
     pub fn has_edits(&self) -> bool {
-        self.names.len() + self.deleted.len() + self.attrs.len() + self.access.len() > 0
+        let creates = |it: &Edit| matches!(it, Edit::CreateArray { .. } | Edit::CreateGroup { .. });
+        !self.edits.iter().all(creates)
     }
 
     /// Turns down one that cannot be valid, before it reaches the log.
     pub fn check(&self) -> Result<()> {
         self.all_names().try_for_each(|name| check_name(name))?;
-        self.receipt.as_ref().map_or(Ok(()), ArraySpec::check)?;
-        let is_long =
-            |it: &AttrsEdit| it.old.len().max(it.new.len()) > crate::array::MAX_ATTRS_BYTES;
-        if self.attrs.iter().any(is_long) {
-            let problem = "the attributes are over 1 MiB; store large values as arrays";
-            return Err(Error::BadValue(problem.into()));
-        }
-        Ok(())
+        self.edits.iter().try_for_each(Edit::check)
     }
 }

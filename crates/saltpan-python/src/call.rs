@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pyo3::exceptions::{PyIndexError, PyValueError};
 use pyo3::prelude::*;
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{Error, Reason, Result};
 
 thread_local! {
     /// Whether this thread is inside [`waiting`]. Signal handlers must not run anywhere else.
@@ -56,17 +56,19 @@ pub fn timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {
 
 /// The exception, from `saltpan.errors`, that stands for an error.
 pub fn exception(py: Python<'_>, error: Error) -> PyErr {
-    let message = error.to_string();
+    made(py, &error.to_string(), error).map_or_else(|failure| failure, PyErr::from_value)
+}
+
+fn made<'py>(py: Python<'py>, message: &str, error: Error) -> PyResult<Bound<'py, PyAny>> {
     let class = |name: &str| py.import("saltpan.errors")?.getattr(name);
-    let plain = |name: &str| class(name)?.call1((&message,));
-    let made = match error {
-        Error::BadIndex(_) => return PyIndexError::new_err(message),
-        Error::BadValue(_) => return PyValueError::new_err(message),
-        Error::RangeLost { array, bytes } => class("RangeLost")
-            .and_then(|class| class.call1((&message, array, bytes.start, bytes.end))),
-        Error::OutcomeUnknown(id) => {
-            class("OutcomeUnknown").and_then(|class| class.call1((&message, id.to_string())))
+    let plain = |name: &str| class(name)?.call1((message,));
+    match error {
+        Error::BadIndex(_) => py.get_type::<PyIndexError>().call1((message,)),
+        Error::BadValue(_) => py.get_type::<PyValueError>().call1((message,)),
+        Error::RangeLost { array, bytes } => {
+            class("RangeLost")?.call1((message, array, bytes.start, bytes.end))
         }
+        Error::OutcomeUnknown(id) => class("OutcomeUnknown")?.call1((message, id.to_string())),
         Error::Unavailable(_) => plain("Unavailable"),
         Error::Refused(_) => plain("Refused"),
         Error::NoSpace(_) => plain("NoSpace"),
@@ -74,6 +76,13 @@ pub fn exception(py: Python<'_>, error: Error) -> PyErr {
         Error::AlreadyExists(_) => plain("AlreadyExists"),
         Error::PermissionDenied(_) => plain("PermissionDenied"),
         Error::Deadlock(_) => plain("Deadlock"),
-    };
-    made.map_or_else(|failure| failure, PyErr::from_value)
+        Error::Because { reason, ref name, .. } => {
+            let exception = match reason {
+                Reason::Conflict(_) => plain("Conflict")?,
+                _ => made(py, message, error.clone().without_reason())?,
+            };
+            exception.setattr("reason", reason.word())?;
+            exception.setattr("name", name).map(|()| exception)
+        }
+    }
 }

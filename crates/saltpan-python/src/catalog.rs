@@ -1,6 +1,7 @@
-//! Descriptions of arrays, as plain records.
+//! Descriptions of arrays and groups, as plain records.
 
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 
 /// An array at one version.
 #[pyclass(frozen, get_all, module = "saltpan._native")]
@@ -19,11 +20,15 @@ pub struct ArrayInfo {
     pub mode: u16,
     pub written_bytes: u64,
     pub modified_s: u64,
+    pub dims: Option<Vec<String>>,
+    pub storage: String,
+    pub position: u64,
 }
 
 impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
     fn from(info: saltpan_proto::ArrayInfo) -> Self {
-        let saltpan_proto::ArrayInfo { id, spec, access, written_bytes, modified_s } = info;
+        let saltpan_proto::ArrayInfo { id, spec, access, written_bytes, modified_s, position } =
+            info;
         Self {
             id: id.0,
             name: spec.name,
@@ -38,6 +43,72 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             mode: access.mode,
             written_bytes,
             modified_s,
+            dims: spec.dims,
+            storage: spec.storage,
+            position,
         }
+    }
+}
+
+/// A group at one version.
+#[pyclass(frozen, get_all, module = "saltpan._native")]
+#[derive(Clone)]
+pub struct GroupInfo {
+    id: u64,
+    name: String,
+    owner: u32,
+    group: u32,
+    mode: u16,
+    attrs: String,
+    layout: String,
+    position: u64,
+    version: u64,
+    modified_s: u64,
+    unsettled: bool,
+    uncertain: bool,
+}
+
+impl From<saltpan_proto::GroupInfo> for GroupInfo {
+    fn from(info: saltpan_proto::GroupInfo) -> Self {
+        Self {
+            id: info.id.0,
+            name: info.name,
+            owner: info.access.owner,
+            group: info.access.group,
+            mode: info.access.mode,
+            attrs: info.attrs,
+            layout: info.layout,
+            position: info.position,
+            version: info.version.0,
+            modified_s: info.modified_s,
+            unsettled: info.unsettled,
+            uncertain: info.uncertain,
+        }
+    }
+}
+
+/// The arrays and groups at or under a name. Its lists are made once, not at each look.
+#[pyclass(frozen, get_all, module = "saltpan._native")]
+pub struct Listing {
+    arrays: Py<PyList>,
+    groups: Py<PyList>,
+    ancestors: Py<PyList>,
+    stamp: u64,
+    version: u64,
+}
+
+impl Listing {
+    /// Hands a listing to Python.
+    pub fn new(py: Python<'_>, listing: saltpan_client::Listing) -> PyResult<Self> {
+        let groups = |infos: Vec<saltpan_proto::GroupInfo>| {
+            PyList::new(py, infos.into_iter().map(GroupInfo::from)).map(Bound::unbind)
+        };
+        Ok(Self {
+            arrays: PyList::new(py, listing.arrays.into_iter().map(ArrayInfo::from))?.unbind(),
+            groups: groups(listing.groups)?,
+            ancestors: groups(listing.ancestors)?,
+            stamp: listing.stamp.0,
+            version: listing.version.0,
+        })
     }
 }

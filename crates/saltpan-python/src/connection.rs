@@ -4,12 +4,12 @@ use std::path::PathBuf;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use saltpan_client::{BeginOptions, Pool, default_mode, spill};
+use saltpan_client::{BeginOptions, Pool, spill};
 use saltpan_proto::status::Counters;
 use saltpan_proto::{ArrayId, CatalogChange, NodeId, Outcome, Version};
 
 use crate::call::{self, waiting};
-use crate::catalog::ArrayInfo;
+use crate::catalog::{ArrayInfo, GroupInfo, Listing};
 use crate::transaction::{AxisArg, RangeArg, Transaction, index};
 
 /// A connection to a node. It does not survive a fork.
@@ -54,7 +54,7 @@ impl Connection {
     /// `spec` is an `ArraySpec` in JSON.
     fn create(&self, py: Python<'_>, spec: &str, mode: Option<u16>) -> PyResult<ArrayInfo> {
         let spec = serde_json::from_str(spec).map_err(bad_value)?;
-        waiting(py, || self.pool.create(spec, mode.unwrap_or_else(default_mode))).map(Into::into)
+        waiting(py, || self.pool.create(spec, mode)).map(Into::into)
     }
 
     /// `change` is a `CatalogChange` in JSON. Returns its id.
@@ -63,37 +63,57 @@ impl Connection {
         waiting(py, || self.pool.change_with_id(change)).map(|id| id.to_string())
     }
 
-    fn move_arrays(&self, py: Python<'_>, from: &str, to: &str) -> PyResult<Vec<String>> {
-        waiting(py, || self.pool.move_arrays(from, to))
+    fn create_group(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        attrs: String,
+        layout: String,
+        mode: Option<u16>,
+        exist_ok: bool,
+    ) -> PyResult<GroupInfo> {
+        waiting(py, || self.pool.create_group(name, [attrs, layout], mode, exist_ok))
+            .map(Into::into)
+    }
+
+    #[pyo3(name = "move", signature = (source, target, unchanged_since=None))]
+    fn rename(
+        &self,
+        py: Python<'_>,
+        source: &str,
+        target: &str,
+        unchanged_since: Option<u64>,
+    ) -> PyResult<()> {
+        waiting(py, || self.pool.rename(source, target, unchanged_since.map(Version)))
     }
 
     fn open(&self, py: Python<'_>, name: &str) -> PyResult<ArrayInfo> {
         waiting(py, || self.pool.open(name)).map(Into::into)
     }
 
-    fn list(&self, py: Python<'_>, prefix: &str, with_attrs: bool) -> PyResult<Vec<ArrayInfo>> {
-        let list = if with_attrs { Pool::list_with_attrs } else { Pool::list };
-        Ok(waiting(py, || list(&self.pool, prefix))?.into_iter().map(Into::into).collect())
+    fn open_group(&self, py: Python<'_>, name: &str) -> PyResult<GroupInfo> {
+        waiting(py, || self.pool.open_group(name)).map(Into::into)
     }
 
-    fn list_staged(&self, py: Python<'_>, start: &str) -> PyResult<Vec<ArrayInfo>> {
-        Ok(waiting(py, || self.pool.list_staged(start))?.into_iter().map(Into::into).collect())
+    fn list(&self, py: Python<'_>, prefix: &str, with_attrs: bool) -> PyResult<Vec<ArrayInfo>> {
+        let listing = waiting(py, || self.pool.list_tree(prefix, with_attrs))?;
+        Ok(listing.arrays.into_iter().map(Into::into).collect())
+    }
+
+    fn list_tree(&self, py: Python<'_>, prefix: &str, with_attrs: bool) -> PyResult<Listing> {
+        Listing::new(py, waiting(py, || self.pool.list_tree(prefix, with_attrs))?)
+    }
+
+    fn list_staged(&self, py: Python<'_>, start: &str) -> PyResult<Listing> {
+        Listing::new(py, waiting(py, || self.pool.list_staged(start))?)
+    }
+
+    fn version(&self, py: Python<'_>) -> PyResult<u64> {
+        Ok(waiting(py, || self.pool.version())?.0)
     }
 
     fn stamp(&self, py: Python<'_>, prefix: &str) -> PyResult<u64> {
         Ok(waiting(py, || self.pool.stamp(prefix))?.0)
-    }
-
-    fn of_members(
-        &self,
-        py: Python<'_>,
-        group: u32,
-        arrays: Vec<(u64, u32)>,
-        at: Option<u64>,
-    ) -> PyResult<Vec<u64>> {
-        let arrays = Vec::from_iter(arrays.into_iter().map(|(id, owner)| (ArrayId(id), owner)));
-        let found = waiting(py, || self.pool.of_members(group, &arrays, at.map(Version)))?;
-        Ok(found.iter().map(|id| id.0).collect())
     }
 
     /// The owner, group and mode of each.
@@ -107,17 +127,12 @@ impl Connection {
         waiting(py, || self.pool.purged_from(snapshot))
     }
 
-    fn snapshot_depth(&self, py: Python<'_>, version: u64) -> PyResult<Option<u32>> {
-        waiting(py, || self.pool.snapshot_depth(Version(version)))
-    }
-
     fn snapshot_names(&self, py: Python<'_>) -> PyResult<Vec<String>> {
         Ok(waiting(py, || self.pool.snapshots())?.into_iter().map(|it| it.name).collect())
     }
 
-    fn open_snapshot(&self, py: Python<'_>, name: &str) -> PyResult<(u64, Vec<ArrayInfo>)> {
-        let (version, arrays) = waiting(py, || self.pool.open_snapshot(name))?;
-        Ok((version.0, arrays.into_iter().map(Into::into).collect()))
+    fn open_snapshot(&self, py: Python<'_>, name: &str) -> PyResult<Listing> {
+        Listing::new(py, waiting(py, || self.pool.open_snapshot(name))?)
     }
 
     fn outcome(&self, py: Python<'_>, id: &str) -> PyResult<&'static str> {

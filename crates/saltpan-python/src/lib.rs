@@ -34,6 +34,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     transaction::RangeArg::prepare(module.py())?;
     module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<catalog::ArrayInfo>()?;
+    module.add_class::<catalog::GroupInfo>()?;
+    module.add_class::<catalog::Listing>()?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<scope::Scope>()?;
     module.add_class::<transaction::Transaction>()?;

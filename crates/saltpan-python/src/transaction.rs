@@ -96,6 +96,9 @@ impl Transaction {
     fn describe(&self, listed: Vec<PyRef<'_, ArrayInfo>>) -> Vec<ArrayInfo> {
         let describe = |(range, listed): (&Opened, PyRef<'_, ArrayInfo>)| ArrayInfo {
             attrs: listed.attrs.clone(),
+            dims: listed.dims.clone(),
+            storage: listed.storage.clone(),
+            position: listed.position,
             written_bytes: listed.written_bytes,
             modified_s: listed.modified_s,
             ..range.array.clone().into()

@@ -124,7 +124,8 @@ impl Program {
             let _ = engine.catalog(&operator(), create).await;
             sleep(self.rng.millis(1..10_000)).await;
             let _ = self.read_snapshot(&name, array).await;
-            let delete = CatalogChange::DeleteSnapshot { name: name.clone() };
+            let delete =
+                CatalogChange::DeleteSnapshot { name: name.clone(), unchanged_since: None };
             let _ = engine.catalog(&operator(), delete).await;
         }
     }

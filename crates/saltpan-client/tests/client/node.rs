@@ -369,7 +369,14 @@ fn open(intent: &Intent) -> Opened {
     let (selection, shape) = index.resolve(&spec.shape, 1).unwrap();
     let access = Access { owner: 0, group: 0, mode: 0o666 };
     Opened {
-        array: ArrayInfo { id: ArrayId(1), spec, access, written_bytes: 0, modified_s: 0 },
+        array: ArrayInfo {
+            id: ArrayId(1),
+            spec,
+            access,
+            written_bytes: 0,
+            modified_s: 0,
+            position: 0,
+        },
         selection,
         shape,
     }

@@ -112,15 +112,8 @@ impl Agent {
         let txn = self.next_txn().ok_or("the node has not joined")?;
         let number = self.ledger.lock().fresh_number();
         let name = format!("a{number}");
-        let spec = ArraySpec {
-            name: name.clone(),
-            shape: vec![1024],
-            dtype: "u1".into(),
-            item_bytes: 1,
-            scratch: false,
-            attrs: "x".repeat(padding_bytes),
-            fill: Default::default(),
-        };
+        let spec =
+            ArraySpec { attrs: "x".repeat(padding_bytes), ..ArraySpec::of_bytes(&name, &[1024]) };
         let change = CatalogChange::Create { spec, mode: 0o644 };
         let command = Command::Catalog { txn, user: operator(), change, fresh_id: ArrayId(number) };
         match self.control.submit(command, within).await {

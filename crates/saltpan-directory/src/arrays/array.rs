@@ -5,21 +5,24 @@ use std::ops::Range;
 
 use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArraySpec, Error, Grid, Intent, Piece, Result, SeriesId, Source,
-    Tile, User, Version, format_3,
+    Access, ArrayId, ArraySpec, Grid, Piece, SeriesId, Source, Tile, User, Version, format_3,
 };
 use serde::{Deserialize, Serialize};
 
 use super::map::{Edit, VersionedMap};
+use super::metadata::Metadata;
 use super::tiles::TileSegment;
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
+use crate::rules::names::kind;
 use crate::series::SeriesTable;
 use crate::usage::{Account, Cost, Payer};
 
 const FOR_EVER: Version = Version(u64::MAX);
 /// Beyond this many, the two oldest records of hidden changes are merged.
 const MAX_HIDDEN: usize = 32;
+/// A group has this many locks, one for each byte of its record.
+const GROUP_LOCKS: u64 = 2;
 
 /// The starts of epochs that have ended, each with a user who keeps it.
 pub(super) type Pinners = BTreeSet<(Version, Payer)>;
@@ -43,9 +46,13 @@ impl Epoch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Array {
     pub id: ArrayId,
-    /// At the newest version. The attributes are kept apart, since most callers do without them.
+    /// At the newest version, without its metadata. The name is the one that it is charged for, and
+    /// a group above may have been moved since: [`Arrays::name`](super::Arrays::name) has the present one.
     pub spec: ArraySpec,
-    pub attrs: String,
+    pub metadata: Metadata,
+    /// A group has such a record too, so that it is described, charged and locked as an array is. Its
+    /// bytes can only be locked.
+    pub is_group: bool,
     pub access: Access,
     pub map: VersionedMap,
     /// Commits that lie over `map` and have yet to cut it. See [`crate::commands::overlays`].
@@ -59,7 +66,7 @@ pub(crate) struct Array {
     /// When it was made, or last got a name, attributes or permissions.
     #[serde(deserialize_with = "format_3::lacks")]
     pub last_catalog_change: Version,
-    /// When it left the hidden name under which it was filled, if it had one.
+    /// Once it has left the tree, what [`Tree::published_at`](crate::tree::Tree::published_at) last said.
     #[serde(deserialize_with = "format_3::lacks")]
     pub published_at: Version,
     /// The date of its last write, or else of its making.
@@ -83,7 +90,8 @@ impl Array {
         let epoch = Epoch { from: version, until: FOR_EVER, rows: spec.rows(), last_access: None };
         Self {
             id,
-            attrs: std::mem::take(&mut spec.attrs),
+            metadata: Metadata::take_from(&mut spec),
+            is_group: false,
             map: VersionedMap::new(Grid::of(&spec)),
             overlay: VersionedMap::new(Grid::of(&spec)),
             overlaid_bytes: 0,
@@ -104,11 +112,26 @@ impl Array {
         }
     }
 
-    pub fn info(&self, with_attrs: bool) -> ArrayInfo {
-        let attrs = if with_attrs { self.attrs.clone() } else { String::new() };
-        let Self { id, access, modified_s, .. } = *self;
-        let spec = ArraySpec { attrs, ..self.spec.clone() };
-        ArrayInfo { id, spec, access, written_bytes: self.stored_bytes(), modified_s }
+    /// The record of a group, with its attributes and layout.
+    pub fn of_group(
+        id: ArrayId,
+        name: &str,
+        texts: [&str; 2],
+        access: Access,
+        now: Version,
+    ) -> Self {
+        let [attrs, storage] = texts.map(String::from);
+        let spec = ArraySpec { attrs, storage, ..ArraySpec::of_bytes(name, &[GROUP_LOCKS]) };
+        Self { is_group: true, ..Self::new(id, spec, access, now) }
+    }
+
+    pub fn kind(&self) -> &'static str {
+        kind(self.is_group)
+    }
+
+    /// How long the texts are that it is charged for.
+    pub fn text_bytes(&self) -> usize {
+        self.spec.text_bytes() + self.metadata.text_bytes()
     }
 
     /// The lower one first.
@@ -226,65 +249,18 @@ impl Array {
         (text_bytes / 4 + 4 * shape.len() + user.gids.len() / 64) as u64
     }
 
-    pub fn check_access(&self, user: &User, intent: &Intent) -> Result<()> {
-        if intent.reads() {
-            self.check_may_read(user)?;
-        }
-        if intent.writes() {
-            self.check_may_write(user)?;
-        }
-        Ok(())
+    /// Whether a user may read its bytes.
+    pub fn may_read(&self, user: &User) -> bool {
+        self.has_users_bytes() && self.access.may_read(user)
     }
 
-    pub fn check_may_read(&self, user: &User) -> Result<()> {
-        if self.target.is_none() && self.access.may_read(user) {
-            Ok(())
-        } else {
-            Err(self.denied(user, "read"))
-        }
+    /// Whether a user may write its bytes.
+    pub fn may_write(&self, user: &User) -> bool {
+        self.has_users_bytes() && self.access.may_write(user)
     }
 
-    /// Opening an array to others shows them its newest bytes, and none that it had replaced by then.
-    /// This is in addition to [`Self::check_may_read`].
-    pub fn check_may_read_past(&self, user: &User, version: Version, epoch: Epoch) -> Result<()> {
-        let may_read = |access: Access| access.may_read(user) || access.may_manage(user);
-        let why = if version < self.purged_at && !self.access.may_manage(user) {
-            "its owner has purged the old versions"
-        } else if !epoch.last_access.is_none_or(may_read) {
-            "that version was replaced while it was closed to this user"
-        } else {
-            return Ok(());
-        };
-        Err(Error::PermissionDenied(format!(
-            "user {} may not read array {:?} at version {version}: {why}; read the newest version",
-            user.uid, self.spec.name
-        )))
-    }
-
-    pub fn check_may_write(&self, user: &User) -> Result<()> {
-        if self.target.is_none() && self.access.may_write(user) {
-            Ok(())
-        } else {
-            Err(self.denied(user, "write"))
-        }
-    }
-
-    fn denied(&self, user: &User, verb: &str) -> Error {
-        Error::PermissionDenied(format!(
-            "user {} may not {verb} array {:?}; ask its owner, user {}, to change its mode",
-            user.uid, self.spec.name, self.access.owner
-        ))
-    }
-
-    /// Turns down an append that the array cannot take.
-    pub fn check_append(&self, rows: u64) -> Result<()> {
-        let mut grown = self.spec.clone();
-        let Some(length) = grown.shape.first_mut() else {
-            let name = &self.spec.name;
-            return Err(Error::BadValue(format!("array {name:?} has no axis to append along")));
-        };
-        *length = length.saturating_add(rows);
-        grown.check()
+    fn has_users_bytes(&self) -> bool {
+        self.target.is_none() && !self.is_group
     }
 
     /// The epoch of `version`, unless it has been collected or the array did not exist then.
@@ -392,7 +368,7 @@ impl Array {
     pub(super) fn description_bytes(&self) -> u64 {
         // Publishing copies each staged entry, and cannot be refused. So the copy is paid for now.
         let to_publish = self.target.as_ref().map_or(0, |_| self.map.live.entries() as u64);
-        weight_of_array(&self.spec, &self.attrs)
+        weight_of_array(self.text_bytes())
             + self.map.holes_memory_bytes()
             + to_publish * ENTRY_BYTES
     }

@@ -43,5 +43,5 @@ impl Copies {
 
 fn weight(array: &Array) -> Option<u64> {
     let has_name = array.target.is_none() && !array.is_deleted();
-    has_name.then(|| weight_of_copy(&array.spec, &array.attrs))
+    has_name.then(|| weight_of_copy(array.text_bytes()))
 }

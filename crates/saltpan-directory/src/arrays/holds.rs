@@ -68,7 +68,7 @@ impl Holds {
 
     /// The versions of `array` that are held, and who pays for each.
     pub fn on<'a>(&'a self, array: &'a Array) -> impl Iterator<Item = (Version, Payer)> + 'a {
-        let readers = self.users.iter().filter(|(_, user)| array.check_may_read(user).is_ok());
+        let readers = self.users.iter().filter(|(_, user)| array.may_read(user));
         readers.map(|(&version, user)| {
             let is_own = user.uid == array.access.owner;
             (version, (user.uid, if is_own { Account::Pins } else { Account::Batches }))

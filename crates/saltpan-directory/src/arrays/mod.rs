@@ -1,12 +1,14 @@
-//! Every array by id, deleted ones too for as long as a version of them is kept.
+//! Every array and group by id, deleted ones too for as long as a version of them is kept.
 
 mod array;
 mod changes;
+mod checks;
 mod copies;
 mod holds;
 mod live;
 mod map;
 mod map_at;
+mod metadata;
 mod retired;
 mod segment;
 mod tiles;
@@ -24,16 +26,19 @@ use self::holds::Holds;
 pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
 pub(crate) use self::map::{Edit, PAGE_PIECES, VersionedMap};
 pub(crate) use self::map_at::MapAt;
+pub(crate) use self::metadata::Metadata;
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
 pub(crate) use self::tiles::TileSegment;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
 use crate::index::sets::set_member;
 use crate::series::SeriesTable;
+use crate::tree::Tree;
 use crate::usage::{Account, Cost, LAPSES, Payer, Usage};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arrays {
     by_id: BTreeMap<ArrayId, Array>,
+    pub tree: Tree,
     with_old_versions: BTreeSet<ArrayId>,
     /// Those with overwritten data that no collection has looked at.
     with_garbage: BTreeSet<ArrayId>,
@@ -72,16 +77,27 @@ impl Arrays {
 
     /// An array that has not been deleted.
     pub fn existing(&self, id: ArrayId) -> Result<&Array> {
-        self.get(id).filter(|array| !array.is_deleted()).ok_or_else(|| self.not_found(id))
+        let exists = |array: &&Array| !array.is_deleted() && !self.tree.is_deleted(id);
+        self.get(id).filter(exists).ok_or_else(|| self.not_found(id))
     }
 
     pub fn not_found(&self, id: ArrayId) -> Error {
-        let name = self.get(id).map_or(id.to_string(), |array| format!("{:?}", array.spec.name));
-        Error::NotFound(format!("array {name} has been deleted; create it or open it again"))
+        let (kind, name) = match self.get(id) {
+            Some(array) => (array.kind(), format!("{:?}", self.name(id))),
+            None => ("array", id.to_string()),
+        };
+        Error::NotFound(format!("{kind} {name} has been deleted; create it or open it again"))
     }
 
+    /// Its name now, or when it was deleted. A batch's staging array has its target's.
     pub fn name(&self, id: ArrayId) -> String {
-        self.get(id).map_or_else(|| id.to_string(), |array| array.spec.name.clone())
+        let Some(array) = self.get(id) else { return id.to_string() };
+        self.tree.name(array.target.unwrap_or(id)).unwrap_or_else(|| array.spec.name.clone())
+    }
+
+    /// When it left the hidden name under which it was filled, if it had one.
+    pub fn published_at(&self, id: ArrayId) -> Version {
+        self.get(id).map_or(Version(0), |it| it.published_at).max(self.tree.published_at(id))
     }
 
     pub fn insert(&mut self, mut array: Array) {
@@ -232,18 +248,17 @@ impl Arrays {
         (epoch.until <= now).then_some(epoch.from)
     }
 
-    /// Frees what nobody can read, for a bounded number of steps. Returns the arrays that are gone.
+    /// Frees what nobody can read, for a bounded number of steps.
     pub fn collect(
         &mut self,
         horizon: Version,
         pins: &BTreeSet<Pin>,
         series: &mut SeriesTable,
         replays_format_5: bool,
-    ) -> Vec<ArrayId> {
-        let mut gone = Vec::new();
+    ) {
         // A delayed collection does not list the pins between its horizon and the last one.
         if horizon < self.horizon {
-            return gone;
+            return;
         }
         self.horizon = horizon;
         self.holds.collect(horizon);
@@ -260,9 +275,7 @@ impl Arrays {
                 array.collect(horizon, &held, pinners, series, &budget, replays_format_5);
             });
             self.charge_pinners(id);
-            gone.extend(self.get(id).is_none().then_some(id));
         }
-        gone
     }
 
     /// What is kept for silent nodes and for nobody else, given the other nodes' `pins`.

@@ -128,7 +128,7 @@ impl Directory {
                 };
                 return Err(Error::Refused(format!(
                     "array {:?} {change}, so its update range now means other rows; run it again, or give that range a start and a stop within the array",
-                    array.spec.name
+                    self.arrays.name(array.id)
                 )));
             }
         }
@@ -144,7 +144,7 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<()> {
         let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
-        array.check_may_write(&commit.user)?;
+        self.arrays.check_may_write(array, &commit.user)?;
         self.check_not_overdrawn(array)?;
         self.shares().check_may_overwrite(&commit.user, array)?;
         let (mut appended_rows, mut in_place) = (0u64, Vec::new());
@@ -153,7 +153,7 @@ impl Directory {
             array.map.charge_for(&write.pieces, write.appended_rows.is_none(), budget)?;
             let limit = if let Some(rows) = write.appended_rows {
                 appended_rows = appended_rows.saturating_add(rows);
-                array.check_append(appended_rows)?;
+                self.arrays.check_append(array, appended_rows)?;
                 rows * array.spec.row_bytes()
             } else {
                 in_place.extend(write.pieces.iter().map(|piece| &piece.bytes));
@@ -194,7 +194,7 @@ impl Directory {
         if inside.is_some_and(|inside| grid.len(&inside) == grid.len(tile)) {
             return Ok(());
         }
-        Err(not_locked(array, &tile.span))
+        Err(not_locked(&self.arrays.name(array.id), &tile.span))
     }
 
     /// Checks that the transaction holds a lock on every byte of `runs`.
@@ -214,7 +214,8 @@ impl Directory {
                 likely = likely.filter(|it| it.touches(rest.start..rest.start + 1)).or_else(held);
                 budget.spend(1)?;
                 let locked = likely.and_then(|it| it.first_run_within(rest.clone()));
-                rest.start = locked.ok_or_else(|| not_locked(array, run))?.1.end;
+                rest.start =
+                    locked.ok_or_else(|| not_locked(&self.arrays.name(array.id), run))?.1.end;
             }
         }
         Ok(())
@@ -281,9 +282,8 @@ pub(crate) fn check_disjoint<'a>(
     Ok(())
 }
 
-fn not_locked(array: &Array, bytes: &Range<u64>) -> Error {
+fn not_locked(name: &str, bytes: &Range<u64>) -> Error {
     Error::Refused(format!(
-        "it does not hold the lock on bytes {bytes:?} of array {:?}; run it again",
-        array.spec.name
+        "it does not hold the lock on bytes {bytes:?} of array {name:?}; run it again"
     ))
 }

@@ -57,26 +57,19 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<Applied> {
         let names = match &change {
-            CatalogChange::Delete { name } | CatalogChange::Reflink { name, .. } => vec![name],
+            CatalogChange::Reflink { name, .. } => vec![name],
             CatalogChange::Truncate { lengths } | CatalogChange::Revise { lengths, .. } => {
                 lengths.iter().map(|(name, _)| name).collect()
             }
-            CatalogChange::Rename { replacing, .. } => replacing.iter().collect(),
             _ => Vec::new(),
         };
         let arrays = Vec::from_iter(names.into_iter().flat_map(|name| self.names().named(name)));
-        let needs_merge = match change {
-            CatalogChange::Reflink { .. } => true,
-            CatalogChange::Delete { .. } | CatalogChange::Rename { .. } => false,
-            _ => self.replays_format_4,
-        };
+        let needs_merge = matches!(change, CatalogChange::Reflink { .. });
         let shortages = self.shortages(user, arrays.iter().map(|it| it.id), CHANGE_BYTES);
         let forgoes_release = self.arrays.kept_through.is_some()
             && !self.replays_format_6
             && self.follows_overdraft(&change);
-        if arrays.iter().any(|array| array.is_being_published())
-            || matches!(&change, CatalogChange::Revise { revision, .. } if self.must_await_batch(revision))
-        {
+        if arrays.iter().any(|array| array.is_being_published()) {
             return Ok(Applied::Busy);
         } else if let Some(array) = arrays.iter().find(|array| needs_merge && array.has_overlay()) {
             let (id, owner) = (array.id, array.access.owner);
@@ -97,14 +90,13 @@ impl Directory {
                 it.forgo_release();
             }
             it.change_catalog(user, change, fresh_id, budget)
-                .map(|()| Attempt::Published(Vec::new()))
         };
         let applied = self.decide(txn, |it| match it.deferring(attempt) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             attempt => it.awaiting_release(shortages, attempt),
         });
         match applied {
-            Ok(Applied::OverBudget) => return applied,
+            Ok(Applied::OverBudget | Applied::Busy) => return applied,
             Ok(Applied::Crowded) => return Ok(self.answer_to_wait()),
             _ => {}
         }

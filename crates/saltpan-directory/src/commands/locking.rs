@@ -184,9 +184,9 @@ impl Directory {
             }
             let array = self.arrays.existing(range.array)?;
             budget.spend(RANGE_STEPS + array.steps_to_open(&asked.user))?;
-            array.check_access(&asked.user, &range.intent)?;
+            self.arrays.check_access(array, &asked.user, &range.intent, budget)?;
             match &range.intent {
-                Intent::Append(rows) => array.check_append(*rows)?,
+                Intent::Append(rows) => self.arrays.check_append(array, *rows)?,
                 Intent::Read(index) => {
                     drop(index.resolve(&array.spec.shape, array.spec.item_bytes)?)
                 }

@@ -27,7 +27,7 @@ impl Directory {
         for &(ref name, rows) in lengths {
             let array = self.names().named(name)?;
             budget.spend(array.steps_to_open(user) + SERIES_STEPS)?;
-            array.check_may_write(user)?;
+            self.arrays.check_may_write(array, user)?;
             if array.spec.shape.first().is_none_or(|&length| length < rows) {
                 let problem = format!("array {name:?} has shape {:?}", array.spec.shape);
                 return Err(Error::BadValue(format!(
@@ -75,8 +75,8 @@ impl Directory {
     ) -> Result<()> {
         let ((source, epoch), target) =
             (self.at(source, version)?, self.names().owned(user, name)?);
-        source.check_may_read(user)?;
-        source.check_may_read_past(user, version, epoch)?;
+        self.arrays.check_may_read(source, user)?;
+        self.arrays.check_may_read_past(source, user, version, epoch)?;
         if !source.access.may_manage(user) && !format_3::applies() {
             return Err(Error::PermissionDenied(
                 "only its owner may share an array's bytes; copy them".into(),
@@ -91,7 +91,8 @@ impl Directory {
             )
         };
         if kind(source) != kind(target) || bytes.end > target.spec.bytes() {
-            let problem = format!("array {name:?} is not laid out like {:?}", source.spec.name);
+            let problem =
+                format!("array {name:?} is not laid out like {:?}", self.arrays.name(source.id));
             return Err(Error::BadValue(problem));
         }
         self.check_unlocked(target, 0)?;
@@ -159,7 +160,7 @@ impl Directory {
         if self.is_locked_from(array, from_row) {
             return Err(Error::Unavailable(format!(
                 "array {:?} is being written there; see `saltpan locks`, and try again",
-                array.spec.name
+                self.arrays.name(array.id)
             )));
         }
         Ok(())

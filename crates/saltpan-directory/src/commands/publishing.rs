@@ -107,10 +107,10 @@ impl Directory {
             if target.is_being_published() {
                 return Ok(Attempt::Busy);
             }
-            target.check_may_write(&batch.user)?;
+            self.arrays.check_may_write(target, &batch.user)?;
             let staged = self.arrays.existing(staging.id)?;
             if staging.appends {
-                target.check_append(staged.spec.rows())?;
+                self.arrays.check_append(target, staged.spec.rows())?;
             }
             let serves = |node| self.series.liveness().serves(node);
             let (mut runs, tiles) = self.losses().unreadable(
@@ -123,7 +123,7 @@ impl Directory {
             if runs.next().is_some() || !tiles.is_empty() {
                 return Err(Error::Refused(format!(
                     "too many of the nodes that held its writes to {:?} were lost; run it again",
-                    target.spec.name
+                    self.arrays.name(target.id)
                 )));
             }
             let (data_bytes, memory_bytes) = growth.entry(target.access.owner).or_insert((0, 0));
@@ -144,12 +144,12 @@ impl Directory {
         {
             self.shares().check_room_to_publish(&batch.user, owner, data_bytes, memory_bytes)?;
         }
-        if revised.is_some_and(|it| self.must_await_batch(&it.revision)) {
-            return Ok(Attempt::Busy);
-        }
         let user = batch.user.clone();
         let checked = revised.map(|it| self.check_revised(&user, &batch.staging, it, budget));
-        let checked = checked.transpose()?;
+        let checked = match checked.transpose()? {
+            Some(None) => return Ok(Attempt::Busy),
+            checked => checked.flatten(),
+        };
         let claims = self.locks.claims_to_stage(txn, txn, budget)?;
         budget.check()?;
 
@@ -169,13 +169,13 @@ impl Directory {
 
     /// Names and attributes have no versions, so edits to them cannot be hidden until a later entry.
     /// A batch that has any is published in one, and this pays for that.
-    fn check_revised<'a>(
+    fn check_revised(
         &self,
         user: &User,
         stagings: &[Staging],
-        Revised { revision, fresh_id }: &'a Revised,
+        Revised { revision, fresh_id }: &Revised,
         budget: &StepBudget,
-    ) -> Result<Checked<'a>> {
+    ) -> Result<Option<Checked>> {
         let written = stagings.iter().map(|it| it.target).collect();
         let checked = self.check_revision(user, revision, *fresh_id, written, budget)?;
         for staging in stagings.iter().filter(|_| revision.has_edits()) {

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use saltpan_proto::{ArrayId, ArrayInfo, Error, Result, User, Version, check_name, format_3};
+use saltpan_proto::{ArrayId, ArrayInfo, Conflict, Result, User, Version, check_name};
 
 use crate::Directory;
 use crate::arrays::Array;
+use crate::commands::conditions::is_later;
 use crate::footprint::{weight_of_purged, weight_of_snapshot};
+use crate::rules::names::not_owned;
 
 /// The most names in one answer.
 const PAGE_NAMES: usize = 256;
@@ -16,23 +18,33 @@ impl Directory {
     /// Removes the array `name` from other users' snapshots, and closes to them every version before
     /// this one. Deleted arrays that had the name are purged too: they are the usual reason. So are those
     /// that a snapshot has under this name, which may have been renamed since.
-    pub(crate) fn purge(&mut self, user: &User, name: &str) -> Result<()> {
+    pub(crate) fn purge(
+        &mut self,
+        user: &User,
+        name: &str,
+        unchanged_since: Option<Version>,
+    ) -> Result<()> {
         check_name(name)?;
-        let deleted =
-            self.arrays.old().filter(|array| array.spec.name == name && array.target.is_none());
+        let deleted = (self.arrays.old())
+            .filter(|it| it.is_deleted() && it.spec.name == name && it.target.is_none());
         let listed = self.catalog.snapshots.values().flat_map(|snapshot| &snapshot.arrays);
-        let listed = listed.filter(|array| array.spec.name == name && !format_3::applies());
+        let listed = listed.filter(|array| array.spec.name == name).map(|array| array.id);
+        let others = listed.chain(self.arrays.tree.find_deleted(name));
         let found: Vec<&Array> = (self.names().named(name).into_iter().chain(deleted))
-            .chain(listed.filter_map(|array| self.arrays.get(array.id)))
+            .chain(others.filter_map(|id| self.arrays.get(id)))
+            .filter(|it| !it.is_group)
             .collect();
         let Some(any) = found.first() else { return self.names().named(name).map(drop) };
-        let managed = found.iter().filter(|array| array.access.may_manage(user));
-        let ids: BTreeSet<ArrayId> = managed.map(|array| array.id).collect();
+        let managed = || found.iter().filter(|array| array.access.may_manage(user));
+        let ids: BTreeSet<ArrayId> = managed().map(|array| array.id).collect();
+        let last_change = |array: &&Array| {
+            let last_snapshot = array.snapshots.keys().next_back().copied().unwrap_or_default();
+            array.last_write.max(last_snapshot).max(self.names().entry_version(array.id))
+        };
         if ids.is_empty() {
-            return Err(Error::PermissionDenied(format!(
-                "array {name:?} belongs to user {}; ask them or an operator",
-                any.access.owner
-            )));
+            return Err(not_owned("array", name, any.access.owner));
+        } else if managed().any(|array| is_later(last_change(array), unchanged_since)) {
+            return Err(Conflict::Changed.of(name));
         }
         let version = self.version;
         ids.iter().for_each(|&id| self.arrays.update(id, |array| array.purged_at = version));

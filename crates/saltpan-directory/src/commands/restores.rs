@@ -8,10 +8,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::{ArrayId, CatalogChange, Error, Result, STAGING_PREFIX, User, Version};
+use saltpan_proto::{
+    ArrayId, CatalogChange, Edit, Error, Reason, Result, Revision, STAGING_PREFIX, User, Version,
+};
 
 use crate::Directory;
 use crate::arrays::Array;
+use crate::commands::draft::Plan;
 
 /// What a rename does to an owner of overdrawn arrays.
 #[derive(Default)]
@@ -32,7 +35,7 @@ impl Directory {
     ) -> bool {
         let owner = target.access.owner;
         !self.replays_format_6
-            && target.spec.name.starts_with(STAGING_PREFIX)
+            && self.arrays.tree.is_hidden(target.id)
             && source.access.owner == owner
             && source.snapshots.contains_key(&version)
             && self.shares().needs_overdraft(owner, added_bytes)
@@ -57,9 +60,13 @@ impl Directory {
 
     /// Whether a change prepares a hidden array of an owner whose restore is over their quota.
     pub(crate) fn follows_overdraft(&self, change: &CatalogChange) -> bool {
-        let (CatalogChange::Reflink { name, .. } | CatalogChange::SetAttrs { name, .. }) = change
-        else {
-            return false;
+        let name = match change {
+            CatalogChange::Reflink { name, .. } | CatalogChange::SetAttrs { name, .. } => name,
+            CatalogChange::Revise { revision, .. } => match &revision.edits[..] {
+                [Edit::SetAttrs { name, .. }] => name,
+                _ => return false,
+            },
+            _ => return false,
         };
         let owner = self.names().named(name).ok().map(|it| it.access.owner);
         let mut overdrawn = self.overdrawn.keys().filter_map(|&id| self.arrays.get(id));
@@ -81,36 +88,37 @@ impl Directory {
     /// Checks the quotas of those whose overdrawn arrays are to leave their hidden names. Like a
     /// commit, a restore that replaces as much as it adds always passes. So does one that adds only
     /// what their snapshots pay for, if their arrays alone then fit.
+    /// Returns those arrays.
     pub(crate) fn check_quota_to_restore(
         &self,
-        targets: &BTreeMap<&String, ArrayId>,
-        replacing: &BTreeSet<&String>,
-    ) -> Result<()> {
+        revision: &Revision,
+        plan: &Plan,
+    ) -> Result<Vec<ArrayId>> {
         let (mut exchanges, mut sources) = (BTreeMap::<u32, Exchange>::new(), BTreeSet::new());
-        for (_, id) in targets.iter().filter(|(to, _)| !to.starts_with(STAGING_PREFIX)) {
-            let Some((&source, array)) = self.overdrawn.get(id).zip(self.arrays.get(*id)) else {
+        let (mut restored, moves) =
+            (Vec::new(), revision.edits.iter().any(|it| matches!(it, Edit::Rename { .. })));
+        for (&id, &source) in self.overdrawn.iter().take_while(|_| moves) {
+            let Some(array) = self.arrays.get(id).filter(|_| plan.tree.is_visible(id)) else {
                 continue;
             };
             let (owner, bytes) = (array.access.owner, array.stored_bytes());
             let exchange = exchanges.entry(owner).or_default();
             exchange.restored_bytes += bytes;
+            exchange.replaced_bytes = plan.deleted_bytes.get(&owner).copied().unwrap_or(0);
             if sources.insert(source) {
                 exchange.paid_twice_bytes += self.arrays.snapshots_bytes(source, owner).min(bytes);
             }
-        }
-        let replaced = replacing.iter().flat_map(|name| self.names().named(name));
-        for array in replaced.filter(|it| !self.overdrawn.contains_key(&it.id)) {
-            let exchange = exchanges.entry(array.access.owner);
-            exchange.and_modify(|it| it.replaced_bytes += array.stored_bytes());
+            restored.push(id);
         }
         let mut growing = exchanges.iter().filter(|(_, it)| it.restored_bytes > it.replaced_bytes);
-        growing.try_for_each(|(&owner, it)| {
+        let checked = growing.try_for_each(|(&owner, it)| {
             let added_bytes =
                 (it.restored_bytes - it.replaced_bytes).saturating_sub(it.paid_twice_bytes);
             if added_bytes == 0 && self.shares().arrays_fit_quota(owner, it.replaced_bytes) {
                 return Ok(());
             }
             self.shares().check_quota(owner, it.restored_bytes, added_bytes)
-        })
+        });
+        checked.map(|()| restored).map_err(|why| Reason::Quota.error(why.to_string()))
     }
 }

@@ -213,12 +213,14 @@ impl Directory {
             match staging {
                 Some(staging) if staging.target == Some(target.id) && !staging.is_deleted() => {}
                 Some(_) => return Err(Error::Refused("an array's id is in use; try again".into())),
-                None => drop(missing.insert(staged.staging, weight_of_array(&target.spec, ""))),
+                None => {
+                    drop(missing.insert(staged.staging, weight_of_array(target.spec.text_bytes())))
+                }
             }
             if let Some(more) = staged.write.appended_rows {
                 let rows = rows.entry(target.id).or_insert(staging.map_or(0, |it| it.spec.rows()));
                 *rows = rows.saturating_add(more);
-                target.check_append(*rows)?;
+                self.arrays.check_append(target, *rows)?;
             }
             added_bytes += staged.added_bytes;
             if target.access.owner == commit.user.uid {

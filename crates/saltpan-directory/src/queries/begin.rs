@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use saltpan_proto::directory::{BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources};
 use saltpan_proto::{
-    ArrayId, ArrayInfo, Error, Index, Intent, Opened, Result, Selection, Source, Version,
+    ArrayId, ArrayInfo, ArraySpec, Error, Index, Intent, Opened, Result, Selection, Source, Version,
 };
 
 use crate::Directory;
-use crate::arrays::{Array, Epoch, MapAt, PAGE_PIECES};
-use crate::budget::{ANSWERING, RANGE_STEPS, StepBudget};
+use crate::arrays::{Array, Arrays, Epoch, MapAt, PAGE_PIECES};
+use crate::budget::{ANSWERING, LEVEL_STEPS, RANGE_STEPS, StepBudget};
 
 /// The search for lost bytes leaves this much of the budget.
 const STEPS_FOR_OTHER_RANGES: u64 = 256 << 10;
@@ -95,12 +95,13 @@ impl Directory {
                 _ => (version, self.at(declared.array, version)?),
             };
             budget.spend(RANGE_STEPS + array.steps_to_open(&query.user))?;
-            array.check_access(&query.user, &declared.intent)?;
+            self.arrays.check_access(array, &query.user, &declared.intent, budget)?;
             if declared.intent.reads() {
-                array.check_may_read_past(&query.user, version, epoch)?;
+                self.arrays.check_may_read_past(array, &query.user, version, epoch)?;
                 self.shares().check_may_pin(&query.user, array, epoch)?;
             }
-            let opened = open(array, epoch, &declared.intent)?;
+            let opened = open(&self.arrays, array, epoch, &declared.intent)?;
+            budget.spend(opened.array.spec.name.matches('/').count() as u64 * LEVEL_STEPS / 2)?;
             let updating = query.batch.filter(|_| matches!(declared.intent, Intent::Update(_)));
             // A staging array that was made later had nothing then. Any other must have the version.
             let staged = updating
@@ -157,7 +158,7 @@ impl Directory {
     /// An open batch holds its version, so waiting would not bring an array that it lacks. One that was
     /// still hidden then did not exist for its users, and may have been half filled.
     fn at_batch(&self, id: ArrayId, began: Version) -> Result<(&Array, Epoch)> {
-        let found = self.at(id, began).ok().filter(|(array, _)| array.published_at <= began);
+        let found = self.at(id, began).ok().filter(|_| self.arrays.published_at(id) <= began);
         found.ok_or_else(|| {
             Error::NotFound(format!(
                 "array {:?} did not exist, or could not be read, when the batch began; declare it with update",
@@ -170,11 +171,12 @@ impl Directory {
     fn published_at(&self, id: ArrayId, version: Version) -> Result<(&Array, Epoch)> {
         match self.arrays.get(id) {
             Some(array)
-                if version < array.published_at && !array.snapshots.contains_key(&version) =>
+                if version < self.arrays.published_at(id)
+                    && !array.snapshots.contains_key(&version) =>
             {
                 Err(Error::NotFound(format!(
                     "array {:?} did not exist at version {version}; open arrays before you take a version",
-                    array.spec.name
+                    self.arrays.name(id)
                 )))
             }
             _ => self.at(id, version),
@@ -191,7 +193,7 @@ impl Directory {
             Some(epoch) => Ok((array, epoch)),
             None => Err(Error::Unavailable(format!(
                 "array {:?} has no version {version} any more; begin again, or keep versions with a snapshot",
-                array.spec.name
+                self.arrays.name(id)
             ))),
         }
     }
@@ -225,7 +227,7 @@ impl Directory {
     ) -> Result<Option<LossCursor>> {
         let map = self.map_at(id, version)?;
         let (array, epoch) = self.at(map.array.0.id, version)?;
-        let selection = open(array, epoch, &Intent::Read(index.clone()))?.selection;
+        let selection = open(&self.arrays, array, epoch, &Intent::Read(index.clone()))?.selection;
         if selection.is_empty() {
             return Ok(None);
         }
@@ -259,8 +261,8 @@ impl Directory {
     }
 }
 
-fn open(array: &Array, epoch: Epoch, intent: &Intent) -> Result<Opened> {
-    let mut spec = array.spec.clone();
+fn open(arrays: &Arrays, array: &Array, epoch: Epoch, intent: &Intent) -> Result<Opened> {
+    let mut spec = ArraySpec { name: arrays.name(array.id), ..array.spec.clone() };
     if let Some(rows) = spec.shape.first_mut() {
         *rows = epoch.rows;
     }
@@ -269,12 +271,12 @@ fn open(array: &Array, epoch: Epoch, intent: &Intent) -> Result<Opened> {
             index.resolve(&spec.shape, spec.item_bytes)?
         }
         &Intent::Append(rows) => {
-            array.check_append(rows)?;
+            arrays.check_append(array, rows)?;
             let shape = [&[rows], &spec.shape[1..]].concat();
             (Selection::contiguous(0..rows * spec.row_bytes()), shape)
         }
     };
     let (id, access) = (array.id, array.access);
-    let array = ArrayInfo { id, spec, access, written_bytes: 0, modified_s: 0 };
+    let array = ArrayInfo { id, spec, access, written_bytes: 0, modified_s: 0, position: 0 };
     Ok(Opened { array, selection, shape })
 }

@@ -64,7 +64,7 @@ impl Directory {
                 most_bytes = bytes_in(&layers, grid);
                 for (runs, tiles) in layers {
                     report.list(
-                        &array.spec.name,
+                        &self.arrays.name(array.id),
                         with_runs_of(runs.into_iter(), tiles, grid, &listing),
                     );
                 }
@@ -73,7 +73,7 @@ impl Directory {
                 let lost_bytes = bytes_in(&self.unreadable_at(array, version, &older), grid);
                 most_bytes = most_bytes.max(lost_bytes);
                 if lost_bytes > 0 && report.lost_versions.len() < MAX_LISTED {
-                    let array = array.spec.name.clone();
+                    let array = self.arrays.name(array.id);
                     report.lost_versions.push(LostVersion { array, version, lost_bytes, held_by });
                 }
             }
@@ -108,8 +108,9 @@ impl Directory {
     ) {
         let Some(array) = self.arrays.get(pin.array) else { return };
         let from = array.epoch(pin.version).map(|epoch| epoch.from);
-        let found =
-            lost.iter_mut().find(|it| Some(it.version) == from && it.array == array.spec.name);
+        let found = lost
+            .iter_mut()
+            .find(|it| Some(it.version) == from && it.array == self.arrays.name(array.id));
         if let Some(lost) = found.filter(|it| it.held_by.len() < MAX_KEEPERS) {
             lost.held_by.push(name());
         }

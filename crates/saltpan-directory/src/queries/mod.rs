@@ -1,6 +1,7 @@
 //! Answers to questions. None of them changes anything.
 
 pub(crate) mod begin;
+mod listings;
 mod loss_report;
 mod shown;
 pub(crate) mod status;
@@ -20,11 +21,14 @@ impl Directory {
     /// Answers as of [`version`](Self::version). Whether that is recent enough is for the caller.
     pub fn query(&self, query: &Query) -> Result<Answer> {
         Ok(match query {
-            Query::Array { name } => Answer::Array(self.names().named(name)?.info(true)),
-            Query::Arrays(listing) => Answer::Arrays(self.names().list_arrays(listing)?),
-            Query::Snapshots { after } => {
-                Answer::Snapshots(self.names().list_snapshots(after.as_deref()))
+            Query::Array { name } => {
+                Answer::Array(self.names().of_kind(name, false)?.array_info(true))
             }
+            Query::Group { name } => {
+                Answer::Group(self.names().of_kind(name, true)?.group_info(true))
+            }
+            Query::Arrays(listing) => Answer::Arrays(self.list_tree(listing)?),
+            Query::Snapshots { after } => Answer::Snapshots(self.list_snapshots(after.as_deref())),
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
@@ -63,16 +67,10 @@ impl Directory {
             Query::Bloated { user, coding } => {
                 Answer::Bloated(self.bloat(*coding).map_or(0, |it| it.left_for(user)))
             }
-            Query::OfMembers { group, arrays, at } => {
-                Answer::OfMembers(self.of_members(*group, arrays, *at))
-            }
             Query::Accesses(ids) => Answer::Accesses(
                 ids.iter().map(|&id| self.arrays.get(id).map(|it| it.access)).collect(),
             ),
             Query::Purged { snapshot, after } => Answer::Purged(self.purged_from(snapshot, after)?),
-            Query::SnapshotDepth(version) => {
-                Answer::SnapshotDepth(self.snapshot_depths.get(version).copied())
-            }
             Query::Landed { txn, arrays, since } => {
                 Answer::Landed(self.landed(*txn, arrays, *since))
             }
@@ -106,7 +104,7 @@ impl Directory {
 
     fn written(&self, user: &User, id: ArrayId, index: &Index) -> Result<Answer> {
         let array = self.arrays.existing(id)?;
-        array.check_may_read(user)?;
+        self.arrays.check_may_read(array, user)?;
         let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
         if array.is_being_published() {
             return Ok(Answer::Publishing);
@@ -118,7 +116,7 @@ impl Directory {
 
     fn changed(&self, user: &User, id: ArrayId, index: &Index, since: Version) -> Result<Answer> {
         let array = self.arrays.existing(id)?;
-        array.check_may_read(user)?;
+        self.arrays.check_may_read(array, user)?;
         let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
         if array.is_being_published() {
             // The batch is replacing the entries that would tell where the array was written.

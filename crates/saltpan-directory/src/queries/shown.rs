@@ -12,7 +12,7 @@ impl Directory {
         let of_array = |array: &ArrayInfo| self.last_change_of(array.id);
         match (query, answer) {
             (Query::Array { .. }, Ok(Answer::Array(array))) => of_array(array),
-            (Query::Array { name }, _) => self.catalog.stamp(name),
+            (Query::Array { name } | Query::Group { name }, _) => self.names().stamp(name),
             (Query::Arrays(listing), Ok(Answer::Arrays(page))) if listing.snapshot.is_none() => {
                 page.items.iter().map(of_array).fold(page.stamp, Version::max)
             }
@@ -23,7 +23,7 @@ impl Directory {
             (Query::Changed { array, .. } | Query::Written { array, .. }, _) => {
                 self.last_change_of(*array)
             }
-            (Query::OfMembers { .. } | Query::Accesses(_), _) => self.catalog.stamp(""),
+            (Query::Accesses(_), _) => self.names().last_stamp(),
             // Any change may be why a shard is garbage, or why locks were not given.
             (_, Ok(answer)) if names_garbage(answer) => self.version,
             (Query::Granted { .. }, Err(_)) => self.version,
@@ -31,13 +31,7 @@ impl Directory {
             (Query::Map { .. } | Query::Losses { .. } | Query::Series(_), _) => Version(0),
             // A begin follows a grant, and `Refuse` gives the word on an outcome.
             (Query::Granted { .. } | Query::Outcome { .. }, _) => Version(0),
-            (
-                Query::Arrays(_)
-                | Query::Snapshots { .. }
-                | Query::Purged { .. }
-                | Query::SnapshotDepth(_),
-                _,
-            ) => Version(0),
+            (Query::Arrays(_) | Query::Snapshots { .. } | Query::Purged { .. }, _) => Version(0),
             // Nothing is deleted on the strength of these.
             (
                 Query::Holdings { .. }
@@ -67,12 +61,12 @@ impl Directory {
     }
 
     fn last_change_of(&self, id: ArrayId) -> Version {
-        let Some(array) = self.arrays.get(id) else { return self.catalog.stamp("") };
-        if array.is_deleted() {
-            return self.catalog.stamp(&array.spec.name);
+        let Some(array) = self.arrays.get(id) else { return self.names().last_stamp() };
+        if self.arrays.existing(id).is_err() {
+            return self.names().last_stamp();
         }
         let of_bytes = array.last_write.max(array.last_append).max(array.last_truncation);
-        of_bytes.max(array.last_catalog_change)
+        of_bytes.max(self.names().entry_version(id))
     }
 }
 

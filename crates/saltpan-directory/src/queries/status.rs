@@ -21,7 +21,7 @@ impl Directory {
         let members = self.membership().members.keys();
         DirectoryStatus {
             version: self.version,
-            arrays: self.catalog.names.len() as u64,
+            arrays: self.arrays.tree.count_arrays(),
             map_entries: self.arrays.map_entries(),
             extents: self.series.extent_count(),
             stored_bytes: users.values().map(|user| user.stored_bytes).sum(),
@@ -91,7 +91,7 @@ impl Directory {
         let array = self.arrays.get(pin.array)?;
         let epoch = array.epoch(pin.version).filter(|epoch| epoch.until <= self.version)?;
         Some(OldVersion {
-            array: array.spec.name.clone(),
+            array: self.arrays.name(array.id),
             version: pin.version,
             held_by: held_by(),
             flash_bytes: array.map.retired.flash_bytes(epoch.from),

@@ -125,8 +125,7 @@ impl Bloat<'_> {
         let (budget, now) = (&StepBudget::full(ANSWERING), self.directory.version());
         let arrays =
             self.directory.arrays.all_from(<_>::default()).take_while(|_| budget.try_spend(64));
-        let mut cramped =
-            arrays.filter(|it| it.check_may_write(user).is_ok() && self.is_cramped(it));
+        let mut cramped = arrays.filter(|it| it.may_write(user) && self.is_cramped(it));
         let left = |array: &Array| {
             let mut numbers = (0..window_count(array)).take_while(|_| budget.try_spend(64));
             let first = numbers.find(|&it| self.window(array, it, now, budget).is_some())?;

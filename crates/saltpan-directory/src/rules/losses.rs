@@ -9,7 +9,7 @@ use saltpan_proto::{
     ArrayId, Error, Grid, NodeId, Piece, Result, Selection, Source, Tile, Version,
 };
 
-use crate::arrays::{Array, MapAt, VersionedMap};
+use crate::arrays::{Arrays, MapAt, VersionedMap};
 use crate::budget::{PUBLISHING, StepBudget, TILE_STEPS};
 use crate::index::spans::{intersection, length};
 use crate::nodes::Nodes;
@@ -87,8 +87,7 @@ fn shown_of(map: &MapAt, layer: usize, tile: Tile, budget: &StepBudget) -> Vec<T
 }
 
 /// Only unreadable series cost any steps, so the caller's ranges are not to blame.
-fn too_many_away(array: &Array) -> Error {
-    let name = &array.spec.name;
+fn too_many_away(name: &str) -> Error {
     Error::Unavailable(format!(
         "too many of the nodes that hold parts of array {name:?} are away; try again"
     ))
@@ -98,6 +97,7 @@ fn too_many_away(array: &Array) -> Error {
 #[derive(Clone, Copy)]
 pub(crate) struct Losses<'a> {
     pub nodes: &'a Nodes,
+    pub arrays: &'a Arrays,
     pub series: &'a SeriesTable,
 }
 
@@ -174,7 +174,7 @@ impl<'a> Losses<'a> {
                 let lost = self.unreadable_in_tile(grid, entry, reachable);
                 (std::iter::empty(), lost.take_while(|_| work.try_spend(8)).collect())
             })?;
-            work.check().map_err(|_| too_many_away(map.array.0))?;
+            work.check().map_err(|_| too_many_away(&self.arrays.name(map.array.0.id)))?;
             budget.try_spend(work.used());
         }
         Ok(None)
@@ -208,7 +208,7 @@ impl<'a> Losses<'a> {
         if first_lost(NodeState::serves).is_none() {
             return Ok(());
         }
-        let name = array.spec.name.clone();
+        let name = self.arrays.name(array.id);
         Err(match first_lost(|state| state.serves() || state == NodeState::Joining) {
             Some(bytes) => Error::RangeLost { array: name, bytes },
             None if budget.is_spent() => return Ok(()),

@@ -3,6 +3,7 @@
 pub(crate) mod bloat;
 pub(crate) mod losses;
 pub(crate) mod names;
+pub(crate) mod permissions;
 pub(crate) mod protection;
 pub(crate) mod shares;
 pub(crate) mod verdicts;

@@ -1,75 +1,89 @@
-//! Finding arrays by name, and listing them. No page is over twice as large as one array's attributes may be.
-
-use std::ops::Bound;
+//! Finding arrays and groups by name, and describing them.
 
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArrayListing, Error, Page, Result, SnapshotInfo, SnapshotSummary, User,
-    Version, check_name,
+    ArrayId, ArrayInfo, ArraySpec, Error, GroupInfo, Reason, Result, SnapshotInfo, User, Version,
+    check_name,
 };
 
 use crate::arrays::{Array, Arrays};
 use crate::catalog::Catalog;
+use crate::tree::{STAGING, Tree, Visit};
 
-/// A page ends with the item that takes it past this.
-const PAGE_BYTES: usize = 256 << 10;
-/// A page of changes is larger, since the listing is whole only once they fit one.
-const CHANGES_BYTES: usize = 1 << 20;
-/// What an item takes besides its text.
-const ITEM_BYTES: usize = 256;
-/// What an id is counted as, which also bounds the names that one page visits.
-const ID_BYTES: usize = 16;
-
-/// The parts of the directory that say what each array is called.
+/// The parts of the directory that say what each array and group is called.
 #[derive(Clone, Copy)]
 pub(crate) struct Names<'a> {
     pub catalog: &'a Catalog,
     pub arrays: &'a Arrays,
 }
 
+/// An array or a group that has a name.
+pub(crate) struct Named<'a> {
+    pub visit: Visit<'a>,
+    pub record: &'a Array,
+}
+
 impl<'a> Names<'a> {
+    /// The array of this name.
     pub fn named(self, name: &str) -> Result<&'a Array> {
+        self.of_kind(name, false).map(|it| it.record)
+    }
+
+    pub fn of_kind(self, name: &str, is_group: bool) -> Result<Named<'a>> {
         check_name(name)?;
-        self.catalog.names.get(name).and_then(|&id| self.arrays.get(id)).ok_or_else(|| {
-            Error::NotFound(format!("there is no array {name:?}; `saltpan ls` lists the arrays"))
-        })
+        let tree = &self.arrays.tree;
+        let found = tree.find(name).and_then(|id| self.with_record(tree.visit(id)?));
+        let found = found.ok_or_else(|| missing(tree, name, kind(is_group)))?;
+        check_kind(name, found.record, is_group).map(|()| found)
     }
 
-    /// The array `prefix` and those under it, by name.
-    pub fn under(self, prefix: &str) -> impl Iterator<Item = &'a Array> + use<'a> {
-        self.under_after(prefix, "")
-    }
-
-    /// Those of them whose names come after `after`.
-    pub fn under_after(
-        self,
-        prefix: &str,
-        after: &str,
-    ) -> impl Iterator<Item = &'a Array> + use<'a> {
-        let prefix = prefix.trim_end_matches('/');
-        let folder = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
-        let rest = (Bound::Excluded(after.max(&folder)), Bound::Unbounded);
-        let inside = self.catalog.names.range::<str, _>(rest);
-        let inside = inside.take_while(move |(name, _)| name.starts_with(&folder));
-        let itself = self.catalog.names.get(prefix).filter(|_| prefix > after);
-        let ids = itself.into_iter().chain(inside.map(|(_, id)| id));
-        ids.filter_map(move |&id| self.arrays.get(id))
-    }
-
+    /// An array that the user owns.
     pub fn owned(self, user: &User, name: &str) -> Result<&'a Array> {
         let array = self.named(name)?;
-        if !array.access.may_manage(user) {
-            return Err(Error::PermissionDenied(format!(
-                "array {name:?} belongs to user {}; ask them or an operator",
-                array.access.owner
-            )));
+        match array.access.may_manage(user) {
+            true => Ok(array),
+            false => Err(not_owned(array.kind(), name, array.access.owner)),
         }
-        Ok(array)
     }
 
-    /// An array whose attributes the user may change.
-    pub fn described_by(self, user: &User, name: &str) -> Result<&'a Array> {
-        let array = self.named(name)?;
-        if array.access.may_write(user) { Ok(array) } else { self.owned(user, name) }
+    /// What has the name `prefix` and all under it, in the order of their names, from after `after`.
+    pub fn under(self, prefix: &str, after: &str) -> impl Iterator<Item = Named<'a>> + use<'a> {
+        let tree = &self.arrays.tree;
+        let walk = tree.find(prefix.trim_end_matches('/')).map(|id| tree.under_after(id, after));
+        walk.into_iter().flatten().filter_map(move |visit| self.with_record(visit))
+    }
+
+    /// The groups above a name, outermost first and without their attributes.
+    pub fn ancestors(self, name: &str) -> Vec<GroupInfo> {
+        let tree = &self.arrays.tree;
+        let parent = name.trim_end_matches('/').rsplit_once('/').map_or("", |(parent, _)| parent);
+        let above = tree.lineage(tree.nearest(parent).0);
+        let above = above.filter_map(|(id, _)| self.with_record(tree.visit(id)?));
+        let above = above.filter(|it| it.record.is_group).map(|it| it.group_info(false));
+        let mut ancestors = Vec::from_iter(above);
+        ancestors.reverse();
+        ancestors
+    }
+
+    fn with_record(self, visit: Visit<'a>) -> Option<Named<'a>> {
+        Some(Named { record: self.arrays.get(visit.id)?, visit })
+    }
+
+    /// When a node last got its name, attributes or permissions.
+    pub fn entry_version(self, id: ArrayId) -> Version {
+        let described_at = self.arrays.get(id).map_or(Version(0), |it| it.last_catalog_change);
+        described_at.max(self.arrays.tree.named_at(id))
+    }
+
+    /// No name, attributes or permissions at or under `prefix` have changed after this version.
+    pub fn stamp(self, prefix: &str) -> Version {
+        let (id, rest) = self.arrays.tree.nearest(prefix.trim_end_matches('/'));
+        let group = self.arrays.tree.group(id).unwrap_or_default();
+        self.entry_version(id).max(if rest.is_empty() { group.tree_at } else { group.children_at })
+    }
+
+    /// Likewise for all names, the hidden ones too.
+    pub fn last_stamp(self) -> Version {
+        self.stamp("").max(self.arrays.tree.group(STAGING).unwrap_or_default().tree_at)
     }
 
     pub fn snapshot(self, name: &str) -> Result<&'a SnapshotInfo> {
@@ -78,73 +92,71 @@ impl<'a> Names<'a> {
             Error::NotFound(format!("there is no snapshot {name:?}; see `saltpan snapshot ls`"))
         })
     }
+}
 
-    pub fn list_arrays(self, listing: &ArrayListing) -> Result<Page<ArrayInfo>> {
-        let ArrayListing { prefix, snapshot, with_attrs, after, changed_after } = listing;
-        let after = after.as_deref().unwrap_or("");
-        let text_bytes = |ArrayInfo { spec, .. }: &ArrayInfo| {
-            spec.name.len() + spec.dtype.len() + spec.attrs.len()
-        };
-        let Some(name) = snapshot else {
-            let arrays = self.under_after(prefix, after).map(|array| match changed_after {
-                Some(stamp) if array.last_catalog_change <= *stamp => Listed::Unchanged(array.id),
-                _ => Listed::Item(array.info(*with_attrs)),
-            });
-            let most_bytes = if changed_after.is_some() { CHANGES_BYTES } else { PAGE_BYTES };
-            return Ok(page(arrays, text_bytes, most_bytes, self.catalog.stamp(prefix)));
-        };
-        let snapshot = self.snapshot(name)?;
-        if !prefix.is_empty() || !with_attrs {
-            return Err(Error::BadValue("a snapshot's arrays are listed whole".into()));
-        }
-        let first = snapshot.arrays.partition_point(|array| *array.spec.name <= *after);
-        let arrays = snapshot.arrays[first..].iter().cloned().map(Listed::Item);
-        Ok(page(arrays, text_bytes, PAGE_BYTES, snapshot.version))
+impl Named<'_> {
+    /// When anything that its description shows last changed, apart from its bytes.
+    pub fn version(&self) -> Version {
+        let children_at = self.visit.node.group.unwrap_or_default().children_at;
+        self.record.last_catalog_change.max(self.visit.named_at).max(children_at)
     }
 
-    pub fn list_snapshots(self, after: Option<&str>) -> Page<SnapshotSummary> {
-        let rest = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let summaries = self.catalog.snapshots.range::<str, _>(rest).map(|(name, snapshot)| {
-            let (owner, version) = (snapshot.owner, snapshot.version);
-            SnapshotSummary {
-                name: name.clone(),
-                owner,
-                version,
-                created_s: snapshot.created_s,
-                arrays: snapshot.arrays.len() as u64,
-            }
-        });
-        page(summaries.map(Listed::Item), |summary| summary.name.len(), PAGE_BYTES, Version(0))
+    /// How long the texts of its description are.
+    pub fn text_bytes(&self) -> usize {
+        self.record.text_bytes() - self.record.spec.name.len() + self.visit.name.len()
+    }
+
+    pub fn array_info(self, with_attrs: bool) -> ArrayInfo {
+        let &Array { id, access, modified_s, ref metadata, ref spec, .. } = self.record;
+        let [attrs, storage] = metadata.texts_if(with_attrs);
+        let (name, dims) = (self.visit.name, metadata.dims.as_deref().map(Into::into));
+        let spec = ArraySpec { name, attrs, dims, storage, ..spec.clone() };
+        let (written_bytes, position) = (self.record.stored_bytes(), self.visit.node.position);
+        ArrayInfo { id, spec, access, written_bytes, modified_s, position }
+    }
+
+    pub fn group_info(self, with_attrs: bool) -> GroupInfo {
+        let [attrs, layout] = self.record.metadata.texts_if(with_attrs);
+        GroupInfo {
+            id: self.record.id,
+            access: self.record.access,
+            attrs,
+            layout,
+            position: self.visit.node.position,
+            version: self.version(),
+            modified_s: self.record.modified_s,
+            unsettled: self.visit.node.group.is_some_and(|it| it.is_unsettled),
+            uncertain: false,
+            name: self.visit.name,
+        }
     }
 }
 
-enum Listed<T> {
-    Item(T),
-    Unchanged(ArrayId),
+pub(crate) fn kind(is_group: bool) -> &'static str {
+    if is_group { "group" } else { "array" }
 }
 
-fn page<T>(
-    rest: impl Iterator<Item = Listed<T>>,
-    text_bytes: impl Fn(&T) -> usize,
-    most_bytes: usize,
-    stamp: Version,
-) -> Page<T> {
-    let mut page = Page { items: Vec::new(), unchanged: Vec::new(), is_last: true, stamp };
-    let mut bytes = 0;
-    for listed in rest {
-        if bytes >= most_bytes {
-            return Page { is_last: false, ..page };
-        }
-        match listed {
-            Listed::Item(item) => {
-                bytes += ITEM_BYTES + text_bytes(&item);
-                page.items.push(item);
-            }
-            Listed::Unchanged(id) => {
-                bytes += ID_BYTES;
-                page.unchanged.push(id);
-            }
-        }
+pub(crate) fn check_kind(name: &str, record: &Array, is_group: bool) -> Result<()> {
+    let (reason, problem) = match (record.is_group, is_group) {
+        (true, false) => (Reason::IsGroup, "a group; `saltpan ls` lists its arrays"),
+        (false, true) => (Reason::IsArray, "an array"),
+        _ => return Ok(()),
+    };
+    Err(reason.error_of(name, format!("there is no {} {name:?}: it is {problem}", kind(is_group))))
+}
+
+/// The error for a name that is free.
+pub(crate) fn missing(tree: &Tree, name: &str, kind: &str) -> Error {
+    match tree.nearest(name) {
+        (STAGING, rest) if rest.contains('/') => Reason::StageGone.error_of(
+            name,
+            format!("the unfinished write that {name:?} belongs to has been deleted; run it again"),
+        ),
+        _ => Error::NotFound(format!("there is no {kind} {name:?}; `saltpan ls` lists the arrays")),
     }
-    page
+}
+
+pub(crate) fn not_owned(kind: &str, name: &str, owner: u32) -> Error {
+    let advice = "ask them or an operator";
+    Error::PermissionDenied(format!("{kind} {name:?} belongs to user {owner}; {advice}"))
 }

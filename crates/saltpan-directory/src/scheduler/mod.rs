@@ -39,6 +39,8 @@ const LOOK_FOR_GARBAGE_EVERY: Duration = Duration::from_millis(5);
 const PAUSE_PER_LOOK: Duration = Duration::from_micros(10);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 const SCAN_STAGING_EVERY: Duration = Duration::from_secs(2);
+/// The arrays of a large group that has been deleted are freed a few thousand at a time.
+const FREE_EVERY: Duration = Duration::from_millis(100);
 /// The last writer of a sweep merges its overlay. If that one has died, it is merged after this long.
 const MERGE_AFTER: Duration = Duration::from_secs(5);
 const TICK_EVERY: Duration = Duration::from_secs(60);
@@ -53,6 +55,7 @@ pub struct Scheduler {
     last_tick: Duration,
     last_staging_scan: Duration,
     staging_cursor: String,
+    last_freeing: Duration,
     /// For each array that has an overlay, its last write and when to merge if that stays so.
     merges: BTreeMap<ArrayId, (Version, Duration)>,
     /// There is overwritten data that the nodes' next reports may let go.
@@ -78,6 +81,7 @@ impl Scheduler {
             last_tick: Duration::ZERO,
             last_staging_scan: Duration::ZERO,
             staging_cursor: String::new(),
+            last_freeing: Duration::ZERO,
             merges: BTreeMap::new(),
             awaits_reports: false,
             most_extent_bytes: None,
@@ -194,10 +198,14 @@ impl Scheduler {
         maintenance.extend(self.due_merges(clock, directory));
         if clock >= self.last_staging_scan + SCAN_STAGING_EVERY {
             self.last_staging_scan = clock;
-            let lockfiles = directory.find_abandoned(&mut self.staging_cursor);
-            maintenance.extend(
-                lockfiles.into_iter().map(|lockfile| Maintenance::DeleteAbandoned { lockfile }),
-            );
+            let stages = directory.find_abandoned(&mut self.staging_cursor);
+            maintenance
+                .extend(stages.into_iter().map(|stage| Maintenance::DeleteAbandoned { stage }));
+        }
+        if directory.arrays.tree.next_to_free().is_some() && clock >= self.last_freeing + FREE_EVERY
+        {
+            self.last_freeing = clock;
+            maintenance.push(Maintenance::FreeDeleted);
         }
         if clock >= self.last_tick + TICK_EVERY {
             self.last_tick = clock;

@@ -120,7 +120,8 @@ fn a_snapshot_keeps_a_deleted_array_until_it_goes_itself() {
     assert!(matches!(pool.begin(array, Index::default(), None), Err(Error::NotFound(_))));
     assert_eq!(pool.map(array, version, 0..10), Ok(vec![piece(0..10, &extent, 0)]));
     assert_eq!(pool.status().old_versions[0].flash_bytes, 30);
-    pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
+    pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into(), unchanged_since: None })
+        .unwrap();
     pool.collect(&[]);
     assert_eq!((pool.status().extents, pool.status().map_entries), (0, 0));
 }
@@ -160,7 +161,7 @@ fn a_catalog_that_outgrows_the_directorys_room_is_refused_and_can_be_emptied() {
         (set_attrs, |name| CatalogChange::SetAttrs { name, attrs: "{}".into(), replacing: None }),
         (
             |name| CatalogChange::CreateSnapshot { name, prefix: "large".into() },
-            |name| CatalogChange::DeleteSnapshot { name },
+            |name| CatalogChange::DeleteSnapshot { name, unchanged_since: None },
         ),
     ];
     for (grow, shrink) in ways_to_grow_and_shrink {
@@ -343,7 +344,11 @@ fn a_snapshot_keeps_and_pays_for_the_depth_of_its_prefix_unless_format_6_took_it
             pool.restore();
             assert_eq!(depth_of(&pool, version), Ok(Answer::SnapshotDepth(wanted)));
             footprints.push(pool.directory.footprint_bytes());
-            pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
+            pool.catalog(
+                1,
+                CatalogChange::DeleteSnapshot { name: "s".into(), unchanged_since: None },
+            )
+            .unwrap();
             assert_eq!(depth_of(&pool, version), Ok(Answer::SnapshotDepth(None)));
             assert_eq!(pool.directory.footprint_bytes(), before);
         }
@@ -359,7 +364,7 @@ fn a_snapshot_keeps_and_pays_for_the_names_that_were_purged_from_it() {
     let before = pool.directory.footprint_bytes();
     pool.catalog(0, CatalogChange::CreateSnapshot { name: "s".into(), prefix: "a".into() })
         .unwrap();
-    let purge = |name: &String| CatalogChange::Purge { name: name.clone() };
+    let purge = |name: &String| CatalogChange::Purge { name: name.clone(), unchanged_since: None };
     let (txn, mut old) = (pool.txn(0), pool.directory.clone());
     let command =
         Command::Catalog { txn, user: user(1), change: purge(&names[0]), fresh_id: ArrayId(0) };
@@ -372,7 +377,8 @@ fn a_snapshot_keeps_and_pays_for_the_names_that_were_purged_from_it() {
     assert_eq!(pool.directory.query(&after("")), Ok(Answer::Purged(names[..256].into())));
     assert_eq!(pool.directory.query(&after(&names[255])), Ok(Answer::Purged(names[256..].into())));
     assert!(pool.directory.footprint_bytes() > before + 300 * 100);
-    pool.catalog(0, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
+    pool.catalog(0, CatalogChange::DeleteSnapshot { name: "s".into(), unchanged_since: None })
+        .unwrap();
     assert_eq!(pool.directory.footprint_bytes(), before);
     assert!(pool.directory.query(&after("")).is_err());
 }

@@ -255,7 +255,7 @@ fn lost_bytes_of_old_versions_are_reported_with_their_keepers_until_those_let_go
     let reader = "a program of user 1, process 42 on node 0";
     assert_eq!(keepers(&mut leader), (100, format!("snapshot \"nightly\", {reader}")));
     leader.pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
-    leader.pool.catalog(1, CatalogChange::DeleteSnapshot { name }).unwrap();
+    leader.pool.catalog(1, CatalogChange::DeleteSnapshot { name, unchanged_since: None }).unwrap();
     assert_eq!(keepers(&mut leader), (100, reader.into()));
     leader.pins.clear();
     assert_eq!(keepers(&mut leader), (0, String::new()));

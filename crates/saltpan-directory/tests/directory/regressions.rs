@@ -39,7 +39,8 @@ fn a_deleted_snapshot_is_kept_until_every_node_has_reported_since() {
 
     let reported_at = pool.version();
     pool.begin(array, Index::default(), Some(version)).unwrap();
-    pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
+    pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into(), unchanged_since: None })
+        .unwrap();
     pool.must(Command::Maintenance(Maintenance::Collect { horizon: reported_at, pins: vec![] }));
     assert!(pool.map(array, version, 0..100).is_ok(), "an open reader's version was collected");
 }

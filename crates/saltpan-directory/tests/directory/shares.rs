@@ -84,7 +84,8 @@ fn an_old_version_is_charged_to_whoever_keeps_it_and_not_to_its_owner() {
     pool.collect(&[]);
     assert!(!pool.status().users.contains_key(&1));
     for name in ["1", "2"] {
-        pool.catalog(7, CatalogChange::DeleteSnapshot { name: name.into() }).unwrap();
+        pool.catalog(7, CatalogChange::DeleteSnapshot { name: name.into(), unchanged_since: None })
+            .unwrap();
     }
     pool.collect(&[]);
     assert_eq!((pool.status().users[&7].directory_bytes, pool.directory.footprint_bytes()), (0, 0));
@@ -117,7 +118,8 @@ fn a_byte_that_keeps_a_whole_extent_costs_that_extent_and_only_its_owner_can_sha
     let commit = Command::Commit(pool.record(txn, array, 0, &extent));
     assert!(matches!(pool.apply(commit), Err(Error::NoSpace(_))));
 
-    pool.catalog(1, CatalogChange::DeleteSnapshot { name: "kept".into() }).unwrap();
+    pool.catalog(1, CatalogChange::DeleteSnapshot { name: "kept".into(), unchanged_since: None })
+        .unwrap();
     pool.collect(&[]);
     assert_eq!(pool.status().users[&1].old_version_bytes, 0);
 }
@@ -428,6 +430,8 @@ fn only_a_snapshot_is_restored_over_a_quota_and_not_by_an_old_log() {
     let (mut old, next) = (it.pool.directory.clone(), Version(it.pool.version().0 + 1));
     assert!(is_over_quota(old.replay_format_6(next, command.clone(), u64::MAX).0));
     it.pool.directory.clone().apply(next, command).0.unwrap();
-    it.pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
+    it.pool
+        .catalog(1, CatalogChange::DeleteSnapshot { name: "s".into(), unchanged_since: None })
+        .unwrap();
     assert!(is_over_quota(it.share(".staging/r/1")));
 }

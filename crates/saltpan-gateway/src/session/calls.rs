@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt, future};
 use saltpan_proto::local::{Call, HeapClaim, Reply};
-use saltpan_proto::{ArrayId, Error, Index, Result, Version};
+use saltpan_proto::{ArrayId, Error, Index, Reason, Result, Version};
 use tokio_util::sync::CancellationToken;
 
 use super::state::Session;
@@ -30,10 +30,9 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Status
             | Call::Locks { .. }
             | Call::Jobs { .. }
-            | Call::OfMembers { .. }
+            | Call::Group { .. }
             | Call::Accesses { .. }
             | Call::Purged { .. }
-            | Call::SnapshotDepth { .. }
     )
 }
 
@@ -132,7 +131,7 @@ fn wait_for_change(
             return answer;
         }
         let found = engine.find_change(user, array, index, since).await?;
-        found.ok_or_else(|| Error::Unavailable(format!("nothing changed in {timeout_ms} ms")))
+        found.ok_or_else(|| Reason::NoChange.error(format!("nothing changed in {timeout_ms} ms")))
     };
     let in_all_ms = timeout_ms.map(|timeout_ms| timeout_ms.saturating_add(MIN_TIMEOUT_MS));
     with_timeout(work.map_ok(Reply::Version).boxed(), in_all_ms, "for a change")
@@ -150,6 +149,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             engine.redeem(session.tickets.take(ticket)?, change).await.map(|()| Reply::Done)
         }
         Call::Array { name } => engine.array(&name).await.map(Reply::Array),
+        Call::Group { name } => engine.group(&name).await.map(Reply::Group),
         Call::Arrays(listing) => engine.arrays(listing).await.map(Reply::Arrays),
         Call::Snapshots { after } => engine.snapshots(after).await.map(Reply::Snapshots),
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
@@ -159,14 +159,8 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Written { array, index } => {
             engine.is_written(user, array, index).await.map(Reply::Written)
         }
-        Call::OfMembers { group, arrays, at } => {
-            engine.of_members(group, arrays, at).await.map(Reply::OfMembers)
-        }
         Call::Accesses { arrays } => engine.accesses(arrays).await.map(Reply::Accesses),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),
-        Call::SnapshotDepth { version } => {
-            engine.snapshot_depth(version).await.map(Reply::SnapshotDepth)
-        }
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
             Ok(Reply::Jobs(engine.jobs(user, name).await))

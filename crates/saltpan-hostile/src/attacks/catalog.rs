@@ -1,9 +1,7 @@
 //! Changes to the catalog, and questions about it.
 
 use saltpan_proto::local::{Call, Reply};
-use saltpan_proto::{
-    ArrayId, ArraySpec, AttrsEdit, CatalogChange, Expected, Intent, Revision, Version,
-};
+use saltpan_proto::{ArrayId, ArraySpec, CatalogChange, Edit, Expected, Intent, Revision, Version};
 
 use crate::attacker::{Attacker, sends_revisions};
 use crate::calls::{self, at};
@@ -44,7 +42,7 @@ pub fn large_changes(attacker: &mut Attacker) -> Attempt {
         for _ in 0..8 {
             let len = attacker.dice.size(1 << 18, MAX_TEXT_BYTES);
             let (text, name, other) = ("x".repeat(len as usize), name.clone(), attacker.name());
-            let kind = attacker.dice.below(if sends_revisions() { 15 } else { 12 });
+            let kind = attacker.dice.below(if sends_revisions() { 17 } else { 12 });
             note(&format!("{len} bytes, kind {kind}"));
             let many_axes = || saltpan_proto::Index(vec![at(0); len as usize / 2]);
             let change = match kind {
@@ -89,11 +87,24 @@ fn large_revision(kind: u64, id: ArrayId, name: String, len: usize) -> Revision 
     let none = Revision::default();
     match kind {
         0 => Revision { expected: vec![Expected { id, ..Default::default() }; len / 20], ..none },
-        1 => Revision { complete: vec![("victim".into(), Version(1 << 40)); len / 16], ..none },
+        1 => Revision { unchanged: vec![("victim".into(), Version(1 << 40)); len / 16], ..none },
+        2 => {
+            let edit = Edit::SetAttrs { name: name.clone(), attrs: " ".into(), replacing: None };
+            Revision::of(vec![edit; len / (name.len() + 8)])
+        }
+        // Each name makes as many groups as a name can have parts.
+        3 => {
+            let deep = |at| format!("{name}-{at}{}", "/g".repeat((490 - name.len()) / 2));
+            Revision::of((0..len / 600).map(|at| Edit::create_group(&deep(at), None)))
+        }
+        // A group of deep names goes to and fro, and each move has to look at all of them.
         _ => {
-            let places = vec![(name.clone(), 1); len / 2 / (name.len() + 4)];
-            let new = " ".repeat((len / 2).min(1 << 19));
-            Revision { attrs: vec![AttrsEdit { places, old: "".into(), new }], ..none }
+            let (short, long) = (format!("{name}-a"), format!("{name}-longer"));
+            let deep = |at| format!("{short}/{at}{}", "/g".repeat((480 - name.len()) / 2));
+            let groups = (0..8).map(|at| Edit::create_group(&deep(at), None));
+            let moves = [Edit::rename(&short, &long), Edit::rename(&long, &short)];
+            let moves = moves.into_iter().cycle().take(len / (2 * long.len() + 16));
+            Revision::of(groups.chain(moves))
         }
     }
 }
@@ -114,7 +125,7 @@ pub fn array_flood(attacker: &mut Attacker) -> Attempt {
                 let change = if attacker.dice.one_in(snapshot_one_in) {
                     CatalogChange::CreateSnapshot { name, prefix: String::new() }
                 } else if purges {
-                    CatalogChange::Purge { name: last_made.clone() }
+                    CatalogChange::Purge { name: last_made.clone(), unchanged_since: None }
                 } else {
                     last_made.clone_from(&name);
                     let attrs = calls::attrs(fresh(), attrs_bytes);

@@ -2,8 +2,8 @@
 
 use saltpan_proto::local::{Call, Handle, Hints, ToNode};
 use saltpan_proto::{
-    ArrayId, ArraySpec, AttrsEdit, Axis, Expected, Incarnation, Index, Intent, NodeId, Revision,
-    TxnId, Version,
+    ArrayId, ArraySpec, Axis, Edit, Expected, Incarnation, Index, Intent, NodeId, Revision, TxnId,
+    Version,
 };
 
 use crate::attacker::{Attacker, sends_revisions};
@@ -102,15 +102,24 @@ fn revision(dice: &mut Dice, arrays: &[ArrayId], names: &[String]) -> Revision {
         ..Expected::default()
     };
     let (name, other, none) = (dice.pick(names), dice.pick(names), Revision::default());
-    let edits = match dice.below(5) {
-        0 => Revision { names: vec![(name.clone(), other.clone()), (other, name)], ..none },
-        1 => Revision { deleted: vec![name], ..none },
-        2 => Revision { complete: vec![("victim".into(), Version(dice.extreme()))], ..none },
-        3 => Revision { receipt: Some(spec(dice, &name)), ..none },
-        _ => {
-            let places = vec![(name, dice.extreme() as usize)];
-            Revision { attrs: vec![AttrsEdit { places, old: "".into(), new: " ".into() }], ..none }
+    let (replace, inherit, mode) = (dice.one_in(2), dice.one_in(2), Some(dice.extreme() as u16));
+    let edits = match dice.below(8) {
+        0 => {
+            let names = vec![(name.clone(), other.clone()), (other, name)];
+            Revision::of([Edit::Rename { names, replace, inherit }])
         }
+        1 => Revision::of([Edit::Delete { name, recursive: replace }]),
+        2 => Revision { unchanged: vec![("victim".into(), Version(dice.extreme()))], ..none },
+        3 => Revision::of([Edit::CreateArray { spec: spec(dice, &name), mode: None }]),
+        4 => Revision::of([Edit::create_group(&format!("{name}/{other}"), mode)]),
+        5 => {
+            let names = vec![(name, format!("{other}/in"))];
+            Revision::of([Edit::Rename { names, replace, inherit }])
+        }
+        6 => {
+            Revision::of([Edit::SetDims { name, dims: Some(vec![other; dice.below(4) as usize]) }])
+        }
+        _ => Revision::of([Edit::SetAttrs { name, attrs: " ".into(), replacing: None }]),
     };
     Revision { expected: vec![expected], ..edits }
 }

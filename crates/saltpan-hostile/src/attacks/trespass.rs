@@ -6,8 +6,8 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{SeekFrom, seek};
 use saltpan_proto::local::{Call, Handle, Reply, ToNode};
 use saltpan_proto::{
-    AccessEdit, ArrayId, AttrsEdit, BLOCK_BYTES, CatalogChange, Incarnation, Intent, NodeId,
-    Result, Revision, TxnId, Version,
+    ArrayId, BLOCK_BYTES, CatalogChange, Edit, Incarnation, Intent, NodeId, Result, Revision,
+    TxnId, Version,
 };
 
 use crate::attacker::{Attacker, sends_revisions};
@@ -76,8 +76,11 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
                     replacing: vec![],
                     unchanged_since: None,
                 }),
-                6 => node.change(CatalogChange::DeleteSnapshot { name: "victim/kept".into() }),
-                7 => node.change(CatalogChange::Purge { name }),
+                6 => node.change(CatalogChange::DeleteSnapshot {
+                    name: "victim/kept".into(),
+                    unchanged_since: None,
+                }),
+                7 => node.change(CatalogChange::Purge { name, unchanged_since: None }),
                 8 => {
                     let attrs = calls::attrs(fresh(), 0);
                     node.change(CatalogChange::SetAttrs { name, attrs, replacing: None })
@@ -119,19 +122,15 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
 }
 
 fn forbidden_revision(attacker: &mut Attacker, name: String) -> Revision {
-    let none = Revision::default();
-    match attacker.dice.below(4) {
-        0 => Revision { names: vec![(name, attacker.name())], ..none },
-        1 => Revision { deleted: vec![name], ..none },
-        2 => {
-            let edit = AttrsEdit { places: vec![(name, 1)], old: "".into(), new: " ".into() };
-            Revision { attrs: vec![edit], ..none }
-        }
-        _ => {
-            let edit = AccessEdit { name, owner: None, group: None, mode: Some(0o666) };
-            Revision { access: vec![edit], ..none }
-        }
-    }
+    let name = attacker.dice.pick(&[&*name, "victim", "victim/node-0"]).to_owned();
+    Revision::of([match attacker.dice.below(6) {
+        0 => Edit::rename(&name, &attacker.name()),
+        1 => Edit::Delete { name, recursive: true },
+        2 => Edit::SetAttrs { name, attrs: "{}".into(), replacing: None },
+        3 => Edit::create_group(&format!("{name}/intruder"), None),
+        4 => Edit::CreateArray { spec: calls::spec(&format!("{name}/intruder"), &[1]), mode: None },
+        _ => Edit::SetAccess { name, owner: None, group: None, mode: Some(0o666) },
+    }])
 }
 
 fn begin_and_end(

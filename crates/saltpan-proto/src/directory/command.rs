@@ -37,7 +37,7 @@ pub enum Command {
     Drain { node: NodeId, user: User },
     /// Calls a drain off, or puts a drained node that is still running back in service.
     Undrain { node: NodeId, user: User },
-    /// Changes the catalog. `fresh_id` is the id of the array that it creates, if any. `NoSpace` if
+    /// Changes the catalog. The ids of what it creates come from `fresh_id`. `NoSpace` if
     /// the voters have no memory for it, or `AwaitsCollection` if a silent node keeps what it lacks.
     Catalog { txn: TxnId, user: User, change: CatalogChange, fresh_id: ArrayId },
     /// Takes all of a transaction's locks at once, or queues for them. Answers `Granted`, `Begun`
@@ -90,7 +90,7 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revised {
     pub revision: Revision,
-    /// The id of its receipt, if it has one.
+    /// The ids of what it creates come from this.
     pub fresh_id: ArrayId,
 }
 
@@ -113,8 +113,8 @@ pub enum Maintenance {
     FinishBatches { uid: u32 },
     /// The leader's date, in seconds since 1970, for the entries that follow.
     SetDate { unix_s: u64 },
-    /// Deletes some of the arrays of a staged dataset, if it is still abandoned.
-    DeleteAbandoned { lockfile: String },
+    /// Deletes a child of `.staging` with all that is under it, if it is still abandoned.
+    DeleteAbandoned { stage: ArrayId },
     /// Goes on merging the commits that lie over an array's map into it.
     MergeOverlay { array: ArrayId },
     /// `Expire`, of a node that may be running still. What its programs may read is kept: every
@@ -125,6 +125,8 @@ pub enum Maintenance {
     Release { node: NodeId, lapsed_at: Version, keeps_shards: bool },
     /// Like `Release`, of the shards alone.
     ReleaseShards { node: NodeId, lapsed_at: Version },
+    /// Goes on freeing the arrays of large groups that have been deleted.
+    FreeDeleted,
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

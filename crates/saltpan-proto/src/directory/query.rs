@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::{Coding, Membership};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
-    Access, ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, Incarnation, Index, NodeId,
-    Opened, Outcome, Page, Piece, Result, Series, SeriesId, SeriesKey, ShardKey, SnapshotSummary,
-    Tile, TxnId, User, Version,
+    Access, ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, GroupInfo, Incarnation, Index,
+    NodeId, Opened, Outcome, Page, Piece, Result, Series, SeriesId, SeriesKey, ShardKey,
+    SnapshotSummary, Tile, TreePage, TxnId, User, Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -19,7 +19,7 @@ use crate::{
 pub enum Query {
     /// One array, by name.
     Array { name: String },
-    /// A page of arrays.
+    /// A page of arrays and groups.
     Arrays(ArrayListing),
     /// A page of the named snapshots, from after this name.
     Snapshots { after: Option<String> },
@@ -60,21 +60,15 @@ pub enum Query {
     /// Zero unless an array that `user` may write is to be rewritten because flash is short. The figure
     /// changes as that gets on.
     Bloated { user: User, coding: Coding },
-    /// Those of some arrays, each given with its owner, whose owners were in `group` when the array last
-    /// got its name, attributes or permissions, or at a later change of theirs to the catalog. For one that
-    /// the pool does not have, as in a backup, their last change counts. If the arrays are as a snapshot has
-    /// them, `at` is its version, and the last change by then counts.
-    OfMembers { group: u32, arrays: Vec<(ArrayId, u32)>, at: Option<Version> },
-    /// The permissions that these arrays have now, or had when they were deleted, if any version is kept.
+    /// The permissions that these arrays or groups have now, or had when they were deleted, if any version is kept.
     Accesses(Vec<ArrayId>),
     /// The next few names of arrays that were purged from a snapshot, scratch arrays apart. None at the end.
     Purged { snapshot: String, after: String },
     /// The versions of these arrays to pin, so as to keep what a decided transaction put there after `since`:
     /// that of its commit if it is remembered, and otherwise one for each state that they have had.
     Landed { txn: TxnId, arrays: Vec<ArrayId>, since: Version },
-    /// How many parts the prefix had that the named snapshot of this version was taken of. `None` if
-    /// it has been deleted, or is from before format 7.
-    SnapshotDepth(Version),
+    /// One group, by name.
+    Group { name: String },
 }
 
 /// The answer to a [`Query`].
@@ -83,7 +77,7 @@ pub enum Answer {
     /// Not yet: ask again, or let the voter hold the question until the answer changes.
     Pending,
     Array(ArrayInfo),
-    Arrays(Page<ArrayInfo>),
+    Arrays(TreePage),
     Snapshots(Page<SnapshotSummary>),
     Begin(Vec<Result<Begun>>),
     Granted(Version),
@@ -106,11 +100,10 @@ pub enum Answer {
     /// From where to go on, unless all of the range has been checked.
     Losses(Option<LossCursor>),
     Bloated(u64),
-    OfMembers(Vec<ArrayId>),
     Accesses(Vec<Option<Access>>),
     Purged(Vec<String>),
     Landed(Vec<(ArrayId, Version)>),
-    SnapshotDepth(Option<u32>),
+    Group(GroupInfo),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

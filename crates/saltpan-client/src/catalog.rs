@@ -1,0 +1,84 @@
+//! Making, finding and moving arrays and groups.
+
+use saltpan_proto::check_name;
+use saltpan_proto::local::{Call, Reply};
+
+use crate::wire::unpack;
+use crate::{
+    ArrayInfo, ArraySpec, CatalogChange, Edit, Error, GroupInfo, Pool, Result, Revision, Version,
+};
+
+impl Pool {
+    /// Makes an array of its fill value, and the groups above it that are missing. Without a Unix
+    /// mode such as `0o640`, it gets the one that its group and the umask give it.
+    pub fn create(&self, spec: ArraySpec, mode: impl Into<Option<u16>>) -> Result<ArrayInfo> {
+        let name = spec.name.clone();
+        self.make(Edit::CreateArray { spec, mode: mode.into() }, || self.open(&name))
+    }
+
+    /// Makes a group with these attributes and this layout, as [`Edit::CreateGroup`] does.
+    pub fn create_group(
+        &self,
+        name: &str,
+        [attrs, layout]: [String; 2],
+        mode: Option<u16>,
+        exist_ok: bool,
+    ) -> Result<GroupInfo> {
+        let edit = Edit::CreateGroup { name: name.into(), attrs, layout, mode, exist_ok };
+        self.make(edit, || self.open_group(name))
+    }
+
+    /// `Unavailable` would say that nothing had been made.
+    fn make<T>(&self, edit: Edit, open: impl FnOnce() -> Result<T>) -> Result<T> {
+        let change = CatalogChange::from(edit);
+        change.check_size()?;
+        let id = self.change_with_id(change)?;
+        open().map_err(|error| match error {
+            Error::Unavailable(_) => Error::OutcomeUnknown(id),
+            error => error,
+        })
+    }
+
+    /// Looks an array up, at the newest version.
+    pub fn open(&self, name: &str) -> Result<ArrayInfo> {
+        unpack!(self.call(Call::Array { name: name.into() })?, Reply::Array(array) => array)
+    }
+
+    /// Looks a group up, at the newest version.
+    pub fn open_group(&self, name: &str) -> Result<GroupInfo> {
+        unpack!(self.call(Call::Group { name: name.into() })?, Reply::Group(group) => group)
+    }
+
+    /// Gives an array, or a group with all that is under it, a name that is free. With
+    /// `unchanged_since`, it fails if any of that has been made, changed or written later.
+    pub fn rename(&self, from: &str, to: &str, unchanged_since: Option<Version>) -> Result<()> {
+        let (from, to) = (from.trim_end_matches('/'), to.trim_end_matches('/'));
+        check_name(from).and(check_name(to))?;
+        if from == to {
+            return Err(Error::AlreadyExists(format!("{to:?} is its name now; choose another")));
+        }
+        let unchanged = Vec::from_iter(unchanged_since.map(|since| (from.into(), since)));
+        self.change(Revision { unchanged, ..Revision::of([Edit::rename(from, to)]) }.into())
+    }
+}
+
+/// Gives a revision this process's umask, unless it has one or has no use for one.
+pub(crate) fn apply_umask(revision: &mut Revision) {
+    if revision.umask.is_none() && !revision.edits.is_empty() {
+        revision.umask = Some(umask());
+    }
+}
+
+/// The mode that a new file would get: `0o666` less the umask.
+pub fn default_mode() -> u16 {
+    0o666 & !umask()
+}
+
+/// A private one, if it cannot be read.
+fn umask() -> u16 {
+    // The system call can only read the umask by changing it, under the feet of other threads.
+    let status = std::fs::read("/proc/self/status").unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let umask = status.lines().find_map(|line| line.strip_prefix("Umask:"));
+    umask.and_then(|octal| u16::from_str_radix(octal.trim(), 8).ok()).unwrap_or(0o077)
+}

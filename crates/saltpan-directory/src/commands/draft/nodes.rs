@@ -1,0 +1,162 @@
+//! The edits that make and delete arrays and groups.
+
+use saltpan_proto::{Access, ArrayId, ArraySpec, Error, Result};
+
+use super::{Draft, taken};
+use crate::arrays::Array;
+use crate::budget::{CREATE_STEPS, LEVEL_STEPS, VISIT_STEPS};
+use crate::rules::names::{kind, missing, not_owned};
+use crate::rules::permissions::{check_mode, may_remove};
+use crate::tree::STAGING;
+
+/// A free name, as the id of its group and its last part.
+pub(super) type Place<'n> = (ArrayId, &'n str);
+
+impl Draft<'_> {
+    pub(super) fn create_array(&mut self, spec: &ArraySpec, mode: Option<u16>) -> Result<()> {
+        let place = self.make_place(&spec.name)?;
+        let access = self.new_access(place.0, mode, false)?;
+        let id = self.fresh_id.take().unwrap_or_else(|| self.derived_id());
+        self.add(Array::new(id, spec.clone(), access, self.directory.version), place)
+    }
+
+    pub(super) fn create_group(
+        &mut self,
+        name: &str,
+        texts: [&str; 2],
+        mode: Option<u16>,
+    ) -> Result<()> {
+        let place = self.make_place(name)?;
+        self.add_group(name, place, texts, mode).map(drop)
+    }
+
+    /// Checks that a name is free and that the user may take it, and makes the groups above it.
+    pub(super) fn make_place<'n>(&mut self, name: &'n str) -> Result<Place<'n>> {
+        let (mut parent, mut rest) = self.reach(name)?;
+        let is_group = self.plan.tree.group(parent).is_some();
+        if rest.is_empty() {
+            return Err(taken(name, kind(is_group)));
+        } else if !is_group {
+            return Err(Error::AlreadyExists(format!(
+                "{:?} is an array, so nothing can be under it; choose another name than {name:?}",
+                self.name(parent)
+            )));
+        } else if parent == STAGING && rest.contains('/') {
+            // A builder whose stage has been deleted must not go on to publish half of its work.
+            return Err(missing(&self.plan.tree, name, "group"));
+        } else if !self.access(parent).may_write(self.user) {
+            return Err(self.may_not_change(parent));
+        }
+        while let Some((leaf, tail)) = rest.split_once('/') {
+            let group = &name[..name.len() - tail.len() - 1];
+            (parent, rest) = (self.add_group(group, (parent, leaf), ["{}"; 2], None)?, tail);
+        }
+        Ok((parent, rest))
+    }
+
+    /// What a new child of a group gets.
+    pub(super) fn new_access(
+        &self,
+        parent: ArrayId,
+        mode: Option<u16>,
+        is_group: bool,
+    ) -> Result<Access> {
+        mode.map_or(Ok(()), |mode| check_mode(mode, is_group))?;
+        let parent = self.access(parent);
+        let is_operators = self.directory.catalog.operators.contains(&parent.owner);
+        let access = self.creator.new_child(parent, is_operators, is_group);
+        Ok(Access { mode: mode.unwrap_or(access.mode), ..access })
+    }
+
+    fn add_group(
+        &mut self,
+        name: &str,
+        place: Place,
+        texts: [&str; 2],
+        mode: Option<u16>,
+    ) -> Result<ArrayId> {
+        let (id, access) = (self.derived_id(), self.new_access(place.0, mode, true)?);
+        let record = Array::of_group(id, name, texts, access, self.directory.version);
+        self.add(record, place).map(|()| id)
+    }
+
+    fn derived_id(&self) -> ArrayId {
+        self.seed.derived(self.plan.created.len() as u64)
+    }
+
+    fn add(&mut self, record: Array, place: Place) -> Result<()> {
+        let (id, levels) = (record.id, self.plan.tree.lineage(place.0).count() as u64);
+        let text_steps = (record.text_bytes() + self.user.gids.len()) as u64 / 64;
+        self.budget.spend(CREATE_STEPS + levels * LEVEL_STEPS + text_steps)?;
+        if self.record(id).is_some() || self.plan.tree.node(id).is_some() {
+            return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
+        }
+        self.plan.tree.insert(id, &record.spec.name, record.is_group);
+        self.plan.created.insert(id, record);
+        self.attach(id, place, None);
+        Ok(())
+    }
+
+    /// It gets the position of what this revision has deleted there, or else `position`.
+    pub(super) fn attach(&mut self, id: ArrayId, place: Place, position: Option<u64>) {
+        let position = self.vacated.remove(&(place.0, place.1.into())).or(position);
+        self.plan.tree.attach(id, place, position, self.directory.version);
+    }
+
+    pub(super) fn delete(&mut self, id: ArrayId, name: &str, is_recursive: bool) -> Result<()> {
+        let (parent, position) = self.check_may_take(id, name)?;
+        if !is_recursive && self.plan.tree.children(id, "").next().is_some() {
+            return Err(Error::BadValue(format!(
+                "group {name:?} is not empty; to delete all that is in it, use `saltpan rm -r`"
+            )));
+        }
+        self.check_may_empty(id)?;
+        for visit in self.plan.tree.under(id) {
+            let Some(array) = self.directory.arrays.get(visit.id) else { continue };
+            self.plan.must_wait |= array.is_being_published();
+            if !self.directory.overdrawn.contains_key(&array.id) {
+                *self.plan.deleted_bytes.entry(array.access.owner).or_default() +=
+                    array.stored_bytes();
+            }
+        }
+        let leaf = name.rsplit_once('/').map_or(name, |(_, leaf)| leaf);
+        self.vacated.insert((parent, leaf.into()), position);
+        self.plan.tree.delete(id, self.directory.version);
+        self.plan.deletions += 1;
+        Ok(())
+    }
+
+    /// Checks that the user may take a node out of its group. Returns that, and the node's position.
+    pub(super) fn check_may_take(&self, id: ArrayId, name: &str) -> Result<(ArrayId, u64)> {
+        let node = self.plan.tree.node(id);
+        let Some((node, parent)) = node.zip(node.and_then(|node| node.parent)) else {
+            return Err(Error::PermissionDenied(format!("{name:?} is the pool's own")));
+        };
+        if may_remove(self.user, self.access(parent), self.access(id)) {
+            Ok((parent, node.position))
+        } else if self.access(parent).may_write(self.user) {
+            Err(not_owned(kind(node.group.is_some()), name, self.access(id).owner))
+        } else {
+            Err(self.may_not_change(parent))
+        }
+    }
+
+    /// Checks that the user may delete all that is under a node. Nothing hidden is worth protecting
+    /// from the user whose stage it is in.
+    pub(super) fn check_may_empty(&self, id: ArrayId) -> Result<()> {
+        let is_free = self.user.operator || self.plan.tree.is_hidden(id);
+        self.plan.tree.under(id).skip(1).try_for_each(|visit| {
+            self.budget.spend(VISIT_STEPS + self.user.gids.len() as u64 / 64)?;
+            if is_free { Ok(()) } else { self.check_may_take(visit.id, &visit.name).map(drop) }
+        })
+    }
+
+    pub(super) fn may_not_change(&self, group: ArrayId) -> Error {
+        Error::PermissionDenied(format!(
+            "user {} may not change group {:?}; ask its owner, user {}, to share it with `saltpan chmod`",
+            self.user.uid,
+            self.name(group),
+            self.access(group).owner
+        ))
+    }
+}

@@ -1,0 +1,90 @@
+//! Making and deleting named snapshots.
+
+use saltpan_proto::{
+    Conflict, Error, Result, STAGING_PREFIX, SnapshotInfo, User, Version, check_name,
+};
+
+use crate::Directory;
+use crate::commands::conditions::is_later;
+use crate::footprint::{weight_of_purged, weight_of_snapshot, weight_of_snapshot_of};
+use crate::rules::names::not_owned;
+use crate::usage::{Account, Cost};
+
+impl Directory {
+    pub(crate) fn snapshot(&mut self, user: &User, name: String, prefix: &str) -> Result<()> {
+        check_name(&name)?;
+        if self.catalog.snapshots.contains_key(&name) {
+            return Err(Error::AlreadyExists(format!(
+                "snapshot {name:?} already exists; delete it or choose another name"
+            )));
+        }
+        let is_hidden = format!("{prefix}/").starts_with(STAGING_PREFIX);
+        let all = || self.names().under(prefix, "").take_while(|_| !is_hidden);
+        let kept = || all().filter(|it| it.record.is_group || it.record.may_read(user));
+        let readable = || kept().map(|it| it.record).filter(|it| !it.is_group);
+        let ancestors = self.names().ancestors(prefix);
+        let texts =
+            kept().map(|it| it.text_bytes()).chain(ancestors.iter().map(|it| it.text_bytes()));
+        self.shares().check_catalog_room(user, user.uid, 0, weight_of_snapshot_of(&name, texts))?;
+        self.shares().check_flash(user, user.uid, 0)?;
+        // It would keep a version as a view does.
+        for (array, epoch) in readable().filter_map(|it| Some((it, it.epoch(self.version)?))) {
+            self.shares().check_may_pin(user, array, epoch)?;
+        }
+        let (mut arrays, mut groups) = (Vec::new(), Vec::new());
+        kept().for_each(|it| match it.record.is_group {
+            true => groups.push(it.group_info(true)),
+            false => arrays.push(it.array_info(true)),
+        });
+        if arrays.is_empty() && (groups.is_empty() || all().any(|it| !it.record.is_group)) {
+            return Err(Error::NotFound(format!(
+                "there is no readable array under {prefix:.80}; `saltpan ls` lists the arrays"
+            )));
+        }
+        self.check_deferred(user)?;
+        let (owner, version, created_s) = (user.uid, self.version, self.arrays.unix_s);
+        let snapshot = SnapshotInfo { name, owner, version, created_s, arrays, groups, ancestors };
+        if user.operator {
+            self.catalog.operators.insert(owner);
+        }
+        self.recharge_snapshot(owner, 0, weight_of_snapshot(&snapshot));
+        for info in &snapshot.arrays {
+            self.arrays.update(info.id, |array| _ = array.snapshots.insert(version, owner));
+        }
+        self.catalog.snapshots.insert(snapshot.name.clone(), snapshot);
+        Ok(())
+    }
+
+    pub(crate) fn delete_snapshot(
+        &mut self,
+        user: &User,
+        name: &str,
+        unchanged_since: Option<Version>,
+    ) -> Result<()> {
+        check_name(name)?;
+        let Some(snapshot) = self.catalog.snapshots.get(name) else {
+            return Err(Error::NotFound(format!("there is no snapshot {name:?}")));
+        };
+        if !user.operator && user.uid != snapshot.owner {
+            return Err(not_owned("snapshot", name, snapshot.owner));
+        } else if is_later(snapshot.version, unchanged_since) {
+            return Err(Conflict::Made.of(name));
+        }
+        for info in &snapshot.arrays {
+            self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
+            self.arrays.let_go(info.id, snapshot.version, snapshot.owner, self.version);
+        }
+        let purged = self.purged.remove(name).unwrap_or_default();
+        let names_bytes: u64 = purged.iter().map(|name| weight_of_purged(name)).sum();
+        self.recharge_snapshot(snapshot.owner, weight_of_snapshot(snapshot) + names_bytes, 0);
+        self.catalog.snapshots.remove(name);
+        Ok(())
+    }
+
+    /// Charges a snapshot's owner for its new weight, in place of its old one.
+    pub(crate) fn recharge_snapshot(&mut self, owner: u32, old_bytes: u64, new_bytes: u64) {
+        let cost = |memory_bytes| Cost { memory_bytes, ..Cost::default() };
+        self.arrays.usage.recharge((owner, Account::Snapshots), cost(old_bytes), cost(new_bytes));
+        self.catalog.snapshot_bytes = self.catalog.snapshot_bytes + new_bytes - old_bytes;
+    }
+}

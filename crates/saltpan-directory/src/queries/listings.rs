@@ -1,0 +1,111 @@
+//! Listing the catalog a page at a time. A page is never much larger than its largest item may be.
+
+use std::ops::Bound;
+
+use itertools::Itertools;
+use saltpan_proto::{
+    ArrayId, ArrayInfo, ArrayListing, Error, GroupInfo, Page, Result, SnapshotInfo,
+    SnapshotSummary, TreePage,
+};
+
+use crate::Directory;
+
+/// A page ends with the item that takes it past this.
+const PAGE_BYTES: usize = 256 << 10;
+/// A page of changes is larger, since the listing is whole only once they fit one.
+const CHANGES_BYTES: usize = 1 << 20;
+/// What an item takes besides its text.
+const ITEM_BYTES: usize = 256;
+/// What an id is counted as, which also bounds the names that one page visits.
+const ID_BYTES: usize = 16;
+
+enum Listed {
+    Array(ArrayInfo),
+    Group(GroupInfo),
+    Unchanged(ArrayId),
+}
+
+impl Directory {
+    pub(super) fn list_tree(&self, listing: &ArrayListing) -> Result<TreePage> {
+        let &ArrayListing { ref prefix, ref snapshot, with_attrs, ref after, changed_after } =
+            listing;
+        let (names, is_first, after) = (self.names(), after.is_none(), after.as_deref());
+        if let Some(name) = snapshot {
+            if !prefix.is_empty() || !with_attrs {
+                return Err(Error::BadValue("a snapshot's arrays are listed whole".into()));
+            }
+            return Ok(list_snapshot(names.snapshot(name)?, after));
+        }
+        let rest = names.under(prefix, after.unwrap_or("")).map(|it| {
+            let key = it.visit.name.clone() + if it.record.is_group { "/" } else { "" };
+            let listed = match changed_after {
+                Some(stamp) if it.version() <= stamp => Listed::Unchanged(it.record.id),
+                _ if it.record.is_group => Listed::Group(it.group_info(with_attrs)),
+                _ => Listed::Array(it.array_info(with_attrs)),
+            };
+            (key, listed)
+        });
+        Ok(TreePage {
+            ancestors: if is_first { names.ancestors(prefix) } else { Vec::new() },
+            stamp: names.stamp(prefix),
+            version: self.version,
+            ..page(rest, if changed_after.is_some() { CHANGES_BYTES } else { PAGE_BYTES })
+        })
+    }
+
+    pub(super) fn list_snapshots(&self, after: Option<&str>) -> Page<SnapshotSummary> {
+        let rest = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let (mut items, mut bytes) = (Vec::new(), 0);
+        for (name, snapshot) in self.catalog.snapshots.range::<str, _>(rest) {
+            if bytes >= PAGE_BYTES {
+                return Page { items, is_last: false };
+            }
+            bytes += ITEM_BYTES + name.len();
+            let SnapshotInfo { owner, version, created_s, .. } = *snapshot;
+            let (name, arrays) = (name.clone(), snapshot.arrays.len() as u64);
+            items.push(SnapshotSummary { name, owner, version, created_s, arrays });
+        }
+        Page { items, is_last: true }
+    }
+}
+
+fn list_snapshot(snapshot: &SnapshotInfo, after: Option<&str>) -> TreePage {
+    let SnapshotInfo { arrays, groups, ancestors, version, .. } = snapshot;
+    let last = after.unwrap_or("");
+    let arrays = &arrays[arrays.partition_point(|it| *it.spec.name <= *last)..];
+    let groups = &groups[groups.partition_point(|it| *it.sort_key() <= *last)..];
+    let arrays = arrays.iter().map(|it| (it.spec.name.clone(), Listed::Array(it.clone())));
+    let groups = groups.iter().map(|it| (it.sort_key(), Listed::Group(it.clone())));
+    TreePage {
+        ancestors: if after.is_none() { ancestors.clone() } else { Vec::new() },
+        stamp: *version,
+        version: *version,
+        ..page(arrays.merge_by(groups, |a, b| a.0 <= b.0), PAGE_BYTES)
+    }
+}
+
+/// The first of some items, each of which comes with its sort key.
+fn page(rest: impl Iterator<Item = (String, Listed)>, most_bytes: usize) -> TreePage {
+    let (mut page, mut bytes) = (TreePage::default(), 0);
+    for (key, listed) in rest {
+        if bytes >= most_bytes {
+            return page;
+        }
+        page.last = key;
+        match listed {
+            Listed::Array(array) => {
+                bytes += ITEM_BYTES + array.spec.text_bytes();
+                page.items.push(array);
+            }
+            Listed::Group(group) => {
+                bytes += ITEM_BYTES + group.text_bytes();
+                page.groups.push(group);
+            }
+            Listed::Unchanged(id) => {
+                bytes += ID_BYTES;
+                page.unchanged.push(id);
+            }
+        }
+    }
+    TreePage { is_last: true, ..page }
+}
