@@ -4,6 +4,7 @@ mod allocator;
 mod config;
 mod daemon;
 mod flash_dir;
+mod formats;
 mod key_file;
 mod offline;
 mod process;

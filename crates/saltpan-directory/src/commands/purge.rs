@@ -81,7 +81,7 @@ impl Directory {
                 for ArrayInfo { spec, .. } in
                     snapshot.arrays.extract_if(.., |it| ids.contains(&it.id))
                 {
-                    if !spec.scratch && !self.replays_format_5 {
+                    if !spec.scratch {
                         names_bytes += weight_of_purged(&spec.name);
                         self.purged.entry(snapshot.name.clone()).or_default().insert(spec.name);
                     }

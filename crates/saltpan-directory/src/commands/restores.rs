@@ -34,8 +34,7 @@ impl Directory {
         added_bytes: u64,
     ) -> bool {
         let owner = target.access.owner;
-        !self.replays_format_6
-            && self.arrays.tree.is_hidden(target.id)
+        self.arrays.tree.is_hidden(target.id)
             && source.access.owner == owner
             && source.snapshots.contains_key(&version)
             && self.shares().needs_overdraft(owner, added_bytes)
