@@ -119,6 +119,11 @@ def _parser() -> argparse.ArgumentParser:
     source.add_argument("--backup", metavar="DIR", help="from what `saltpan backup` wrote")
     restore.add_argument("--to", metavar="NEW", help="under this name, not NAME")
     restore.add_argument("--overwrite", action="store_true", help="let a backup replace arrays")
+    restore.add_argument(
+        "--attributes",
+        choices=("saved", "present"),
+        help="which attributes the groups that exist end with",
+    )
     for command in commands.choices.values():
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
     for command in (load, save, backup, restore):
@@ -254,10 +259,11 @@ def _backup(pool: saltpan.Pool, args: argparse.Namespace) -> str:
 
 
 def _restore(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    options = {"to": args.to, "attributes": args.attributes}
     if args.snapshot:
-        names = housekeeping.restore_snapshot(pool, args.snapshot, args.name, to=args.to)
+        names = housekeeping.restore_snapshot(pool, args.snapshot, args.name, **options)
     else:
-        options = {"to": args.to, "overwrite": args.overwrite, "jobs": args.jobs}
+        options |= {"overwrite": args.overwrite, "jobs": args.jobs}
         names = housekeeping.restore_backup(pool, args.backup, args.name, **options)
     return f"restored {_count(names)}"
 

@@ -1,0 +1,71 @@
+"""Copying arrays and groups, at one version, into a new folder."""
+
+import os
+import shutil
+from functools import partial
+from pathlib import Path
+
+from saltpan.errors import RangeLost
+from saltpan.housekeeping import _fair_backup, _manifest, _npy_files
+from saltpan.housekeeping._records import SavedArray, SavedGroup, is_under
+from saltpan.pool import Pool
+
+
+def back_up(
+    pool: Pool,
+    name: str,
+    path: str | os.PathLike[str],
+    *,
+    snapshot: str | None = None,
+    jobs: int = 4,
+) -> list[str]:
+    """Copy the array or the group `name`, or with "" all, at one version into a new folder.
+
+    Each array becomes a `.npy` file. A manifest has the groups, and the arrays' names, attributes,
+    fill values, permissions and checksums. Scratch arrays are left out. The folder appears once it
+    is synced, and only its owner can read it. Returns the arrays' names.
+
+    An array that cannot be saved, or is another user's and vast and hardly written, does not stop
+    the rest: the folder appears without it, and then `OSError` names it. The same goes for one that
+    has been purged from the snapshot. Under a `name`, the caller's own lost bytes raise `RangeLost`
+    instead. So do anyone's if all the arrays have one owner, and then no folder appears.
+    """
+    path, name = Path(path), name.strip("/")
+    if path.exists():
+        raise FileExistsError(f"{str(path)!r} exists; a backup goes into a new folder")
+    with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
+        arrays = [each for each in fixed.under(name) if not each.scratch]
+        saved = {each.name: SavedArray.of(each._describe()) for each in arrays}
+        groups = {at: SavedGroup.of(it) for at, it in fixed.groups.items() if is_under(at, name)}
+        purged = fixed._purged_under(name)
+        (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
+        try:
+            files, left_out, lost = _fair_backup.save_all(
+                arrays,
+                partial(_npy_files.save, jobs=jobs),
+                hidden,
+                manifest_bytes=_manifest.most_bytes([*saved.values(), *groups.values()], purged),
+                is_named=bool(name),
+            )
+            left_out |= dict.fromkeys(purged, "its owner has purged it from the snapshot")
+            saved = {at: each for at, each in saved.items() if at in files}
+            _manifest.write(hidden, _manifest.Manifest(pool.id, saved, groups, files, [*left_out]))
+            for each in (*hidden.iterdir(), hidden):
+                _sync(each)
+            _sync(hidden.rename(path).parent)
+        finally:
+            shutil.rmtree(hidden, ignore_errors=True)
+    if left_out:
+        problem = f"{str(path)!r} has all but {_fair_backup.describe(left_out)}"
+        if lost:
+            raise RangeLost(problem, lost.array, lost.bytes.start, lost.bytes.stop)
+        raise OSError(problem)
+    return [*saved]
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,81 @@
+"""Restoring from a folder that `back_up` wrote."""
+
+import os
+import warnings
+from dataclasses import replace
+from pathlib import Path
+
+from saltpan import _access
+from saltpan.array import Array
+from saltpan.errors import NotFound
+from saltpan.housekeeping import _manifest, _npy_files
+from saltpan.housekeeping._group_records import Choice
+from saltpan.housekeeping._records import Access, Saved, SavedArray, is_under
+from saltpan.housekeeping._restore import Restore
+from saltpan.housekeeping._rights import User
+from saltpan.pool import Pool
+
+
+def restore_backup(
+    pool: Pool,
+    path: str | os.PathLike[str],
+    prefix: str = "",
+    *,
+    to: str | None = None,
+    # Off by default, since what was written after the backup is lost. It replaces the arrays all at
+    # once; there is no gain to measure. Use it to go back to a backup under the same names. See
+    # journal/housekeeping.md.
+    overwrite: bool = False,
+    attributes: Choice | None = None,
+    jobs: int = 4,
+) -> list[str]:
+    """Load a backup, into any pool. All of it appears together, once its checksums are right.
+
+    Arrays and groups get their old owners if the caller is an operator. With `overwrite` they
+    replace arrays, and the attributes of groups. The other arguments are those of
+    `restore_snapshot`.
+    """
+    folder, prefix = Path(path), prefix.strip("/")
+    manifest, uid = _manifest.read(folder)
+    if not any(is_under(name, prefix) for name in (*manifest.arrays, *manifest.groups)):
+        raise NotFound(f"the backup {os.fspath(path)} has nothing under {prefix!r}")
+    if lacking := [name for name in manifest.left_out if is_under(name, prefix)]:
+        warnings.warn(f"this backup lacks {lacking[0]!r} ({len(lacking)} in all)", stacklevel=2)
+    for old, new in manifest.renamed.items():
+        if is_under(old, prefix):
+            warnings.warn(f"{old!r} is also a group, so its array is called {new!r}", stacklevel=2)
+    operators = _access.operators(pool)
+    author = User.listed(uid) if os.geteuid() in operators and uid not in operators else None
+    source = _FromBackup(pool, folder, manifest, uid, jobs)
+    return Restore(
+        pool, source, prefix, to, overwrite=overwrite, attributes=attributes, author=author
+    ).run()
+
+
+class _FromBackup:
+    """A `Source`, whose files must belong to the user `uid`."""
+
+    def __init__(
+        self, pool: Pool, folder: Path, manifest: _manifest.Manifest, uid: int, jobs: int
+    ) -> None:
+        self._folder, self._files, self._uid, self._jobs = folder, manifest.files, uid, jobs
+        self.arrays, self.groups = manifest.arrays, manifest.groups
+        if manifest.pool != pool.id:
+            self.arrays = {name: replace(each, id=None) for name, each in self.arrays.items()}
+            self.groups = {name: replace(each, id=None) for name, each in self.groups.items()}
+
+    def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
+        stored = self._files[saved.name]
+        with _npy_files.open_file(self._folder, stored.file, self._uid) as file:
+            if _npy_files.load(copy, saved.shape, file, stored.offset, self._jobs) != stored.checksum:
+                raise OSError(f"{file.name}, the backup of {saved.name!r}, is damaged")
+
+    def has_other_bytes(self, saved: SavedArray, live: Array, shape: tuple[int, ...]) -> bool:
+        stored = self._files[saved.name]
+        if [*shape] == saved.shape:
+            return _npy_files.checksum_of(live, shape) != stored.checksum
+        with _npy_files.open_file(self._folder, stored.file, self._uid) as file:
+            return _npy_files.has_other_rows(live, shape, file, stored.offset)
+
+    def accesses(self, nodes: list[Saved]) -> list[Access]:
+        return [*map(Access.of, nodes)]

@@ -1,0 +1,154 @@
+"""Restoring from a named snapshot, whose flash the new arrays share."""
+
+import warnings
+from itertools import pairwise
+
+import numpy as np
+
+from saltpan import _memory
+from saltpan._indexing import slabs
+from saltpan.array import Array
+from saltpan.errors import PermissionDenied, RangeLost
+from saltpan.housekeeping._group_records import Choice
+from saltpan.housekeeping._records import Access, LeftOutError, Saved, SavedArray, SavedGroup
+from saltpan.housekeeping._restore import Restore
+from saltpan.pool import Pool
+from saltpan.snapshot import Snapshot
+
+_COPIED_BYTES = 4 << 20
+_CHARGE_PAUSES_S = (0.1, 0.2, 0.5, 1, 2, 2)
+"""Together they outlast the lease of a silent node, which holds a collection up."""
+
+
+def restore_snapshot(
+    pool: Pool,
+    snapshot: str,
+    prefix: str = "",
+    *,
+    to: str | None = None,
+    attributes: Choice | None = None,
+) -> list[str]:
+    """Put a snapshot's arrays and groups back at once, in place of those that have their names now.
+
+    Your own arrays share the snapshot's flash, so no data is copied. What the snapshot lacks stays,
+    and so do the present permissions of groups, and of arrays that are replaced if their owner is
+    the same. A group that is restored gets its old attributes back. Restoring an array leaves its
+    group's alone. Programs must open the arrays again. A scratch array that has lost bytes cannot
+    be copied, so another user's is left out, with a warning.
+
+    Args:
+        pool: The pool.
+        snapshot: The snapshot's name.
+        prefix: Only this array, or this group and all that is under it.
+        to: Restore `prefix` under this new name, and replace nothing.
+        attributes: Whether groups that exist end with their "saved" or their "present" attributes.
+            It is needed if an older release did not record that it saved a whole group.
+
+    Returns:
+        The names of the restored arrays.
+    """
+    fixed, prefix = pool.open_snapshot(snapshot), prefix.strip("/")
+    fixed.under(prefix)
+    fixed._warn_of_purged(prefix)
+    source = _FromSnapshot(pool, fixed)
+    restore = Restore(pool, source, prefix, to, overwrite=to is None, attributes=attributes)
+    # A quota counts once what the snapshot pays for, but it is charged only by a collection.
+    names = restore.run(quota_pauses_s=_CHARGE_PAUSES_S if to is None else ())
+    for lost, advice in (source.lost, "; compute it again"), (source.left_out, ", so it is left out"):
+        if lost:
+            what = f"the snapshot has lost bytes of the scratch array {min(lost)!r}"
+            warnings.warn(f"{what}{advice} ({len(lost)} in all)", stacklevel=2)
+    return names
+
+
+class _FromSnapshot:
+    """A `Source`. It notes the scratch arrays that it found lost, by their new names."""
+
+    def __init__(self, pool: Pool, fixed: Snapshot) -> None:
+        self._pool, self._fixed = pool, fixed
+        self.arrays = {name: SavedArray.of(each._describe()) for name, each in fixed.items()}
+        self.groups = {name: SavedGroup.of(each) for name, each in fixed.groups.items()}
+        self.lost: list[str] = []
+        self.left_out: list[str] = []
+
+    def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
+        old, pool = self._fixed[saved.name], self._pool
+        try:
+            _reflink(old, copy, range(old.size))
+        except RangeLost as error:
+            # A copy would show its fill value for what was lost.
+            if not old.scratch or target in pool:
+                raise
+            self.left_out.append(target)
+            raise LeftOutError from error
+        try:
+            if target in pool:
+                _check_not_lost(copy, target)
+        except RangeLost:
+            # One lost node does this to a scratch array, which can be computed again.
+            if not (old.scratch and pool.open(target).scratch):
+                raise
+            self.lost.append(target)
+
+    def has_other_bytes(self, saved: SavedArray, live: Array, shape: tuple[int, ...]) -> bool:
+        for part in slabs(shape, saved.item_bytes, _memory.SLAB_BYTES):
+            now = live[part].tobytes()
+            try:
+                if now != self._fixed[saved.name][part].tobytes():
+                    return True
+            except RangeLost:
+                return True
+        return False
+
+    def accesses(self, nodes: list[Saved]) -> list[Access]:
+        """Closing an array closes its snapshots, so a copy must not be more open than it is now."""
+        lasts = self._pool._connection().accesses([each.id or 0 for each in nodes])
+        return [_narrowed(saved, last) for saved, last in zip(nodes, lasts, strict=True)]
+
+
+def _narrowed(saved: Saved, last: tuple[int, int, int] | None) -> Access:
+    if last is None and isinstance(saved, SavedGroup):
+        return Access.of(saved)
+    # If the pool has let an array go meanwhile, nothing tells who may read it.
+    _, group, mode = last or (saved.owner, saved.group, 0)
+    anyone = mode & mode >> 3 & 0o7
+    allowed = mode if group == saved.group else anyone << 3 | anyone
+    return Access(saved.owner, saved.group, saved.mode & (allowed | 0o1700))
+
+
+def _check_not_lost(copy: Array, name: str) -> None:
+    """A reflink shares its source's losses, and must not take the place of sound bytes."""
+    try:
+        with copy.read().copying():
+            pass
+    except RangeLost as error:
+        raise RangeLost(
+            f"the snapshot has lost bytes of {name!r}, so nothing was changed; "
+            "to save the rest, restore under a new name with `--to`",
+            name,
+            error.bytes.start,
+            error.bytes.stop,
+        ) from error
+
+
+def _reflink(old: Array, new: Array, elements: range, depth: int = 0) -> None:
+    """One change maps only so many pieces. What is still too many in parts is copied instead.
+
+    So is another user's array.
+    """
+    start, end = (each * old.dtype.itemsize for each in (elements.start, elements.stop))
+    try:
+        source = {"source": old._id, "version": old.version, "bytes": {"start": start, "end": end}}
+        new._client._change("Reflink", name=new.name, **source)
+    except (PermissionDenied, ValueError) as error:
+        if depth < 2 and not isinstance(error, PermissionDenied):
+            cuts = {elements.start + len(elements) * part // 16 for part in range(17)}
+            for first, last in pairwise(sorted(cuts)):
+                _reflink(old, new, range(first, last), depth + 1)
+            return
+        step = max(_COPIED_BYTES // old.dtype.itemsize, 1)
+        with old.read().copying() as reader, new.write().copying() as writer:
+            for at in elements[::step]:
+                piece = np.empty(min(step, elements.stop - at), old.dtype)
+                reader.read_into(piece, start=at)
+                writer.write_from(piece, start=at)

@@ -1,0 +1,222 @@
+"""Keeps a restore, and the regions that are written after it, from changing labels.
+
+A variable's labels are the coordinates that xarray gives it: those named like its dimensions, those
+that it lists, and those that anything in its group lists, if it has all their dimensions.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import replace
+from functools import cache
+from typing import Any
+
+import numpy as np
+
+from saltpan import _native
+from saltpan._access import STICKY
+from saltpan.array import Array
+from saltpan.errors import NotFound, PermissionDenied, RangeLost
+from saltpan.housekeeping._records import (
+    Access,
+    Live,
+    Saved,
+    SavedArray,
+    Source,
+    ancestors_of,
+    decoded,
+    leaf_of,
+    listed_coordinates,
+    parent_of,
+)
+from saltpan.pool import Pool
+
+_MEANING = ("units", "calendar", "scale_factor", "add_offset")
+
+
+def write_zeros(nodes: Collection[Saved], copies: Iterable[tuple[SavedArray, Array]]) -> None:
+    """A restore passes over runs of zeros. In a coordinate they must count as labels afterwards."""
+    listed = {leaf_of(name) for each in nodes for name in listed_coordinates(each.attrs)}
+    for saved, copy in copies:
+        is_label = leaf_of(saved.name) in listed or saved.dims == [leaf_of(saved.name)]
+        if is_label and copy.dtype.kind in "iuf" and not any(saved.fill) and all(saved.shape):
+            with copy.write().copying() as writer:
+                writer._opened().native.clear(0)
+
+
+class _Tree:
+    """Arrays and groups by name: as they were saved, as they are, or as they are to be."""
+
+    def __init__(self, arrays: Mapping[str, Any], groups: Mapping[str, Any]) -> None:
+        self.arrays = arrays
+        self.folders = {name for name, group in groups.items() if group.mode & STICKY}
+
+    def find(self, label: str, name: str) -> str | None:
+        """The nearest array called `label` that the array `name` sees.
+
+        Anyone can add to a folder, so from one outwards it sees only its own owner's.
+        """
+        is_open = False
+        for home in ancestors_of(name):
+            is_open |= home in self.folders
+            found = self.arrays.get(f"{home}/{label}")
+            if found is not None and (not is_open or found.owner == self.arrays[name].owner):
+                return f"{home}/{label}"
+        return None
+
+
+class _Labels:
+    """The names of each array's labels in a tree."""
+
+    def __init__(self, tree: _Tree, listed_by: Callable[[str], list[str]]) -> None:
+        self._tree, self._listed_by = tree, cache(listed_by)
+        self._peers: dict[tuple[str, int | None], list[str]] = {}
+        self._coordinates: dict[tuple[str, int | None], dict[str, set[str]]] = {}
+        for name in tree.arrays:
+            self._peers.setdefault(self._party(name), []).append(name)
+
+    def of(self, name: str) -> list[str]:
+        """Sorted, so that an error names the same one each time."""
+        own, dims = leaf_of(name), {*(self._tree.arrays[name].dims or ())}
+        coordinates = self._coordinates_of(self._party(name))
+        labels = dims | {*self._listed_by(name)}
+        if own not in coordinates and own not in dims:
+            labels |= {label for label, along in coordinates.items() if along <= dims}
+        return sorted(labels - {own})
+
+    def _party(self, name: str) -> tuple[str, int | None]:
+        home = parent_of(name)
+        return home, self._tree.arrays[name].owner if home in self._tree.folders else None
+
+    def _coordinates_of(self, party: tuple[str, int | None]) -> dict[str, set[str]]:
+        if party not in self._coordinates:
+            peers = {leaf_of(name): self._tree.arrays[name] for name in self._peers[party]}
+            listed = {it for name in (party[0], *self._peers[party]) for it in self._listed_by(name)}
+            self._coordinates[party] = {it: _axes(peers[it]) for it in listed & peers.keys()}
+        return self._coordinates[party]
+
+
+def _axes(coordinate: Any) -> set[str]:
+    """The last axis of an array of characters is the length of its strings."""
+    dims = coordinate.dims or []
+    return {*(dims[:-1] if coordinate.dtype == "|S1" else dims)}
+
+
+class Relabelling:
+    """Checks a restore that gives each of `wanted` its key as a name, and these `accesses`."""
+
+    def __init__(
+        self,
+        pool: Pool,
+        source: Source,
+        live: Live,
+        wanted: Mapping[str, Saved],
+        accesses: Mapping[str, Access],
+    ) -> None:
+        self._pool, self._source, self._live, self._wanted = pool, source, live, wanted
+        self._restored = {at: it for at, it in wanted.items() if isinstance(it, SavedArray)}
+        self._staying = sorted(live.arrays.keys() - self._restored)
+        copies = {at: replace(it, owner=accesses[at].owner) for at, it in self._restored.items()}
+        groups = {at: accesses[at] for at in wanted.keys() - self._restored}
+        self._then = _Tree(source.arrays, source.groups)
+        self._now = _Tree(live.arrays, live.groups)
+        self._after = _Tree({**live.arrays, **copies}, {**groups, **live.groups})
+        self._labels = _Labels(self._after, self._listed_by)
+        self._compared: dict[tuple[str, str], bool] = {}
+
+    def check(self) -> list[_native.ArrayInfo]:
+        """Raise if any variable would be read at other labels than its values belong to.
+
+        Returns the live coordinates that were compared, which must not change before the commit.
+        """
+        for name in _seeing(self._staying, self._restored):
+            for label in self._labels.of(name):
+                self._check_staying(name, label)
+        for name in _seeing(self._restored, self._staying):
+            for label in self._labels.of(name):
+                self._check_restored(name, label)
+        return [self._live.arrays[name] for name in sorted({now for _, now in self._compared})]
+
+    def _check_staying(self, name: str, label: str) -> None:
+        old, new = self._now.find(label, name), self._after.find(label, name)
+        if old is None or new is None or new not in self._restored:
+            return
+        saved, arrays = self._restored[new], self._live.arrays
+        # One that is restored in a nearer group hides one that was inherited.
+        is_used = old == new or {*arrays[old].shape} <= {*arrays[name].shape}
+        if is_used and self._differs(saved, old) and (old == new or not self._had(name, new)):
+            raise ValueError(
+                f"{name!r} is newer, and restoring {new!r} would relabel it; "
+                "move it or delete it first, or restore under a new name with `--to`"
+            )
+
+    def _check_restored(self, name: str, label: str) -> None:
+        saved = self._restored[name]
+        then, now = self._then.find(label, saved.name), self._after.find(label, name)
+        if then is None or now is None or now in self._restored:
+            return
+        if self._differs(self._source.arrays[then], now):
+            raise ValueError(
+                f"{now!r} has other labels than {saved.name!r} had; restore the whole "
+                "dataset, or restore under a name outside it with `--to`"
+            )
+
+    def _had(self, name: str, coordinate: str) -> bool:
+        """Whether a live variable was saved with a coordinate that gets its old name back.
+
+        A restore gives new ids, and an older backup has none, so the same contents count too.
+        """
+        saved, info = self._source.arrays.get(name), self._live.arrays[name]
+        if saved is None or self._restored[coordinate].name != coordinate:
+            return False
+        if self._then.find(leaf_of(coordinate), name) != coordinate:
+            return False
+        try:
+            return saved.id == info.id or (
+                saved.shape == info.shape and not self._has_other_values(saved, info)
+            )
+        except (NotFound, PermissionDenied, RangeLost):
+            return False
+
+    def _differs(self, saved: SavedArray, name: str) -> bool:
+        """Labels that the caller may not read count as other ones."""
+        if (key := (saved.name, name)) not in self._compared:
+            try:
+                self._compared[key] = self._has_other_values(saved, self._live.arrays[name])
+            except PermissionDenied:
+                self._compared[key] = True
+            except (NotFound, RangeLost):
+                self._compared[key] = False  # A restore is the remedy for labels that are gone.
+        return self._compared[key]
+
+    def _has_other_values(self, saved: SavedArray, info: _native.ArrayInfo) -> bool:
+        """The rows that both have count, since a truncation can make their lengths agree."""
+        if (shape := _shared_rows(saved.shape, info.shape)) is None:
+            return False
+        old, new = decoded(saved.attrs), decoded(self._live.attrs(info.name))
+        return (
+            saved.dtype != info.dtype
+            or any(not _same(old.get(key, ""), new.get(key, "")) for key in _MEANING)
+            or self._source.has_other_bytes(saved, Array(self._pool, info), shape)
+        )
+
+    def _listed_by(self, name: str) -> list[str]:
+        listed = listed_coordinates(self._wanted[name].attrs) if name in self._wanted else []
+        if name in self._live.nodes and name not in self._restored:
+            listed += listed_coordinates(self._live.attrs(name))
+        return listed
+
+
+def _seeing(names: Iterable[str], others: Iterable[str]) -> list[str]:
+    """Those of `names` that have one of `others` in their group, or in an outer one."""
+    homes = {*map(parent_of, others)}
+    return [name for name in names if not homes.isdisjoint(ancestors_of(name))]
+
+
+def _same(one: Any, other: Any) -> bool:
+    return repr(one) == repr(other) or np.array_equal(one, other)
+
+
+def _shared_rows(one: Sequence[int], other: Sequence[int]) -> tuple[int, ...] | None:
+    """The shape to which a truncation would bring both, if there is one."""
+    if len(one) != len(other) or [*one[1:]] != [*other[1:]]:
+        return None
+    return (*map(min, one[:1], other[:1]), *one[1:])

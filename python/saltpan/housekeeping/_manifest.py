@@ -1,0 +1,103 @@
+"""A backup's `manifest.json`: its groups and arrays, and which file has each array's bytes.
+
+Format 3 has the pool's id, group records, and every array's id, axes and storage. Formats 1 and 2
+have only arrays, whose attributes carry all that. They are converted as they are read.
+"""
+
+import hashlib
+import json
+import os
+from collections.abc import Iterable, Mapping
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+from saltpan._encoding import MALFORMED
+from saltpan.housekeeping import _old_manifests
+from saltpan.housekeeping._npy_files import Stored
+from saltpan.housekeeping._records import Saved, SavedArray, SavedGroup
+
+_NAME = "manifest.json"
+_FORMAT = 3
+# The most that an entry takes apart from its fields' text, and that indenting adds to a list's item.
+_ENTRY_BYTES, _ITEM_BYTES = 1024, 8
+
+
+@dataclass
+class Manifest:
+    """Arrays, groups and files are by name."""
+
+    pool: str | None
+    arrays: dict[str, SavedArray]
+    groups: dict[str, SavedGroup]
+    files: dict[str, Stored]
+    left_out: list[str]
+    renamed: dict[str, str] = field(default_factory=dict)
+    """The new names of the arrays of an older format whose names are also those of groups."""
+
+
+def write(folder: Path, manifest: Manifest) -> None:
+    """It says what the bytes mean, so it has a checksum of its own."""
+    files = manifest.files
+    contents = {
+        "format": _FORMAT,
+        "pool": manifest.pool,
+        "groups": [_entry(each) for each in manifest.groups.values()],
+        "arrays": [_entry(each) | asdict(files[name]) for name, each in manifest.arrays.items()],
+        "left_out": manifest.left_out,
+    }
+    (folder / _NAME).write_text(json.dumps({"checksum": _checksum(contents)} | contents, indent=1))
+
+
+def most_bytes(nodes: Iterable[Saved], left_out: Iterable[str]) -> int:
+    """The most that a manifest of these takes."""
+    texts = [*(json.dumps(_entry(each)) for each in nodes), *map(json.dumps, left_out)]
+    return sum(_ENTRY_BYTES + len(text) + _ITEM_BYTES * text.count(",") for text in texts)
+
+
+def read(folder: Path) -> tuple[Manifest, int]:
+    """A folder's manifest in any format, and the user who owns that file."""
+    with open(folder / _NAME, "rb") as file:
+        try:
+            contents = json.load(file)
+            if contents["format"] > _FORMAT:
+                raise OSError(f"{file.name} is damaged, or a later release wrote it")
+            if _is_sound(contents):
+                return _parsed(contents), os.fstat(file.fileno()).st_uid
+        except MALFORMED:
+            pass
+    raise OSError(f"{file.name}, the list of the backup's arrays, is damaged")
+
+
+def _is_sound(contents: dict[str, Any]) -> bool:
+    """Format 1 may have no checksum, and that of format 2 covers only the arrays."""
+    if "checksum" not in contents:
+        return bool(contents["format"] == 1)
+    whole = {key: value for key, value in contents.items() if key != "checksum"}
+    covered = whole if contents["format"] == _FORMAT else contents["arrays"]
+    return bool(contents["checksum"] == _checksum(covered))
+
+
+def _parsed(contents: Mapping[str, Any]) -> Manifest:
+    left_out = contents.get("left_out", [])
+    if contents["format"] == _FORMAT:
+        pool, arrays, groups, renamed = contents["pool"], contents["arrays"], contents["groups"], {}
+    else:
+        pool, (arrays, groups, renamed) = None, _old_manifests.convert(contents["arrays"], left_out)
+    return Manifest(
+        pool,
+        {it["name"]: SavedArray.of(SimpleNamespace(**it | {"fill": bytes(it["fill"])})) for it in arrays},
+        {it["name"]: SavedGroup.of(SimpleNamespace(**it)) for it in groups},
+        {it["name"]: Stored(it["file"], it["offset"], it["checksum"]) for it in arrays},
+        left_out,
+        renamed,
+    )
+
+
+def _entry(saved: Saved) -> dict[str, Any]:
+    return vars(saved) | ({"fill": [*saved.fill]} if isinstance(saved, SavedArray) else {})
+
+
+def _checksum(value: object) -> str:
+    return hashlib.sha256(json.dumps(value, sort_keys=True).encode()).hexdigest()

@@ -1,0 +1,227 @@
+"""A restore from any source: choose, check, build a hidden tree, and move it in with one commit."""
+
+import time
+import warnings
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import get_args
+
+from saltpan import _access, _native, _staging
+from saltpan._access import STICKY
+from saltpan._revision import Revision
+from saltpan.errors import AlreadyExists, NoSpace, NotFound
+from saltpan.housekeeping import _labels, _rights
+from saltpan.housekeeping._group_records import Choice, Records, Rule
+from saltpan.housekeeping._hidden_tree import HiddenTree
+from saltpan.housekeeping._placement import Placement, too_many
+from saltpan.housekeeping._records import (
+    Access,
+    LeftOutError,
+    Live,
+    Saved,
+    SavedArray,
+    SavedGroup,
+    Source,
+    ancestors_of,
+    is_under,
+    parent_of,
+)
+from saltpan.housekeeping._rights import User
+from saltpan.pool import Pool
+
+_STACK_LEVEL = 4
+"""Of the caller of `restore_snapshot` or `restore_backup`, from a method that `Restore.run` calls."""
+
+
+@dataclass
+class _Plan:
+    """What a restore is to do to the pool as it was at one version."""
+
+    live: Live
+    placement: Placement
+    records: Records
+    accesses: dict[str, Access]
+    coordinates: list[_native.ArrayInfo]
+
+
+class Restore:
+    """One restore of `prefix`, under its own name or under `to`.
+
+    With an `author`, an operator restores that user's folder, and does only what they could.
+    """
+
+    def __init__(
+        self,
+        pool: Pool,
+        source: Source,
+        prefix: str,
+        to: str | None,
+        *,
+        overwrite: bool,
+        attributes: Choice | None,
+        author: User | None = None,
+    ) -> None:
+        if to is not None and not to.strip("/"):
+            raise ValueError(f"{to!r} is no name to restore under; give one, or leave `--to` out")
+        if attributes not in (None, *get_args(Choice)):
+            raise ValueError(f'attributes is "saved" or "present", not {attributes!r}')
+        self._pool, self._source, self._author = pool, source, author
+        self._prefix, self._to, self._overwrite = prefix, to and to.strip("/"), overwrite
+        self._caller = None if _access.is_operator(pool) else User.calling()
+        self._rule = Rule(attributes, overwrite, author or self._caller)
+        self._wanted: dict[str, Saved] = {}
+        """By its new name, all that is restored, and the saved groups above it."""
+        self._whole: dict[str, SavedGroup] = {}
+        """The groups that are restored themselves."""
+
+    def run(self, quota_pauses_s: Sequence[float] = ()) -> list[str]:
+        """Returns the new names of the arrays. After each pause, a refusal for quota is retried."""
+        self._choose()
+        self._plan()  # So that what is sure to fail does so before hours of copying.
+        with _staging.stage(self._pool, "restore") as stage:
+            hidden = HiddenTree(self._pool, stage.root)
+            self._fill(hidden)
+            plan = self._plan()
+            self._finish(hidden, plan)
+            self._revise(stage.revision, hidden, plan)
+            _commit(stage.revision, quota_pauses_s)
+        self._warn(plan)
+        return self._array_names()
+
+    def _array_names(self) -> list[str]:
+        return sorted(name for name, it in self._wanted.items() if isinstance(it, SavedArray))
+
+    def _choose(self) -> None:
+        source, prefix, to = self._source, self._prefix, self._to
+        saved: dict[str, Saved] = {**source.groups, **source.arrays}
+        nodes = {name: each for name, each in saved.items() if is_under(name, prefix)}
+        if left_out := {*_rights.strangers(self._pool, source, nodes)}:
+            first = nodes[min(left_out)]
+            warnings.warn(
+                f"this name mixes the arrays of several users; {first.name!r} of uid "
+                f"{first.owner} is left out ({len(left_out)} in all)",
+                stacklevel=_STACK_LEVEL,
+            )
+        for name, each in nodes.items():
+            if left_out.isdisjoint([name, *ancestors_of(name)]):
+                target = name if not to else to + name[len(prefix) :] if prefix else f"{to}/{name}"
+                self._wanted[target] = each
+        if not self._wanted:
+            raise NotFound(f"nothing was saved under {prefix!r}")
+        self._whole = {at: it for at, it in self._wanted.items() if isinstance(it, SavedGroup)}
+        # One that is missing is made again for its owner, and is not given its attributes.
+        for name in () if to else ancestors_of(prefix):
+            if name in source.groups:
+                self._wanted[name] = replace(source.groups[name], attrs="{}", layout="{}")
+
+    def _plan(self) -> _Plan:
+        pool, wanted = self._pool, self._wanted
+        live = Live(pool, (self._to or self._prefix).partition("/")[0])
+        self._check_names(live)
+        _rights.check_not_taken(pool, wanted, live)
+        if self._author:
+            _rights.check_author(self._author, wanted, live, self._to)
+        records = self._rule.settle(self._whole, live, wanted)
+        accesses = _rights.accesses(pool, self._source, wanted, live)
+        coordinates = _labels.Relabelling(pool, self._source, live, wanted, accesses).check()
+
+        def may_swap(name: str) -> bool:
+            """Whether a hidden group can be made just like this one."""
+            group = live.groups[name]
+            is_ours = self._caller is None or self._caller.could_own(group)
+            return is_ours and name in self._whole and not group.unsettled
+
+        return _Plan(live, Placement(wanted, live, may_swap), records, accesses, coordinates)
+
+    def _check_names(self, live: Live) -> None:
+        advice = "or restore under a new name with `--to`"
+        for name in sorted(self._wanted.keys() & live.nodes.keys()):
+            is_group = isinstance(self._wanted[name], SavedGroup)
+            if is_group != (name in live.groups):
+                kind = "an array" if is_group else "a group"
+                raise AlreadyExists(f"{name!r} is now {kind}; move it or delete it, {advice}")
+            if not (is_group or self._overwrite):
+                raise AlreadyExists(f"{name!r} exists; delete it, {advice}")
+        for name in live.arrays.keys() & self._outer_names():
+            raise AlreadyExists(f"{name!r} is an array; move it or delete it, {advice}")
+
+    def _outer_names(self) -> set[str]:
+        """The groups above what is restored that the source does not have."""
+        tops = (name for name in self._wanted if parent_of(name) not in self._wanted)
+        return {above for name in tops for above in ancestors_of(name)}
+
+    def _fill(self, hidden: HiddenTree) -> None:
+        copies = hidden.build(self._wanted)
+        arrays = {at: it for at, it in sorted(self._wanted.items()) if isinstance(it, SavedArray)}
+        source = self._source
+        nodes = [*source.arrays.values(), *source.groups.values()]
+        _labels.write_zeros(nodes, ((saved, copies[at]) for at, saved in arrays.items()))
+        for name, saved in arrays.items():
+            try:
+                source.fill(saved, copies[name], name)
+            except LeftOutError as error:
+                del self._wanted[name]
+                if not self._array_names():
+                    raise error.__cause__ or error from None
+                self._pool.delete(copies[name].name)
+
+    def _finish(self, hidden: HiddenTree, plan: _Plan) -> None:
+        swapped, merged = plan.placement.swapped, {*plan.placement.merged}
+        accesses = {name: it for name, it in plan.accesses.items() if name not in merged}
+        accesses |= {name: Access.of(plan.live.groups[name]) for name in swapped}
+        hidden.finish({name: plan.records.texts[name] for name in swapped}, accesses)
+
+    def _revise(self, revision: Revision, hidden: HiddenTree, plan: _Plan) -> None:
+        live, merged = plan.live, {*plan.placement.merged}
+        for each in plan.coordinates:
+            written = live.version if each.name in self._wanted else None
+            revision.expect(each.id, each.name, entry=live.version, bytes=written)
+        # A variable that is added meanwhile could be relabelled. A folder is open to strangers.
+        for name in sorted(self._homes(live) - {*plan.placement.swapped}):
+            revision.expect_same_names(live.groups[name], live.version)
+        for name in sorted(merged.intersection(plan.records.changed)):
+            revision.expect(live.groups[name].id, name, entry=live.version)
+            revision.set_attrs(name, plan.records.texts[name][0])
+            revision.set_layout(name, plan.records.texts[name][1])
+        outer = sorted(self._outer_names() - live.groups.keys())
+        owners = {plan.accesses[name][:2] for name in plan.placement.added}
+        is_mixed = len({owner for owner, _ in owners}) > 1
+        plan.placement.add_to(revision, hidden.name_of)
+        if self._to in outer and is_mixed:
+            # It stands for the root, whose children were no dataset.
+            revision.set_access(self._to, mode=STICKY | 0o111 | _native.default_mode())
+        for name in outer if not (self._to or is_mixed or self._caller) else ():
+            # An operator's would keep the user from changing what is restored under it.
+            owner, group = min(owners)
+            revision.expect_absent(name)
+            revision.set_access(name, owner=owner, group=group)
+
+    def _homes(self, live: Live) -> set[str]:
+        """The live groups that get arrays, but for folders."""
+        homes = {*map(parent_of, self._array_names())} & live.groups.keys()
+        return {name for name in homes if not live.groups[name].mode & STICKY}
+
+    def _warn(self, plan: _Plan) -> None:
+        homes = self._homes(plan.live) if self._overwrite else set()
+        others = sorted(plan.live.arrays.keys() - self._wanted.keys())
+        if newer := [name for name in others if not homes.isdisjoint(ancestors_of(name))]:
+            advice = "they may no longer fit the restored coordinates"
+            message = f"{', '.join(newer[:10])} stayed as they were; {advice}"
+            warnings.warn(message, stacklevel=_STACK_LEVEL)
+        if kept := plan.records.kept:
+            message = f"{kept[0]!r} keeps its present attributes ({len(kept)} in all)"
+            warnings.warn(f"{message}; the saved ones differ", stacklevel=_STACK_LEVEL)
+
+
+def _commit(revision: Revision, quota_pauses_s: Sequence[float]) -> None:
+    for pause_s in (*quota_pauses_s, None):
+        try:
+            return revision.commit()
+        except NoSpace as error:
+            if pause_s is None or error.reason != "quota":
+                raise
+            time.sleep(pause_s)
+        except ValueError as error:
+            if getattr(error, "reason", None) == "too_large":
+                raise too_many() from error
+            raise

@@ -1,0 +1,147 @@
+"""Whose arrays a restore takes, where it may put them, and who owns the copies.
+
+The directory checks the caller's rights. An operator passes all its checks, so the rules that keep
+a user from steering an operator's restore are here.
+"""
+
+import os
+import pwd
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from functools import cache
+from typing import Any, Self
+
+from saltpan import _access, _native
+from saltpan._access import STICKY, WRITE
+from saltpan.errors import PermissionDenied
+from saltpan.housekeeping._records import (
+    Access,
+    Live,
+    Saved,
+    SavedArray,
+    SavedGroup,
+    Source,
+    ancestors_of,
+    is_under,
+    parent_of,
+)
+from saltpan.pool import Pool
+
+_SEARCH = 0o111
+
+
+@dataclass(frozen=True)
+class User:
+    """A user who is no operator."""
+
+    uid: int
+    gids: frozenset[int]
+
+    @classmethod
+    def calling(cls) -> Self:
+        """The one who runs this process."""
+        return cls(os.geteuid(), frozenset({os.getegid(), *os.getgroups()}))
+
+    @classmethod
+    def listed(cls, uid: int) -> Self:
+        """Another, in the groups that the system's database has for them."""
+        try:
+            entry = pwd.getpwuid(uid)
+        except KeyError:
+            return cls(uid, frozenset({uid}))
+        return cls(uid, frozenset(os.getgrouplist(entry.pw_name, entry.pw_gid)))
+
+    def may_add_to(self, group: _native.GroupInfo) -> bool:
+        """Whether they have its write bit."""
+        shift = 6 if group.owner == self.uid else 3 if group.group in self.gids else 0
+        return bool(group.mode >> shift & WRITE)
+
+    def may_describe(self, group: _native.GroupInfo) -> bool:
+        """Whether they may change its attributes."""
+        return group.owner == self.uid or (self.may_add_to(group) and not group.mode & STICKY)
+
+    def could_own(self, node: Any) -> bool:
+        """Whether they could give a new array or group its owner and its Unix group."""
+        return node.owner == self.uid and node.group in self.gids
+
+
+def strangers(pool: Pool, source: Source, nodes: Mapping[str, Saved]) -> list[str]:
+    """What other users had put beside the caller's own in the root, or in a shared folder.
+
+    An ordinary user owns the copies that they restore, so these would pass for theirs.
+    """
+    if os.geteuid() in (operators := _access.operators(pool)):
+        return []
+    folders = {"", *(name for name, group in source.groups.items() if group.mode & STICKY)}
+    loose = [each for name, each in nodes.items() if parent_of(name) in folders]
+    own = [name for name, each in nodes.items() if each.owner == os.geteuid()]
+    if not own:
+        _check_unmixed(loose)
+        return []
+    with_own = {*own, *(above for name in own for above in ancestors_of(name))}
+    return [it.name for it in loose if it.name not in with_own and it.owner not in operators]
+
+
+def _check_unmixed(loose: Collection[Saved]) -> None:
+    arrays = {parent_of(each.name): each for each in loose if isinstance(each, SavedArray)}
+    for each in loose:
+        if (home := parent_of(each.name)) and (array := arrays.get(home, each)).owner != each.owner:
+            raise PermissionDenied(
+                f"{home!r} is a folder of several users: {array.name!r} belongs to uid "
+                f"{array.owner}, and {each.name!r} to uid {each.owner}; restore each by its name, "
+                "or ask an operator"
+            )
+
+
+def check_not_taken(pool: Pool, wanted: Mapping[str, Saved], live: Live) -> None:
+    """Anyone can take the name of a group that was deleted, and would control what is put in it."""
+    trusted = {os.geteuid(), *_access.operators(pool)}
+    for name in sorted(wanted.keys() & live.groups.keys()):
+        saved, now = wanted[name], live.groups[name]
+        is_colleagues = saved.mode >> 3 & WRITE and saved.group == now.group
+        if not (now.id == saved.id or now.owner in {saved.owner, *trusted} or is_colleagues):
+            raise PermissionDenied(
+                f"{name!r} belongs to uid {now.owner}, and is not the group of uid {saved.owner} "
+                "that was saved; have it moved, or restore under a new name with `--to`"
+            )
+
+
+def check_author(author: User, wanted: Mapping[str, Saved], live: Live, to: str | None) -> None:
+    """An operator does with a manifest no more than the user who owns it could do.
+
+    The exception is the name `to`, which the operator has chosen.
+    """
+    for name, saved in wanted.items():
+        if name in live.groups:
+            continue
+        home = next((live.groups[at] for at in ancestors_of(name) if at in live.groups), None)
+        is_closed = home and is_under(home.name, to or "") and not author.may_add_to(home)
+        is_taken = name in live.arrays and live.arrays[name].owner != author.uid
+        if is_taken or is_closed or not author.could_own(saved):
+            raise PermissionDenied(
+                f"this backup belongs to uid {author.uid}, who could not have made {name!r} as it "
+                "says; if you trust the folder, `chown -R` it to yourself"
+            )
+
+
+def accesses(
+    pool: Pool, source: Source, wanted: Mapping[str, Saved], live: Live
+) -> dict[str, Access]:
+    """What each copy gets: the permissions of what it replaces, or else those that were saved."""
+
+    @cache
+    def like(model: Any, is_group: bool) -> Access:
+        found = _access.like(pool, [model])
+        owner, group, mode = found["owner"], found["group"], found["mode"] or 0
+        if is_group:
+            mode |= model.mode & (STICKY | mode >> 2 & _SEARCH)
+        owner, group = os.geteuid() if owner is None else owner, os.getegid() if group is None else group
+        return Access(owner, group, mode)
+
+    found = {}
+    for (name, saved), model in zip(wanted.items(), source.accesses([*wanted.values()]), strict=True):
+        # Anyone can take the name of an array that was deleted.
+        is_trusted = name in live.arrays and live.arrays[name].owner in (saved.owner, os.geteuid())
+        present = Access.of(live.arrays[name]) if is_trusted else model
+        found[name] = like(present, isinstance(saved, SavedGroup))
+    return found
