@@ -90,11 +90,12 @@ def stand_ins(_shared_stand_ins: StandIns) -> Iterator[StandIns]:
     pool = _shared_stand_ins.connect()
     for name in pool.list_snapshots():
         pool.delete_snapshot(name)
-    for name in pool.list():
-        pool.delete(name)
-    for name in pool.list(saltpan.pool.STAGING_PREFIX):
-        with contextlib.suppress(saltpan.NotFound):  # The directory deletes abandoned ones too.
-            pool.delete(name)
+    staging = saltpan.pool.STAGING_PREFIX
+    for parent in ("", staging):
+        for name in (*pool.list(parent), *pool.list_groups(parent)):
+            if name.rpartition("/")[0] == parent:
+                with contextlib.suppress(saltpan.NotFound):  # The directory clears `.staging` too.
+                    pool.delete(name, recursive=True)
     # Or the next test's appends would queue behind those that this one never computed.
     if turns := sys.modules.get("saltpan.xarray._turns"):
         vars(turns._last_turns).clear()

@@ -25,6 +25,7 @@ from saltpan.errors import (
     Refused,
     Unavailable,
 )
+from saltpan.group import Group
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
@@ -38,6 +39,7 @@ __all__ = [
     "Batch",
     "Deadlock",
     "Error",
+    "Group",
     "NoSpace",
     "NotFound",
     "OutcomeUnknown",

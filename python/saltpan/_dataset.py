@@ -1,33 +1,31 @@
-"""How a dataset, in the sense of netCDF, Zarr and xarray, is laid out as arrays under one name.
+"""A dataset in the sense of netCDF, Zarr and xarray: a group of the pool, and all under it.
 
-Each variable is the array `NAME/variable`, holding the raw values that a file would. Two reserved
-attributes hold the rest, so that there is no extra object to list, rename or delete.
+Each variable is the array `NAME/variable`, holding the raw values that a file would.
 """
 
 from __future__ import annotations
 
 import contextlib
 import math
-import os
-from collections import Counter
-from collections.abc import Collection, Container, Iterable, Mapping
-from dataclasses import asdict, dataclass, field, replace
+from collections.abc import Container, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from functools import cached_property
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _bounds, _encoding, _owners
-from saltpan.array import DIMENSIONS_KEY, LAYOUT_KEY, Array
+from saltpan import _bounds, _encoding, _native
+from saltpan._access import STICKY, Info
+from saltpan.array import Array
 from saltpan.errors import NotFound, PermissionDenied
-
-_MARKER = ".group"
-"""An empty array of this name carries the attributes of a group that was written with no other."""
+from saltpan.pool import Pool
+from saltpan.snapshot import Snapshot
 
 
 @dataclass
-class Group:
+class GroupMetadata:
     """A group's own attributes and dimensions."""
 
     attrs: dict[str, Any] = field(default_factory=dict)
@@ -35,6 +33,19 @@ class Group:
     unlimited: list[str] = field(default_factory=list)
     storage: dict[str, Any] = field(default_factory=dict)
     """How its file kept its attributes, for an export to do likewise."""
+
+    @classmethod
+    def of(cls, info: _native.GroupInfo) -> GroupMetadata:
+        """That of a stored group."""
+        layout = _encoding.decode_attrs(info.layout)
+        dims, unlimited = layout.get("dims", {}), layout.get("unlimited", [])
+        return cls(_encoding.decode_attrs(info.attrs), dims, unlimited, layout.get("storage", {}))
+
+    def texts(self) -> tuple[str, str]:
+        """The `attrs` and the `layout` that the catalog keeps."""
+        layout = {"dims": self.dims, "unlimited": self.unlimited, "storage": self.storage}
+        given = {key: value for key, value in layout.items() if value}
+        return _encoding.encode_attrs(self.attrs), _encoding.encode_attrs(given)
 
 
 @dataclass
@@ -54,10 +65,6 @@ class Variable:
     fill_value: Any = None
     """What a new array reads as until it is written, if not its attribute `_FillValue`."""
     scratch: bool = False
-    layout: Mapping[str, Any] = field(default_factory=dict)
-    """If it is a stored array, what that says of its place in the dataset."""
-    joins: list[int] = field(default_factory=list)
-    """If it is new, the colleagues whose dataset it is added to. See `_owners`."""
     handed_down: dict[str, Any] = field(default_factory=dict)
     """Those of its attributes that it has from a coordinate which was left out."""
 
@@ -94,8 +101,7 @@ class Dataset:
     """Variables in their order, and groups by their path."""
 
     variables: list[Variable]
-    groups: dict[str, Group]
-    markers: list[Variable] = field(default_factory=list)
+    groups: dict[str, GroupMetadata]
 
     def bounded_by(self, variable: Variable) -> Variable | None:
         """The coordinate whose cells a variable gives the bounds of, if any."""
@@ -130,21 +136,6 @@ class Dataset:
             if isinstance(name := each.attrs.get(key), str)
         }
 
-    @cached_property
-    def _bare_groups(self) -> list[str]:
-        held = {each.group for each in self.variables}
-        return [path for path in self.groups if path not in held]
-
-    def subtree(self, path: str) -> Dataset:
-        """What lies in and under a group, by paths from there."""
-        start = f"{path}/"
-        inside = [each for each in self.variables if each.path.startswith(start)]
-        groups = {at: each for at, each in self.groups.items() if f"{at}/".startswith(start)}
-        return Dataset(
-            [replace(each, path=each.path[len(start) :]) for each in inside],
-            {at[len(start) :]: each for at, each in groups.items()},
-        )
-
     def localise_dims(self) -> None:
         """The inverse of `flat_dims`: the dimension `group/dim` becomes that group's own."""
         for variable in self.variables:
@@ -153,28 +144,9 @@ class Dataset:
                 group, _, name = dim.rpartition("/")
                 is_own = bool(group) and variable.path.startswith(f"{group}/")
                 if is_own:
-                    self.groups.setdefault(group, Group()).dims[name] = length
+                    self.groups.setdefault(group, GroupMetadata()).dims[name] = length
                 dims.append(name if is_own else dim)
             variable.dims = variable.dims and tuple(dims)
-
-    def stored_attrs(
-        self, position: int, first_position: int = 0, home: str = ""
-    ) -> dict[str, Any]:
-        """The attributes for the array that is to hold a variable of the dataset `home`."""
-        variable = self.variables[position]
-        # Any variable may be deleted, so each also speaks for the groups that have none.
-        own = self.groups.keys() & {variable.group}
-        paths = self.groups if position == 0 else [*own, *self._bare_groups]
-        layout = variable.layout or {
-            "format": 1,
-            "position": first_position + position,
-            "home": home,
-            "group": variable.group,
-            "groups": {path: asdict(self.groups[path]) for path in paths},
-            **({"joins": variable.joins} if variable.joins else {}),
-        }
-        dims = {} if variable.dims is None else {DIMENSIONS_KEY: variable.dims}
-        return {**variable.attrs, **dims, LAYOUT_KEY: {**layout, "storage": variable.storage}}
 
     def flat_dims(self) -> dict[str, tuple[str, ...]]:
         """Like `named_dims`, for one namespace: a group's own dimension is called `group/dim`."""
@@ -218,105 +190,101 @@ def _join(group: str, name: str) -> str:
     return f"{group}/{name}" if group else name
 
 
-def from_arrays(
-    name: str, arrays: Iterable[Array], owners: Collection[int] | None = None
-) -> Dataset:
-    """The dataset made of these arrays, which are called `name` or lie under it.
+def lineage(name: str) -> list[str]:
+    """The names of the groups above a name, from the top down, and then the name itself."""
+    return [*accumulate(name.split("/"), _join)]
 
-    It has only those of `owners`. By default it leaves out those of strangers, with a warning.
+
+def read(snapshot: Snapshot, name: str) -> Dataset:
+    """The dataset that is a snapshot's group `name`, or its array of that name alone."""
+    name = name.strip("/")
+    arrays, start = snapshot.under(name), _join(name, "")
+    groups = [it for at, it in snapshot.groups.items() if f"{at}/".startswith(start)]
+    check_is_dataset(name, [each._describe() for each in arrays], groups)
+    return from_nodes(name, arrays, groups)
+
+
+def check_is_dataset(
+    name: str, arrays: Sequence[_native.ArrayInfo], groups: Sequence[_native.GroupInfo]
+) -> None:
+    """Raises `PermissionDenied` if users who share only a folder have children in one group."""
+    for group in (each for each in groups if each.unsettled):
+        raise PermissionDenied(
+            f"{group.name!r} mixed the arrays of several users when the pool was upgraded; ask an "
+            "operator to move out what does not belong, and to settle it with `saltpan chmod`"
+        )
+    folders = {each.name for each in groups if each.mode & STICKY} | (set() if name else {""})
+    firsts: dict[str, Info] = {}
+    nodes: list[Info] = [*arrays, *groups]
+    for node in nodes:
+        parent = node.name.rpartition("/")[0]
+        if parent in folders and (first := firsts.setdefault(parent, node)).owner != node.owner:
+            raise PermissionDenied(
+                f"{parent!r} is a folder of several users, and so not one dataset: {first.name!r} "
+                f"belongs to uid {first.owner}, and {node.name!r} to uid {node.owner}; name one"
+            )
+
+
+def from_nodes(name: str, arrays: Iterable[Array], groups: Iterable[_native.GroupInfo]) -> Dataset:
+    """The dataset made of these arrays and groups, which are called `name` or lie under it.
+
+    As in netCDF, a group's own variables come before those of its subgroups.
     """
-    variables: list[Variable] = []
-    name, arrays = name.strip("/"), list(arrays)
-    taken = _owners.of_dataset(arrays) if owners is None else arrays
-    for array in (each for each in taken if owners is None or each.owner in owners):
-        attrs = array.attrs.copy()
-        attrs.pop(DIMENSIONS_KEY, None)
-        if "_FillValue" in attrs and array.dtype.kind in "iuf":
-            # As in a netCDF file. The double 1e20 equals no float32, and would mask nothing.
-            with contextlib.suppress(TypeError, ValueError):
-                element = _encoding.encode_element(attrs["_FillValue"], array.dtype)
-                attrs["_FillValue"] = np.frombuffer(element, array.dtype)[0]
-        layout: Mapping[str, Any] = attrs.pop(LAYOUT_KEY, {})
-        path = array.name[len(name) :].lstrip("/") or array.name.rpartition("/")[2]
-        storage = layout.get("storage", {})
-        variable = Variable(path, array.dims, array.shape, array.dtype, attrs, array, storage)
-        variable.fill_value, variable.scratch = array.fill_value, array.scratch
-        variable.layout = layout
-        variables.append(variable)
-    if len({each.path for each in variables}) < len(variables):
-        raise ValueError(f"the array {name!r} and one under it would be the same variable")
-    variables.sort(key=lambda each: each.layout.get("position", math.inf))
-    groups, own_groups = {"": Group()}, dict[str, Group]()
-    for variable in (*variables, *_natives_last(variables)):
-        carried = _rebased_groups(variable.layout, variable.group)
-        groups |= carried
-        own_groups |= {at: carried[at] for at in carried.keys() & {variable.group}}
+    name, by_name = name.strip("/"), {each.name: each for each in groups}
+
+    def place(group: str) -> list[tuple[int, str]]:
+        return [(by_name[at].position if at in by_name else 0, at) for at in lineage(group)]
+
+    def path(full: str) -> str:
+        return full[len(name) :].lstrip("/")
+
+    described = [(each, each._describe()) for each in arrays]
+    described.sort(key=lambda it: (place(it[1].name.rpartition("/")[0]), it[1].position))
     return Dataset(
-        [each for each in variables if not _is_marker(each)],
-        groups | own_groups,
-        [each for each in variables if _is_marker(each)],
+        [_variable(path(it.name) or name.rpartition("/")[2], it, info) for it, info in described],
+        {"": GroupMetadata()}
+        | {path(at): GroupMetadata.of(by_name[at]) for at in sorted(by_name, key=place)},
     )
 
 
-def _natives_last(variables: list[Variable]) -> list[Variable]:
-    """One that was moved in from another dataset or group still carries that one's groups.
+def _variable(path: str, array: Array, info: _native.ArrayInfo) -> Variable:
+    attrs = _encoding.decode_attrs(info.attrs)
+    if "_FillValue" in attrs and array.dtype.kind in "iuf":
+        # As in a netCDF file. The double 1e20 equals no float32, and would mask nothing.
+        with contextlib.suppress(TypeError, ValueError):
+            element = _encoding.encode_element(attrs["_FillValue"], array.dtype)
+            attrs["_FillValue"] = np.frombuffer(element, array.dtype)[0]
+    dims, storage = (
+        None if info.dims is None else (*info.dims,),
+        _encoding.decode_attrs(info.storage),
+    )
+    return Variable(
+        path,
+        dims,
+        (*info.shape,),
+        array.dtype,
+        attrs,
+        array,
+        storage,
+        array.fill_value,
+        array.scratch,
+    )
 
-    A native lies where it was written, or, in a dataset that was moved, comes from where most do.
-    """
-    homes = Counter(each.layout.get("home") for each in variables)
 
-    def rank(variable: Variable) -> tuple[bool, int, bool]:
-        home, group = variable.layout.get("home"), variable.layout.get("group")
-        place, folder = f"{home}/{group}".rstrip("/"), variable.data.name.rpartition("/")[0]
-        is_in_its_group = group == variable.group or folder.endswith(f"/{group}")
-        return folder == place, homes[home], folder == place or is_in_its_group
+def root_of(pool: Pool, name: str) -> str:
+    """The outermost group above a name that has no folder between them, or else the name."""
+    root = name.strip("/")
+    for above in reversed(lineage(root)[:-1]):
+        with contextlib.suppress(NotFound):
+            if (group := pool._connection().open_group(above)).mode & STICKY or group.unsettled:
+                break
+            root = above
+    return root
 
-    return sorted(variables, key=rank) if len({*map(rank, variables)}) > 1 else []
 
-
-def reopen(array: Array, root: str) -> Array:
-    """The live array that a snapshot's stands for, to be written.
-
-    Raises `NotFound` if it has been replaced, and `PermissionDenied` if its owner cannot read
-    the rest of the dataset `root`: a stranger may have made it, to be sent the next variable.
-    """
+def reopen(array: Array) -> Array:
+    """The live array that a snapshot's stands for. Raises `NotFound` if it has been replaced."""
     live: Array = array.pool.open(array.name)
     if live._id != array._id:
         raise NotFound(f"array {array.name!r} was replaced by another; write again")
-    if (info := array._describe()).owner != os.geteuid():
-        for each in _owners.members(array.pool, root):
-            if not _owners.lets(each, info, _owners.READ):
-                raise PermissionDenied(
-                    f"{array.name!r} belongs to uid {info.owner}, who cannot read {each.name!r}; "
-                    "use another name, or open that to them with `saltpan chmod`"
-                )
     return live
-
-
-def marker(group: str) -> Variable:
-    """What stands for a group that has no variables."""
-    return Variable(_join(group, _MARKER), None, (0,), np.dtype("u1"), {}, None)
-
-
-def _is_marker(variable: Variable) -> bool:
-    return variable.name == _MARKER and not variable.dims and variable.shape == (0,)
-
-
-def same_group(one: Group, other: Group) -> bool:
-    """Whether storing one in place of the other would change nothing."""
-    return _encoding.encode_attrs(asdict(one)) == _encoding.encode_attrs(asdict(other))
-
-
-def put_group(attrs: dict[str, Any], group: Group) -> None:
-    """Change what an array's attributes say of the group that it is in."""
-    layout = attrs.setdefault(LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
-    layout["groups"][layout["group"]] = asdict(group)
-
-
-def _rebased_groups(layout: Mapping[str, Any], own_path: str) -> dict[str, Group]:
-    """A variable's groups, by path from the root that was opened: maybe not the imported one."""
-    stored = layout.get("groups", {})
-    if own_path == layout.get("group"):
-        return {path: Group(**group) for path, group in stored.items()}
-    own = stored.get(layout.get("group"))
-    return {} if own is None else {own_path: Group(**own)}

@@ -1,10 +1,12 @@
-"""How arrays, pools and snapshots look in a notebook. No I/O.
+"""How arrays, groups, pools and snapshots look in a notebook.
 
 Names and attributes come from other users, so every text is escaped. Colours are inherited, so that
 light and dark themes both work.
 """
 
+import contextlib
 import math
+import pwd
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from html import escape
@@ -32,15 +34,44 @@ _STYLE = """<style>
 
 def array(name: str, facts: Mapping[str, object], attrs: Mapping[str, object]) -> str:
     """One array: a table of facts, and its attributes in a section that folds."""
-    body = _table([[key, value] for key, value in facts.items()])
-    if attrs:
-        rows = _table([[key, value] for key, value in attrs.items()])
-        body += _section("Attributes", str(len(attrs)), rows, is_open=len(attrs) <= 10)
-    return _page("saltpan.Array", name, body)
+    return _page("saltpan.Array", name, _facts(facts, attrs))
+
+
+def group(
+    info: _native.GroupInfo, attrs: Mapping[str, object], arrays: Sequence[_native.ArrayInfo]
+) -> str:
+    """One group: its owner and attributes, and the arrays under it."""
+    body = _facts({"Owner": ownership(info.owner, info.mode)}, attrs)
+    return _page("saltpan.Group", info.name, body + _sections(arrays))
 
 
 def listing(kind: str, title: str, arrays: Sequence[_native.ArrayInfo]) -> str:
     """Many arrays, in a section for each dataset."""
+    return _page(kind, f"{title}: {_totals(arrays)}", _sections(arrays))
+
+
+def date(when: datetime) -> str:
+    """In the local time zone, as `saltpan ls` shows it."""
+    return f"{when.astimezone():%Y-%m-%d %H:%M}"
+
+
+def ownership(uid: int, mode: int) -> str:
+    """An owner, by name if the system knows one, and a mode."""
+    owner = str(uid)
+    with contextlib.suppress(KeyError):
+        owner = pwd.getpwuid(uid).pw_name
+    return f"{owner}, mode {mode:03o}"
+
+
+def _facts(facts: Mapping[str, object], attrs: Mapping[str, object]) -> str:
+    body = _table([[key, value] for key, value in facts.items()])
+    if attrs:
+        rows = _table([[key, value] for key, value in attrs.items()])
+        body += _section("Attributes", str(len(attrs)), rows, is_open=len(attrs) <= 10)
+    return body
+
+
+def _sections(arrays: Sequence[_native.ArrayInfo]) -> str:
     by_folder = groupby(sorted(arrays, key=_folder), _folder)
     datasets = [(folder, list(members)) for folder, members in by_folder]
     body = ""
@@ -49,12 +80,7 @@ def listing(kind: str, title: str, arrays: Sequence[_native.ArrayInfo]) -> str:
         body += _section(f"{folder}/", _totals(members), rows, is_open=len(arrays) <= 20)
     if len(datasets) > _MAX_ROWS:
         body += f"and {len(datasets) - _MAX_ROWS} more datasets"
-    return _page(kind, f"{title}: {_totals(arrays)}", body)
-
-
-def date(when: datetime) -> str:
-    """In the local time zone, as `saltpan ls` shows it."""
-    return f"{when.astimezone():%Y-%m-%d %H:%M}"
+    return body
 
 
 def _folder(info: _native.ArrayInfo) -> str:

@@ -1,6 +1,6 @@
 """The one commit of a call that changes a dataset (crates/saltpan-proto/src/revision.rs).
 
-Every other step of such a call is hidden: it changes only locks, and arrays that have no name yet.
+Every other step of such a call is hidden: it changes only locks, and what has no name yet.
 """
 
 from __future__ import annotations
@@ -8,8 +8,7 @@ from __future__ import annotations
 import contextlib
 import json
 import operator
-import os
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Self
 
 from saltpan import _encoding, _native
@@ -22,6 +21,9 @@ from saltpan.transaction import Transaction
 class Revision:
     """Conditions, and edits to the catalog, which `commit` makes at once or not at all.
 
+    Conditions are about the catalog before it. Edits run in the order in which they were added, and
+    each sees the names that the earlier ones left.
+
     Give it to `with` round the whole call. The outcome of a hidden step says nothing of the call's,
     so before the commit `OutcomeUnknown` becomes `Unavailable`. After it, nothing may be raised.
     """
@@ -29,7 +31,6 @@ class Revision:
     def __init__(self, pool: Client) -> None:
         self._pool = pool
         self._fields: dict[str, Any] = {}
-        self._places: dict[tuple[str, str], list[tuple[str, int]]] = {}
         self._carrier: Transaction[Any] | Batch | None = None
         self._is_sent = False
 
@@ -41,56 +42,89 @@ class Revision:
             problem = "contact with the pool was lost before anything was changed; try again"
             raise Unavailable(problem) from error
 
-    def expect(self, id: int, name: str | None = None, **unchanged_since: int | None) -> None:
-        """An array must exist, and have this name if one is given.
+    @property
+    def is_carried(self) -> bool:
+        """Whether it goes with writes, which a refusal aborts."""
+        return self._carrier is not None
 
-        The keywords `entry`, `bytes`, `length` and `truncation` give the version at which that was
-        seen. An entry is a name, attributes and permissions.
+    def expect(self, id: int, name: str | None = None, **unchanged_since: int | None) -> None:
+        """An array or a group must exist, and have this name if one is given.
+
+        The keywords, which are the fields of `Expected`, give the version at which that part of it
+        was seen. An `entry` is a name, attributes, axes and permissions.
         """
         self._add("expected", {"id": id, "name": name, **unchanged_since})
 
-    def expect_no_others(self, prefix: str, since: int | None = None) -> None:
-        """No array under `prefix` may be newer than that version, unless it is expected."""
-        self._add("complete", [prefix, since or 0])
+    def expect_access(self, node: _native.ArrayInfo | _native.GroupInfo) -> None:
+        """It must still have this name and these permissions."""
+        access = {"owner": node.owner, "group": node.group, "mode": node.mode}
+        self._add("expected", {"id": node.id, "name": node.name, "access": access})
+
+    def expect_same_names(self, group: _native.GroupInfo | None, since: int) -> None:
+        """Nothing may have been added, removed or renamed under a group, if there is one."""
+        if group is not None:
+            self.expect(group.id, group.name, names=since)
 
     def expect_absent(self, name: str) -> None:
-        """No array may have this name."""
+        """No array or group may have this name."""
         self._add("absent", name)
 
-    def rename(self, id: int, name: str, to: str) -> None:
-        """Give an array another name."""
-        self.expect(id, name)
-        self._add("names", [name, to])
+    def expect_unchanged(self, name: str, since: int) -> None:
+        """Nothing at or under a name may have been made, deleted, changed or written."""
+        self._add("unchanged", [name, since])
 
-    def replace(self, olds: Iterable[_native.ArrayInfo]) -> None:
-        """Delete arrays, unless the permissions that their successors got are out of date."""
-        for old in olds:
-            access = {"owner": old.owner, "group": old.group, "mode": old.mode}
-            self._add("expected", {"id": old.id, "name": old.name, "access": access})
-            self._add("deleted", old.name)
+    def edit(self, kind: str, **fields: object) -> None:
+        """Add an `Edit`."""
+        self._add("edits", {kind: fields})
 
-    def set_access(self, id: int, name: str, **access: int | None) -> None:
-        """Change any of an array's `owner`, `group` and `mode`."""
-        self.expect(id, name)
-        self._add("access", {"name": name, **access})
+    def rename(
+        self, names: Mapping[str, str], *, replace: bool = False, inherit: bool = False
+    ) -> None:
+        """Move arrays or whole groups, each key to its value, all at once.
 
-    def set_attrs(self, old: _native.ArrayInfo, attrs: str, version: int | None = None) -> None:
-        """Replace the attributes that an array had. With their version, it sends what differs."""
-        self.expect(old.id, old.name, entry=version)
-        before, start, kept = old.attrs, 0, 0
-        if version is not None:
-            start = _common_length(before, attrs)
-            kept = _common_length(before[start:][::-1], attrs[start:][::-1])
-        texts = before[start : len(before) - kept], attrs[start : len(attrs) - kept]
-        if texts not in self._places:
-            places = self._places[texts] = []
-            self._add("attrs", {"places": places, "old": texts[0], "new": texts[1]})
-        self._places[texts].append((old.name, len(before[:start].encode())))
+        With `inherit` they get the permissions of what they `replace`, or else of their new place.
+        """
+        if names:
+            self.edit("Rename", names=[*names.items()], replace=replace, inherit=inherit)
+
+    def delete(self, name: str, *, recursive: bool = False) -> None:
+        """Delete an array, an empty group, or if `recursive` a whole tree."""
+        self.edit("Delete", name=name, recursive=recursive)
+
+    def set_access(self, name: str, **access: int | None) -> None:
+        """Change any of `owner`, `group` and `mode`."""
+        self.edit("SetAccess", name=name, **access)
+
+    def set_attrs(self, name: str, attrs: str, replacing: str | None = None) -> None:
+        """Replace attributes, on the condition that they are `replacing` if that is given."""
+        self.edit("SetAttrs", name=name, attrs=attrs, replacing=replacing)
+
+    def set_layout(self, name: str, layout: str) -> None:
+        """Replace what a group says of its dimensions and its file."""
+        self.edit("SetLayout", name=name, layout=layout)
+
+    def set_dims(self, name: str, dims: Sequence[str] | None) -> None:
+        """Name an array's axes."""
+        self.edit("SetDims", name=name, dims=dims)
 
     def leave_receipt(self, name: str, **attrs: object) -> None:
         """Make an empty array, so that a repeat can tell, and cannot commit."""
         spec = {"name": name, "shape": [0], "dtype": "|u1", "item_bytes": 1, "scratch": False}
-        self._fields["receipt"] = spec | {"attrs": _encoding.encode_attrs(attrs), "fill": []}
+        spec |= {"attrs": _encoding.encode_attrs(attrs), "fill": []}
+        self.edit("CreateArray", spec=spec, mode=0o600)
+
+    @contextlib.contextmanager
+    def attempt(self) -> Iterator[None]:
+        """If the block raises, forget what it added, so that another try can follow."""
+        before = {field: [*items] for field, items in self._fields.items()}
+        try:
+            yield
+        except Error as error:
+            self._fields, self._is_sent = (
+                before,
+                isinstance(error, OutcomeUnknown) and self._is_sent,
+            )
+            raise
 
     @contextlib.contextmanager
     def carried_by(self, carrier: Transaction[Any] | Batch) -> Iterator[None]:
@@ -122,7 +156,3 @@ class Revision:
 
     def _add(self, field: str, item: object) -> None:
         self._fields.setdefault(field, []).append(item)
-
-
-def _common_length(one: str, other: str) -> int:
-    return len(os.path.commonprefix([one, other]))  # noqa: RUF071 (these are no paths)

@@ -1,31 +1,27 @@
-"""Changing a whole dataset at once: new arrays are built under hidden names, and then renamed.
+"""Changing a whole dataset at once: new arrays and groups are built hidden, and then moved.
 
-The builder holds a lock on one more hidden array, the *lockfile*, for as long as it works under it.
-Locks die with their process, and the directory deletes what is under a lockfile that nobody holds
+They are built under a private group in `.staging`, their *home*, which the builder keeps locked.
+Locks die with their process, and the directory deletes a home that nobody holds
 (crates/saltpan-directory/src/commands/abandoned.rs).
 """
 
 import contextlib
-import functools
-import hashlib
-import operator
 import os
 import secrets
-import time
-import warnings
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import BrokenExecutor
 from typing import Any
 
 from numpy.typing import NDArray
 
-from saltpan import _native, _owners
-from saltpan._dataset import Dataset, Variable, reopen
+from saltpan import _access, _dataset, _locks, _native
+from saltpan._dataset import Dataset, Variable, lineage, reopen
 from saltpan._indexing import slabs
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import (
     AlreadyExists,
+    Conflict,
     Deadlock,
     Error,
     NotFound,
@@ -40,145 +36,153 @@ from saltpan.transaction import Transaction
 
 _COPIED_BYTES = 4 << 20
 RESUMABLE_PREFIX = f"{STAGING_PREFIX}/import-"
-"""The directory keeps these lockfiles for a day."""
+"""The directory keeps homes and receipts of such names for a day."""
 _DEAD_BUILDER_S = 12
 """By then the pool has freed the locks of a builder that died with its node."""
-_POLL_S = 0.02
+_HOME_MODE = 0o700
 
 
 class Stage:
-    """The hidden arrays under one lockfile, which are to become part of the dataset `name`."""
+    """What is hidden under one home, and is to become part of the dataset `name`."""
 
-    def __init__(self, pool: Pool, lockfile: str, name: str, group_of: str = "") -> None:
-        self.pool, self.lockfile, self._name = pool, lockfile, name
+    def __init__(self, pool: Pool, home: str, name: str, group_of: str = "") -> None:
+        self.pool, self.home, self._name = pool, home, name
         self._whole = group_of or name
-        self.root = f"{lockfile}/new"
-        self.found: list[_native.ArrayInfo] = []
-        """The dataset's arrays when the work began. Later owners give no permissions."""
+        self.root = f"{home}/new"
+        """The hidden group that stands for `name`."""
         self.revision = Revision(pool)
-        """The commit that publishes them."""
-        self._old_names: dict[str, str] = {}
-        """Of the arrays that longer copies replace. A lone array has its dataset's own name."""
+        """The commit that publishes it."""
+        self._groups: list[str] = []
 
-    def create(self, dataset: Dataset, first_position: int = 0) -> list[Array]:
-        """An empty array for each variable."""
-        if not dataset.variables:
-            raise ValueError("the dataset has no variables")
-        if not all(isinstance(each.data, Array) for each in dataset.variables):
-            _owners.check_heir(self.pool, self.found)
-        mode = 0o600 if self.found else None  # Until it is published.
+    def create(self, dataset: Dataset) -> list[Array]:
+        """Make its groups, with their attributes, and return an empty array for each variable."""
+        for path in sorted(dataset.groups, key=lambda path: (bool(path), path.count("/"))):
+            name, texts = f"{self.root}/{path}".rstrip("/"), dataset.groups[path].texts()
+            self._groups.append(
+                self.pool._connection().create_group(name, *texts, None, False).name
+            )
         return [
-            self.pool.create(
+            self.pool._create(
                 f"{self.root}/{variable.path}",
                 variable.shape,
                 variable.dtype,
                 scratch=variable.scratch,
                 fill_value=variable.fill_value,
-                attrs=dataset.stored_attrs(position, first_position, self._name),
-                mode=mode,
+                attrs=variable.attrs,
+                dims=variable.dims,
+                storage=variable.storage,
             )
-            for position, variable in enumerate(dataset.variables)
+            for variable in dataset.variables
         ]
 
     def open(self, name: str) -> Array:
-        """A resumable lockfile's name can be guessed, so another user may have used it first."""
+        """A resumable home's name can be guessed, so another user may have used it first."""
         array = self.pool.open(name)
         if array.owner != os.geteuid():
             raise PermissionDenied(f"another user has made {name!r}; ask an operator to delete it")
         return array
 
+    def read(self) -> Dataset:
+        """What this user has staged for the dataset, as live arrays."""
+        staged = self.pool._tree(self.root)
+        arrays = [Array(self.pool, it) for it in staged.arrays if it.owner == os.geteuid()]
+        return _dataset.from_nodes(self.root, arrays, staged.groups)
+
     def publish_new(self, arrays: Sequence[Array]) -> None:
-        """Make arrays a new dataset, unless this user has made another of its name meanwhile.
-
-        What strangers have put under its name gives them no say in its permissions.
-        """
-        with publish_lock(self.pool, self._name):
-            for info in (earlier := self.pool._arrays(self._name, with_attrs=False)):
-                if info.owner == os.geteuid():
-                    raise AlreadyExists(f"{info.name!r} was made meanwhile; pick another name")
-            if earlier:
-                warnings.warn(
-                    f"this name mixes the arrays of several users; uid {earlier[0].owner} has made "
-                    f"{earlier[0].name!r} meanwhile, so other readers need `owners=[UID]`",
-                    stacklevel=2,
-                )
-            if self._whole != self._name:
-                self._copy_access(self._names(arrays), self._whole)
-            self.revision.expect_no_others(self._name)
-            self._commit(arrays)
-
-    def publish(self, arrays: Sequence[Array], replacing: Iterable[_native.ArrayInfo] = ()) -> None:
-        """Commit the revision, which gives arrays their names and deletes those in `replacing`.
-
-        Each gets the permissions of the array that had its name, or else those of its dataset.
-        """
-        names = self._names(arrays)
-        self._copy_access(names, self._name if self.pool.list(self._name) else self._whole)
-        self.revision.replace(replacing)
-        self._commit(arrays)
-
-    def _commit(self, arrays: Sequence[Array]) -> None:
-        names = self._names(arrays)
+        """Commit these arrays and the groups as a new dataset, if its name is still free."""
         for each in arrays:
-            self.revision.rename(each._id, each.name, names[each.name])
-        self.revision.commit()
+            self.revision.expect(each._id, each.name)
+        if blank := check_free(self.pool, self._name):
+            self.revision.expect(blank.id, blank.name, version=blank.version)
+        self.revision.rename({self.root: self._name}, replace=bool(blank), inherit=True)
+        if self._whole != self._name:
+            self._give_the_datasets_access(arrays)
+        try:
+            self.revision.commit()
+        except Conflict as error:
+            if error.name == self._name:
+                check_free(self.pool, self._name)
+            raise
 
-    def _copy_access(self, names: dict[str, str], under: str) -> None:
-        whole = _owners.members(self.pool, self._whole)
-        owners = {os.geteuid(), *(it.owner for it in self.found)}
-        whole = [it for it in whole if it.owner in owners]
-        present = {it.name: it for it in whole if f"{it.name}/".startswith(f"{under}/")}
-        present = present or {it.name: it for it in whole}
-        for hidden, name in names.items() if present else ():
-            models = [present[name]] if name in present else [*present.values()]
-            # Another's array speaks for a dataset only if the rest is theirs too.
-            is_doubtful = len({it.owner for it in whole}) > 1 and any(
-                it.owner != os.geteuid() for it in models
-            )
-            copy_access(self.pool, hidden, whole if is_doubtful else models)
+    def graft(self, arrays: Sequence[Array], staying: Container[str]) -> None:
+        """Add the edits that move these arrays, and the groups that are new, into their places.
 
-    def _names(self, arrays: Sequence[Array]) -> dict[str, str]:
-        names = {each.name: self._name + each.name.removeprefix(self.root) for each in arrays}
-        return {hidden: self._old_names.get(hidden, name) for hidden, name in names.items()}
+        `staying` has the names of the groups that the dataset will have by then.
+        """
+        moves = {}
+        for hidden in (*(each.name for each in arrays), *self._groups):
+            inner = lineage(hidden)[self.root.count("/") :]
+            if outermost := next((at for at in inner if self._final(at) not in staying), None):
+                moves[outermost] = self._final(outermost)
+        for each in arrays:
+            self.revision.expect(each._id, each.name)
+        self.revision.rename(moves, inherit=True)
+        self._give_the_datasets_access(arrays)
+
+    def _give_the_datasets_access(self, arrays: Sequence[Array]) -> None:
+        """A group's mode does not guard values, so users close a dataset by closing its arrays.
+
+        Each new one gets the permissions of the array that had its name, or else those of the
+        dataset's arrays. It keeps what it inherits if there are none, or if they follow a shared
+        group.
+        """
+        live = self.pool._tree(self._whole, with_attrs=False)
+        groups, olds = {it.name: it for it in live.groups}, {it.name: it for it in live.arrays}
+        models = [it for it in live.arrays if it.name.startswith(f"{self._name}/")] or live.arrays
+        by_parent: dict[str, dict[str, int | None] | None] = {}
+        for name in (self._final(each.name) for each in arrays if models):
+            parent = next((at for at in reversed(lineage(name)[:-1]) if at in groups), "")
+            if name not in olds and parent not in by_parent:
+                inherits = bool(parent) and _access.passes_on_its_access(groups[parent], models)
+                by_parent[parent] = None if inherits else _access.like(self.pool, models)
+            if (
+                access := _access.like(self.pool, [olds[name]])
+                if name in olds
+                else by_parent[parent]
+            ):
+                self.revision.set_access(name, **access)
+
+    def _final(self, hidden: str) -> str:
+        return self._name + hidden.removeprefix(self.root)
 
     @contextlib.contextmanager
     def copying_in(
         self,
         pairs: Sequence[tuple[Array, Array]],
         convert: Callable[[Array, NDArray[Any]], NDArray[Any]] = lambda _, values: values,
-    ) -> Iterator[list[_native.ArrayInfo]]:
+    ) -> Iterator[None]:
         """Copy each stored array, given as a snapshot has it, to the start of a longer one.
 
-        The stored arrays stay locked during the block, which is given them to replace. That is
-        refused if they change after the lock is taken. The longer ones have the snapshot's length
-        and attributes, so a change to those before then is refused here.
+        The stored arrays stay locked during the block, which is to commit the revision. That
+        replaces them, and is refused if they change after the lock is taken. The longer ones have
+        the snapshot's length and attributes, so a change to those before then is refused here.
         """
-        live = [reopen(old, self._name) for old, _ in pairs]
-        self._old_names |= {new.name: old.name for old, new in pairs}
-        with locked(lock := self.pool.transaction(*(each.update() for each in live))):
+        live = [reopen(old) for old, _ in pairs]
+        with _locks.locked(lock := self.pool.transaction(*(each.update() for each in live))):
             infos = [each._describe() for each in live]
             for source, now, (old, new) in zip(live, infos, pairs, strict=True):
                 # Appends take no lock, and locks go with their node.
                 self.revision.expect(now.id, now.name, entry=lock.version, bytes=lock.version)
                 # An import's retry shares the longer array, and may publish it meanwhile.
                 (fence := Revision(self.pool)).expect(now.id, now.name, bytes=lock.version)
-                if (tuple(now.shape), now.attrs) != (old.shape, old._describe().attrs):
+                then = old._describe()
+                if (now.shape, now.attrs, now.dims) != (then.shape, then.attrs, then.dims):
                     raise Refused(f"{old.name!r} was changed or lengthened meanwhile; append again")
                 for slab in slabs(old.shape, old.dtype.itemsize, _COPIED_BYTES):
                     index = (*slab, *map(slice, old.shape[len(slab) :]))
                     new._assign(fence.attach(new.write(index)), convert(old, source[index]))
-            yield infos
+                self.revision.expect(new._id, new.name)
+            names = {new.name: old.name for old, new in pairs}
+            self.revision.rename(names, replace=True, inherit=True)
+            yield
 
     def clear(self) -> None:
-        """Delete the arrays under the lockfile, in the order of their names."""
-        for info in self.pool._connection().list_staged(f"{self.lockfile}/"):
-            with contextlib.suppress(NotFound, PermissionDenied):  # Anyone can put one there.
-                self.pool.delete(info.name)
-
-    def arrays(self) -> list[Array]:
-        """Those that this user has made for the dataset."""
-        listed = self.pool._connection().list_staged(f"{self.root}/")
-        return [self.open(info.name) for info in listed if info.owner == os.geteuid()]
+        """Delete all that is under the home, in one change."""
+        revision = Revision(self.pool)
+        for name in self.pool.open_group(self.home).children:
+            revision.delete(name, recursive=True)
+        revision.commit()
+        self._groups.clear()
 
 
 @contextlib.contextmanager
@@ -197,148 +201,69 @@ def stage(
     """
     if not name:
         raise ValueError('a dataset needs a name, such as "ocean"')
-    lockfile = resumable_lockfile(pool, key) if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
-    built = Stage(pool, lockfile, name, group_of)
+    home = resumable_home(pool, key) if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
+    built = Stage(pool, home, name, group_of)
     built.revision = revision or built.revision
     with built.revision, contextlib.ExitStack() as stack:
         try:
-            stack.enter_context(_holding_lockfile(pool, built.lockfile, 0o600, _DEAD_BUILDER_S))
+            held = _hold_home(pool, home, stack)
         except Unavailable as error:
             hint = "; the same import may be running already" * bool(key)
             raise Unavailable(f"{error}{hint}") from None
         is_kept = False
         try:
-            built.open(lockfile)
             remove_abandoned(pool)
-            built.found = pool._arrays(built._whole, with_attrs=False)
             yield built
+        except (NotFound, Refused) as error:
+            if not _is_gone(pool, held):
+                raise
+            problem = "its node lost touch with the pool, which deleted the unfinished write"
+            kind = Refused if isinstance(error, Refused) else Unavailable
+            raise kind(f"{problem}; nothing was changed, so try again") from error
         except (BrokenExecutor, KeyboardInterrupt, OutcomeUnknown, Unavailable):
             is_kept = bool(key)
             raise
-        except (NotFound, Refused) as error:
-            is_refused = isinstance(error, Refused)
-            if lockfile not in str(error) or (is_refused and "has been deleted" not in str(error)):
-                raise
-            problem = "its node lost touch with the pool, which deleted the unfinished write"
-            kind = Refused if is_refused else Unavailable
-            raise kind(f"{problem}; nothing was changed, so try again") from error
         finally:
             if not is_kept:
                 with contextlib.suppress(Error):  # What is left is removed as abandoned.
-                    _remove(pool, built.lockfile)
+                    _remove(pool, held)
 
 
-def resumable_lockfile(pool: Pool, key: str) -> str:
+def resumable_home(pool: Pool, key: str) -> str:
     """The one that this user has for a key, or else a free name. Others can guess the key."""
     name = RESUMABLE_PREFIX + key
-    listed = _starting_with(pool, name)
-    own = ("/".join(it.name.split("/")[:2]) for it in listed if it.owner == os.geteuid())
-    return next(own, f"{name}-{secrets.token_hex(8)}" if listed else name)
+    listed = pool._connection().list_staged(name)
+    is_taken = bool(listed.arrays or listed.groups)
+    own = (it.name for it in listed.groups if _is_own_home(it))
+    return next(own, f"{name}-{secrets.token_hex(8)}" if is_taken else name)
 
 
 def receipts(pool: Pool, start: str) -> list[str]:
     """This user's receipts whose names begin so."""
-    return [it.name for it in _starting_with(pool, start) if it.owner == os.geteuid()]
-
-
-def append_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[Transaction[Any]]:
-    """Make the appends to a dataset take turns, so that each sees what the last one left.
-
-    A lock on the dataset's own arrays would not do: they may be empty, or be replaced.
-    """
-    return _dataset_lock(pool, "append", name)
-
-
-def publish_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[Transaction[Any]]:
-    """Held briefly: from looking at a dataset's names and attributes until they are changed."""
-    return _dataset_lock(pool, "publish", name)
-
-
-@contextlib.contextmanager
-def _dataset_lock(pool: Pool, kind: str, name: str) -> Iterator[Transaction[Any]]:
-    """Lock every lockfile that a user who may write the dataset has made for it.
-
-    A stranger can take any fixed name, so there may be several. Each holder lists them again once
-    it has its locks. So of two holders, the later would see a lockfile of the earlier.
-    """
-    start = f"{STAGING_PREFIX}/{kind}-{hashlib.sha256(name.encode()).hexdigest()[:32]}"
-    while True:
-        with contextlib.ExitStack() as stack:
-            if not (lockfiles := _writers_lockfiles(pool, start, name)):
-                _make_lockfile(pool, start, name)
-                continue
-            try:
-                lock = pool.transaction(*(Array(pool, it).update() for it in lockfiles))
-                stack.enter_context(locked(lock))
-            except NotFound:
-                continue
-            except PermissionDenied:  # Its holder, or else the directory, will delete it.
-                time.sleep(_POLL_S)
-                continue
-            held, now = lockfiles, _writers_lockfiles(pool, start, name)
-            if {it.id for it in now} != {it.id for it in held}:
-                continue
-            try:
-                yield lock
-            finally:
-                for each in held:
-                    with contextlib.suppress(Error):
-                        pool.delete(each.name)
-            return
-
-
-def _writers_lockfiles(pool: Pool, start: str, dataset: str) -> list[_native.ArrayInfo]:
-    listed = _starting_with(pool, start)
-    found = [it for it in listed if it.shape == [1] and it.name.count("/") == 1]
-    if all(it.owner == os.geteuid() for it in found):
-        return found
-    arrays = _owners.members(pool, dataset)
-    return [it for it in found if _owners.may_write(pool, it, arrays)]
-
-
-def _make_lockfile(pool: Pool, start: str, dataset: str) -> None:
-    """Its group shows that its maker may write the dataset, and it is open to that group alone."""
-    arrays = _owners.members(pool, dataset)
-    groups = sorted({it.group for it in arrays if _owners.is_shared(it)})
-    name = f"{start}-{secrets.token_hex(8)}" if _starting_with(pool, start) else start
-    with contextlib.suppress(AlreadyExists, NotFound, PermissionDenied):
-        pool.create(name, 1, "u1", mode=0o600)
-        if groups and not _owners.is_operator(pool):
-            pool._change("SetAccess", name=name, owner=None, group=groups[0], mode=0o660)
-
-
-def _starting_with(pool: Pool, start: str) -> list[_native.ArrayInfo]:
-    return [it for it in pool._connection().list_staged(start[:-1]) if it.name.startswith(start)]
+    listed = pool._connection().list_staged(start).arrays
+    return [it.name for it in listed if it.owner == os.geteuid()]
 
 
 def expect_lengths(
     revision: Revision,
     pool: Pool,
     name: str,
-    root: str,
     seen: Iterable[Variable],
     sizes: Mapping[str, int | None],
 ) -> Snapshot | None:
     """Make a commit depend on the lengths of dimensions, and return the dataset as it is now.
 
-    `name` is the dataset `root`, or a group of it. The write was fitted to the variables in `seen`.
-    Others that have come since must have these `sizes`, and no dimension whose size is `None`:
-    the write lengthens that.
+    The write was fitted to the variables in `seen`. Others that have come since must have these
+    `sizes`, and no dimension whose size is `None`: the write lengthens that.
     """
     known = {each.data._id: each.data for each in seen}
-    now = None
+    now, present = None, {}
     with contextlib.suppress(NotFound):
         now = pool.snapshot(name)
-    revision.expect_no_others(name, None if now is None else now.version)
-    present = {} if now is None else {each._id: each for each in now.values()}
-    infos = [each._describe() for each in present.values()]
-    whole = [] if root == name else pool._arrays(root)
-    strangers = {each.id for each in _owners.strangers(pool, [*infos, *whole])} - known.keys()
-    present = {id: each for id, each in present.items() if id not in strangers}
+        present = {each._id: each for each in now.values()}
+        revision.expect_same_names(now.groups.get(name), now.version)
     for id, array in (present | known).items():
         shared = [(axis, dim) for axis, dim in enumerate(array.dims or ()) if dim in sizes]
-        if not shared and id in present:
-            revision.expect(id)  # So that it does not count as new if its attributes change.
         for axis, dim in shared:
             wanted = array.shape[axis] if id in known else sizes[dim]
             if id not in present or present[id].shape[axis] != wanted:
@@ -355,95 +280,84 @@ def append_rows(transaction: Transaction[Any], number: int, rows: Array) -> None
     transaction._write_all((rows[slab] for slab in pieces), number)
 
 
-def check_free(pool: Pool, name: str) -> None:
-    """Raises unless a new dataset may have this name."""
-    if name and (found := pool.list(name)):
+def check_free(pool: Pool, name: str) -> _native.GroupInfo | None:
+    """Raises unless the caller may give a new dataset this name.
+
+    A group of their own that has no children and no attributes is not in the way, and is returned.
+    """
+    if not name:
+        return None
+    found = pool._tree(name, with_attrs=False)
+    if len(found.groups) == 1 and not found.arrays and found.groups[0].owner == os.geteuid():
+        with contextlib.suppress(NotFound):
+            group = pool._connection().open_group(name)
+            if group.version <= found.version and not _dataset.GroupMetadata.of(group).attrs:
+                return group
+    if taken := [*(it.name for it in found.arrays), *(it.name for it in found.groups)]:
         raise AlreadyExists(
-            f"{found[0]!r} exists; pick another name, or run `saltpan rm -r {name}`"
+            f"{taken[0]!r} exists; pick another name, or run `saltpan rm -r {name}`"
         )
+    check_may_publish(pool, name)
+    return None
+
+
+def check_may_publish(pool: Pool, name: str) -> None:
+    """Raises unless the caller may add to the group of this name, or else to the nearest above."""
+    for above in reversed(lineage(name)):
+        with contextlib.suppress(NotFound):
+            return _access.check_may_add(pool, pool._connection().open_group(above))
+    return None
 
 
 def remove_abandoned(pool: Pool) -> None:
     """Delete this user's leftovers now, not in a few seconds, since a retry needs their flash."""
-    for info in pool._connection().list_staged(f"{STAGING_PREFIX}/"):
-        is_lockfile = info.name.count("/") == 1 and not info.name.startswith(RESUMABLE_PREFIX)
-        if is_lockfile and info.owner == os.geteuid():
+    for group in pool._connection().list_staged(f"{STAGING_PREFIX}/").groups:
+        if _is_own_home(group) and not group.name.startswith(RESUMABLE_PREFIX):
             with (
                 contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable),
-                locked((lockfile := Array(pool, info)).update(timeout=0)),
+                _locks.holding(pool, group, timeout=0),
             ):
-                _remove(pool, lockfile._live_name())
+                _remove(pool, group)
 
 
-def is_held(pool: Pool, lockfile: str) -> bool:
-    """Whether a builder is at work under a lockfile."""
+def is_held(pool: Pool, home: str) -> bool:
+    """Whether a builder is at work under a home."""
     try:
-        with contextlib.suppress(NotFound), locked(pool.open(lockfile).update(timeout=0)):
+        with (
+            contextlib.suppress(NotFound),
+            _locks.holding(pool, pool._connection().open_group(home), timeout=0),
+        ):
             pass
     except Unavailable:
         return True
     return False
 
 
-@contextlib.contextmanager
-def locked(transaction: Transaction[Any]) -> Iterator[None]:
-    """Ends with an abort, since a commit could fail after the dataset has been published."""
-    try:
-        transaction._begin()
-        yield
-    finally:
-        with contextlib.suppress(Error):
-            transaction._abandon()
-
-
-@contextlib.contextmanager
-def _holding_lockfile(pool: Pool, name: str, mode: int, timeout: float | None) -> Iterator[None]:
-    """Lock the lockfile of this name. Until then, its last holder or a cleaner may delete it."""
+def _hold_home(pool: Pool, name: str, stack: contextlib.ExitStack) -> _native.GroupInfo:
+    """Lock the home of this name. Until then, its last holder or a cleaner may delete it."""
     while True:
-        with contextlib.ExitStack() as stack:
-            try:
-                with contextlib.suppress(AlreadyExists):
-                    pool.create(name, 1, "u1", mode=mode)
-                lockfile = pool.open(name)
-                stack.enter_context(locked(lockfile.update(timeout=timeout)))
-                lockfile._live_name()
-                if not lockfile.size:
-                    raise PermissionDenied(f"{name!r} locks nothing; ask an operator to delete it")
-            except NotFound:
-                continue
-            yield
-            return
+        with contextlib.suppress(NotFound):
+            home = pool._connection().create_group(name, "{}", "{}", _HOME_MODE, True)
+            if not _is_own_home(home):
+                advice = "ask an operator to delete it"
+                raise PermissionDenied(f"another user has made {name!r}; {advice}")
+            stack.enter_context(_locks.holding(pool, home, _DEAD_BUILDER_S))
+            return home
 
 
-def copy_access(pool: Pool, name: str, models: Sequence[Any]) -> None:
-    """Open an array to nobody to whom any of the models is closed.
-
-    Anyone can make a model. So those of others never open an array further than the umask would,
-    except for an operator, who gives it to their owner.
-    """
-    owners, groups, modes = zip(*((it.owner, it.group, it.mode) for it in models), strict=True)
-    mode = functools.reduce(operator.and_, modes) | 0o600 * (len(modes) > 1)
-    if os.geteuid() not in owners and not _give_away(pool, name, set(owners)):
-        usual = _native.default_mode()
-        is_our_group = groups[0] == pool.open(name).group or any(map(_owners.is_shared, models))
-        mode &= 0o700 | (usual if is_our_group else usual & (0o707 | usual << 3))
-    with contextlib.suppress(PermissionDenied):
-        pool.chown(name, group=groups[0])
-    if set(groups) != {pool.open(name).group}:
-        mode &= 0o707 | mode << 3
-    pool.chmod(name, mode)
+def _is_own_home(group: _native.GroupInfo) -> bool:
+    return (group.name.count("/"), group.owner, group.mode) == (1, os.geteuid(), _HOME_MODE)
 
 
-def _give_away(pool: Pool, name: str, owners: set[int]) -> bool:
-    with contextlib.suppress(PermissionDenied):  # Only an operator may.
-        if len(owners) == 1:
-            pool.chown(name, owners.pop())
-            return True
-    return False
+def _is_gone(pool: Pool, home: _native.GroupInfo) -> bool:
+    try:
+        return pool._connection().open_group(home.name).id != home.id
+    except Error as error:
+        return isinstance(error, NotFound)
 
 
-def _remove(pool: Pool, lockfile: str) -> None:
-    # The lockfile goes last, so that an interrupted removal is taken up again.
-    Stage(pool, lockfile, "").clear()
-    with contextlib.suppress(NotFound):
-        pool.delete(lockfile)
+def _remove(pool: Pool, home: _native.GroupInfo) -> None:
+    revision = Revision(pool)
+    revision.expect(home.id, home.name)  # A retry may have made another of its name.
+    revision.delete(home.name, recursive=True)
+    revision.commit()

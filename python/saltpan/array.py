@@ -3,18 +3,13 @@
 from __future__ import annotations
 
 import contextlib
-import grp
 import math
 import operator
 import os
-import pwd
 import time
-import warnings
 from collections.abc import Callable, Mapping, Sequence
-from datetime import UTC, datetime
 from numbers import Number
-from types import SimpleNamespace
-from typing import Any, Literal, cast
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -23,14 +18,14 @@ from saltpan import _encoding, _html, _indexing, _memory, _native
 from saltpan._client import Client
 from saltpan._dask import (
     check_not_given_up,
-    keep_while_submitted,
     may_be_given_up,
     moving_off_a_dead_node,
 )
+from saltpan._node import Node, Pin
 from saltpan._revision import Revision
 from saltpan.account import format_bytes
-from saltpan.attributes import Attributes, Edit
-from saltpan.errors import Error, NoSpace, NotFound, Refused, Unavailable
+from saltpan.attributes import Edit
+from saltpan.errors import Error, NoSpace, Refused, Unavailable
 from saltpan.transaction import Intent, Range, Transaction, checked_scalar, may_be_masked
 
 # "random" is off by default, since a sweep needs blocks fetched ahead and the pager finds most
@@ -42,26 +37,11 @@ _SMALL_WRITE_BYTES = 256 << 10
 _REPEAT_WITHIN_S = 5
 """A later refusal is for a lost node, and repeating the write would double the stall."""
 
-DIMENSIONS_KEY = "_ARRAY_DIMENSIONS"
-"""The attribute that names an array's axes, as in Zarr."""
-LAYOUT_KEY = "_SALTPAN"
-"""The attribute that gives an array's place in its dataset."""
+_ZARR_DIMS_KEY = "_ARRAY_DIMENSIONS"
+"""Zarr's format 2 names the axes in this attribute. Here it would silently name nothing."""
 
 
-class Pin:
-    """A version that a snapshot's arrays share, and the transactions that keep it, if any."""
-
-    def __init__(self, version: int, transactions: Sequence[_native.Transaction] = ()) -> None:
-        self.version = version
-        self.transactions = transactions
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        if self.transactions:
-            keep_while_submitted(self)
-        return Pin, (self.version,)
-
-
-class Array:
+class Array(Node[_native.ArrayInfo]):
     """An array in the pool, from `Pool.create`, `Pool.open` or a `Snapshot`.
 
     Work on it through `read`, `write`, `update` and `append`, or copy parts in and out by indexing.
@@ -76,21 +56,14 @@ class Array:
         scratch: Whether the pool keeps only one copy of it.
     """
 
+    _KIND, _OPENER = "array", "open"
+
     def __init__(self, pool: Client, info: _native.ArrayInfo, pin: Pin | None = None) -> None:
-        self._client = pool
-        self.name = info.name
+        super().__init__(pool, info, pin)
         self.dtype = _encoding.decode_dtype(info.dtype, info.item_bytes)
         self.ndim = len(info.shape)
         self.scratch = info.scratch
-        self._id = info.id
         self._fill = info.fill
-        self._pin = pin
-        self._frozen = None if pin is None else _picklable(info, pin.version)
-
-    @property
-    def pool(self) -> Any:
-        """The `Pool` that it is in."""
-        return self._client
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -113,67 +86,24 @@ class Array:
         return self._describe().written_bytes
 
     @property
-    def modified(self) -> datetime:
-        """When it was last written, or else made, to the second."""
-        return datetime.fromtimestamp(self._describe().modified_s, UTC)
-
-    @property
     def fill_value(self) -> Any:
         """What its elements read as until they are written. It is fixed when the array is made."""
         return np.frombuffer(self._fill.ljust(self.dtype.itemsize, b"\0"), self.dtype)[0]
 
     @property
-    def version(self) -> int | None:
-        """The version that it is fixed at, if it came from a snapshot."""
-        return None if self._pin is None else self._pin.version
-
-    @property
-    def attrs(self) -> Attributes:
-        """Its attributes: `temp.attrs["units"] = "K"` is saved at once, for everyone."""
-        values = _encoding.decode_attrs(self._describe().attrs)
-        return Attributes(values, self._edit_attrs, _clear_own, _merge_own, _put_own)
-
-    @attrs.setter
-    def attrs(self, values: Mapping[str, Any]) -> None:
-        def replace(old: dict[str, Any]) -> None:
-            _clear_own(old)
-            _merge_own(old, dict(values))
-
-        self._edit_attrs(replace)
-
-    @property
     def dims(self) -> tuple[str, ...] | None:
-        """The names of its axes, if it has them."""
-        names = self.attrs.get(DIMENSIONS_KEY)
-        return tuple(names) if isinstance(names, list) and len(names) == self.ndim else None
+        """The names of its axes, if it has them. An assignment is saved at once, for everyone."""
+        names = self._describe().dims
+        return None if names is None else tuple(names)
 
-    @property
-    def owner(self) -> int:
-        """Its owner's user id."""
-        return self._describe().owner
-
-    @property
-    def group(self) -> int:
-        """Its group id."""
-        return self._describe().group
-
-    @property
-    def mode(self) -> int:
-        """Who may read and write it, as for a file: `0o640`."""
-        return self._describe().mode
-
-    def chmod(self, mode: int) -> None:
-        """Change who may read and write it."""
-        self._set_access(mode=checked_mode(mode))
-
-    def chown(self, owner: int | str | None = None, group: int | str | None = None) -> None:
-        """Change its owner, which only an operator may do, or its group."""
-        try:
-            uid = pwd.getpwnam(owner).pw_uid if isinstance(owner, str) else owner
-            gid = grp.getgrnam(group).gr_gid if isinstance(group, str) else group
-        except KeyError as error:
-            raise ValueError(f"no such user or group: {error}") from None
-        self._set_access(owner=uid, group=gid)
+    @dims.setter
+    def dims(self, names: Sequence[str] | None) -> None:
+        revision = Revision(self._client)
+        since = self._client._connection().version() if may_be_given_up() else None
+        revision.expect(self._id, self._live_name(), entry=since)
+        revision.set_dims(self.name, checked_dims(names, self.ndim))
+        check_not_given_up()  # Any change that comes after this refuses the commit.
+        revision.commit()
 
     def read(
         self,
@@ -362,22 +292,17 @@ class Array:
             info, dims = self._describe(), self.dims
         except Error:
             return None  # The plain `repr` says why.
-        owner = str(info.owner)
-        with contextlib.suppress(KeyError):
-            owner = pwd.getpwuid(info.owner).pw_name
         lengths = [f"{dim}: {n}" for dim, n in zip(dims or (), info.shape, strict=False)]
         facts = {
             "Shape": f"({', '.join(lengths)})" if dims else tuple(info.shape),
             "Type": f"{self.dtype}, {self.fill_value!s} until written",
             "Size": f"{format_bytes(self.nbytes)}, {format_bytes(info.written_bytes)} written",
             "Protection": "none: scratch" if self.scratch else "survives two node losses",
-            "Owner": f"{owner}, mode {info.mode:03o}",
+            "Owner": _html.ownership(info.owner, info.mode),
             "Modified": _html.date(self.modified),
         }
         facts |= {} if self.version is None else {"Version": f"{self.version}, in a snapshot"}
-        attrs = _encoding.decode_attrs(info.attrs)
-        shown = {key: attrs[key] for key in attrs if key not in (DIMENSIONS_KEY, LAYOUT_KEY)}
-        return _html.array(self.name, facts, shown)
+        return _html.array(self.name, facts, _encoding.decode_attrs(info.attrs))
 
     def _declare(
         self, intent: Intent, index: Any, sweeps: int, pattern: Pattern, timeout: float | None
@@ -410,49 +335,23 @@ class Array:
         """A range that pins the array's version and covers as little as it can."""
         return Range(self, "read", _indexing.Index(((0, 0, 1),) if self.ndim else ()))
 
-    def _describe(self) -> _native.ArrayInfo:
-        if self._frozen is not None:
-            return self._frozen
-        info = self._client._connection().open(self.name)
-        if info.id != self._id:
-            raise NotFound(f"array {self.name!r} was replaced by another; open it again")
-        return info
+    def _look_up(self) -> _native.ArrayInfo:
+        return self._client._connection().open(self.name)
 
     def _edit_attrs(self, edit: Edit) -> dict[str, Any]:
-        """Tries again if someone else changed them in between, so that neither change is lost."""
-        self._check_live()
-        while True:
-            old, revision = self._describe(), Revision(self._client)
-            if not old.attrs:  # An edit names the text that it replaces, and any starts with this.
-                self._fill_empty_attrs()
-                continue
-            values = _encoding.decode_attrs(old.attrs)
-            edit(values)
-            revision.set_attrs(old, new := _encoding.encode_attrs(values))
-            check_not_given_up()  # Any edit that comes after this refuses the commit.
-            try:
-                revision.commit()
-            except Unavailable:
-                if self._describe().attrs == old.attrs:
-                    raise
-            else:
-                return _encoding.decode_attrs(new)
+        def checked(attrs: dict[str, Any]) -> None:
+            before = {**attrs}
+            edit(attrs)
+            check_names_no_axes(attrs, before)
 
-    def _fill_empty_attrs(self) -> None:
-        """It means the same, so it does no harm to another array that has taken the name."""
-        try:
-            with Revision(self._client):
-                self._client._change("SetAttrs", name=self.name, attrs="{}", replacing="")
-        except Unavailable:
-            if not self._describe().attrs:
-                raise
+        return super()._edit_attrs(checked)
 
     def _has_changed(self, index: Any, since: int) -> bool:
         """Whether a range has been written, or the length changed, after a version."""
         try:
             self.wait_for_change(index, since=since, timeout=0)
         except Unavailable as error:
-            if "nothing changed in" not in str(error):
+            if error.reason != "no_change":
                 raise
             return False
         return True
@@ -462,21 +361,6 @@ class Array:
         return self._client._connection().is_written(
             self._id, _indexing.parse(index, self.ndim).axes
         )
-
-    def _set_access(self, **access: int | None) -> None:
-        revision = Revision(self._client)
-        revision.set_access(self._id, self._live_name(), **access)
-        revision.commit()
-
-    def _live_name(self) -> str:
-        """Its name. Raises `NotFound` if another array has it."""
-        self._check_live()
-        self._describe()
-        return self.name
-
-    def _check_live(self) -> None:
-        if self._pin is not None:
-            raise ValueError(f"a snapshot never changes; use pool.open({self.name!r}) instead")
 
 
 def unless_given_up(pool: Client, name: str, destroy: Callable[[int | None], None]) -> None:
@@ -497,43 +381,24 @@ def unless_given_up(pool: Client, name: str, destroy: Callable[[int | None], Non
     return destroy(None)
 
 
-def checked_mode(mode: int) -> int:
-    """Raises `ValueError` unless it is nine permission bits."""
-    if not 0 <= operator.index(mode) <= 0o777:
-        raise ValueError(f"a mode is from 0o000 to 0o777, not {mode:#o}; write it in octal")
-    return operator.index(mode)
+def checked_dims(dims: Sequence[str] | None, ndim: int) -> list[str] | None:
+    """Raises unless they are a name for each axis, or `None`."""
+    if dims is None:
+        return None
+    if isinstance(dims, str) or len(dims) != ndim:
+        raise ValueError(f"dims must be a name for each of the {ndim} axes")
+    if not all(isinstance(each, str) for each in dims):
+        raise TypeError(f"the names of axes are strings, not {dims!r}")
+    return [*dims]
 
 
-def _clear_own(attrs: dict[str, Any]) -> None:
-    """Leave only an array's axes' names, and what it carries for its dataset."""
-    for key in attrs.keys() - {DIMENSIONS_KEY, LAYOUT_KEY}:
-        del attrs[key]
-
-
-def _merge_own(attrs: dict[str, Any], given: dict[str, Any]) -> None:
-    """Those that are given may be a copy of another array's, whose axes are in another order."""
-    axes = attrs.get(DIMENSIONS_KEY)
-    for name, value in given.items():
-        if name != DIMENSIONS_KEY or axes is None:
-            _put_own(attrs, name, value)
-        elif not np.array_equal(value, axes):
-            advice = f"to rename them, assign to `attrs[{name!r}]`"
-            warnings.warn(f"the axes keep their names {axes}; {advice}", stacklevel=5)
-
-
-def _put_own(attrs: dict[str, Any], name: str, value: Any) -> None:
-    """A copy of what an array carries for its dataset is another dataset's, or may be stale.
-
-    An array that carries nothing takes it, since it may be meant to take the other's place.
-    """
-    if name != LAYOUT_KEY or name not in attrs:
-        attrs[name] = value
-
-
-def _picklable(info: _native.ArrayInfo, at: int) -> _native.ArrayInfo:
-    """It also says `at` which version the array was so, for `_owners`."""
-    fields = {name: getattr(info, name) for name in dir(info) if not name.startswith("_")}
-    return cast(_native.ArrayInfo, SimpleNamespace(**fields | {"at": at}))
+def check_names_no_axes(attrs: Mapping[str, Any], before: Mapping[str, Any]) -> None:
+    """Raises if attributes have got a value that is meant to name the axes."""
+    if attrs.get(_ZARR_DIMS_KEY) is not before.get(_ZARR_DIMS_KEY) and _ZARR_DIMS_KEY in attrs:
+        raise ValueError(
+            f"the attribute {_ZARR_DIMS_KEY!r} does not name the axes; "
+            "assign to `array.dims`, or pass `dims=` to `create`"
+        )
 
 
 def _broadcast(source: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:

@@ -10,20 +10,22 @@ import operator
 import os
 import secrets
 import time
-import warnings
 import weakref
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Literal, SupportsIndex
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _dask, _encoding, _html, _native, _owners
+from saltpan import _access, _dask, _encoding, _html, _native
 from saltpan._client import Client
+from saltpan._node import Pin
+from saltpan._revision import Revision
 from saltpan.account import Account
-from saltpan.array import DIMENSIONS_KEY, Array, Pin, checked_mode, unless_given_up
+from saltpan.array import Array, check_names_no_axes, checked_dims, unless_given_up
 from saltpan.batch import Batch, id_of
 from saltpan.errors import Error, NoSpace, NotFound, OutcomeUnknown, PermissionDenied, Unavailable
+from saltpan.group import Group
 from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
 
@@ -33,12 +35,13 @@ STAGING_PREFIX = ".staging"
 _SNAPSHOT_TIMEOUT_S = 60
 _SNAPSHOT_ATTEMPTS = 8
 _PINNED_AT_ONCE = 2048
-_TORN = "keep changing to be listed"
-"""In the error of crates/saltpan-client/src/listing.rs."""
 _PASSING_PREFIX = ".passing"
 """Of the named snapshots that last only until their version is pinned."""
 _PASSING_S = 600
 """One that is older was left by a program that died."""
+
+_Choice = Callable[[_native.ArrayInfo], bool]
+_Pinned = tuple[Pin, list[_native.ArrayInfo]]
 
 _connected: weakref.WeakValueDictionary[str, Pool] = weakref.WeakValueDictionary()
 """A connection of this process to each pool, by id, for unpickled arrays to share."""
@@ -79,9 +82,10 @@ class Pool(Client):
     def create(
         self,
         name: str,
-        shape: SupportsIndex | Iterable[SupportsIndex],
-        dtype: DTypeLike = "f8",
+        shape: SupportsIndex | Iterable[SupportsIndex] | None = None,
+        dtype: DTypeLike | None = None,
         *,
+        like: Array | None = None,
         # Off by default: one node's loss loses the array. It writes a quarter less to flash, and
         # does not sync; the gain in time was not measured by itself. Use it for data that can be
         # recomputed. No journal entry covers it; see the layouts in docs/design.md.
@@ -94,24 +98,46 @@ class Pool(Client):
         """Make an array. It takes no room until it is written.
 
         Args:
-            name: Parts separated by `/`, such as "ocean/temp".
+            name: Parts separated by `/`, such as "ocean/temp". Missing groups are made.
             shape: Axis 0 may start empty, and grow by `Array.append`.
-            dtype: Any NumPy dtype of a fixed size.
+            dtype: Any NumPy dtype of a fixed size. The default is "f8".
+            like: An array whose shape, dtype, fill value, attributes and names of axes are the
+                defaults. Its values and permissions are not taken.
             scratch: Keep one copy only, for data that can be recomputed. Its loss is loud.
             fill_value: What elements read as until they are written. The default is the attribute
                 `_FillValue`, if the dtype can hold that, or else zero.
             attrs: Its first attributes.
             dims: The names of its axes, for xarray and for export.
-            mode: Who may read and write it. The default is 0o666 less the umask, as for a file.
+            mode: Who may read and write it. The default is 0o666 less the umask, as for a file,
+                and no more than its group's. In a shared group it is that group's.
         """
+        check_names_no_axes(attrs or {}, {})
+        given = {"fill_value": fill_value, "attrs": attrs, "dims": dims}
+        if like is not None:
+            shape, dtype, defaults = _like(like, shape, dtype, attrs)
+            given = defaults | {key: value for key, value in given.items() if value is not None}
+        elif shape is None:
+            raise TypeError("an array needs a `shape`, or another that it is `like`")
+        return self._create(name, shape, dtype, scratch=scratch, mode=mode, **given)
+
+    def _create(
+        self,
+        name: str,
+        shape: Any,
+        dtype: DTypeLike | None,
+        *,
+        scratch: bool = False,
+        fill_value: Any = None,
+        attrs: Mapping[str, Any] | None = None,
+        dims: Sequence[str] | None = None,
+        storage: Mapping[str, Any] | None = None,
+        mode: int | None = None,
+    ) -> Array:
         # NumPy's own rules: "S" means "S1", and the axes of "(3,)f4" join the shape.
         sample = np.empty(0, dtype)
         lengths = [*_checked_shape(shape), *sample.shape[1:]]
-        if dims is not None:
-            if isinstance(dims, str) or len(dims) != len(lengths):
-                raise ValueError(f"dims must be a name for each of the {len(lengths)} axes")
-            attrs = {**(attrs or {}), DIMENSIONS_KEY: list(dims)}
         spec = {
+            "dims": checked_dims(dims, len(lengths)),
             "name": _checked_name(name),
             "shape": lengths,
             "dtype": _encoding.encode_dtype(sample.dtype),
@@ -119,26 +145,61 @@ class Pool(Client):
             "scratch": bool(scratch),
             "attrs": _encoding.encode_attrs(attrs or {}),
             "fill": [*_encoding.encode_fill(fill_value, attrs or {}, sample.dtype)],
+            "storage": _encoding.encode_attrs(storage) if storage else "",
         }
-        mode = None if mode is None else checked_mode(mode)
+        mode = None if mode is None else _access.checked_mode(mode)
         return Array(self, self._connection().create(json.dumps(spec), mode))
+
+    def create_group(
+        self,
+        name: str,
+        *,
+        attrs: Mapping[str, Any] | None = None,
+        mode: int | None = None,
+        exist_ok: bool = False,
+    ) -> Group:
+        """Make an empty group, and the missing ones above it.
+
+        Args:
+            name: Parts separated by `/`, such as "runs/control".
+            attrs: Its first attributes.
+            mode: Who may add and remove its children. The default is as for an array, from 0o777.
+                0o1777 makes a folder in which everyone may keep their own.
+            exist_ok: If there is such a group, return it as it is.
+        """
+        mode = None if mode is None else _access.checked_mode(mode, Group._MOST_MODE)
+        texts = _encoding.encode_attrs(attrs or {}), "{}"
+        info = self._connection().create_group(_checked_name(name), *texts, mode, bool(exist_ok))
+        return Group(self, info)
 
     def open(self, name: str) -> Array:
         """The array of this name."""
         return Array(self, self._connection().open(name))
 
+    def open_group(self, name: str) -> Group:
+        """The group of this name."""
+        return Group(self, self._connection().open_group(_checked_name(name).rstrip("/")))
+
     def list(self, prefix: str = "") -> builtins.list[str]:
-        """The sorted names of the array `prefix` and of the arrays under it; by default, of all."""
+        """The sorted names of the array `prefix`, or of the arrays under it; by default, of all."""
         return [info.name for info in self._arrays(prefix, with_attrs=False)]
 
-    def delete(self, name: str) -> None:
-        """Delete an array. Open views and snapshots of it stay readable."""
+    def list_groups(self, prefix: str = "") -> builtins.list[str]:
+        """The sorted names of the group `prefix` and of the groups under it; by default, of all."""
+        return [info.name for info in self._tree(prefix, with_attrs=False).groups]
+
+    def delete(self, name: str, *, recursive: bool = False) -> None:
+        """Delete an array or an empty group. Open views and snapshots stay readable.
+
+        With `recursive`, delete a group and all that is under it, in one atomic change.
+        """
 
         def destroy(since: int | None) -> None:
-            if since is None:
-                self._change("Delete", name=name)
-            else:
-                self._change("Rename", names=[], replacing=[name], unchanged_since=since)
+            revision = Revision(self)
+            if since is not None:
+                revision.expect_unchanged(name, since)
+            revision.delete(name, recursive=bool(recursive))
+            revision.commit()
 
         if _checked_name(name).startswith(f"{STAGING_PREFIX}/"):
             destroy(None)  # A write that was given up still clears its hidden arrays away.
@@ -169,23 +230,27 @@ class Pool(Client):
             change(unchanged_since)
 
     def move(self, source: str, target: str) -> None:
-        """Rename an array, or a dataset: all the arrays under `source`, in one atomic change.
-
-        Arrays that strangers have put among your own stay, with a warning.
-        """
+        """Rename an array, or a group with all that is under it, in one atomic change."""
         _dask.check_not_given_up()
-        if left := self._connection().move_arrays(_checked_name(source), _checked_name(target)):
-            warnings.warn(f"{left[0]!r} is another user's, and stays", stacklevel=2)
+        self._connection().move(_checked_name(source), _checked_name(target))
 
     def chmod(self, name: str, mode: int) -> None:
-        """Change who may read and write an array."""
-        self.open(name).chmod(mode)
+        """Change who may read and write an array or a group. A group's children keep theirs."""
+        self._open_either(name).chmod(mode)
 
     def chown(
         self, name: str, owner: int | str | None = None, group: int | str | None = None
     ) -> None:
-        """Change an array's owner, which only an operator may do, or its group."""
-        self.open(name).chown(owner, group)
+        """Change the owner of an array or a group, as only an operator may, or its Unix group."""
+        self._open_either(name).chown(owner, group)
+
+    def _open_either(self, name: str) -> Array | Group:
+        try:
+            return self.open(name)
+        except NotFound as error:
+            if error.reason != "is_group":
+                raise
+        return self.open_group(name)
 
     def purge(self, name: str) -> None:
         """Remove an array from other users' snapshots, and close its old versions to them.
@@ -240,22 +305,22 @@ class Pool(Client):
         return self._connection().outcome(id)
 
     def snapshot(self, prefix: str = "") -> Snapshot:
-        """Fix the arrays under `prefix` at their newest version, while the result is kept."""
-        return self._snapshot(prefix, None)
+        """Fix all that is at `prefix` at its newest version, while the result is kept."""
+        return self._snapshot(prefix, lambda _: True)
 
-    def _snapshot(self, prefix: str, owners: Collection[int] | None) -> Snapshot:
-        connection, deadline = self._connection(), time.monotonic() + _SNAPSHOT_TIMEOUT_S
-        stamp = connection.stamp(prefix)
+    def _snapshot(self, prefix: str, is_wanted: _Choice) -> Snapshot:
+        """It has all the groups, but only the wanted arrays. The others need not be readable."""
+        prefix, deadline = prefix.rstrip("/"), time.monotonic() + _SNAPSHOT_TIMEOUT_S
         for attempt in itertools.count(1):
-            listed, fixed = self._arrays_unless_torn(prefix), None
-            with contextlib.suppress(NotFound):  # One was deleted, which the stamp will show.
-                fixed = self._pin_readable(prefix, _owners.only(owners, listed or ()))
-            before, stamp = stamp, connection.stamp(prefix)
-            if stamp == before and listed is not None:
-                break
-            if listed is None or attempt % _SNAPSHOT_ATTEMPTS == 0:
+            listing, fixed = self._tree_unless_torn(prefix), None
+            if listing is not None:
+                with contextlib.suppress(NotFound):  # One was deleted, which the stamp will show.
+                    fixed = self._pin(listing, is_wanted)
+                if not listing.arrays or self._connection().stamp(prefix) == listing.stamp:
+                    break
+            if listing is None or attempt % _SNAPSHOT_ATTEMPTS == 0:
                 with contextlib.suppress(NoSpace):
-                    fixed = self._snapshot_through_log(prefix, owners)
+                    fixed = self._snapshot_through_log(prefix, is_wanted)
                     break
             if time.monotonic() > deadline:
                 raise Unavailable(f"names or attributes under {prefix!r} keep changing; try later")
@@ -263,40 +328,35 @@ class Pool(Client):
             raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
         return fixed
 
-    def _arrays_unless_torn(self, prefix: str) -> Sequence[_native.ArrayInfo] | None:
+    def _tree_unless_torn(self, prefix: str) -> _native.Listing | None:
         try:
-            return self._arrays(prefix)
+            return self._tree(prefix)
         except Unavailable as error:
-            if _TORN not in str(error):
+            if error.reason != "torn_listing":
                 raise
             return None
 
-    def _pin(self, listed: Sequence[_native.ArrayInfo], at: int | None = None) -> Snapshot | None:
-        if not listed:
-            return None
-        ranges = [Array(self, info)._nothing() for info in listed]
-        transaction = self._connection().begin(ranges, at, None)
-        pin = Pin(transaction.version, [transaction])
-        return Snapshot(self, None, pin, transaction.describe([*listed]))
-
-    def _pin_readable(
-        self, prefix: str, listed: Sequence[_native.ArrayInfo], at: int | None = None
+    def _pin(
+        self, listing: _native.Listing, is_wanted: _Choice, at: int | None = None
     ) -> Snapshot | None:
-        """Strangers' arrays that are closed, or too many, do not keep a user from their own."""
+        if listed := [*filter(is_wanted, listing.arrays)]:
+            return Snapshot(self, None, *self._pin_arrays(listed, at), listing.groups)
+        if listing.groups:
+            return Snapshot(self, None, Pin(listing.version), [], listing.groups)
+        return None
+
+    def _pin_arrays(self, listed: builtins.list[_native.ArrayInfo], at: int | None) -> _Pinned:
+        """Also returns the arrays as they are at the version that is pinned."""
         try:
-            return self._pin(listed, at)
-        except (PermissionDenied, Unavailable, ValueError) as error:
+            ranges = [Array(self, info)._nothing() for info in listed]
+            transaction = self._connection().begin(ranges, at, None)
+        except (Unavailable, ValueError) as error:
             if isinstance(error, Unavailable) and len(listed) <= _PINNED_AT_ONCE:
                 raise
-            strangers = _owners.strangers(self, listed)
-            if prefix.strip("/") and strangers and not _owners.is_operator(self):
-                _owners.warn_of(strangers)
-                return self._pin_readable(prefix, _owners.without_strangers(self, listed), at)
-            if isinstance(error, PermissionDenied):
-                raise
-        return self._pin_many(listed, at)
+            return self._pin_many(listed, at)
+        return Pin(transaction.version, [transaction]), transaction.describe(listed)
 
-    def _pin_many(self, listed: Sequence[_native.ArrayInfo], at: int | None) -> Snapshot:
+    def _pin_many(self, listed: Sequence[_native.ArrayInfo], at: int | None) -> _Pinned:
         """They are too many for one transaction. A batch keeps its version of any number."""
         connection, described = self._connection(), []
         kept = [connection.batch()] if at is None else []
@@ -311,45 +371,37 @@ class Pool(Client):
                 if at is None:
                     kept.pop()
             on_error.pop_all()
-        return Snapshot(self, None, Pin(version, kept), described)
+        return Pin(version, kept), described
 
-    def _snapshot_through_log(self, prefix: str, owners: Collection[int] | None) -> Snapshot | None:
+    def _snapshot_through_log(self, prefix: str, is_wanted: _Choice) -> Snapshot | None:
         """A named snapshot is made in one log entry, so no other change can hold it up."""
         start = f"{_PASSING_PREFIX}/{os.geteuid()}/"
         for old in self.list_snapshots():
             with contextlib.suppress(NotFound, PermissionDenied, ValueError):
                 if old.startswith(start) and int(old.split("/")[2]) < time.time() - _PASSING_S:
                     self.delete_snapshot(old)
-        name = f"{start}{int(time.time())}/{secrets.token_hex(8)}"
+        name, readable = f"{start}{int(time.time())}/{secrets.token_hex(8)}", set()
         try:
-            self._change("CreateSnapshot", name=name, prefix=prefix.rstrip("/"))
-            version, listed = self._connection().open_snapshot(name)
-            fixed = self._pin_readable(prefix, _owners.only(owners, listed), version)
+            self._change("CreateSnapshot", name=name, prefix=prefix)
+            listing = self._connection().open_snapshot(name)
+            readable = {info.id for info in listing.arrays}
+            fixed = self._pin(listing, is_wanted, listing.version)
         except OutcomeUnknown as error:
             raise Unavailable(f"contact was lost while {prefix!r} was opened; try again") from error
         except NotFound:
-            listed, fixed = [], None
+            fixed = None
         finally:
             with contextlib.suppress(Error):
                 self.delete_snapshot(name)
-        if not _owners.is_operator(self):
-            self._check_readable(prefix, owners, listed)
+        # A named snapshot lacks what its maker may not read, where a nameless one raises.
+        for info in () if _access.is_operator(self) else self._arrays(prefix, with_attrs=False):
+            if info.id not in readable and is_wanted(info):
+                with contextlib.suppress(NotFound):
+                    self._pin_arrays([info], None)
         return fixed
 
-    def _check_readable(
-        self, prefix: str, owners: Collection[int] | None, readable: Sequence[_native.ArrayInfo]
-    ) -> None:
-        """A named snapshot lacks what its maker may not read, where a nameless one raises."""
-        known = {info.id for info in readable}
-        rest = [it for it in self._arrays(prefix, with_attrs=False) if it.id not in known]
-        infos = _owners.only(owners, [*readable, *rest])
-        for info in _owners.without_strangers(self, infos) if prefix.strip("/") else infos:
-            if info.id not in known:
-                with contextlib.suppress(NotFound):
-                    self._pin([info])
-
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:
-        """Keep the newest version of the arrays under `prefix` until the snapshot is deleted."""
+        """Keep the newest version of all that is at `prefix` until the snapshot is deleted."""
         id = self._change("CreateSnapshot", name=_checked_name(name), prefix=prefix.rstrip("/"))
         try:
             return self.open_snapshot(name)
@@ -359,8 +411,8 @@ class Pool(Client):
 
     def open_snapshot(self, name: str) -> Snapshot:
         """The snapshot of this name."""
-        version, arrays = self._connection().open_snapshot(_checked_name(name))
-        return Snapshot(self, name, Pin(version), arrays)
+        listing = self._connection().open_snapshot(_checked_name(name))
+        return Snapshot(self, name, Pin(listing.version), listing.arrays, listing.groups)
 
     def list_snapshots(self) -> builtins.list[str]:
         """The names of all snapshots."""
@@ -377,6 +429,7 @@ class Pool(Client):
         return Account(self._connection().account())
 
     def __contains__(self, name: str) -> bool:
+        """Whether an array has this name."""
         try:
             self.open(name)
         except (NotFound, ValueError):  # No array has a name that is not valid.
@@ -395,8 +448,10 @@ class Pool(Client):
         return _html.listing("saltpan.Pool", title, self._arrays("", with_attrs=False))
 
     def _arrays(self, prefix: str, *, with_attrs: bool = True) -> builtins.list[_native.ArrayInfo]:
-        listed = self._connection().list(prefix.rstrip("/"), with_attrs)
-        return [info for info in listed if prefix or not info.name.startswith(f"{STAGING_PREFIX}/")]
+        return [*self._connection().list(prefix.rstrip("/"), with_attrs)]
+
+    def _tree(self, prefix: str, *, with_attrs: bool = True) -> _native.Listing:
+        return self._connection().list_tree(prefix.rstrip("/"), with_attrs)
 
 
 class _Unattached(Pool):
@@ -447,6 +502,27 @@ def _reach(id: str, dir: str | None) -> Pool:
         if pool.id == id:
             return _attached.setdefault(id, pool)
     raise Unavailable(f"cannot reach pool {id}: {problem}")
+
+
+def _like(
+    model: Array, shape: Any, dtype: DTypeLike | None, attrs: Mapping[str, Any] | None
+) -> tuple[Any, DTypeLike, dict[str, Any]]:
+    """The shape and dtype of an array like another, and what else of that one's still applies."""
+    if not isinstance(model, Array):
+        raise TypeError(f"`like` is an array of a pool, not {type(model).__name__}")
+    info = model._describe()
+    shape = info.shape if shape is None else _checked_shape(shape)
+    sample = np.empty(0, model.dtype if dtype is None else dtype)
+    defaults: dict[str, Any] = {"attrs": _encoding.decode_attrs(info.attrs)}
+    if len(shape) + sample.ndim - 1 == model.ndim:
+        defaults["dims"] = info.dims
+    if (shape, sample.dtype) == (info.shape, model.dtype):
+        defaults["storage"] = _encoding.decode_attrs(info.storage)
+    if info.fill and "_FillValue" not in (attrs or {}):
+        with contextlib.suppress(TypeError, ValueError):  # The new dtype may not hold it.
+            _encoding.encode_element(model.fill_value, sample.dtype)
+            defaults["fill_value"] = model.fill_value
+    return shape, model.dtype if dtype is None else dtype, defaults
 
 
 def _checked_name(name: object) -> str:

@@ -8,8 +8,10 @@ from typing import Any, Self
 
 from saltpan import _html, _native
 from saltpan._client import Client
-from saltpan.array import Array, Pin
+from saltpan._node import Pin, picklable
+from saltpan.array import Array
 from saltpan.errors import NotFound
+from saltpan.group import Group
 
 
 class _NotInSnapshot(NotFound, KeyError):
@@ -29,16 +31,23 @@ class Snapshot(Mapping[str, Array]):
         pool: The `Pool` that it is in.
         name: Its name, if it has one.
         version: The version that it shows.
+        groups: The groups that it has, by their full names. `open_group` gives one's attributes.
     """
 
     def __init__(
-        self, pool: Client, name: str | None, pin: Pin, arrays: Iterable[_native.ArrayInfo]
+        self,
+        pool: Client,
+        name: str | None,
+        pin: Pin,
+        arrays: Iterable[_native.ArrayInfo],
+        groups: Iterable[_native.GroupInfo],
     ) -> None:
         self.pool: Any = pool
         self.name = name
         self.version = pin.version
         self._pin = pin
         self._arrays = {info.name: Array(pool, info, pin) for info in arrays}
+        self.groups = {info.name: picklable(info) for info in groups}
 
     def __getitem__(self, name: str) -> Array:
         try:
@@ -52,11 +61,17 @@ class Snapshot(Mapping[str, Array]):
     def __len__(self) -> int:
         return len(self._arrays)
 
+    def open_group(self, name: str) -> Group:
+        """The group of this name, as it was."""
+        if name not in self.groups:
+            raise NotFound(f"the snapshot has no group {name!r}")
+        return Group(self.pool, self.groups[name], self._pin)
+
     def under(self, prefix: str) -> list[Array]:
-        """The array `prefix` and the arrays under it. Raises `NotFound` if there are none."""
+        """The array `prefix`, or the arrays under it. Raises `NotFound` if it has nothing there."""
         start = f"{prefix}/".lstrip("/")
         found = [array for name, array in self.items() if f"{name}/".startswith(start)]
-        if not found:
+        if not (found or any(f"{name}/".startswith(start) for name in self.groups)):
             raise NotFound(f"the snapshot has no arrays under {prefix!r}")
         return found
 

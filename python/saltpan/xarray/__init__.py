@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 
 import xarray as xr
 
-from saltpan import _staging
+from saltpan import _locks
 from saltpan._dask import moving_off_a_dead_node
 from saltpan._revision import Revision
 from saltpan.pool import Pool
@@ -92,7 +92,7 @@ def write_dataset(
     def write(*, compute: bool, turn: Turn | None = None) -> Any:
         with Revision(connection) as revision, contextlib.ExitStack() as stack:
             if append_dim is not None:
-                stack.enter_context(_staging.append_lock(connection, name))
+                stack.enter_context(_locks.append_lock(connection, name))
             if turn is not None:
                 turn.take()
                 revision.leave_receipt(turn.receipt.name)

@@ -6,7 +6,7 @@ import contextlib
 import itertools
 import os
 import sys
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import xarray as xr
@@ -15,7 +15,7 @@ from xarray.backends import AbstractDataStore, BackendEntrypoint
 from xarray.backends.store import StoreBackendEntrypoint
 from xarray.core import indexing
 
-from saltpan import _dataset, _indexing, _owners
+from saltpan import _dataset, _indexing
 from saltpan.errors import NotFound
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
@@ -40,7 +40,7 @@ _DECODERS = (
 class _Group(AbstractDataStore):
     """Undecoded variables, in the form that xarray's decoding takes."""
 
-    def __init__(self, variables: Mapping[str, xr.Variable], group: _dataset.Group) -> None:
+    def __init__(self, variables: Mapping[str, xr.Variable], group: _dataset.GroupMetadata) -> None:
         self._variables, self._group = variables, group
 
     def get_variables(self) -> Mapping[str, xr.Variable]:
@@ -68,12 +68,11 @@ class _Token:
 
 
 class SaltpanBackendEntrypoint(BackendEntrypoint):
-    """Opens the arrays under a name, lazily and at one version.
+    """Opens a group and all that is under it, lazily and at one version.
 
     That version is kept until the dataset, and all that was lazily derived from it, is dropped.
     Extra arguments to `xarray.open_dataset`, `open_datatree` and `open_groups`: `pool=`, a `Pool`
-    or a stand-in pool's directory; `snapshot=`, a `Snapshot` or the name of one; `group=`; and
-    `owners=`, the uids whose arrays to take where users who are strangers have one name in common.
+    or a stand-in pool's directory; `snapshot=`, a `Snapshot` or the name of one; and `group=`.
 
     Without `group=`, a dataset has every array under the name, and the variables and dimensions of
     a group have names such as `forecast/temp`. With it, a dataset has only that group's variables.
@@ -91,11 +90,10 @@ class SaltpanBackendEntrypoint(BackendEntrypoint):
         group: str | None = None,
         pool: Pool | str | os.PathLike[str] | None = None,
         snapshot: Snapshot | str | None = None,
-        owners: Collection[int] | None = None,
         **decoders: Any,
     ) -> xr.Dataset:
         """Called by `xarray.open_dataset`."""
-        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot, owners)
+        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot)
         variables = flat_variables(dataset) if group is None else _own_variables(dataset, "")
         _adapt_to_dask(variables.values(), snapshot)
         return _decode(variables, dataset.groups[""], drop_variables=drop_variables, **decoders)
@@ -108,16 +106,15 @@ class SaltpanBackendEntrypoint(BackendEntrypoint):
         group: str | None = None,
         pool: Pool | str | os.PathLike[str] | None = None,
         snapshot: Snapshot | str | None = None,
-        owners: Collection[int] | None = None,
         **decoders: Any,
     ) -> dict[str, xr.Dataset]:
         """Called by `xarray.open_groups`."""
-        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot, owners)
+        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot)
         opened = {}
         for path in dict.fromkeys([*dataset.groups, *(each.group for each in dataset.variables)]):
             variables = _own_variables(dataset, path)
             _adapt_to_dask(variables.values(), snapshot)
-            own = dataset.groups.get(path, _dataset.Group())
+            own = dataset.groups.get(path, _dataset.GroupMetadata())
             opened[f"/{path}"] = _decode(variables, own, drop_variables=drop_variables, **decoders)
         return opened
 
@@ -173,34 +170,20 @@ def _open(
     group: str | None,
     pool: Pool | str | os.PathLike[str] | None,
     snapshot: Snapshot | str | None,
-    owners: Collection[int] | None,
 ) -> tuple[_dataset.Dataset, Snapshot]:
-    name = group_name(name, None)
+    name = group_name(name, group)
     if not isinstance(snapshot, Snapshot):
         pool = to_pool(pool)
-        snapshot = (
-            pool._snapshot(name, owners) if snapshot is None else pool.open_snapshot(snapshot)
-        )
+        snapshot = pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot)
     with contextlib.suppress(NotFound):  # It may have been deleted since it was opened.
-        snapshot._warn_of_purged(group_name(name, group))
-    arrays, start = snapshot.under(name), f"{group_name(name, group)}/"
-    if owners is None and (inside := [each for each in arrays if each.name.startswith(start)]):
-        judged = inside if group else arrays
-        taken = _owners.of_dataset(judged)
-        left_out = {each._id for each in judged} - {each._id for each in taken}
-        arrays = [each for each in arrays if each._id not in left_out]
-        owners = {each.owner for each in taken}
-    dataset = _dataset.from_arrays(name, arrays, owners)
-    if path := group_name("", group).lstrip("/"):
-        dataset = dataset.subtree(path)
-        if not (dataset.variables or dataset.groups):
-            raise NotFound(f"{name!r} has no group {group!r}; see `saltpan ls {name}`")
-        dataset.groups.setdefault("", _dataset.Group())
-    return dataset, snapshot
+        snapshot._warn_of_purged(name)
+    if group and name in snapshot:
+        raise NotFound(f"{name!r} is an array, and no group; leave out `group=`")
+    return _dataset.read(snapshot, name), snapshot
 
 
 def _decode(
-    variables: Mapping[str, xr.Variable], group: _dataset.Group, **options: Any
+    variables: Mapping[str, xr.Variable], group: _dataset.GroupMetadata, **options: Any
 ) -> xr.Dataset:
     decoded = StoreBackendEntrypoint().open_dataset(_Group(variables, group), **options)
     # It would refer to the store, and so keep the version for copies that no longer read from it.

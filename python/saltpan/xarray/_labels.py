@@ -11,7 +11,6 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from saltpan import _owners
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import NotFound, Refused, Unavailable
@@ -163,9 +162,8 @@ class Labels:
 
     def _check_replaced(self, revision: Revision, pool: Pool, name: str) -> None:
         with pool.snapshot(name) as now:
-            infos = _owners.without_strangers(pool, [it._describe() for it in now.values()])
-            arrays = [now[info.name] for info in infos]
-            revision.expect_no_others(name, now.version)
+            arrays = [*now.values()]
+            revision.expect_same_names(now.groups.get(name), now.version)
             for array in arrays:
                 first = {*(array.dims or ())[:1]}
                 could_gain = any(it.labels(array) and first - it.dims for it in self.replaced)

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import os
 import re
 import warnings
 from collections.abc import Hashable, Iterable, Mapping, Sequence
@@ -17,7 +16,7 @@ from xarray import conventions
 from xarray.backends.common import NONE_VAR_NAME, WritableCFDataStore
 from xarray.coding import strings
 
-from saltpan import _bounds, _dataset, _owners
+from saltpan import _access, _bounds, _dataset
 from saltpan._encoding import missing_element
 from saltpan._revision import Revision
 from saltpan.array import Array
@@ -75,9 +74,8 @@ class SaltpanStore(WritableCFDataStore):
         self._uses: dict[Hashable, _Use | None] = {}
         self._stripes: dict[Hashable, list[Place]] = {}
         self._shapes: dict[int, Sequence[int]] = {}
-        self._whole: _owners.Infos = []
-        self._is_outdated = False
-        self._layout = _dataset.Dataset([], {"": _dataset.Group()})
+        self._exists = self._is_outdated = False
+        self._layout = _dataset.Dataset([], {"": _dataset.GroupMetadata()})
         if mode == "r+" or append_dim is not None:
             self._read_layout()
         elif mode in ("a", "a-"):
@@ -138,9 +136,8 @@ class SaltpanStore(WritableCFDataStore):
         for name in variables.keys() - new.keys():
             self._change(name, variables[name], plan)
         if self.mode != "r+":
-            plan.set_group(
-                self.name, partial(_merged_group, attributes, unlimited_dims), self._layout
-            )
+            merge = partial(_merged_group, attributes, unlimited_dims)
+            plan.additions.set_group(self.name, merge, self._layout if self._exists else None)
         if plan is not writer:
             plan.commit(Revision(self.pool), compute=True)
             self._is_outdated = True
@@ -148,11 +145,8 @@ class SaltpanStore(WritableCFDataStore):
                 self._read_layout()
 
     def _read_layout(self) -> None:
-        arrays = list(self.pool.snapshot(self.name).values())
-        whole = [] if self._root == self.name else self.pool._arrays(self._root, with_attrs=False)
-        taken = _owners.of_dataset(arrays, whole)
-        self._layout = _dataset.from_arrays(self.name, taken, {each.owner for each in taken})
-        self._shapes, self._whole = {each._id: each.shape for each in arrays}, whole
+        self._layout, self._exists = _dataset.read(self.pool.snapshot(self.name), self.name), True
+        self._shapes = {each.data._id: each.shape for each in self._layout.variables}
         self._stored, self._is_outdated = flat_variables(self._layout), False
         for each in self._layout.variables:
             raw = self._stored[each.path]
@@ -295,11 +289,9 @@ class SaltpanStore(WritableCFDataStore):
         return is_in_part or not (_is_alone(dataset, below, name) or stored <= given)
 
     def _above(self, dim: Hashable) -> SaltpanStore | None:
-        """The index that this group inherits, alone. A stranger's has no say."""
-        infos = _owners.without_strangers(self.pool, self._whole)
-        if all(it.owner != os.geteuid() for it in infos):
-            infos = _owners.only({each.data.owner for each in self._layout.variables}, infos)
-        lengths = {it.name: it.shape[:1] for it in infos}
+        """The index that this group inherits, alone."""
+        whole = [] if self._root == self.name else self.pool._arrays(self._root, with_attrs=False)
+        lengths = {it.name: it.shape[:1] for it in whole}
         path = _dataset.resolve(str(dim), self.name, lengths)
         if any(lengths.get(path) == [it.sizes.get(dim)] for it in self._stored.values()):
             with contextlib.suppress(NotFound, PermissionDenied):
@@ -465,7 +457,6 @@ class SaltpanStore(WritableCFDataStore):
 
     def _create(self, variables: Mapping[str, xr.Variable], asked: Any, plan: Writer) -> None:
         given = {name: _without_objects(each, name) for name, each in variables.items()}
-        joins = self._colleagues(given) if given else []
         for name, each in given.items():
             if each.dtype.kind in "SU" and variables[name].encoding.get("dtype") == "S1":
                 given[name] = _spelled_out(each.copy(deep=False), name)
@@ -492,19 +483,7 @@ class SaltpanStore(WritableCFDataStore):
             described = _dataset.Variable(
                 name, dims, variable.shape, raw.dtype, raw.attrs, Source(variable, codec), {}, fill
             )
-            described.joins = joins
-            plan.create(self.name, described, first_position=len(self._stored))
-
-    def _colleagues(self, new: Iterable[str]) -> list[int]:
-        """The owners whose dataset new variables join. Raises if they may not be added."""
-        whole = self.pool._arrays(self._root, with_attrs=False)
-        if self.mode in ("a", "a-"):
-            _owners.check_free_of_strangers(self.pool, whole, {f"{self.name}/{n}" for n in new})
-            _owners.check_may_add(
-                self.pool, [each.data._describe() for each in self._layout.variables]
-            )
-        is_replaced = self.mode == "w" and self.name == self._root
-        return _owners.colleagues(self.pool, whole, is_replaced=is_replaced)
+            plan.additions.add_variable(self.name, described)
 
     def _change(self, name: str, variable: xr.Variable, plan: Writer) -> None:
         source, index = self._fit(name, variable)
@@ -515,7 +494,7 @@ class SaltpanStore(WritableCFDataStore):
         elif self.mode != "a-" or self._append_dim is None:
             _check_units(name, variable, self._stored[name])
             if self.mode != "r+" and self._append_dim is None and not self._region:
-                _owners.check_recipient(self.pool, stored.data._describe())
+                _access.check_recipient(self.pool, stored.data._describe())
             plan.overwrite(stored, source, index)
             if use := self._uses.get(name):
                 labels = plan.labels.filled if use == "fill" else plan.labels.replaced
@@ -578,7 +557,9 @@ def _array_name(name: object) -> str:
     return NONE_VAR_NAME if name is None else name
 
 
-def _merged_group(attrs: Mapping[str, Any], unlimited: Any, old: _dataset.Group) -> _dataset.Group:
+def _merged_group(
+    attrs: Mapping[str, Any], unlimited: Any, old: _dataset.GroupMetadata
+) -> _dataset.GroupMetadata:
     merged = {**old.attrs, **attrs}
     if "coordinates" in old.attrs and "coordinates" in attrs:
         names = f"{old.attrs['coordinates']} {attrs['coordinates']}".split()

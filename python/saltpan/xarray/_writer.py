@@ -13,24 +13,29 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from saltpan import _dataset, _encoding, _indexing, _owners, _staging
+from saltpan import _dataset, _indexing, _locks, _staging
 from saltpan._dask import moving_off_a_dead_node, once_a_batch_is_free
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.batch import Batch
-from saltpan.errors import AlreadyExists, Error, NotFound, OutcomeUnknown, Refused, Unavailable
+from saltpan.errors import (
+    AlreadyExists,
+    Conflict,
+    Error,
+    NotFound,
+    OutcomeUnknown,
+    Refused,
+    Unavailable,
+)
 from saltpan.pool import Pool
-from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
+from saltpan.xarray._additions import Additions
 from saltpan.xarray._coding import Codec
 from saltpan.xarray._labels import Given, Labels, Place, Slices, digest
 from saltpan.xarray._receipt import Receipt
 
 _SLAB_BYTES = 2 << 20
 """Encoding a slab and checking it takes several copies."""
-
-Merge = Callable[[_dataset.Group], _dataset.Group]
-"""What a write makes of a stored group."""
 
 
 @dataclass(frozen=True)
@@ -175,32 +180,14 @@ class Writer:
     def __init__(self, pool: Pool, name: str, mode: str, root: str | None = None) -> None:
         self.pool, self._name, self._mode, self._root = pool, name, mode, root or name
         self.labels = Labels()
-        self._new = _dataset.Dataset([], {})
-        self._first_position = 0
-        self._merges: dict[str, Merge] = {}
-        self._compared: list[_dataset.Variable] = []
-        self._changes_groups = False
+        self.additions = Additions(pool, name)
+        self._new = self.additions.dataset
         self._writes: list[_Write] = []
         self._appends: list[tuple[_dataset.Variable, Source, int]] = []
 
-    def create(self, group: str, variable: _dataset.Variable, first_position: int) -> None:
-        """Add a variable, whose `data` is a `Source`, to the group of that full name."""
-        path = f"{self._relative(group)}/{variable.path}".lstrip("/")
-        self._new.variables.append(replace(variable, path=path))
-        self._first_position = max(self._first_position, first_position)
-
-    def set_group(self, name: str, merge: Merge, stored: _dataset.Dataset) -> None:
-        """Give a group its attributes. `stored` is what lies under its name now."""
-        path, old = self._relative(name), stored.groups[""]
-        self._new.groups[path], self._merges[name] = merge(old), merge
-        self._compared += stored.variables
-        self._changes_groups |= not _dataset.same_group(self._new.groups[path], old)
-        if not _holders(stored) and all(each.group != path for each in self._new.variables):
-            self._new.variables.append(_dataset.marker(path))
-
     def overwrite(self, stored: _dataset.Variable, source: Source, index: Slices) -> None:
         """Replace part of a stored variable."""
-        live = _dataset.reopen(stored.data, self._root)
+        live = _dataset.reopen(stored.data)
         self._writes.append(_Write(live, source, index, stored.data.version))
 
     def append(self, stored: _dataset.Variable, source: Source, axis: int) -> None:
@@ -223,39 +210,47 @@ class Writer:
         ]
         if self._mode == "w-":
             _staging.check_free(self.pool, self._name)
+        elif self.additions.has_new_nodes:
+            _staging.check_may_publish(self.pool, self._name)
         if not compute:
             self._keep_labels_with_values(template=template)
         with revision, contextlib.ExitStack() as stack:
-            stage, new, extended, replaced = None, [], {}, []
-            if staged or self._new.variables:
+            stage, new, extended = None, [], {}
+            if staged or self.additions.has_new_nodes:
                 stage = stack.enter_context(
                     _staging.stage(self.pool, self._name, group_of=self._root, revision=revision)
                 )
                 new = self._stage_new(stage)
                 extended = self._stage_appends(stage, staged, is_rewrite)
-            longer = {old.data._id: extended[old.path] for old, _, _ in staged if is_rewrite}
             if stage and is_rewrite:
                 pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
-                replaced = stack.enter_context(stage.copying_in(pairs))
+                stack.enter_context(stage.copying_in(pairs))
             rest = None if compute else self._rest(new)
             appends = [] if is_rewrite else self._appends
             stack.enter_context(self._writing(revision, appends, extended, compute=compute))
             if stage and self._mode == "w-":
                 stage.publish_new(new)
-                return rest
-            if new or self._appends or self._changes_groups:
-                lock = stack.enter_context(_staging.publish_lock(self.pool, self._name))
-                if self._mode == "w":
-                    revision.expect_no_others(self._name, lock.version)
-                    replaced = _owners.replaceable(self.pool, self._name, self._root)
-                else:
-                    self._fit_to_dataset(revision, new, longer)
-            self.labels.check(revision, self.pool, self._name)
-            if stage and (new or longer):
-                stage.publish([*new, *longer.values()], replaced)
+            elif stage or self._appends or self.additions.changes_groups:
+                self._publish(revision, stage, new)
             else:
+                self.labels.check(revision, self.pool, self._name)
                 revision.commit()
         return rest
+
+    def _publish(
+        self, revision: Revision, stage: _staging.Stage | None, new: Sequence[Array]
+    ) -> None:
+        """Writers of a dataset that does not exist yet have nothing to lock. The second retries."""
+        for is_last_try in (revision.is_carried, True):
+            with _locks.publish_lock(self.pool, self._name) as is_held:
+                try:
+                    with revision.attempt():
+                        self._fit_to_dataset(revision, stage, new)
+                        self.labels.check(revision, self.pool, self._name)
+                        return revision.commit()
+                except (AlreadyExists, Conflict):
+                    if is_held or is_last_try:
+                        raise
 
     def _keep_labels_with_values(self, *, template: bool) -> None:
         """Dask arrays are written later, or never. Meanwhile no value may have wrong labels."""
@@ -303,65 +298,22 @@ class Writer:
         return _delay(self.pool, self._writes, check, labels.stripes())
 
     def _fit_to_dataset(
-        self, revision: Revision, new: Sequence[Array], longer: Mapping[int, Array]
+        self, revision: Revision, stage: _staging.Stage | None, new: Sequence[Array]
     ) -> None:
         """Make the commit depend on the dataset as it is now."""
-        sizes: dict[str, int | None] = {}
-        for each in self._new.variables:
-            sizes |= dict(zip(each.dims or (), each.shape, strict=False))
-        sizes |= {old.dims[axis]: None for old, _, axis in self._appends if old.dims}
-        now = _staging.expect_lengths(
-            revision, self.pool, self._name, self._root, self._compared, sizes
-        )
-        for name in (f"{self._name}/{each.path}" for each in self._new.variables):
-            if now is not None and name in now:
-                raise Refused(f"{name!r} was made meanwhile, so nothing was changed; write again")
-        if now is not None and (new or self._appends):
-            self.labels.expect_kept(revision, now.version)
-        if now is not None and (new or self._changes_groups):
-            for name in self._merges:
-                self._merge_group(revision, now, name, new, longer)
-
-    def _merge_group(
-        self,
-        revision: Revision,
-        now: Snapshot,
-        name: str,
-        new: Sequence[Array],
-        longer: Mapping[int, Array],
-    ) -> None:
-        """Others may have changed it since the write was planned. Each array has a whole copy."""
-        try:
-            stored = _dataset.from_arrays(name, now.under(name))
-        except NotFound:
+        if stage and self._mode == "w":
+            self.additions.replace_dataset(stage, new)
             return
-        path, group = self._relative(name), self._merges[name](stored.groups[""])
-        put_group = partial(_dataset.put_group, group=group)
-        is_outdated = not _dataset.same_group(group, stored.groups[""])
-        for holder in (each.data for each in _holders(stored)):
-            if not is_outdated:
-                revision.expect(holder._id, holder.name, entry=now.version)
-            elif holder._id in longer:
-                longer[holder._id]._edit_attrs(put_group)
-            else:
-                put_group(attrs := holder.attrs.copy())
-                revision.set_attrs(holder._describe(), _encoding.encode_attrs(attrs), now.version)
-        if not _dataset.same_group(group, self._new.groups[path]):
-            for array, variable in zip(new, self._new.variables, strict=True):
-                if variable.group == path:
-                    array._edit_attrs(put_group)
-
-    def _relative(self, name: str) -> str:
-        return name[len(self._name) :].lstrip("/")
+        grown = {old.dims[axis] for old, _, axis in self._appends if old.dims}
+        seen_at = self.additions.join_dataset(revision, stage, new, grown)
+        if seen_at is not None and (new or self._appends):
+            self.labels.expect_kept(revision, seen_at)
 
     def _stage_new(self, stage: _staging.Stage) -> list[Array]:
         self._new.localise_dims()
-        joins = {uid for each in self._new.variables for uid in each.joins}
-        _owners.join(self.pool, stage.found, joins)
-        arrays = stage.create(self._new, self._first_position) if self._new.variables else []
+        arrays = stage.create(self._new) if self.additions.has_new_nodes else []
         for array, variable in zip(arrays, self._new.variables, strict=True):
-            if isinstance(variable.data, Source):
-                self._writes.append(_Write(array, variable.data, is_staged=True))
+            self._writes.append(_Write(array, variable.data, is_staged=True))
         return arrays
 
     def _stage_appends(
@@ -398,7 +350,7 @@ class Writer:
         ranges = [each.array.write(each.index) for each in eager]
         for old, source, _ in appends:
             revision.expect(old.data._id, old.data.name, length=old.data.version)
-            ranges.append(_dataset.reopen(old.data, self._root).append(source.variable.shape[0]))
+            ranges.append(_dataset.reopen(old.data).append(source.variable.shape[0]))
         for each in (each for each in (*chunked, *eager) if not each.is_staged):
             each.expect(revision)
         with contextlib.ExitStack() as stack:
@@ -431,11 +383,6 @@ def _chunked(variable: xr.Variable) -> xr.Variable:
     if variable.chunks is not None:
         return variable
     return xr.Variable(variable.dims, np.array(variable.values)).chunk()
-
-
-def _holders(stored: _dataset.Dataset) -> list[_dataset.Variable]:
-    """The arrays that carry the attributes of its root."""
-    return [each for each in stored.variables + stored.markers if not each.group]
 
 
 @contextlib.contextmanager
