@@ -1,6 +1,7 @@
 """What several files of regression tests share."""
 
 import contextlib
+import json
 import os
 import subprocess
 import tempfile
@@ -13,6 +14,7 @@ import pytest
 
 import saltpan
 from history.cluster import Cluster
+from saltpan.housekeeping import _manifest
 from standins import NOBODY
 
 _ROOT = os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")
@@ -63,3 +65,12 @@ def ends_within(program, seconds: float) -> str:
     except subprocess.TimeoutExpired:
         pytest.fail(f"the program was still running after {seconds} s")
     return program.finish()
+
+
+@contextlib.contextmanager
+def editing_manifest(folder: Path) -> Iterator[dict]:
+    """A backup's manifest, to change as its owner can. It is saved with the right checksum."""
+    path = folder / "manifest.json"
+    del (manifest := json.loads(path.read_text()))["checksum"]
+    yield manifest
+    path.write_text(json.dumps(manifest | {"checksum": _manifest._checksum(manifest)}))

@@ -1,14 +1,16 @@
-"""Whose attributes a dataset has after a restore, when several users have arrays in the pool."""
+"""Restoring a group brings back its attributes. Restoring an array never touches its group."""
 
 # ruff: noqa: F811 (`be` is a fixture)
 
 import json
 import sys
+import warnings
 from itertools import product
 
 import pytest
 import xarray as xr
 
+from regressions.support import editing_manifest
 from regressions.test_strangers import (  # noqa: F401
     COLLEAGUE,
     OWNER,
@@ -18,8 +20,8 @@ from regressions.test_strangers import (  # noqa: F401
     be,
     opened,
 )
-from saltpan import PermissionDenied, housekeeping
-from saltpan.array import LAYOUT_KEY
+from saltpan import AlreadyExists, PermissionDenied, housekeeping
+from saltpan._revision import Revision
 from saltpan.transfer import import_dataset
 from saltpan.xarray import write_dataset, write_datatree
 
@@ -34,17 +36,27 @@ def _write(pool, variables, attrs, **options):
 
 
 def _share(pool, *variables):
+    pool.chown("d", group=PROJECT), pool.chmod("d", 0o775)
     for each in variables:
         pool.chown(f"d/{each}", group=PROJECT), pool.chmod(f"d/{each}", 0o664)
 
 
+def _give(pool, owner, group=None):
+    for name in ("d", *pool.list("d")):
+        pool.chown(name, owner, group=group)
+
+
 def _layout(groups, group=""):
+    """What gave a group its attributes until release 0.2. It is an ordinary attribute now."""
     return {
-        LAYOUT_KEY: {"format": 1, "position": 99, "home": "d", "group": group, "groups": groups}
+        "_SALTPAN": {"format": 1, "position": 0, "home": "d", "group": group, "groups": groups}
     }
 
 
 def _plant(be, variables="z", mode=0o644):
+    """A stranger can add only to a folder."""
+    with be(0) as pool:
+        pool.chmod("d", 0o1777)
     with be(STRANGER) as pool:
         for each in variables:
             pool.create(f"d/{each}", 1, attrs=_layout({"": {"attrs": FORGED}}), mode=mode)
@@ -52,7 +64,10 @@ def _plant(be, variables="z", mode=0o644):
 
 def _attrs(be, uid=OWNER):
     with be(uid) as pool:
-        return opened(pool).attrs
+        attrs = dict(pool.open_group("d").attrs)
+        if not pool.open_group("d").mode & 0o1000:
+            assert opened(pool).attrs == attrs
+        return attrs
 
 
 @pytest.mark.parametrize("mode", [0o644, 0o666])
@@ -77,29 +92,31 @@ def test_a_strangers_array_gives_a_restored_dataset_no_attributes(be, pool, tmp_
 
 
 @pytest.mark.parametrize("mode", [0o644, 0o666])
-@pytest.mark.parametrize("case", ["snapshot", "backup", "backup that claims a group"])
-def test_restoring_a_strangers_array_neither_changes_nor_shows_the_owners_attributes(
+@pytest.mark.parametrize("case", ["snapshot", "backup", "backup that claims the group"])
+def test_restoring_a_strangers_array_does_not_change_the_owners_attributes(
     be, pool, public_dir, case, mode
 ):
     with be(OWNER, umask=0o077) as hers:
         _write(hers, "vw", OLD)
         hers.chown("d/v", group=PROJECT), hers.chmod("d/v", 0o660)
     _plant(be, "yz", mode)
+    planted = pool.open("d/z").attrs.copy()
     with be(STRANGER) as theirs:
         theirs.create_snapshot("mine", "d")  # It has only what they may read.
         housekeeping.back_up(theirs, "d", public_dir / "mine", snapshot="mine")
-    if case == "backup that claims a group":
-        listing = public_dir / "mine/manifest.json"
-        entries = [
-            it | {"member_of": [PROJECT]} for it in json.loads(listing.read_text())["arrays"]
-        ]
-        listing.write_text(json.dumps({"format": 1, "arrays": entries}))
+    if case == "backup that claims the group":
+        with editing_manifest(public_dir / "mine") as manifest:
+            manifest["groups"][0] |= {"attrs": json.dumps(FORGED), "owner": STRANGER, "mode": 0o777}
     if case == "snapshot":
         housekeeping.restore_snapshot(pool, "mine")
     else:
-        housekeeping.restore_backup(pool, public_dir / "mine", overwrite=True)
-    assert _attrs(be) == OLD
-    assert pool.open("d/z").attrs[LAYOUT_KEY]["groups"][""]["attrs"] == FORGED
+        with warnings.catch_warnings(action="ignore"):
+            housekeeping.restore_backup(
+                pool, public_dir / "mine", overwrite=True, attributes="saved"
+            )
+    group = pool.open_group("d")
+    assert (group.attrs, group.owner, group.mode) == (OLD, OWNER, 0o1777)
+    assert pool.open("d/z").attrs == planted
 
 
 def test_a_strangers_array_in_the_same_snapshot_gives_no_attributes(be, pool):
@@ -108,26 +125,25 @@ def test_a_strangers_array_in_the_same_snapshot_gives_no_attributes(be, pool):
     _plant(be, mode=0o666)
     pool.create_snapshot("nightly")
     with be(OWNER) as hers:
-        _write(hers, "n", NEW, mode="a")
+        hers.create("d/n", 1)
+        hers.open_group("d").attrs = NEW
     housekeeping.restore_snapshot(pool, "nightly")
     assert _attrs(be) == OLD
 
 
 @pytest.mark.parametrize("whose", [OWNER, STRANGER])
-def test_strangers_do_not_share_the_attributes_of_a_root_without_variables(be, pool, whose):
-    for uid, name, attrs in (
-        (OWNER, "d/g/v", OLD),
-        (OWNER, "d/h/v", OLD),
-        (STRANGER, "d/k/z", FORGED),
-    ):
+def test_strangers_do_not_share_the_attributes_of_their_groups_in_a_folder(be, pool, whose):
+    pool.create_group("d", mode=0o1777)
+    groups = {"d/g": (OWNER, OLD), "d/h": (OWNER, OLD), "d/k": (STRANGER, FORGED)}
+    for name, (uid, attrs) in groups.items():
         with be(uid) as theirs:
-            layout = _layout({"": {"attrs": attrs}, name[2]: {}}, name[2])
-            theirs.create(name, 1, attrs=layout, mode=0o600)
+            theirs.create_group(name, attrs=attrs)
+            theirs.create(f"{name}/v", 1, attrs=_layout({"": {"attrs": attrs}}), mode=0o600)
     with be(whose) as theirs:
         theirs.create_snapshot("theirs")
     housekeeping.restore_snapshot(pool, "theirs", "d/g" if whose == OWNER else "")
-    carried = [pool.open(name).attrs[LAYOUT_KEY]["groups"][""]["attrs"] for name in pool.list()]
-    assert carried == [OLD, OLD, FORGED]
+    assert {name: (it.owner, it.attrs) for name in groups if (it := pool.open_group(name))} == groups
+    assert pool.open_group("d").attrs == {}
 
 
 @pytest.mark.parametrize("by", ["operator", "operator, backup", "colleague"])
@@ -142,24 +158,23 @@ def test_colleagues_variables_still_agree_after_a_restore(be, pool, tmp_path, pa
     housekeeping.back_up(pool, "", tmp_path / "nightly")
     with be(COLLEAGUE) as his:
         _write(his, "n", NEW, mode="a")
-    _plant(be)
+    with be(STRANGER) as theirs, pytest.raises(PermissionDenied):
+        theirs.create("d/z", 1)
     if by == "operator":
         housekeeping.restore_snapshot(pool, "nightly", part)
     elif by == "operator, backup":
         housekeeping.restore_backup(pool, tmp_path / "nightly", part, overwrite=True)
     else:
-        if part != "d/w":
-            pool.delete("d/v")  # Only its owner could replace it.
         with be(COLLEAGUE) as his:
             housekeeping.restore_snapshot(his, "nightly", part)
-    for name in "vwn":
-        assert pool.open(f"d/{name}").attrs[LAYOUT_KEY]["groups"][""]["attrs"] == wanted
+    assert [_attrs(be, uid) for uid in (OWNER, COLLEAGUE, READER)] == [wanted] * 3
+    assert {pool.open(f"d/{name}").mode for name in "vwn"} == {0o664}
 
 
 def test_a_dataset_that_an_operator_gave_away_keeps_its_attributes(be, pool):
     _write(pool, "vw", OLD)
     pool.create_snapshot("imported")
-    pool.chown("d/v", OWNER), pool.chown("d/w", OWNER)
+    _give(pool, OWNER)
     with be(OWNER) as hers:
         _write(hers, "", NEW, mode="a")
     housekeeping.restore_snapshot(pool, "imported", "d/w")
@@ -169,7 +184,7 @@ def test_a_dataset_that_an_operator_gave_away_keeps_its_attributes(be, pool):
 def test_a_dataset_that_was_given_away_since_its_backup_keeps_its_attributes(be, pool, tmp_path):
     _write(pool, "vw", OLD)
     housekeeping.back_up(pool, "", tmp_path / "imported")
-    pool.chown("d/v", OWNER), pool.chown("d/w", OWNER)
+    _give(pool, OWNER)
     with be(OWNER) as hers:
         _write(hers, "", NEW, mode="a")
     housekeeping.restore_backup(pool, tmp_path / "imported", "d/w", overwrite=True)
@@ -188,7 +203,6 @@ def _restore(pool, folder, source, part):
         housekeeping.restore_backup(pool, folder / "old", part, overwrite=part in pool)
 
 
-@pytest.mark.open_bug("DS131", cases=["backup-regrouped", "backup-passed on"], strict=True)
 @pytest.mark.parametrize(
     ("source", "since"),
     [
@@ -203,8 +217,7 @@ def test_a_variable_of_a_dataset_that_was_given_away_brings_no_old_attributes(
     with be(READER if since == "passed on" else 0) as first:
         _write(first, "vw", OLD)
     _save(pool, tmp_path)
-    for name in "d/v", "d/w":
-        pool.chown(name, OWNER, group=PROJECT if since == "regrouped" else None)
+    _give(pool, OWNER, group=PROJECT if since == "regrouped" else None)
     with be(OWNER) as hers:
         if since == "rewritten":
             _write(hers, "vw", NEW, mode="w")
@@ -218,22 +231,30 @@ def test_a_variable_of_a_dataset_that_was_given_away_brings_no_old_attributes(
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
-def test_a_stranger_who_takes_an_operators_names_was_not_given_them(be, pool, tmp_path, source):
-    _write(pool, "vw", OLD)
+@pytest.mark.parametrize("part", ["", "d", "d/w"])
+@pytest.mark.parametrize("owner", [0, OWNER], ids=["an operator's", "a user's"])
+def test_nothing_is_restored_into_the_group_of_a_stranger_who_took_the_name(
+    be, pool, tmp_path, source, part, owner
+):
+    with be(owner) as first:
+        _write(first, "vw", OLD)
     _save(pool, tmp_path)
-    pool.delete("d/v"), pool.delete("d/w")
-    _plant(be, "vw", 0o666)
-    with be(STRANGER) as theirs, pytest.raises(PermissionDenied):
-        theirs.chown("d/v", group=0)
-    _restore(pool, tmp_path, source, "d/w")
-    assert pool.open("d/w").attrs[LAYOUT_KEY]["groups"][""]["attrs"] == OLD
+    pool.delete("d", recursive=True)
+    with be(STRANGER, umask=0) as theirs:
+        _write(theirs, "z", FORGED)
+    with pytest.raises(PermissionDenied, match=f"'d' belongs to uid {STRANGER}"):
+        _restore(pool, tmp_path, source, part)
+    assert (pool.list(), _attrs(be)) == (["d/z"], FORGED)
+    pool.move("d", "aside")
+    _restore(pool, tmp_path, source, part)
+    assert (pool.open_group("d").owner, _attrs(be)) == (owner, {} if part == "d/w" else OLD)
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
 def test_a_guests_variable_brings_no_old_attributes(be, pool, tmp_path, source):
     with be(OWNER) as hers:
         _write(hers, "v", OLD)
-        hers.chmod("d/v", 0o666)
+        hers.chmod("d", 0o777), hers.chmod("d/v", 0o666)
     with be(READER) as his:
         _write(his, "w", OLD, mode="a")
         his.chmod("d/w", 0o644)
@@ -245,7 +266,6 @@ def test_a_guests_variable_brings_no_old_attributes(be, pool, tmp_path, source):
     assert _attrs(be) == NEW
 
 
-@pytest.mark.open_bug("DS132", cases=["first is gone-d/w"], strict=True)
 @pytest.mark.parametrize("part", ["d", "d/w"])
 @pytest.mark.parametrize("case", ["all there", "first is gone", "planted later"])
 def test_a_stranger_who_claims_to_have_begun_a_dataset_is_no_host(be, pool, case, part):
@@ -254,7 +274,7 @@ def test_a_stranger_who_claims_to_have_begun_a_dataset_is_no_host(be, pool, case
     if case != "all there":
         pool.delete("d/v")
     claim = _layout({"": {"attrs": FORGED}})
-    claim[LAYOUT_KEY]["position"] = 0
+    pool.chmod("d", 0o1777)
     with be(STRANGER) as theirs:
         theirs.create("aside" if case == "planted later" else "d/z", 1, attrs=claim, mode=0o666)
     pool.create_snapshot("old")
@@ -266,7 +286,6 @@ def test_a_stranger_who_claims_to_have_begun_a_dataset_is_no_host(be, pool, case
     assert _attrs(be) == OLD
 
 
-@pytest.mark.open_bug("DS131", cases=["backup"], strict=True)
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
 def test_a_dataset_that_was_shared_since_keeps_its_attributes(be, pool, tmp_path, source):
     with be(OWNER) as hers:
@@ -286,9 +305,8 @@ def test_a_number_as_a_group_stops_no_restore_in_place(be, pool):
     pool.create_snapshot("old")
     pool.delete("d/x")
     _plant(be)
-    with pytest.warns(UserWarning, match="the attributes of 'd/x' are left as they are"):
-        housekeeping.restore_snapshot(pool, "old")
-    assert pool.open("d/x")[0] == 7
+    housekeeping.restore_snapshot(pool, "old")
+    assert (pool.open("d/x")[0], pool.open("d/x").attrs) == (7, _layout([5], 5))
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
@@ -319,12 +337,13 @@ def test_restoring_a_groups_only_variable_keeps_its_attributes(
     assert (opened(pool).attrs, opened(pool, group="g").attrs) == (at_root, in_group)
 
 
-def test_a_datasets_only_variable_is_all_of_it(pool):
+@pytest.mark.parametrize(("part", "wanted"), [("d", OLD), ("d/v", NEW)])
+def test_a_datasets_only_variable_is_not_all_of_it(pool, part, wanted):
     _write(pool, "v", OLD)
     pool.create_snapshot("old")
     _write(pool, "v", NEW, mode="w")
-    housekeeping.restore_snapshot(pool, "old", "d/v")
-    assert opened(pool).attrs == OLD
+    housekeeping.restore_snapshot(pool, "old", part)
+    assert opened(pool).attrs == wanted
 
 
 def _nested(depth):
@@ -340,23 +359,29 @@ ODD_ATTRS = {
     "long group": json.dumps(_layout({"": {}, "g" * 5000: {}})),
     "list of groups": json.dumps(_layout([""])),
     "lists as axes": '{"_ARRAY_DIMENSIONS": [[]]}',
+    "lists as coordinates": '{"coordinates": [[]], "dims": [[]], "unlimited": 5}',
+    "no object": '["coordinates"]',
 }
 
 
-@pytest.mark.filterwarnings("ignore:.*left as they are")
+@pytest.mark.filterwarnings("ignore:.*keeps its present attributes")
 @pytest.mark.parametrize("case", ODD_ATTRS)
 def test_one_users_attributes_stop_no_restore_of_the_pool(be, pool, tmp_path, case):
     def make(name):
         with be(STRANGER) as theirs:
             theirs.create(name, 1)
-            theirs._change("SetAttrs", name=name, attrs=ODD_ATTRS[case], replacing=None)
+            revision = Revision(theirs)
+            for each in (name, "d"):
+                revision.set_attrs(each, ODD_ATTRS[case] + " " * (name == "d/y"))
+            revision.set_layout("d", ODD_ATTRS[case])
+            revision.commit()
 
     pool.create("results/v", 3, "i8")[:] = 7
     make("d/x")
     housekeeping.back_up(pool, "", tmp_path / "nightly")
     for overwrite, has_newer in (False, False), (True, False), (False, True), (True, True):
-        for name in pool.list():
-            pool.delete(name)
+        for name in ("d", "results"):
+            pool.delete(name, recursive=True)
         if has_newer:
             make("d/y")
         housekeeping.restore_backup(pool, tmp_path / "nightly", overwrite=overwrite)
@@ -364,22 +389,22 @@ def test_one_users_attributes_stop_no_restore_of_the_pool(be, pool, tmp_path, ca
         assert pool.open("d/x").owner == STRANGER
 
 
-@pytest.mark.parametrize(("part", "named"), [("", "d/y"), ("d/x", "d/x")])
-def test_attributes_that_would_be_too_large_stop_no_restore(be, pool, part, named):
-    large = {"text": "a" * 600_000}
-    in_group, in_own = _layout({"": {"attrs": large}}), _layout({"": {}}) | large
+@pytest.mark.parametrize("part", ["", "d/x"])
+def test_large_attributes_of_a_group_and_its_arrays_stop_no_restore(be, pool, part):
+    old, new = {"text": "a" * 1_000_000}, {"text": "b" * 1_000_000}
     with be(STRANGER) as theirs:
-        theirs.create("d/x", 1, attrs=in_own if part else in_group)[:] = 7
+        theirs.create_group("d", attrs=old)
+        theirs.create("d/x", 1, attrs=old)[:] = 7
     pool.create_snapshot("nightly")
     with be(STRANGER) as theirs:
         theirs.open("d/x")[:] = 8
-        theirs.create("d/y", 1, attrs=in_group if part else in_own)
-    with pytest.warns(UserWarning, match=f"the attributes of '{named}' are left as they are"):
-        housekeeping.restore_snapshot(pool, "nightly", part)
-    assert pool.open("d/x")[0] == 7
+        theirs.create("d/y", 1, attrs=new)
+        theirs.open_group("d").attrs = new
+    housekeeping.restore_snapshot(pool, "nightly", part)
+    assert (pool.open("d/x")[0], pool.open("d/x").attrs) == (7, old)
+    assert pool.open_group("d").attrs == (new if part else old)
 
 
-@pytest.mark.open_bug("DS140", strict=True)
 @pytest.mark.parametrize("case", ["control", "private", "rolled back", "rewritten"])
 def test_a_dataset_that_was_passed_on_in_other_ways_keeps_its_attributes(be, pool, case):
     with be(READER, umask=0o077 if case == "private" else 0o022) as first:
@@ -389,7 +414,7 @@ def test_a_dataset_that_was_passed_on_in_other_ways_keeps_its_attributes(be, poo
             housekeeping.restore_snapshot(first, "old")
         elif case == "rewritten":
             _write(first, "vw", OLD, mode="w")
-    pool.chown("d/v", OWNER), pool.chown("d/w", OWNER)
+    _give(pool, OWNER)
     with be(OWNER) as hers:
         _write(hers, "", NEW, mode="a")
         hers.delete("d/w")
@@ -399,14 +424,13 @@ def test_a_dataset_that_was_passed_on_in_other_ways_keeps_its_attributes(be, poo
         assert opened(hers).attrs == NEW
 
 
-@pytest.mark.open_bug("DS140", strict=True)
 @pytest.mark.parametrize("first_name", ["d", "draft"], ids=["control", "moved"])
 def test_a_guests_variable_brings_no_old_attributes_to_a_moved_dataset(be, pool, first_name):
     with be(OWNER) as hers:
         write_dataset(xr.Dataset({"v": ("x", [1])}, attrs=OLD), first_name, pool=hers)
         if first_name != "d":
-            hers.rename({"draft/v": "d/v"})
-        hers.chmod("d/v", 0o666)
+            hers.move("draft", "d")
+        hers.chmod("d", 0o777), hers.chmod("d/v", 0o666)
     with be(READER) as his:
         _write(his, "w", OLD, mode="a")
         his.chmod("d/w", 0o644)
@@ -423,24 +447,21 @@ def test_a_guests_variable_brings_no_old_attributes_to_a_moved_dataset(be, pool,
 @pytest.mark.parametrize("then", [0o640, 0o660], ids=["control", "shared"])
 def test_a_dataset_that_was_closed_since_is_restored_on_its_own(be, pool, then, by):
     with be(OWNER) as hers:
-        write_dataset(xr.Dataset({"v": ("x", [1])}, attrs=OLD), "d", pool=hers)
+        _write(hers, "v", OLD)
         hers.chown("d/v", group=PROJECT), hers.chmod("d/v", then)
         hers.create_snapshot("old")
-        hers.chmod("d/v", 0o600), hers.delete("d/v")
+        hers.chmod("d/v", 0o600), hers.delete("d", recursive=True)
     with be(COLLEAGUE, umask=0o022) as his:
-        write_dataset(xr.Dataset({"z": ("x", [1])}, attrs=FORGED), "d", pool=his)
-        his.chown("d/z", group=PROJECT)
+        _write(his, "z", FORGED)
+        _share(his, "z")
     with be(by) as restorer:
-        housekeeping.restore_snapshot(restorer, "old", "d")
-    assert pool.open("d/v").mode == 0o600
-    with be(OWNER) as hers:
-        seen = [opened(hers).attrs]
-    with be(COLLEAGUE) as his:
-        seen.append(opened(his).attrs)
-    assert seen == [OLD, FORGED]
+        with pytest.raises(PermissionDenied, match="not the group"):
+            housekeeping.restore_snapshot(restorer, "old", "d")
+        housekeeping.restore_snapshot(restorer, "old", "d", to="e")
+    assert pool.open("e/v").mode == 0o600
+    assert (opened(pool, "e").attrs, _attrs(be, COLLEAGUE)) == (OLD, FORGED)
 
 
-@pytest.mark.open_bug("DS144", strict=True)
 @pytest.mark.parametrize("by", [0, OWNER], ids=["operator", "owner"])
 @pytest.mark.parametrize("last_mode", [0o664, 0o644], ids=["control", "closed"])
 def test_a_variable_that_was_closed_since_brings_a_colleague_no_old_attributes(
@@ -461,12 +482,11 @@ def test_a_variable_that_was_closed_since_brings_a_colleague_no_old_attributes(
         assert opened(his).attrs == NEW
 
 
-@pytest.mark.open_bug("DS145", strict=True)
 @pytest.mark.parametrize("how", ["control", "imported"])
 def test_one_variable_brings_no_old_attributes_to_a_root_with_no_arrays(pool, tmp_path, how):
     write_dataset(xr.Dataset({"v": 1, "w": 1}, attrs={"run": "old"}), "d", pool=pool)
     pool.create_snapshot("s")
-    pool.delete("d/v"), pool.delete("d/w")
+    pool.delete("d", recursive=True)
     groups = {"/": xr.Dataset(attrs={"run": "new"}), "g": xr.Dataset({"u": 2})}
     tree = xr.DataTree.from_dict(groups)
     if how == "control":
@@ -478,7 +498,6 @@ def test_one_variable_brings_no_old_attributes_to_a_root_with_no_arrays(pool, tm
     assert xr.open_dataset("d", engine="saltpan", pool=pool).attrs == {"run": "new"}
 
 
-@pytest.mark.open_bug("DS146", strict=True)
 @pytest.mark.parametrize("has_root", [True, False], ids=["control", "only a subgroup"])
 def test_a_whole_restore_takes_back_the_attributes_of_a_root_that_had_none(pool, has_root):
     if has_root:
@@ -490,7 +509,6 @@ def test_a_whole_restore_takes_back_the_attributes_of_a_root_that_had_none(pool,
     assert xr.open_dataset("d", engine="saltpan", pool=pool).attrs == {}
 
 
-@pytest.mark.open_bug("DS147", cases=["bare root"], strict=True)
 @pytest.mark.parametrize("how", ["control", "by group", "bare root"])
 def test_restoring_the_only_variable_of_an_added_group_keeps_its_attributes(pool, how):
     root, group = xr.Dataset({"mask": 1}), xr.Dataset({"v": 2}, attrs={"run": "old"})
@@ -503,3 +521,53 @@ def test_restoring_the_only_variable_of_an_added_group_keeps_its_attributes(pool
     write_dataset(xr.Dataset(attrs={"run": "new"}), "d", group="g", mode="a", pool=pool)
     housekeeping.restore_snapshot(pool, "s", "d/g/v")
     assert xr.open_dataset("d", engine="saltpan", group="g", pool=pool).attrs == {"run": "new"}
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+def test_empty_groups_come_back_with_their_owners_and_attributes(be, pool, tmp_path, source):
+    with be(OWNER) as hers:
+        hers.create_group("d/empty", attrs=OLD, mode=0o770).chown(group=PROJECT)
+    _save(pool, tmp_path)
+    pool.delete("d", recursive=True)
+    _restore(pool, tmp_path, source, "d/empty")
+    empty = pool.open_group("d/empty")
+    assert (empty.attrs, empty.owner, empty.group, empty.mode) == (OLD, OWNER, PROJECT, 0o770)
+    assert pool.open_group("d").owner == OWNER
+
+
+def test_a_deleted_group_above_what_was_saved_is_made_again_for_the_owner(be, pool):
+    with be(OWNER) as hers:
+        _write(hers, "v", OLD, group="run")
+    pool.create_snapshot("old", "d/run")
+    pool.delete("d", recursive=True)
+    housekeeping.restore_snapshot(pool, "old")
+    with be(OWNER) as hers:
+        assert opened(hers, group="run").attrs == OLD
+        hers.move("d/run", "d/first")
+
+
+@pytest.mark.parametrize(("choice", "wanted"), [("saved", OLD), ("present", NEW)])
+@pytest.mark.parametrize("overwrite", [[], ["--overwrite"]], ids=["adding", "overwriting"])
+def test_the_user_can_say_which_attributes_to_keep(
+    stand_ins, pool, tmp_path, choice, wanted, overwrite
+):
+    _write(pool, "v", OLD)
+    _save(pool, tmp_path)
+    pool.delete("d/v")
+    pool.open_group("d").attrs = NEW
+    done = stand_ins.command("restore", "--backup", tmp_path / "old", "--attributes", choice, *overwrite)
+    assert (done.stderr, opened(pool).attrs) == ("", wanted)
+    with pytest.raises(ValueError, match='"saved" or "present"'):
+        housekeeping.restore_snapshot(pool, "old", attributes="old")
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("now", ["array", "group", "array above"])
+def test_a_restore_deletes_nothing_of_the_other_kind(pool, tmp_path, source, now):
+    _write(pool, "v", OLD)
+    _save(pool, tmp_path)
+    pool.delete("d", recursive=True)
+    pool.create(name := "d/v/newer" if now == "group" else "d", 1)[:] = 7
+    with pytest.raises(AlreadyExists, match="move it or delete it"):
+        _restore(pool, tmp_path, source, "d/v" if now == "array above" else "d")
+    assert (pool.list(), pool.open(name)[0]) == ([name], 7)

@@ -7,6 +7,7 @@ import contextlib
 import pytest
 import xarray as xr
 
+from regressions.support import editing_manifest
 from regressions.test_strangers import COLLEAGUE, OWNER, PROJECT, STRANGER, be, opened  # noqa: F401
 from saltpan import housekeeping
 from saltpan.xarray import write_dataset
@@ -154,12 +155,12 @@ def test_a_deleted_coordinate_of_a_subgroup_can_be_restored(be, pool, tmp_path, 
         write_dataset(_years("z", 2050), "d/run", pool=hers)
     restore = _save(pool, source, tmp_path)
     if outer == "a stranger's":
+        pool.chmod("d", 0o1777)
         with be(STRANGER) as theirs:
             theirs.create("d/time", 2, "i8")
         with be(OWNER) as hers:
             hers.create("d/run/newer", 2, dims=["time"])
-    if source == "snapshot":
-        pool.open("d/run/z")[0] = 7  # It is known by its id.
+    pool.open("d/run/z")[0] = 7  # It is known by its id.
     pool.delete("d/run/time")
     restore("d/run/time")
     assert opened(pool, "d/run").time.values.tolist() == [2050, 2051]
@@ -196,7 +197,6 @@ def test_a_variable_that_lists_only_some_coordinates_is_not_relabelled(pool, own
     assert opened(pool).lat.values.tolist() == now
 
 
-@pytest.mark.open_bug("DS133", strict=True)
 def test_a_backup_gives_a_coordinate_back_to_a_variable_that_was_written_since(pool, tmp_path):
     write_dataset(_years("t", 2000), "d", pool=pool)
     write_dataset(_years("z", 2050), "d/run", pool=pool)
@@ -206,7 +206,7 @@ def test_a_backup_gives_a_coordinate_back_to_a_variable_that_was_written_since(p
     assert restore("d/run/time") == ["d/run/time"]
 
 
-@pytest.mark.filterwarnings("ignore:.*(left as they are|stayed as they were)")
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
 @pytest.mark.parametrize("part", ["", "d/y"])
 def test_a_coordinate_with_unreadable_attributes_stops_no_restore(be, pool, tmp_path, part, source):
@@ -229,8 +229,8 @@ def _save_and_delete_the_run(be):
         for group, name, year in (None, "t", 2000), ("run", "z", 2050):
             data = xr.Dataset({name: ("time", [1, 2])}, {"time": [year, year + 1]})
             write_dataset(data, "d", group=group, pool=hers)
-        for name in hers.list():
-            hers.chown(name, group=PROJECT), hers.chmod(name, 0o664)
+        for name in (*hers.list(), *hers.list_groups()):
+            hers.chown(name, group=PROJECT), hers.chmod(name, 0o664 if name in hers else 0o775)
         hers.create_snapshot("s")
         hers.delete("d/run/time"), hers.delete("d/run/z")
 
@@ -259,8 +259,37 @@ def test_a_colleagues_newer_variable_of_the_same_name_is_not_relabelled(be, mode
 def test_a_strangers_array_stops_no_restore_of_a_subgroup(be, pool, by, mode):
     _save_and_delete_the_run(be)
     if mode:
+        pool.chmod("d/run", 0o1777)
         with be(STRANGER) as theirs:
             theirs.create("d/run/x", 2, "i8", dims=["time"], mode=mode)
     with be(by) as restorer:
         housekeeping.restore_snapshot(restorer, "s")
     assert pool.open("d/run/time")[:].tolist() == [2050, 2051]
+
+
+@pytest.mark.parametrize("is_same_pool", [True, False], ids=["same pool", "another pool"])
+def test_the_ids_in_a_backup_count_only_in_its_own_pool(pool, tmp_path, is_same_pool):
+    write_dataset(_years("t", 2000), "d", pool=pool)
+    write_dataset(_years("z", 2050), "d/run", pool=pool)
+    restore = _save(pool, "backup", tmp_path)
+    with editing_manifest(tmp_path / "s") as manifest:
+        assert manifest["pool"] == pool.id
+        manifest["pool"] = pool.id if is_same_pool else pool.id[::-1]
+    pool.open("d/run/z")[0] = 7
+    pool.delete("d/run/time")
+    with contextlib.nullcontext() if is_same_pool else pytest.raises(ValueError, match="d/run/z"):
+        restore("d/run/time")
+
+
+def test_a_coordinate_of_characters_labels_a_newer_variable(pool):
+    def make(letter):
+        pool.create("d/name", (2, 1), "S1", dims=["cell", "string1"])[:] = letter
+
+    pool.create("d/v", 2, dims=["cell"], attrs={"coordinates": "name"})
+    make(b"a")
+    pool.create_snapshot("s")
+    pool.delete("d/name")
+    make(b"b")
+    pool.create("d/z", 2, dims=["cell"])
+    with pytest.raises(ValueError, match="d/z"):
+        housekeeping.restore_snapshot(pool, "s")

@@ -1,7 +1,6 @@
 """A restore changes only the pool that is named, and does no harm to what is there."""
 
 import contextlib
-import json
 import os
 import signal
 import subprocess
@@ -14,12 +13,13 @@ import pytest
 import xarray as xr
 
 import saltpan
-from regressions.support import as_user
+from regressions.support import as_user, editing_manifest
 from saltpan import housekeeping
 from saltpan._revision import Revision
+from saltpan.housekeeping import _npy_files, _placement, _restore
 from saltpan.transfer import export_dataset, import_dataset
 from saltpan.xarray import write_dataset
-from standins import COMMAND, MIB, noise, wait_until
+from standins import COMMAND, MIB, NOBODY, noise, wait_until
 
 
 @pytest.mark.parametrize("case", ["restore", "truncate", "exec", "control"])
@@ -233,13 +233,13 @@ def test_an_outage_that_passes_leaves_nobodys_array_out_of_a_backup(
         stand_ins.connect(1).create("theirs", 3, "u1")[:] = 2
     errors = [saltpan.Unavailable("the directory does not answer")] * outages
 
-    def save(array, path, jobs, real=housekeeping._save):
+    def save(array, path, jobs, real=_npy_files.save):
         entry = real(array, path, jobs)
         if array.name == "theirs" and errors:
             raise errors.pop()
         return entry
 
-    monkeypatch.setattr(housekeeping, "_save", save)
+    monkeypatch.setattr(_npy_files, "save", save)
     if outages > 2:  # One array that never can be read must not stop the rest.
         with pytest.raises(OSError, match="has all but 'theirs'"):
             housekeeping.back_up(pool, "", tmp_path / "backup")
@@ -257,7 +257,7 @@ def test_a_purge_does_not_stop_the_backup_of_all(
         theirs = stand_ins.connect(1)
         (mine := theirs.create("user/x", 100, "u1"))[:50] = 1
     pool.create_snapshot("nightly", "")
-    save = housekeeping._save
+    save = _npy_files.save
 
     def is_collected(array):
         time.sleep(5)  # Each read keeps the version for a moment.
@@ -274,7 +274,7 @@ def test_a_purge_does_not_stop_the_backup_of_all(
             wait_until(lambda: is_collected(array), "the old version to go")
         return save(array, path, jobs)
 
-    monkeypatch.setattr(housekeeping, "_save", save_after_a_purge)
+    monkeypatch.setattr(_npy_files, "save", save_after_a_purge)
     with pytest.raises(OSError, match="has all but 'user/x'"):
         housekeeping.back_up(pool, "", tmp_path / "backup", snapshot="nightly")
     assert (tmp_path / "backup" / "0.npy").exists()
@@ -378,6 +378,14 @@ def test_a_user_past_half_their_quota_can_undo_a_mistake(start_pool, second_user
     assert (pool.open("run/x")[:] == noise(1, 8 * MIB)).all()
 
 
+def _before_the_commit(monkeypatch, change):
+    def commit(*args, real=_restore._commit):
+        change()
+        real(*args)
+
+    monkeypatch.setattr(_restore, "_commit", commit)
+
+
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
 @pytest.mark.parametrize("part", ["ds/g", "ds/g/h/v"])
 @pytest.mark.parametrize("case", ["before", "meanwhile", "control"])
@@ -396,7 +404,7 @@ def test_a_restored_group_keeps_the_dates_that_it_inherits(
     if case == "before":
         relabel()
     elif case == "meanwhile":
-        monkeypatch.setattr(housekeeping._staging, "copy_access", lambda *_: relabel())
+        _before_the_commit(monkeypatch, relabel)
     refusal = pytest.raises(
         ValueError if case == "before" else saltpan.Unavailable, match="ds/time"
     )
@@ -408,29 +416,78 @@ def test_a_restored_group_keeps_the_dates_that_it_inherits(
     assert pool.open("ds/g/h/v")[0] == (1 if case == "control" else 2)
 
 
-def _backup_of_many(pool, folder, count=80_000, padding=""):
-    """As if of that many empty arrays, which would take minutes to make."""
-    pool.create("one", 0, "u1")
+def _backup_of_many(pool, folder, names):
+    """As if of that many empty arrays, which would take minutes to make and to save."""
+    pool.create("run/one", 0, "u1")
     housekeeping.back_up(pool, "", folder)
-    (entry,) = json.loads((folder / "manifest.json").read_text())["arrays"]
-    entries = [entry | {"name": f"run-{n // 50}/{padding}{n}"} for n in range(count)]
-    (folder / "manifest.json").write_text(json.dumps({"format": 1, "arrays": entries}))
+    pool.delete("run", recursive=True)
+    with editing_manifest(folder) as manifest:
+        (array,), (group,) = manifest["arrays"], manifest["groups"]
+        homes = sorted({name.rpartition("/")[0] for name in names} - {""})
+        manifest["groups"] = [group | {"name": name} for name in homes]
+        manifest["arrays"] = [array | {"name": it, "position": n} for n, it in enumerate(names)]
     return folder
 
 
-@pytest.mark.open_bug("DS97", strict=True)
-def test_a_backup_of_very_many_arrays_is_restored_at_once(pool, tmp_path):
-    folder = _backup_of_many(pool, tmp_path / "backup")
-    assert len(housekeeping.restore_backup(pool, folder, overwrite=True)) == 80_000
+def test_a_backup_of_very_many_arrays_is_restored_at_once(start_pool, tmp_path):
+    """DS97. The second time they replace themselves."""
+    pool = start_pool(1, memory="4GiB").connect()
+    names = sorted(f"run-{n // 50}/{n}" for n in range(80_000))
+    folder = _backup_of_many(pool, tmp_path / "backup", names)
+    assert housekeeping.restore_backup(pool, folder, overwrite=True) == pool.list() == names
+    replaced, newer = pool.open("run-7/350"), pool.create("run-7/newer", 1)
+    with pytest.warns(match="run-7/newer stayed"):
+        assert housekeeping.restore_backup(pool, folder, overwrite=True) == names
+    newer[0] = 1
+    assert (len(pool.list()), pool.open("run-7/newer")[0]) == (80_001, 1)
+    assert pool.open("run-7/350")._id != replaced._id
 
 
-def test_a_restore_that_cannot_commit_says_so_before_it_copies(pool, tmp_path):
-    folder = _backup_of_many(pool, tmp_path / "backup")
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize("meanwhile", ["made", "closed", "written", "nothing"])
+def test_a_swapped_group_loses_nothing_that_stays(stand_ins, pool, monkeypatch, meanwhile):
+    monkeypatch.setattr(_placement, "_MERGED_WEIGHT", 0)
+    _write_run(pool, "tuvw", "old")
+    _write_run(pool, "tuvw", "old", group="g", mode="a")
+    pool.create_snapshot("old")
+    _write_run(pool, "z", "new", group="g", mode="a")
+    pool.chmod("ds/g", 0o750)
+    z, group, reader = pool.open("ds/g/z"), pool.open_group("ds/g"), pool.snapshot("ds")
+    changes = {
+        "made": lambda: pool.create("ds/g/later", 1),
+        "closed": lambda: pool.chmod("ds/g/v", 0o600),
+        "written": lambda: z.__setitem__(0, 2),
+    }
+    _before_the_commit(monkeypatch, changes.get(meanwhile, dict))
+    is_refused = meanwhile in ("made", "closed")
+    with pytest.raises(saltpan.Unavailable) if is_refused else contextlib.nullcontext():
+        housekeeping.restore_snapshot(pool, "old")
+    assert (pool.open_group("ds/g")._id == group._id) == is_refused
+    assert _run_of(pool, group="g") == ("new" if is_refused else "old")
+    assert (pool.open_group("ds/g").mode, "ds/g/later" in pool) == (0o750, meanwhile == "made")
+    assert z[0] == pool.open("ds/g/z")[0] == (2 if meanwhile == "written" else 1)
+    assert reader["ds/g/z"][0] == 1
+
+
+def test_a_deleted_variable_gets_its_place_back(pool):
+    _write_run(pool, "wvu", "old")
+    pool.create_snapshot("old")
+    pool.delete("ds/w")
+    housekeeping.restore_snapshot(pool, "old")
+    assert [*xr.open_dataset("ds", engine="saltpan", pool=pool)] == ["w", "v", "u"]
+
+
+@pytest.mark.parametrize(("count", "padding"), [(120_000, 0), (34_000, 490)], ids=["steps", "bytes"])
+def test_a_restore_that_cannot_commit_says_so_before_it_copies(pool, tmp_path, count, padding):
+    """The root cannot be swapped, so each of its children is named."""
+    names = [f"{'x' * padding}{n}" for n in range(count)]
+    longest = [f"run/{n}".ljust(512, "x") for n in range(50)]
+    folder = _backup_of_many(pool, tmp_path / "backup", names + longest)
     (folder / "0.npy").rename(folder / "away")
     with pytest.raises(ValueError, match="restore each dataset by its name"):
         housekeeping.restore_backup(pool, folder, overwrite=True)
     (folder / "away").rename(folder / "0.npy")
-    assert len(housekeeping.restore_backup(pool, folder, "run-7")) == 50
+    assert housekeeping.restore_backup(pool, folder, "run") == sorted(longest)
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
@@ -575,28 +632,21 @@ def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_ba
     assert xr.open_dataset("ds", engine="saltpan", pool=pool).attrs == {"run": "old"}
 
 
-def test_a_restore_whose_names_fit_no_request_says_so_before_it_copies(pool, tmp_path):
-    folder = _backup_of_many(pool, tmp_path / "backup", 34_000, "x" * 490)
-    (folder / "0.npy").rename(folder / "away")
-    with pytest.raises(ValueError, match="restore each dataset by its name"):
-        housekeeping.restore_backup(pool, folder, overwrite=True)
-    (folder / "away").rename(folder / "0.npy")
-    assert len(housekeeping.restore_backup(pool, folder, "run-7")) == 50
 
 
 @pytest.mark.parametrize("count", [40_000, 260_000], ids=["bytes", "steps"])
 def test_a_restore_that_is_only_just_too_large_gives_the_same_advice(pool, monkeypatch, count):
     """Conditions that are added after the copying take it over. These stand in for them."""
 
-    def replace(revision, olds, real=Revision.replace):
+    def commit(revision, pauses, real=_restore._commit):
         for number in range(count):
             revision.expect_absent(f"{number}".ljust(500 if count == 40_000 else 8, "x"))
-        real(revision, olds)
+        real(revision, pauses)
 
     pool.create("ds/v", 1, "u1")
     pool.create_snapshot("old")
     pool.open("ds/v")[0] = 1
-    monkeypatch.setattr(Revision, "replace", replace)
+    monkeypatch.setattr(_restore, "_commit", commit)
     with pytest.raises(ValueError, match="restore each dataset by its name"):
         housekeeping.restore_snapshot(pool, "old")
     assert pool.open("ds/v")[0] == 1
@@ -695,9 +745,11 @@ def test_a_backup_that_replaces_no_array_replaces_attributes_only_if_it_may(
     _write_run(pool, "vw", "old")
     housekeeping.back_up(pool, "ds", tmp_path / "old")
     _write_run(pool, "z", "new", mode="w")
-    with pytest.warns(UserWarning, match="ds/z stayed as they were") as warned:
+    with warnings.catch_warnings(action="always", record=True) as warned:
         housekeeping.restore_backup(pool, tmp_path / "old", "ds", overwrite=overwrite)
-    assert ("'ds' keeps its present attributes" in str(warned[-1].message)) == (not overwrite)
+    said = " ".join(str(each.message) for each in warned)
+    assert "ds/z stayed as they were" in said
+    assert ("'ds' keeps its present attributes" in said) == (not overwrite)
     assert _run_of(pool) == wanted
     pool.delete("ds/v")
     pool.delete("ds/w")
@@ -737,8 +789,7 @@ def test_a_root_that_never_had_variables_goes_back_only_as_a_whole(pool, tmp_pat
         xr.DataTree.from_dict(groups).to_netcdf(tmp_path / f"{run}.nc")
     import_dataset(pool, tmp_path / "old.nc", "ds")
     pool.create_snapshot("old")
-    for name in pool.list("ds"):
-        pool.delete(name)
+    pool.delete("ds", recursive=True)
     import_dataset(pool, tmp_path / "new.nc", "ds")
     housekeeping.restore_snapshot(pool, "old", part)
     assert _run_of(pool) == wanted
@@ -769,22 +820,26 @@ def test_a_restored_dataset_does_not_take_a_stray_variables_attributes(
     assert _run_of(pool) == "old"
 
 
-@pytest.mark.parametrize(("mode", "wanted"), [(0o666, "old"), (0o644, "new")])
-def test_a_variable_that_the_user_may_not_write_does_not_stop_a_restore(
-    stand_ins, pool, second_user, mode, wanted
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize(
+    ("owner", "mode", "wanted"), [(NOBODY, 0o755, "old"), (0, 0o777, "old"), (0, 0o1777, "new")]
+)
+def test_attributes_go_back_only_for_a_user_who_may_change_them(
+    stand_ins, pool, second_user, owner, mode, wanted
 ):
+    """A variable that they may not write does not matter."""
     with as_user(second_user):
         theirs = stand_ins.connect()
         _write_run(theirs, "vw", "old")
         theirs.create_snapshot("old")
     _write_run(pool, "z", "new", mode="a")
-    pool.chown("ds/z", 0)
-    pool.chmod("ds/z", mode)
-    with as_user(second_user), pytest.warns(UserWarning, match="stayed as they were") as said:
+    pool.chown("ds/z", 0), pool.chmod("ds/z", 0o644)
+    pool.chown("ds", owner), pool.chmod("ds", mode)
+    pool.open("ds/v")[0] = 2
+    warning = pytest.warns(match="'ds' keeps its present attributes")
+    with as_user(second_user), warning if wanted == "new" else contextlib.nullcontext():
         housekeeping.restore_snapshot(theirs, "old")
-    with as_user(second_user):
-        assert _run_of(theirs) == wanted
-    assert ("'ds' keeps its present attributes" in str(said[0].message)) == (wanted == "new")
+    assert (pool.open_group("ds").attrs["run"], pool.open("ds/v")[0]) == (wanted, 1)
 
 
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
@@ -801,6 +856,7 @@ def test_a_backup_of_ones_own_lost_array_raises_range_lost_beside_a_strangers(
 ):
     stand_ins = start_pool(8)
     stand_ins.connect(0).create("days/u", 32 * MIB, "u1")[:] = noise(0, 32 * MIB)
+    stand_ins.connect(0).chmod("days", 0o1777)
     with as_user(second_user):
         stand_ins.connect(0).create("days/stray", 1, "u1")
     others = [node for node in stand_ins.status()["nodes"] if node["id"]]

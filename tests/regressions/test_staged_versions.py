@@ -9,13 +9,14 @@ import saltpan
 from saltpan import _staging, housekeeping
 from saltpan.array import Array, Pin
 from saltpan.xarray import write_dataset
+from saltpan.housekeeping import _from_snapshot
 
 
 def test_a_batch_that_began_during_a_restore_does_not_read_the_unfilled_array(pool, monkeypatch):
     pool.create("a", 4)[:] = 1
     pool.create_snapshot("before")
     pool.open("a")[:] = 2
-    copy, batches, reflink = pool.create("copy", 4), [], housekeeping._reflink
+    copy, batches, reflink = pool.create("copy", 4), [], _from_snapshot._reflink
     copy[:] = 3
 
     with contextlib.suppress(saltpan.NotFound, saltpan.Refused), contextlib.ExitStack() as stack:
@@ -24,7 +25,7 @@ def test_a_batch_that_began_during_a_restore_does_not_read_the_unfilled_array(po
             batches.append(stack.enter_context(pool.batch()))
             reflink(*args)
 
-        monkeypatch.setattr(housekeeping, "_reflink", begin_a_batch_first)
+        monkeypatch.setattr(_from_snapshot, "_reflink", begin_a_batch_first)
         housekeeping.restore_snapshot(pool, "before", "a")
         with pool.transaction(pool.open("a").read(), copy.write(), batch=batches[0]) as (old, new):
             new[:] = old
@@ -61,7 +62,7 @@ def test_a_read_at_a_version_from_during_a_restore_does_not_see_the_unfilled_arr
     pool.create("a", 1)[:] = 1
     pool.create_snapshot("before")
     pool.open("a")[:] = 2
-    versions, seen, reflink = [], [], housekeeping._reflink
+    versions, seen, reflink = [], [], _from_snapshot._reflink
 
     with contextlib.ExitStack() as stack:
 
@@ -69,7 +70,7 @@ def test_a_read_at_a_version_from_during_a_restore_does_not_see_the_unfilled_arr
             versions.append(stack.enter_context(pool.batch()).version)
             reflink(*args)
 
-        monkeypatch.setattr(housekeeping, "_reflink", keep_the_version_first)
+        monkeypatch.setattr(_from_snapshot, "_reflink", keep_the_version_first)
         housekeeping.restore_snapshot(pool, "before", "a")
         then = Array(pool, pool._connection().open("a"), Pin(versions[0]))
         with contextlib.suppress(saltpan.NotFound, saltpan.Unavailable):

@@ -5,10 +5,13 @@ import shutil
 from functools import partial
 from pathlib import Path
 
+from saltpan import _access, _native
 from saltpan.errors import RangeLost
 from saltpan.housekeeping import _fair_backup, _manifest, _npy_files
 from saltpan.housekeeping._records import SavedArray, SavedGroup, is_under
+from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
+from saltpan.snapshot import Snapshot
 
 
 def back_up(
@@ -25,29 +28,32 @@ def back_up(
     fill values, permissions and checksums. Scratch arrays are left out. The folder appears once it
     is synced, and only its owner can read it. Returns the arrays' names.
 
-    An array that cannot be saved, or is another user's and vast and hardly written, does not stop
-    the rest: the folder appears without it, and then `OSError` names it. The same goes for one that
-    has been purged from the snapshot. Under a `name`, the caller's own lost bytes raise `RangeLost`
-    instead. So do anyone's if all the arrays have one owner, and then no folder appears.
+    An array that cannot be saved, or is another user's and private, or vast and hardly written,
+    does not stop the rest: the folder appears without it, and then `OSError` names it. The same
+    goes for one that has been purged from the snapshot. Under a `name`, the caller's own lost bytes
+    raise `RangeLost` instead. So do anyone's if all the arrays have one owner, and then no folder
+    appears.
     """
     path, name = Path(path), name.strip("/")
     if path.exists():
         raise FileExistsError(f"{str(path)!r} exists; a backup goes into a new folder")
-    with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
+    closed: set[str] = set()
+    with _readable(pool, name, closed) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
         arrays = [each for each in fixed.under(name) if not each.scratch]
         saved = {each.name: SavedArray.of(each._describe()) for each in arrays}
         groups = {at: SavedGroup.of(it) for at, it in fixed.groups.items() if is_under(at, name)}
-        purged = fixed._purged_under(name)
+        lacking = dict.fromkeys(sorted(closed - fixed.keys()), "you may not read it")
+        lacking |= dict.fromkeys(fixed._purged_under(name), "its owner has purged it from the snapshot")
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
             files, left_out, lost = _fair_backup.save_all(
                 arrays,
                 partial(_npy_files.save, jobs=jobs),
                 hidden,
-                manifest_bytes=_manifest.most_bytes([*saved.values(), *groups.values()], purged),
+                manifest_bytes=_manifest.most_bytes([*saved.values(), *groups.values()], lacking),
                 is_named=bool(name),
             )
-            left_out |= dict.fromkeys(purged, "its owner has purged it from the snapshot")
+            left_out |= lacking
             saved = {at: each for at, each in saved.items() if at in files}
             _manifest.write(hidden, _manifest.Manifest(pool.id, saved, groups, files, [*left_out]))
             for each in (*hidden.iterdir(), hidden):
@@ -61,6 +67,26 @@ def back_up(
             raise RangeLost(problem, lost.array, lost.bytes.start, lost.bytes.stop)
         raise OSError(problem)
     return [*saved]
+
+
+def _readable(pool: Pool, name: str, closed: set[str]) -> Snapshot:
+    """The newest version, less the private arrays of others, whose names are put into `closed`.
+
+    If none of the arrays is the caller's own, it raises `PermissionDenied` for those instead.
+    """
+    user = User.calling()
+    if _access.is_operator(pool) or all(
+        each.owner != user.uid for each in pool._arrays(name, with_attrs=False)
+    ):
+        return pool.snapshot(name)
+
+    def is_wanted(info: _native.ArrayInfo) -> bool:
+        if info.owner == user.uid or user.has(_access.READ, info):
+            return True
+        closed.update(() if info.scratch else [info.name])
+        return False
+
+    return pool._snapshot(name, is_wanted)
 
 
 def _sync(path: Path) -> None:

@@ -202,7 +202,7 @@ class Restore:
         return {name for name in homes if not live.groups[name].mode & STICKY}
 
     def _warn(self, plan: _Plan) -> None:
-        homes = self._homes(plan.live) if self._overwrite else set()
+        homes = self._homes(plan.live) if self._to is None else set()
         others = sorted(plan.live.arrays.keys() - self._wanted.keys())
         if newer := [name for name in others if not homes.isdisjoint(ancestors_of(name))]:
             advice = "they may no longer fit the restored coordinates"

@@ -12,7 +12,7 @@ from functools import cache
 from typing import Any, Self
 
 from saltpan import _access, _native
-from saltpan._access import STICKY, WRITE
+from saltpan._access import STICKY, WRITE, Info
 from saltpan.errors import PermissionDenied
 from saltpan.housekeeping._records import (
     Access,
@@ -51,14 +51,14 @@ class User:
             return cls(uid, frozenset({uid}))
         return cls(uid, frozenset(os.getgrouplist(entry.pw_name, entry.pw_gid)))
 
-    def may_add_to(self, group: _native.GroupInfo) -> bool:
-        """Whether they have its write bit."""
-        shift = 6 if group.owner == self.uid else 3 if group.group in self.gids else 0
-        return bool(group.mode >> shift & WRITE)
+    def has(self, bit: int, node: Info) -> bool:
+        """Whether its mode gives them `READ` or `WRITE`."""
+        shift = 6 if node.owner == self.uid else 3 if node.group in self.gids else 0
+        return bool(node.mode >> shift & bit)
 
     def may_describe(self, group: _native.GroupInfo) -> bool:
         """Whether they may change its attributes."""
-        return group.owner == self.uid or (self.may_add_to(group) and not group.mode & STICKY)
+        return group.owner == self.uid or (self.has(WRITE, group) and not group.mode & STICKY)
 
     def could_own(self, node: Any) -> bool:
         """Whether they could give a new array or group its owner and its Unix group."""
@@ -115,7 +115,7 @@ def check_author(author: User, wanted: Mapping[str, Saved], live: Live, to: str 
         if name in live.groups:
             continue
         home = next((live.groups[at] for at in ancestors_of(name) if at in live.groups), None)
-        is_closed = home and is_under(home.name, to or "") and not author.may_add_to(home)
+        is_closed = home and is_under(home.name, to or "") and not author.has(WRITE, home)
         is_taken = name in live.arrays and live.arrays[name].owner != author.uid
         if is_taken or is_closed or not author.could_own(saved):
             raise PermissionDenied(

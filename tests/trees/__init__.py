@@ -1,0 +1,1 @@
+"""A model of the pool's tree of groups and arrays, for `test_tree_histories.py`."""

@@ -1,0 +1,132 @@
+"""What a restore does to the model tree, as the guide and the runbook state it."""
+
+from dataclasses import dataclass, replace
+
+from trees.model import ROOT, STICKY, UMASK, Node, Tree, above, gids_of, is_under, parent, refuse_if
+
+
+@dataclass
+class Request:
+    uid: int
+    prefix: str
+    to: str | None
+    overwrite: bool
+    attributes: str | None
+    author: int | None
+    """The user whose backup an operator restores."""
+
+    def target(self, name: str) -> str:
+        if not self.to:
+            return name
+        return self.to + name[len(self.prefix) :] if self.prefix else f"{self.to}/{name}"
+
+
+def restored(live: Tree, saved: Tree, asked: Request) -> tuple[Tree, dict[str, str]]:
+    """The tree afterwards, and for each array that was restored the name that it was saved under."""
+    sources = {asked.target(name): name for name in _chosen(saved, asked)}
+    wanted = Tree({name: saved[old] for name, old in sources.items()})
+    for name in () if asked.to else (each for each in above(asked.prefix) if each in saved):
+        wanted[name] = replace(saved[name], attrs={})
+    clashes = any(
+        (name in live and live[name].is_group != node.is_group)
+        or (name in live and not (node.is_group or asked.overwrite))
+        or not live.nearest(name).is_group
+        for name, node in wanted.items()
+    )
+    refuse_if(AlreadyExists=clashes)
+    after = _merged(live, wanted, sources, asked)
+    arrays = {name: old for name, old in sources.items() if not saved[old].is_group}
+    refuse_if(
+        PermissionDenied=not all(_is_allowed(live, name, it, asked) for name, it in wanted.items()),
+        ValueError=_relabels(live, saved, after, arrays),
+    )
+    return after, arrays
+
+
+def _chosen(saved: Tree, asked: Request) -> list[str]:
+    """An ordinary user leaves out what strangers had put beside their own in a folder."""
+    nodes = saved.under(asked.prefix)
+    loose = [it for it in nodes if parent(it) in {"", *saved} and saved.at(parent(it)).is_folder]
+    own = [name for name, node in nodes.items() if node.owner == asked.uid]
+    if asked.uid == ROOT:
+        return [*nodes]
+    pairs = [(nodes[a], nodes[b]) for a in loose for b in loose if parent(a) == parent(b) != ""]
+    refuse_if(PermissionDenied=not own and any(a.owner != b.owner and a.value for a, b in pairs))
+    foreign = [
+        name
+        for name in loose
+        if own and nodes[name].owner != ROOT and not any(is_under(it, name) for it in own)
+    ]
+    return [name for name in nodes if not any(is_under(name, each) for each in foreign)]
+
+
+def _is_allowed(live: Tree, name: str, node: Node, asked: Request) -> bool:
+    now, home = live.get(name), live.nearest(name)
+    if now and now.is_group:
+        is_shared = node.mode & 0o020 and node.group == now.group
+        return bool(now.id == node.id or now.owner in (node.owner, asked.uid, ROOT) or is_shared)
+    if author := asked.author:
+        at = next((each for each in above(name) if each in live), "")
+        is_open = home.lets(author, 2, {author}) or not is_under(at, asked.to or "")
+        return is_open and node.owner == node.group == author == (now or node).owner
+    return live.may_remove(asked.uid, name) if now else home.lets(asked.uid, 2)
+
+
+def _merged(live: Tree, wanted: Tree, sources: dict[str, str], asked: Request) -> Tree:
+    after, added = live.under(""), []
+    for name, node in sorted(wanted.items()):
+        if name in live and node.is_group:
+            if name in sources and _takes_saved_attrs(live[name], asked):
+                after[name].attrs = node.attrs
+            continue
+        if name not in live and (parent(name) in live or parent(name) not in wanted):
+            added.append(name)
+        after.make_parents(asked.uid, name)
+        is_trusted = name in live and live[name].owner in (node.owner, asked.uid)
+        after[name] = _copy(node, live[name] if is_trusted else node, asked.uid)
+    owners = {(after[name].owner, after[name].group) for name in added}
+    is_mixed = len({owner for owner, _ in owners}) > 1
+    for name in after.keys() - live.keys() - wanted.keys():
+        if name == asked.to and is_mixed:
+            after[name].mode = STICKY | 0o777 & ~UMASK
+        elif asked.uid == ROOT and not asked.to:
+            after[name].owner, after[name].group = min(owners)
+    return after
+
+
+def _takes_saved_attrs(group: Node, asked: Request) -> bool:
+    author = asked.author
+    may = group.may_describe(author, {author}) if author else group.may_describe(asked.uid)
+    is_due = asked.overwrite or not group.attrs
+    return may and {"saved": True, "present": False, None: is_due}[asked.attributes]
+
+
+def _copy(node: Node, model: Node, uid: int) -> Node:
+    """An operator's copy is the model's owner's. Anyone else's is their own, and no more open."""
+    owner, group, mode = model.owner, model.group, model.mode
+    if uid != ROOT:
+        is_member = group in gids_of(uid)
+        if owner != uid and not (is_member and mode & 0o020):
+            mode &= ~UMASK
+        elif owner != uid:
+            mode &= ~(UMASK & 0o007)
+        if not is_member:
+            group, mode = uid, mode & (STICKY | 0o707 | mode << 3)
+        owner = uid
+    return Node(owner, group, mode, node.attrs, node.value)
+
+
+def _relabels(live: Tree, saved: Tree, after: Tree, arrays: dict[str, str]) -> bool:
+    """Whether any variable would be read at another label than before, or than it was saved with."""
+    for name in (name for name, node in after.items() if not node.is_group):
+        if (new := after.label_of(name)) is None:
+            continue
+        if name in arrays:
+            if (then := saved.label_of(arrays[name])) and saved[then].value != after[new].value:
+                return True
+        elif (old := live.label_of(name)) and live[old].value != after[new].value:
+            was, now = saved.get(name), live[name]
+            is_same = was and (was.id == now.id or was.value == now.value)
+            if old == new or not (is_same and saved.label_of(name) == arrays.get(new) == new):
+                return True
+    return False
