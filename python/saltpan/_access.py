@@ -75,14 +75,18 @@ def passes_on_its_access(group: _native.GroupInfo, arrays: Sequence[_native.Arra
     return bool(group.mode & 0o022) and not group.mode & STICKY and all(map(follows, arrays))
 
 
+def is_a_strangers(pool: Client, node: Info) -> bool:
+    """Whether it is neither the caller's, nor an operator's, nor shared with a group of theirs."""
+    return not (node.owner in {os.geteuid(), *operators(pool)} or _is_shared_with_caller(node))
+
+
 def check_recipient(pool: Client, node: Info) -> None:
     """Raises if values that the umask keeps private would go to a user who is no colleague.
 
     This is for writes that would also succeed under a free name, which anyone can take first.
     """
     is_private = not _native.default_mode() & READ
-    is_known = node.owner in {os.geteuid(), *operators(pool)} or _is_shared_with_caller(node)
-    if is_private and not is_known:
+    if is_private and is_a_strangers(pool, node):
         raise PermissionDenied(
             f"{node.name!r} belongs to uid {node.owner}, and your umask keeps what you write "
             "from others; use another name, or `umask 022` if it is meant for them"

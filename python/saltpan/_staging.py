@@ -53,6 +53,8 @@ class Stage:
         self.revision = Revision(pool)
         """The commit that publishes it."""
         self._groups: list[str] = []
+        self._host = _nearest_group(pool, name)
+        """The group that was to take it when the work began."""
 
     def create(self, dataset: Dataset) -> list[Array]:
         """Make its groups, with their attributes, and return an empty array for each variable."""
@@ -94,6 +96,7 @@ class Stage:
             self.revision.expect(each._id, each.name)
         if blank := check_free(self.pool, self._name):
             self.revision.expect(blank.id, blank.name, version=blank.version)
+        self._check_host()
         self.revision.rename({self.root: self._name}, replace=bool(blank), inherit=True)
         if self._whole != self._name:
             self._give_the_datasets_access(arrays)
@@ -116,8 +119,18 @@ class Stage:
                 moves[outermost] = self._final(outermost)
         for each in arrays:
             self.revision.expect(each._id, each.name)
+        self._check_host()
         self.revision.rename(moves, inherit=True)
         self._give_the_datasets_access(arrays)
+
+    def _check_host(self) -> None:
+        """Anyone can take a free name while the values are written, and must not get them."""
+        if (host := _nearest_group(self.pool, self._name)) is None:
+            return
+        self.revision.expect(host.id, host.name)
+        if host.id != (self._host and self._host.id) and _access.is_a_strangers(self.pool, host):
+            made = f"{host.name!r} was made meanwhile, by uid {host.owner}"
+            raise AlreadyExists(f"{made}; pick another name")
 
     def _give_the_datasets_access(self, arrays: Sequence[Array]) -> None:
         """A group's mode does not guard values, so users close a dataset by closing its arrays.
@@ -303,10 +316,8 @@ def check_free(pool: Pool, name: str) -> _native.GroupInfo | None:
 
 def check_may_publish(pool: Pool, name: str) -> None:
     """Raises unless the caller may add to the group of this name, or else to the nearest above."""
-    for above in reversed(lineage(name)):
-        with contextlib.suppress(NotFound):
-            return _access.check_may_add(pool, pool._connection().open_group(above))
-    return None
+    if group := _nearest_group(pool, name):
+        _access.check_may_add(pool, group)
 
 
 def remove_abandoned(pool: Pool) -> None:
@@ -331,6 +342,13 @@ def is_held(pool: Pool, home: str) -> bool:
     except Unavailable:
         return True
     return False
+
+
+def _nearest_group(pool: Pool, name: str) -> _native.GroupInfo | None:
+    for above in reversed(lineage(name)):
+        with contextlib.suppress(NotFound):
+            return pool._connection().open_group(above)
+    return None
 
 
 def _hold_home(pool: Pool, name: str, stack: contextlib.ExitStack) -> _native.GroupInfo:
