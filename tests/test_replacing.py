@@ -43,7 +43,7 @@ def before_publishing(monkeypatch, action):
     commit = Revision.commit
 
     def hooked(revision, *args):
-        if "names" in revision._fields:
+        if any("Rename" in edit for edit in revision._fields.get("edits", ())):
             monkeypatch.setattr(Revision, "commit", commit)
             action()
         return commit(revision, *args)
@@ -87,9 +87,11 @@ def test_a_replaced_array_takes_no_commit(pool, v, tmp_path, monkeypatch, replac
 
 
 @pytest.mark.parametrize("rewrite", [recode, append_along_x])
-@pytest.mark.parametrize("moment", ["copying_in", "publish"])
+@pytest.mark.parametrize("moment", ["copying_in", "commit"])
 def test_a_rewrite_never_loses_an_attribute(pool, v, tmp_path, monkeypatch, rewrite, moment):
-    before(monkeypatch, _staging.Stage, moment, lambda: v.attrs.update(note="x"))
+    hook = before_publishing if moment == "commit" else before
+    place = () if moment == "commit" else (_staging.Stage, moment)
+    hook(monkeypatch, *place, lambda: v.attrs.update(note="x"))
     with pytest.raises((saltpan.Refused, saltpan.Unavailable), match="meanwhile"):
         rewrite(pool, tmp_path)
     rewrite(pool, tmp_path)
@@ -141,7 +143,12 @@ def test_of_two_new_datasets_with_one_name_the_later_fails(pool, tmp_path, monke
     assert pool.list("d") == ["d/other"]
 
 
-def test_two_datasets_that_overwrite_one_name_are_not_mixed(pool, monkeypatch):
+@pytest.mark.parametrize("exists", [False, True])
+def test_two_datasets_that_overwrite_one_name_are_not_mixed(pool, monkeypatch, exists):
+    """The second waits for the group's lock. With no group yet it goes first, and is replaced."""
+    if exists:
+        write_dataset(ONE.rename(v="old"), "d", pool=pool)
+
     def start_another():
         others.append(threads.submit(write_dataset, ONE.rename(v="b"), "d", mode="w", pool=pool))
         wait(others, timeout=2)
@@ -151,7 +158,7 @@ def test_two_datasets_that_overwrite_one_name_are_not_mixed(pool, monkeypatch):
         before_publishing(monkeypatch, start_another)
         write_dataset(ONE, "d", mode="w", pool=pool)
     others[0].result()
-    assert pool.list("d") == ["d/b"]
+    assert pool.list("d") == ["d/b" if exists else "d/v"]
 
 
 @pytest.mark.parametrize("exists", [False, True])

@@ -175,6 +175,8 @@ def test_whoever_takes_a_name_first_gets_none_of_the_bytes_that_are_put_there(
     pool.chmod("own/a", 0o600)
     pool.create_snapshot("nightly", "own")
     pool.delete("own/a")
+    pool.chmod("own", 0o777)
+    other("pool.create_group('new', mode=0o777)")
     other("[pool.create(name, 1, mode=0o666, dims=['q']) for name in ('own/a', 'new/z')]")
     restore_snapshot(pool, "nightly")
     assert other("pool.open('own/a')[0]") == "PermissionDenied"
@@ -194,21 +196,19 @@ def test_a_strangers_array_in_a_dataset_gets_no_secret_and_changes_nothing_silen
     with as_private_user():
         own = stand_ins.connect(2)
         write_dataset(one, "d/t", pool=own)
-        other("pool.create('d/t/s', 1, 'f8', mode=0o666, dims=['x'])")
-        with pytest.warns(match="mixes"), pytest.raises(saltpan.PermissionDenied, match="d/t/s"):
-            write_dataset(two, "d/t", mode="a", pool=own)
-        other("pool.create('d/t/g/s', 1, 'f8', mode=0o666, dims=['x'])")
-        with pytest.raises(saltpan.PermissionDenied, match="d/t/g/s"):
-            write_dataset(two, "d/t", group="g", mode="a", pool=own)
-        assert other("pool.open('d/t/s')[0] + pool.open('d/t/g/s')[0]") == "0.0"
-        with pytest.warns(match="mixes"):
-            xr.open_dataset("d/t", engine="saltpan", pool=own)
-        other("pool.create('d/t', 1, 'f8', mode=0o644, dims=['x'])")
-        with pytest.warns(match="mixes"):
-            assert xr.load_dataset("d/t", engine="saltpan", pool=own).identical(one)
-        own.create("e", 1), own.create("e/e", 1)
-        with pytest.raises(ValueError, match="the same variable"):
-            xr.open_dataset("e", engine="saltpan", pool=own)
+        for trap in ("d/t/s", "d/t/g/s", "d/t"):
+            refusal = other(f"pool.create({trap!r}, 1, 'f8', mode=0o666, dims=['x'])")
+            assert refusal in ("PermissionDenied", "AlreadyExists")
+        assert xr.load_dataset("d/t", engine="saltpan", pool=own).identical(one)
+        write_dataset(two, "d/t", mode="a", pool=own)
+        write_dataset(two, "d/t", group="g", mode="a", pool=own)
+        for name in ("d/t/s", "d/t/g/s"):
+            assert other(f"pool.open({name!r})[0]") == "PermissionDenied"
+
+        other("pool.create('e/s', 1, 'f8', mode=0o666, dims=['x'])")
+        with pytest.raises(saltpan.PermissionDenied, match="e/s"):
+            write_dataset(two, "e", mode="a", pool=own)
+        assert other("pool.open('e/s')[0]") == "0.0"
 
 
 @pytest.mark.parametrize("mode", [None, "a", "w"])
@@ -220,7 +220,6 @@ def test_a_new_group_gets_the_permissions_of_its_dataset(pool, mode):
     assert pool.open("d/g/v").mode == 0o600
 
 
-@pytest.mark.filterwarnings("ignore:.*mixes")
 @pytest.mark.parametrize(
     ("trap", "how", "target"),
     [("d/s", {"mode": "w"}, "d/s"), ("d/g/z", {"mode": "a", "group": "g"}, "d/g/s")],
@@ -230,29 +229,34 @@ def test_an_operator_gives_nothing_to_a_stranger_in_a_dataset(pool, as_user, tra
     write_dataset(one, "d", pool=pool)
     pool.chmod("d/t", 0o600)
     other = as_user()
-    other(f"pool.create({trap!r}, 1, 'f8', mode=0o666, dims=['x'])")
+    assert other(f"pool.create({trap!r}, 1, 'f8', mode=0o666, dims=['x'])") == "PermissionDenied"
     write_dataset(two, "d", pool=pool, **how)
     assert other(f"pool.open({target!r})[0]") == "PermissionDenied"
 
     write_dataset(one, "users", pool=pool)
     pool.chmod("users/t", 0o600)
-    pool.chown("users/t", 12345)
-    other("pool.create('users/s', 1, 'f8', mode=0o666, dims=['x'])")
-    with pytest.raises(saltpan.PermissionDenied):
-        write_dataset(two, "users", mode="a", pool=pool)
+    pool.chown("users", 12345), pool.chown("users/t", 12345)
+    assert other("pool.create('users/s', 1, 'f8', mode=0o666, dims=['x'])") == "PermissionDenied"
+    write_dataset(two, "users", mode="a", pool=pool)
+    assert (pool.open("users/s").owner, pool.open("users/s").mode) == (12345, 0o600)
 
 
-def test_a_lockfile_with_no_bytes_is_not_taken_for_a_lock(pool):
-    pool.create(".staging/empty", 0, "u1")
-    with pytest.raises(saltpan.PermissionDenied, match="locks nothing"):
-        _staging._holding_lockfile(pool, ".staging/empty", 0o666, None).__enter__()
+@pytest.mark.parametrize("mode", [0o700, 0o777])
+def test_another_users_group_is_not_taken_for_a_stage(pool, as_user, monkeypatch, mode):
+    """They may make it between the look for a free name and its use."""
+    monkeypatch.setattr(_staging, "resumable_home", lambda *_: ".staging/import-key")
+    as_user()(f"pool.create_group('.staging/import-key', mode={mode})")
+    with (
+        pytest.raises(saltpan.PermissionDenied, match="another user"),
+        _staging.stage(pool, "d", "key"),
+    ):
+        pass
 
 
-def test_an_array_named_like_the_staging_prefix_is_not_taken_for_a_lockfile(pool, as_user):
-    as_user()("pool.create('.staging', 1, 'u1', mode=0o666)")
+def test_nobody_can_take_the_name_of_the_staging_folder(pool, as_user):
+    assert as_user()("pool.create('.staging', 1, 'u1', mode=0o666)") == "AlreadyExists"
     with _staging.stage(pool, "d") as stage:
-        assert stage.lockfile in pool
-    pool.delete(".staging")
+        assert _staging.is_held(pool, stage.home)
 
 
 def test_another_users_snapshot_is_restored_as_a_copy(pool, as_user):

@@ -416,18 +416,20 @@ def test_the_outcome_of_a_dataset_write_is_that_of_the_whole_write(
 
 
 def test_a_stranger_cannot_keep_a_private_dataset_from_growing(stand_ins, pool, second_user):
-    """Anyone can make and lock the append's lockfile, whose name is a hash of the dataset's."""
+    """Appends take turns on a lock, which a stranger would keep."""
     write_dataset(rows(0, 2), "d", pool=pool)
     pool.chmod("d/v", 0o600)
     code = """
-        import contextlib, hashlib
-        name = ".staging/append-" + hashlib.sha256(b"d").hexdigest()[:32]
+        import contextlib
+        from saltpan import _locks
+        os.setgroups([]), os.setgid(int(sys.argv[1])), os.setuid(int(sys.argv[1]))
+        pool = saltpan.connect()
         with contextlib.ExitStack() as stack:
-            with contextlib.suppress(saltpan.Error):
-                stack.enter_context(pool.create(name, 1, "u1", mode=0o666).update())
+            with contextlib.suppress(saltpan.PermissionDenied):
+                stack.enter_context(_locks.append_lock(pool, "d"))
             print("held"); input()
     """
-    stranger = stand_ins.start(1, code, uid=second_user)
+    stranger = stand_ins.start(1, code, second_user)
     stranger.hear()
     with ThreadPoolExecutor() as threads:
         append = threads.submit(write_dataset, rows(2, 4), "d", append_dim="time", pool=pool)

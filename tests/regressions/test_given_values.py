@@ -236,9 +236,7 @@ def test_copying_attributes_keeps_the_axes_and_the_datasets_own(pool, how):
         given = xr.Dataset({"v": (dims, np.eye(2), attrs)}, attrs={"title": name})
         write_dataset(given, name, pool=pool)
     array, theirs = pool.open("run/v"), pool.open("obs/v").attrs
-    with pytest.warns(UserWarning, match="the axes keep their names"):
-        array.attrs.update(theirs) if how == "update" else setattr(array, "attrs", theirs)
-    array.attrs["_SALTPAN"] = theirs["_SALTPAN"]
+    array.attrs.update(theirs) if how == "update" else setattr(array, "attrs", theirs)
     read = _read(pool)
     assert (read.v.dims, read.v.attrs, read.attrs) == (("x", "y"), {"units": "K"}, {"title": "run"})
 
@@ -261,7 +259,6 @@ def test_a_plain_array_that_copies_attributes_keeps_the_datasets_own(pool):
     assert _read(pool).attrs == {"title": "run"}
 
 
-@pytest.mark.open_bug("DS121", strict=True)
 def test_copying_attributes_one_by_one_keeps_the_axes(pool):
     for name, dims in ("obs", ("y", "x")), ("run", ("x", "y")):
         write_dataset(xr.Dataset({"v": (dims, np.eye(2))}), name, pool=pool)
@@ -270,11 +267,18 @@ def test_copying_attributes_one_by_one_keeps_the_axes(pool):
     assert _read(pool).v.dims == ("x", "y")
 
 
-def test_axes_can_be_named_through_the_attributes(pool):
-    array = pool.create("a", (2, 2))
-    array.attrs.update(_ARRAY_DIMENSIONS=["x", "y"], units="K")
-    assert array.dims == ("x", "y")
-    array.attrs["_ARRAY_DIMENSIONS"] = ["lon", "lat"]
+def test_naming_axes_through_the_attributes_raises_and_names_the_way(pool):
+    array, names = pool.create("a", (2, 2), dims=["y", "x"]), {"_ARRAY_DIMENSIONS": ["x", "y"]}
+    for attempt in (
+        lambda: array.attrs.update(names, units="K"),
+        lambda: array.attrs.__setitem__("_ARRAY_DIMENSIONS", ["x", "y"]),
+        lambda: setattr(array, "attrs", names),
+        lambda: pool.create("b", (2, 2), attrs=names),
+    ):
+        with pytest.raises(ValueError, match=r"array\.dims"):
+            attempt()
+    assert (array.dims, array.attrs, pool.list()) == (("y", "x"), {}, ["a"])
+    array.dims = ["lon", "lat"]
     assert array.dims == ("lon", "lat")
 
 
@@ -569,13 +573,12 @@ def test_copying_attributes_within_a_tree_keeps_the_groups_own(pool, source):
     assert _attrs_after_a_write(pool, "hist") == {"run": "hist", "note": "more"}
 
 
-@pytest.mark.open_bug("DS139", strict=True)
 @pytest.mark.parametrize("how", ["control", "moved", "restored"])
 def test_copying_attributes_into_a_renamed_dataset_keeps_its_own(pool, how):
     write_dataset(_variables("ab", run="obs"), "obs", pool=pool)
     write_dataset(_variables("v", run="model"), "d" if how == "control" else "draft", pool=pool)
     if how == "moved":
-        pool.rename({"draft/v": "d/v"})
+        pool.move("draft", "d")
     elif how == "restored":
         pool.create_snapshot("s")
         housekeeping.restore_snapshot(pool, "s", "draft", to="d")

@@ -65,10 +65,10 @@ def test_a_write_whose_hidden_array_goes_before_its_commit_says_to_try_again(poo
 
     def build():
         with _staging.stage(pool, "d") as built:
-            hidden = pool.create(f"{built.lockfile}/new/v", 4)
+            hidden = pool.create(f"{built.root}/v", 4)
             with hidden.write() as view:
                 view[:] = 1
-                pool.delete(hidden.name)
+                pool.delete(built.home, recursive=True)
 
     with pytest.raises(saltpan.Refused, match="nothing was changed, so try again"):
         build()

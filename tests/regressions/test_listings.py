@@ -55,15 +55,15 @@ def test_renames_that_share_a_stamp_starve_no_listing(stand_ins, pool, monkeypat
     """Every name shares the stamp of "", and anyone can find or make one that shares another's."""
     for number in range(8):
         pool.create(f"d/v{number}", 1, attrs={"history": "x" * 200_000})[0] = number
-    other, arrays = stand_ins.connect(1), pool._arrays
+    other, tree = stand_ins.connect(1), pool._tree
     other.create("d/x", 1)
 
     def list_and_rename(*args, **options):
-        listed = arrays(*args, **options)
+        listed = tree(*args, **options)
         other.rename({"d/x": "d/y"}), other.rename({"d/y": "d/x"})
         return listed
 
-    monkeypatch.setattr(pool, "_arrays", list_and_rename)
+    monkeypatch.setattr(pool, "_tree", list_and_rename)
     with pool.snapshot(prefix) as fixed:
         assert pool.list_snapshots() == []
         other.open("d/v7")[0] = 0
@@ -74,6 +74,7 @@ def test_renames_that_share_a_stamp_starve_no_listing(stand_ins, pool, monkeypat
 
 def test_a_snapshot_under_changing_names_does_not_skip_what_is_closed(stand_ins, pool, second_user):
     pool.create("d/open", 1, mode=0o644), pool.create("d/closed", 1, mode=0o600)
+    pool.chmod("d", 0o777)
     code = """
         import contextlib
         arrays = pool._arrays
@@ -83,6 +84,6 @@ def test_a_snapshot_under_changing_names_does_not_skip_what_is_closed(stand_ins,
             return listed
         pool._arrays = list_and_change
         with contextlib.suppress(saltpan.PermissionDenied):
-            print(*pool._snapshot_through_log("d", None))
+            print(*pool._snapshot_through_log("d", lambda _: True))
     """
     assert stand_ins.run(1, code, uid=second_user) == ""

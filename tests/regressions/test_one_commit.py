@@ -21,16 +21,17 @@ import pytest
 import xarray as xr
 
 import saltpan
-from saltpan import _staging, housekeeping
+from saltpan import _locks, _staging, housekeeping
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer import import_dataset, import_files
 from saltpan.xarray import write_dataset, write_datatree
 
 pytestmark = pytest.mark.timeout(600)
 
-CHANGES = ("create", "change", "move_arrays", "commit")
+CHANGES = ("create", "create_group", "change", "move", "commit")
 CALLS = (*CHANGES, "open", "list", "stamp", "open_snapshot", "batch", "begin", "read_into")
 CALLS += ("write_from", "list_staged", "wait_for_change", "is_written")
+CALLS += ("open_group", "list_tree", "version")
 
 
 def steps(start, stop, dims=("time", "x"), **attrs):
@@ -212,8 +213,11 @@ def state_of(pool, name):
         state[path.removeprefix(name)] = (
             values.tolist(),
             str(array.dtype),
-            array._describe().attrs.replace(f'"home": "{name}', "its own home"),
+            array.dims,
+            array._describe().attrs,
         )
+    for path, group in arrays.groups.items():
+        state[path.removeprefix(name)] = group.attrs, group.layout
     return json.dumps(state)
 
 
@@ -305,9 +309,9 @@ def rehearse(operation, files, pool):
 
 def clear_staging(pool):
     """Removing what an attempt has left would shift the next one's calls."""
-    for leftover in pool.list(STAGING_PREFIX):
+    for leftover in (*pool.list_groups(STAGING_PREFIX), *pool.list(STAGING_PREFIX)):
         with contextlib.suppress(saltpan.NotFound):
-            pool.delete(leftover)
+            pool.delete(leftover, recursive=True)
 
 
 @pytest.fixture(autouse=True)
@@ -368,7 +372,7 @@ def test_operations_are_one_commit_when_their_node_is_killed(start_pool, tmp_pat
         trial.check(new, is_done, error, other)
 
     def plan(operation):
-        """A lockfile that had to be made again adds calls, which the runs would never reach."""
+        """A stage that had to be made again adds calls, which the runs would never reach."""
         return min((rehearse(operation, files, other) for _ in range(2)), key=lambda it: it[1])
 
     plans = [(each, *plan(each)) for each in OPERATIONS.values()]
@@ -407,7 +411,7 @@ def test_operations_that_cross_need_no_locks_to_lose_nothing(stand_ins, pool, mo
             with contextlib.suppress(saltpan.NotFound, saltpan.Refused, saltpan.Unavailable):
                 return (append, append, add, note)[number % 4](pool, number)
 
-    monkeypatch.setattr(_staging, "_dataset_lock", lambda *_: contextlib.nullcontext())
+    monkeypatch.setattr(_locks, "_dataset_lock", lambda *_: contextlib.nullcontext())
     write_dataset(old, "d", pool=pool)
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(persist, numbers := range(4, 28)))

@@ -9,7 +9,7 @@ import pytest
 import xarray as xr
 
 import saltpan
-from saltpan import _staging, housekeeping
+from saltpan import _locks, housekeeping
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer import import_files
 from saltpan.xarray import write_dataset
@@ -83,7 +83,7 @@ def test_an_import_that_wakes_after_its_retry_overwrites_nothing(pool, tmp_path,
     column = xr.Dataset({"v": (("x", "time"), [[1.0]])})
     write_dataset(column, "d", pool=pool)
     column.to_netcdf(tmp_path / "more.nc")
-    locks, locked, convert = [], _staging.locked, saltpan.transfer._joining.Join._convert
+    locks, locked, convert = [], _locks.locked, saltpan.transfer._joining.Join._convert
 
     def noting(transaction):
         locks.append(transaction)
@@ -98,7 +98,7 @@ def test_an_import_that_wakes_after_its_retry_overwrites_nothing(pool, tmp_path,
             pool.open("d/v")[0, 0] = 7
         return convert(join, raw, source, *args)
 
-    monkeypatch.setattr(_staging, "locked", noting)
+    monkeypatch.setattr(_locks, "locked", noting)
     monkeypatch.setattr(saltpan.transfer._joining.Join, "_convert", convert_after_a_freeze)
     with pytest.raises(saltpan.Error):
         append_file(pool, tmp_path / "more.nc")

@@ -985,7 +985,7 @@ def test_a_name_taken_while_a_dataset_is_written_does_not_open_it_to_the_taker(s
         values = dask.array.arange(4.0, chunks=4).map_blocks(slowly, meta=np.empty(0))
         saltpan.xarray.write_dataset(xr.Dataset({'temp': ('time', values)}), 'results', pool=pool)
     """)
-    wait_until(lambda: len(stand_ins.connect().list(".staging")) > 1, "the write to begin")
+    wait_until(lambda: stand_ins.connect().list(".staging"), "the write to begin")
     hostile("pool.create('results/x', 0, 'u1', mode=0o666)")
     hostile("pool.create('go', 0)")
     victim.hear()
@@ -1083,16 +1083,13 @@ def test_another_users_array_does_not_lock_an_owner_out_of_a_dataset(stand_ins, 
     assert victim(read if call == "open" else write) == "None"
 
 
-@pytest.mark.parametrize("mode", [0o600, 0o666], ids=["closed", "held"])
-def test_a_user_who_may_not_write_a_dataset_cannot_stop_its_appends(stand_ins, as_user, mode):
-    """Appends take turns on `.staging/append-HASH`, which anyone can make first and keep locked."""
+def test_a_user_who_may_not_write_a_dataset_cannot_stop_its_appends(stand_ins, as_user):
+    """Appends take turns on a lock, which such a user would keep."""
     victim, hostile = as_user(stand_ins, VICTIM, imports=XARRAY), as_user(stand_ins, node=1)
     append = f"saltpan.xarray.write_dataset({DATASET}, 'ocean', pool=pool, append_dim='time')"
     assert victim(append.replace(", append_dim='time'", "")) == victim(append) == "None"
-    hostile(f"""
-        name = ".staging/append-" + hashlib.sha256(b"ocean").hexdigest()[:32]
-        (held := pool.create(name, 1, "u1", mode={mode}).update()).__enter__()
-    """)
+    hold = "(held := saltpan._locks.append_lock(pool, 'ocean')).__enter__()"
+    assert hostile(hold) == "PermissionDenied"
     assert within(20, lambda: victim(append)) == "None"
 
 
@@ -1124,13 +1121,11 @@ def test_a_dataset_write_does_not_delete_those_that_are_under_way(stand_ins, as_
         values = dask.array.arange(4.0, chunks=4).map_blocks(slowly, meta=np.empty(0))
         saltpan.xarray.write_dataset(xr.Dataset({'temp': ('time', values)}), 'long', pool=pool)
     """)
-    wait_until(lambda: len(stand_ins.connect().list(".staging")) > 1, "the write to begin")
+    wait_until(lambda: stand_ins.connect().list(".staging"), "the write to begin")
     hostile(f"pool.create('{name}', 1, 'u1', mode=0o666)")
     other = as_user(stand_ins, uid, imports=XARRAY)
     other(f"saltpan.xarray.write_dataset({DATASET}, 'short', pool=pool)")
     hostile("pool.create('go', 0)")
-    with contextlib.suppress(saltpan.NotFound):
-        stand_ins.connect().delete(name)
     assert victim.hear() == "None"
 
 
