@@ -310,7 +310,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS44](bug-DS44-named-version-of-a-hidden-array.md) | A read at a named version saw an unfilled array |
 | [DS45](bug-DS45-colleagues-plain-array.md) | An array that a colleague created was left out of a shared dataset |
 | [DS46](bug-DS46-colleagues-c-array.md) | An array from a colleague's C, Fortran or Rust program was left out of a shared dataset |
-| [DS47](bug-DS47-colleague-with-no-note.md) | A colleague's array with no note was left out of a shared dataset |
+| [DS47](bug-DS47-colleague-with-no-note.md) | A colleague's array with no note was left out of a shared dataset (closed by [groups](datasets-as-groups.md)) |
 | [DS48](bug-DS48-labels-change-before-the-commit.md) | Values landed at labels that another write had changed |
 | [DS49](bug-DS49-two-first-writers.md) | Of two writers that began a dataset, one got `AlreadyExists` |
 | [DS50](bug-DS50-tree-relabels-groups.md) | A tree relabelled the groups that it left out |
@@ -383,7 +383,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS118](bug-DS118-named-restore-erases-attributes.md) | A backup of one variable erased its dataset's newer attributes |
 | [DS119](bug-DS119-exiting-child-over-websockets.md) | DS115 remained where Dask's scheduler is reached by `ws://` |
 | [DS120](bug-DS120-stranger-changes-a-backups-error.md) | A stranger's array changed how a backup of lost bytes failed |
-| [DS121](bug-DS121-copied-attributes.md) | Copying a variable's attributes replaced its dataset's, and renamed its axes (partly open) |
+| [DS121](bug-DS121-copied-attributes.md) | Copying a variable's attributes replaced its dataset's, and renamed its axes (closed by [groups](datasets-as-groups.md)) |
 | [DS122](bug-DS122-tasks-stay-on-a-dead-node.md) | A delayed write failed on a worker whose node had died (partly open) |
 | [DS123](bug-DS123-persist-lets-the-version-go.md) | A persisted dataset let its version go (partly open) |
 | [DS124](bug-DS124-only-variable-erases-attributes.md) | Restoring a group's only variable erased its newer attributes |
@@ -401,7 +401,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS136](bug-DS136-slow-chunk-of-a-failed-write.md) | A slow chunk of a delayed write that had failed overwrote later commits |
 | [DS137](bug-DS137-many-versions-in-one-graph.md) | A graph over many datasets held a Dask client's event loop up |
 | [DS138](bug-DS138-refusal-names-a-hidden-array.md) | A refused dataset write told its user to create a hidden array |
-| [DS139](bug-DS139-copy-speaks-for-its-group.md) | A new array that copied a variable's attributes replaced its group's (partly open) |
+| [DS139](bug-DS139-copy-speaks-for-its-group.md) | A new array that copied a variable's attributes replaced its group's (closed by [groups](datasets-as-groups.md)) |
 | [DS140](bug-DS140-given-away-since-the-snapshot.md) | A variable from a snapshot brings old attributes to another user's dataset (open) |
 | [DS141](bug-DS141-others-variables-relabelled.md) | A restored coordinate relabelled an operator's, a guest's or an unreadable newer variable |
 | [DS142](bug-DS142-delayed-writes-with-old-dask.md) | Delayed writes failed with the oldest versions of Dask that are allowed |
@@ -538,6 +538,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 The designs and checks that several of them share:
 
+- [A dataset is a group: the Python side](datasets-as-groups.md)
 - [Three suspicions about the client](client-loose-ends.md)
 - [Pages of a spill that are dropped with the library unaware](dropped-pages.md)
 - [Two histories of one directory](histories.md)
