@@ -76,7 +76,9 @@ class History:
             value = int(node[0]) if isinstance(node, saltpan.Array) else None
             found[info.name] = (info.owner, info.group, info.mode & 0o1666, dict(node.attrs), value)
         tree = self.tree.items()
-        assert found == {at: (it.owner, it.group, it.mode & 0o1666, it.attrs, it.value) for at, it in tree}
+        assert found == {
+            at: (it.owner, it.group, it.mode & 0o1666, it.attrs, it.value) for at, it in tree
+        }
         for info in (*listing.groups, *listing.arrays):
             node = self.tree[info.name]
             assert info.id == node.id if node.id else info.id not in self.last, info.name
@@ -92,8 +94,13 @@ class History:
         return self.random.choice(sorted(tree or self.tree))
 
     def new_name(self) -> str:
-        homes = ["", *sorted(at for at, it in self.tree.items() if it.is_group and at.count("/") < 2)]
-        parts = [self.random.choice("ab")] * (self.random.random() < 0.3) + [self.random.choice("abvwtt")]
+        homes = [
+            "",
+            *sorted(at for at, it in self.tree.items() if it.is_group and at.count("/") < 2),
+        ]
+        parts = [self.random.choice("ab")] * (self.random.random() < 0.3) + [
+            self.random.choice("abvwtt")
+        ]
         return "/".join([self.random.choice(homes), *parts]).lstrip("/")
 
     def some_user(self, node: Node) -> int:
@@ -114,7 +121,9 @@ class History:
                 pool.create(name, 1, "i8", dims=["t"], mode=mode)
                 self.pool.open(name)[0] = value
 
-        self.attempt(f"create {name} {mode=}", uid, lambda: self.tree.make(uid, name, mode, value), call)
+        self.attempt(
+            f"create {name} {mode=}", uid, lambda: self.tree.make(uid, name, mode, value), call
+        )
 
     def set_attrs(self):
         node, attrs = self.tree[name := self.some_name()], {"n": next(self.numbers)}
@@ -133,7 +142,9 @@ class History:
             pool.open(name)[0] = value
 
         if not node.is_group:
-            self.attempt(f"write {name} {value}", uid, lambda: self.tree.write(uid, name, value), call)
+            self.attempt(
+                f"write {name} {value}", uid, lambda: self.tree.write(uid, name, value), call
+            )
 
     def chmod(self):
         node = self.tree[name := self.some_name()]
@@ -143,7 +154,13 @@ class History:
     def chown(self):
         node = self.tree[name := self.some_name()]
         if self.random.random() < 0.4:
-            self.change("chown", self.random.choice([ROOT] * 4 + USERS), name, self.random.choice(USERS), None)
+            self.change(
+                "chown",
+                self.random.choice([ROOT] * 4 + USERS),
+                name,
+                self.random.choice(USERS),
+                None,
+            )
         else:
             self.change("chown", self.some_user(node), name, None, PROJECT)
 
@@ -169,7 +186,9 @@ class History:
         self.save("snapshot", lambda pool, name, prefix: pool.create_snapshot(name, prefix))
 
     def back_up(self):
-        self.save("backup", lambda pool, name, at: housekeeping.back_up(pool, at, self.folder / name))
+        self.save(
+            "backup", lambda pool, name, at: housekeeping.back_up(pool, at, self.folder / name)
+        )
 
     def save(self, kind, call):
         prefix = self.random.choice(["", self.some_name(), self.some_name().partition("/")[0]])
@@ -191,12 +210,16 @@ class History:
         kind, name, maker, saved = choice(self.saves)
         prefix, to = choice(["", self.some_name(saved)]), choice([None] * 3 + [self.new_name()])
         users = [uid for uid in USERS if kind == "snapshot" or uid in (ROOT, maker)]
-        users = [uid for uid in users if self.can_read(uid, saved) and self.can_read(uid, self.tree)]
+        users = [
+            uid for uid in users if self.can_read(uid, saved) and self.can_read(uid, self.tree)
+        ]
         owners = [node.owner for node in saved.under(prefix).values() if node.owner in users]
         uid = choice([ROOT, *users, *owners[:3]])
         overwrite = not to if kind == "snapshot" else self.random.random() < 0.8
         author = maker if kind == "backup" and uid == ROOT != maker else None
-        asked = Request(uid, prefix, to, overwrite, choice([None] * 6 + ["saved", "present"]), author)
+        asked = Request(
+            uid, prefix, to, overwrite, choice([None] * 6 + ["saved", "present"]), author
+        )
         is_swapping = uid == ROOT and self.random.random() < 0.4
         if kind == "snapshot":
             saved = Tree({at: self.as_closed_as_now(it) for at, it in saved.items()})
@@ -224,9 +247,14 @@ class History:
         for at, node in self.tree.items() if is_swapping else ():
             if node.is_group and node.id and node.id != self.pool.open_group(at)._id:
                 assert at in map(asked.target, saved.under(prefix)), "it was not restored"
-                node.id, self.counts["swapped", "success"] = None, self.counts["swapped", "success"] + 1
+                node.id, self.counts["swapped", "success"] = (
+                    None,
+                    self.counts["swapped", "success"] + 1,
+                )
         self.compare()
-        then = sorted(arrays, key=lambda at: (parent(at), self.positions[name, saved[arrays[at]].id]))
+        then = sorted(
+            arrays, key=lambda at: (parent(at), self.positions[name, saved[arrays[at]].id])
+        )
         assert then == sorted(arrays, key=lambda at: (parent(at), self.positions[self.tree[at].id]))
 
     def as_closed_as_now(self, node: Node) -> Node:
@@ -282,4 +310,6 @@ def test_random_histories_of_several_users_match_the_model(be, pool, public_dir)
     restores = ("restore-snapshot", "restore-backup", "swapped")
     assert all(counts[kind, "success"] for kind in restores)
     refusals = ("AlreadyExists", "PermissionDenied", "ValueError")
-    assert all(counts["restore-snapshot", kind] + counts["restore-backup", kind] for kind in refusals)
+    assert all(
+        counts["restore-snapshot", kind] + counts["restore-backup", kind] for kind in refusals
+    )

@@ -420,7 +420,11 @@ def test_a_backup_from_before_manifests_had_checksums_is_restored(pool, tmp_path
     pool.create("d/v", 2)[:] = 7
     housekeeping.back_up(pool, "d", tmp_path / "backup")
     path = Path(tmp_path, "backup", "manifest.json")
-    path.write_text(json.dumps({"format": 1, "arrays": json.loads(path.read_text())["arrays"]}))
+    [entry] = json.loads(path.read_text())["arrays"]
+    old = {
+        key: entry[key] for key in entry.keys() - {"id", "position", "scratch", "dims", "storage"}
+    }
+    path.write_text(json.dumps({"format": 1, "arrays": [old]}))
     housekeeping.restore_backup(pool, path.parent, "d", to="e")
     assert pool.open("e/v")[:].tolist() == [7, 7]
 

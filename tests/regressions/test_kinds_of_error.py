@@ -38,7 +38,7 @@ def test_a_restore_whose_node_lost_its_lease_is_unavailable(start_pool, monkeypa
     pool, other = stand_ins.connect(node), stand_ins.connect((node + 1) % 5)
     pool.create("a", 4)[:] = 1
     pool.create_snapshot("kept", "a")
-    reflink = housekeeping._reflink
+    reflink = housekeeping._from_snapshot._reflink
 
     def after_a_pause(*args):
         monkeypatch.undo()
@@ -54,7 +54,7 @@ def test_a_restore_whose_node_lost_its_lease_is_unavailable(start_pool, monkeypa
         stand_ins.wait_for_health()
         reflink(*args)
 
-    monkeypatch.setattr(housekeeping, "_reflink", after_a_pause)
+    monkeypatch.setattr(housekeeping._from_snapshot, "_reflink", after_a_pause)
     with pytest.raises(saltpan.Unavailable):
         housekeeping.restore_snapshot(pool, "kept", "a", to="b")
     assert other.list() == ["a"]

@@ -103,14 +103,12 @@ def test_a_truncation_spares_a_dataset_that_has_taken_the_name(pool, monkeypatch
 def test_a_restore_under_a_new_name_replaces_nothing(pool, monkeypatch):
     pool.create("a", 1)[:] = 1
     pool.create_snapshot("s", "a")
-    new_names = housekeeping._new_names
 
-    def check_and_lose_the_name(*args, **options):
-        names = new_names(*args, **options)
+    def lose_the_name_and_commit(*args, commit=housekeeping._restore._commit):
         pool.create("b", 1)[:] = 2
-        return names
+        commit(*args)
 
-    monkeypatch.setattr(housekeeping, "_new_names", check_and_lose_the_name)
+    monkeypatch.setattr(housekeeping._restore, "_commit", lose_the_name_and_commit)
     with pytest.raises(saltpan.AlreadyExists):
         housekeeping.restore_snapshot(pool, "s", "a", to="b")
     assert values(pool, "b") == [2]

@@ -48,9 +48,7 @@ def _give(pool, owner, group=None):
 
 def _layout(groups, group=""):
     """What gave a group its attributes until release 0.2. It is an ordinary attribute now."""
-    return {
-        "_SALTPAN": {"format": 1, "position": 0, "home": "d", "group": group, "groups": groups}
-    }
+    return {"_SALTPAN": {"format": 1, "position": 0, "home": "d", "group": group, "groups": groups}}
 
 
 def _plant(be, variables="z", mode=0o644):
@@ -142,7 +140,9 @@ def test_strangers_do_not_share_the_attributes_of_their_groups_in_a_folder(be, p
     with be(whose) as theirs:
         theirs.create_snapshot("theirs")
     housekeeping.restore_snapshot(pool, "theirs", "d/g" if whose == OWNER else "")
-    assert {name: (it.owner, it.attrs) for name in groups if (it := pool.open_group(name))} == groups
+    assert {
+        name: (it.owner, it.attrs) for name in groups if (it := pool.open_group(name))
+    } == groups
     assert pool.open_group("d").attrs == {}
 
 
@@ -555,7 +555,9 @@ def test_the_user_can_say_which_attributes_to_keep(
     _save(pool, tmp_path)
     pool.delete("d/v")
     pool.open_group("d").attrs = NEW
-    done = stand_ins.command("restore", "--backup", tmp_path / "old", "--attributes", choice, *overwrite)
+    done = stand_ins.command(
+        "restore", "--backup", tmp_path / "old", "--attributes", choice, *overwrite
+    )
     assert (done.stderr, opened(pool).attrs) == ("", wanted)
     with pytest.raises(ValueError, match='"saved" or "present"'):
         housekeeping.restore_snapshot(pool, "old", attributes="old")

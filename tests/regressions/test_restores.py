@@ -477,7 +477,9 @@ def test_a_deleted_variable_gets_its_place_back(pool):
     assert [*xr.open_dataset("ds", engine="saltpan", pool=pool)] == ["w", "v", "u"]
 
 
-@pytest.mark.parametrize(("count", "padding"), [(120_000, 0), (34_000, 490)], ids=["steps", "bytes"])
+@pytest.mark.parametrize(
+    ("count", "padding"), [(120_000, 0), (34_000, 490)], ids=["steps", "bytes"]
+)
 def test_a_restore_that_cannot_commit_says_so_before_it_copies(pool, tmp_path, count, padding):
     """The root cannot be swapped, so each of its children is named."""
     names = [f"{'x' * padding}{n}" for n in range(count)]
@@ -630,8 +632,6 @@ def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_ba
     with pytest.warns(UserWarning, match="ds/z stayed as they were"):
         housekeeping.restore_snapshot(pool, "old")
     assert xr.open_dataset("ds", engine="saltpan", pool=pool).attrs == {"run": "old"}
-
-
 
 
 @pytest.mark.parametrize("count", [40_000, 260_000], ids=["bytes", "steps"])

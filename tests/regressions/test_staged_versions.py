@@ -8,8 +8,8 @@ import xarray as xr
 import saltpan
 from saltpan import _staging, housekeeping
 from saltpan.array import Array, Pin
-from saltpan.xarray import write_dataset
 from saltpan.housekeeping import _from_snapshot
+from saltpan.xarray import write_dataset
 
 
 def test_a_batch_that_began_during_a_restore_does_not_read_the_unfilled_array(pool, monkeypatch):

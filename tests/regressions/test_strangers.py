@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import json
 import os
 import subprocess
 import warnings
@@ -15,7 +14,9 @@ import pytest
 import xarray as xr
 
 import saltpan
-from saltpan import _backups, _locks, _staging, housekeeping
+from regressions.support import editing_manifest
+from saltpan import _locks, _staging, housekeeping
+from saltpan.housekeeping import _fair_backup
 from saltpan.transfer import export_dataset, import_dataset, import_files
 from saltpan.xarray import write_dataset
 
@@ -263,24 +264,30 @@ def test_an_array_that_is_purged_during_a_backup_stops_no_other(pool, be, tmp_pa
     assert "back/ours" in housekeeping.restore_backup(pool, tmp_path / "backup", to="back")
 
 
-@pytest.mark.parametrize("edit", ["none", "name", "owner", "group", "file", "link"])
+@pytest.mark.parametrize(
+    "edit", ["none", "name", "place", "owner", "group", "new group", "file", "link"]
+)
 def test_an_operator_restores_from_a_users_folder_only_what_is_that_users(pool, be, tmp_path, edit):
     pool.create("precious", 4, "u1", mode=0o600)[:] = 7
+    pool.create_group("closed", mode=0o755)
     pool.create("theirs", 4, "u1").chown(STRANGER, STRANGER)
     housekeeping.back_up(pool, "theirs", folder := tmp_path / "backup")
     for each in folder.iterdir():
         os.chown(each, STRANGER, STRANGER)
     (secret := tmp_path / "secret").write_bytes((folder / "0.npy").read_bytes())
     (folder / "link").symlink_to(secret)
-    entries = json.loads((folder / "manifest.json").read_text())["arrays"]
-    entries[0] |= {
-        "name": {"name": "precious"},
-        "owner": {"owner": OWNER},
-        "group": {"group": PROJECT},
-        "file": {"file": str(secret)},
-        "link": {"file": "link"},
-    }.get(edit, {})
-    (folder / "manifest.json").write_text(json.dumps({"format": 1, "arrays": entries}))
+    with editing_manifest(folder) as manifest:
+        manifest["arrays"][0] |= {
+            "name": {"name": "precious"},
+            "place": {"name": "closed/new"},
+            "owner": {"owner": OWNER},
+            "group": {"group": PROJECT},
+            "file": {"file": str(secret)},
+            "link": {"file": "link"},
+        }.get(edit, {})
+        if edit == "new group":
+            texts = {"attrs": "{}", "layout": "{}", "uncertain": False}
+            manifest["groups"] = [manifest["arrays"][0] | texts | {"name": "new", "owner": 0}]
     refused = pytest.raises((OSError, saltpan.PermissionDenied))
     with contextlib.nullcontext() if edit == "none" else refused:
         housekeeping.restore_backup(pool, folder, overwrite=True)
@@ -359,7 +366,7 @@ def test_an_array_that_a_colleague_creates_in_another_group_is_a_variable(be):
 
 
 def test_an_operator_backs_up_a_users_template_by_its_datasets_name(be, tmp_path, monkeypatch):
-    monkeypatch.setattr(_backups, "_UNWRITTEN_BYTES", 1000)
+    monkeypatch.setattr(_fair_backup, "_UNWRITTEN_BYTES", 1000)
     with be(OWNER) as pool:
         pool.create("d/time", 4)[:] = 1
         pool.create("d/temp", 10_000)[0] = 1
@@ -413,16 +420,16 @@ def test_a_backup_needs_no_named_snapshot_for_more_arrays_than_a_transaction_has
     pool = start_pool(1).connect(0)
     with ThreadPoolExecutor(16) as threads:
         arrays = list(threads.map(lambda n: pool.create(f"{n:05}", 1, "u1"), range(16_400)))
-    arrays[-1][:] = 1
+    arrays[-1][:], seen = 1, []
 
     def save_the_last(fixed, *_, **__):
         arrays[-1][:] = 2
-        return [{"count": len(fixed), "value": int(fixed[-1][0])}], {}, None
+        seen.append({"count": len(fixed), "value": int(fixed[-1][0])})
+        return {}, {}, None
 
-    monkeypatch.setattr(_backups, "save_all", save_the_last)
+    monkeypatch.setattr(_fair_backup, "save_all", save_the_last)
     housekeeping.back_up(pool, "", tmp_path / "backup")
-    manifest = json.loads((tmp_path / "backup/manifest.json").read_text())
-    assert manifest["arrays"] == [{"count": 16_400, "value": 1}]
+    assert seen == [{"count": 16_400, "value": 1}]
 
 
 @contextlib.contextmanager
@@ -711,3 +718,29 @@ def test_a_reader_restores_a_folder_of_datasets_as_separate_ones(be, pool):
         user.create_snapshot("apart", "all")
         assert len(housekeeping.restore_snapshot(user, "apart", "all", to="copy")) == 2
         assert opened(user, "copy/d").identical(OCEAN.assign_attrs(by=OWNER))
+
+
+def test_a_strangers_private_array_in_a_folder_stops_no_users_backup(be, pool, public_dir):
+    pool.create_group("all", mode=0o1777)
+    for uid in (OWNER, STRANGER):
+        with be(uid) as theirs:
+            theirs.create(f"all/{uid}", 1, mode=0o600)[:] = uid
+    with be(OWNER) as hers:
+        with pytest.raises(OSError, match=f"all but 'all/{STRANGER}' .you may not read it"):
+            housekeeping.back_up(hers, "all", public_dir / "backup")
+        with pytest.warns(match=f"lacks 'all/{STRANGER}'"):
+            housekeeping.restore_backup(hers, public_dir / "backup", "all", to="back")
+        assert (hers.list("back"), hers.open(f"back/{OWNER}")[0]) == ([f"back/{OWNER}"], OWNER)
+
+
+def test_a_user_restores_only_their_own_from_a_folder(be, pool):
+    """They own all the copies, so a stranger's array would become a variable of theirs."""
+    pool.create_group("all", mode=0o1777)
+    for uid in (OWNER, STRANGER):
+        with be(uid) as theirs:
+            theirs.create(f"all/{uid}", 1)
+    pool.create_snapshot("s")
+    with be(OWNER) as hers, pytest.warns(match=f"'all/{STRANGER}' of uid {STRANGER} is left out"):
+        assert housekeeping.restore_snapshot(hers, "s", "all", to="e") == [f"e/{OWNER}"]
+    with be(READER) as his, pytest.raises(saltpan.PermissionDenied, match="several users"):
+        housekeeping.restore_snapshot(his, "s", "all", to="f")

@@ -11,7 +11,7 @@ ROOT, ALICE, BOB, CAROL, PROJECT = 0, 12001, 12002, 12004, 12100
 STICKY, UMASK = 0o1000, 0o022
 
 
-class Refusal(Exception):  # noqa: N818
+class Refusal(Exception):
     """The names of the errors that apply. The pool may raise any one of them."""
 
 

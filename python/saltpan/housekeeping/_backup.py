@@ -38,12 +38,16 @@ def back_up(
     if path.exists():
         raise FileExistsError(f"{str(path)!r} exists; a backup goes into a new folder")
     closed: set[str] = set()
-    with _readable(pool, name, closed) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
+    with (
+        _readable(pool, name, closed) if snapshot is None else pool.open_snapshot(snapshot) as fixed
+    ):
         arrays = [each for each in fixed.under(name) if not each.scratch]
         saved = {each.name: SavedArray.of(each._describe()) for each in arrays}
         groups = {at: SavedGroup.of(it) for at, it in fixed.groups.items() if is_under(at, name)}
         lacking = dict.fromkeys(sorted(closed - fixed.keys()), "you may not read it")
-        lacking |= dict.fromkeys(fixed._purged_under(name), "its owner has purged it from the snapshot")
+        lacking |= dict.fromkeys(
+            fixed._purged_under(name), "its owner has purged it from the snapshot"
+        )
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
             files, left_out, lost = _fair_backup.save_all(

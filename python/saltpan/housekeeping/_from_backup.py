@@ -36,15 +36,14 @@ def restore_backup(
     `restore_snapshot`.
     """
     folder, prefix = Path(path), prefix.strip("/")
-    manifest, uid = _manifest.read(folder)
+    operators = _access.operators(pool)
+    manifest, uid = _manifest.read(folder, operators)
     if not any(is_under(name, prefix) for name in (*manifest.arrays, *manifest.groups)):
         raise NotFound(f"the backup {os.fspath(path)} has nothing under {prefix!r}")
     if lacking := [name for name in manifest.left_out if is_under(name, prefix)]:
         warnings.warn(f"this backup lacks {lacking[0]!r} ({len(lacking)} in all)", stacklevel=2)
-    for old, new in manifest.renamed.items():
-        if is_under(old, prefix):
-            warnings.warn(f"{old!r} is also a group, so its array is called {new!r}", stacklevel=2)
-    operators = _access.operators(pool)
+    for note in manifest.notes:
+        warnings.warn(f"an older release wrote this backup: {note}", stacklevel=2)
     author = User.listed(uid) if os.geteuid() in operators and uid not in operators else None
     source = _FromBackup(pool, folder, manifest, uid, jobs)
     return Restore(
@@ -67,7 +66,10 @@ class _FromBackup:
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         stored = self._files[saved.name]
         with _npy_files.open_file(self._folder, stored.file, self._uid) as file:
-            if _npy_files.load(copy, saved.shape, file, stored.offset, self._jobs) != stored.checksum:
+            if (
+                _npy_files.load(copy, saved.shape, file, stored.offset, self._jobs)
+                != stored.checksum
+            ):
                 raise OSError(f"{file.name}, the backup of {saved.name!r}, is damaged")
 
     def has_other_bytes(self, saved: SavedArray, live: Array, shape: tuple[int, ...]) -> bool:

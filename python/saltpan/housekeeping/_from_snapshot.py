@@ -54,7 +54,10 @@ def restore_snapshot(
     restore = Restore(pool, source, prefix, to, overwrite=to is None, attributes=attributes)
     # A quota counts once what the snapshot pays for, but it is charged only by a collection.
     names = restore.run(quota_pauses_s=_CHARGE_PAUSES_S if to is None else ())
-    for lost, advice in (source.lost, "; compute it again"), (source.left_out, ", so it is left out"):
+    for lost, advice in (
+        (source.lost, "; compute it again"),
+        (source.left_out, ", so it is left out"),
+    ):
         if lost:
             what = f"the snapshot has lost bytes of the scratch array {min(lost)!r}"
             warnings.warn(f"{what}{advice} ({len(lost)} in all)", stacklevel=2)

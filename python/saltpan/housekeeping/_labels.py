@@ -89,7 +89,9 @@ class _Labels:
     def _coordinates_of(self, party: tuple[str, int | None]) -> dict[str, set[str]]:
         if party not in self._coordinates:
             peers = {leaf_of(name): self._tree.arrays[name] for name in self._peers[party]}
-            listed = {it for name in (party[0], *self._peers[party]) for it in self._listed_by(name)}
+            listed = {
+                it for name in (party[0], *self._peers[party]) for it in self._listed_by(name)
+            }
             self._coordinates[party] = {it: _axes(peers[it]) for it in listed & peers.keys()}
         return self._coordinates[party]
 

@@ -7,7 +7,7 @@ have only arrays, whose attributes carry all that. They are converted as they ar
 import hashlib
 import json
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from types import SimpleNamespace
@@ -33,8 +33,8 @@ class Manifest:
     groups: dict[str, SavedGroup]
     files: dict[str, Stored]
     left_out: list[str]
-    renamed: dict[str, str] = field(default_factory=dict)
-    """The new names of the arrays of an older format whose names are also those of groups."""
+    notes: list[str] = field(default_factory=list)
+    """What the conversion of an older format had to decide."""
 
 
 def write(folder: Path, manifest: Manifest) -> None:
@@ -56,7 +56,7 @@ def most_bytes(nodes: Iterable[Saved], left_out: Iterable[str]) -> int:
     return sum(_ENTRY_BYTES + len(text) + _ITEM_BYTES * text.count(",") for text in texts)
 
 
-def read(folder: Path) -> tuple[Manifest, int]:
+def read(folder: Path, operators: Collection[int]) -> tuple[Manifest, int]:
     """A folder's manifest in any format, and the user who owns that file."""
     with open(folder / _NAME, "rb") as file:
         try:
@@ -64,7 +64,7 @@ def read(folder: Path) -> tuple[Manifest, int]:
             if contents["format"] > _FORMAT:
                 raise OSError(f"{file.name} is damaged, or a later release wrote it")
             if _is_sound(contents):
-                return _parsed(contents), os.fstat(file.fileno()).st_uid
+                return _parsed(contents, operators), os.fstat(file.fileno()).st_uid
         except MALFORMED:
             pass
     raise OSError(f"{file.name}, the list of the backup's arrays, is damaged")
@@ -79,19 +79,28 @@ def _is_sound(contents: dict[str, Any]) -> bool:
     return bool(contents["checksum"] == _checksum(covered))
 
 
-def _parsed(contents: Mapping[str, Any]) -> Manifest:
+def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest:
     left_out = contents.get("left_out", [])
     if contents["format"] == _FORMAT:
-        pool, arrays, groups, renamed = contents["pool"], contents["arrays"], contents["groups"], {}
+        pool, arrays, groups, notes = (
+            contents["pool"],
+            contents["arrays"],
+            contents["groups"],
+            list[str](),
+        )
     else:
-        pool, (arrays, groups, renamed) = None, _old_manifests.convert(contents["arrays"], left_out)
+        pool = None
+        arrays, groups, notes = _old_manifests.convert(contents["arrays"], left_out, operators)
     return Manifest(
         pool,
-        {it["name"]: SavedArray.of(SimpleNamespace(**it | {"fill": bytes(it["fill"])})) for it in arrays},
+        {
+            it["name"]: SavedArray.of(SimpleNamespace(**it | {"fill": bytes(it["fill"])}))
+            for it in arrays
+        },
         {it["name"]: SavedGroup.of(SimpleNamespace(**it)) for it in groups},
         {it["name"]: Stored(it["file"], it["offset"], it["checksum"]) for it in arrays},
         left_out,
-        renamed,
+        notes,
     )
 
 

@@ -105,7 +105,9 @@ class Live:
         with contextlib.suppress(NotFound):
             if (found := self._connection.open_group(name)).id == self.groups[name].id:
                 return found
-        raise Conflict(f"{name!r} was deleted or moved meanwhile; nothing was changed, so try again")
+        raise Conflict(
+            f"{name!r} was deleted or moved meanwhile; nothing was changed, so try again"
+        )
 
     def attrs(self, name: str) -> str:
         """The newest attributes of an array or a group, or none if it has gone."""

@@ -127,8 +127,8 @@ class Restore:
 
         def may_swap(name: str) -> bool:
             """Whether a hidden group can be made just like this one."""
-            group = live.groups[name]
-            is_ours = self._caller is None or self._caller.could_own(group)
+            group, user = live.groups[name], self._rule.user
+            is_ours = user is None or user.could_own(group)
             return is_ours and name in self._whole and not group.unsettled
 
         return _Plan(live, Placement(wanted, live, may_swap), records, accesses, coordinates)

@@ -135,11 +135,16 @@ def accesses(
         owner, group, mode = found["owner"], found["group"], found["mode"] or 0
         if is_group:
             mode |= model.mode & (STICKY | mode >> 2 & _SEARCH)
-        owner, group = os.geteuid() if owner is None else owner, os.getegid() if group is None else group
+        owner, group = (
+            os.geteuid() if owner is None else owner,
+            os.getegid() if group is None else group,
+        )
         return Access(owner, group, mode)
 
     found = {}
-    for (name, saved), model in zip(wanted.items(), source.accesses([*wanted.values()]), strict=True):
+    for (name, saved), model in zip(
+        wanted.items(), source.accesses([*wanted.values()]), strict=True
+    ):
         # Anyone can take the name of an array that was deleted.
         is_trusted = name in live.arrays and live.arrays[name].owner in (saved.owner, os.geteuid())
         present = Access.of(live.arrays[name]) if is_trusted else model
