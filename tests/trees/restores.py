@@ -22,7 +22,7 @@ class Request:
 
 
 def restored(live: Tree, saved: Tree, asked: Request) -> tuple[Tree, dict[str, str]]:
-    """The tree afterwards, and for each array that was restored the name that it was saved under."""
+    """The tree afterwards, and for each restored array the name that it was saved under."""
     sources = {asked.target(name): name for name in _chosen(saved, asked)}
     wanted = Tree({name: saved[old] for name, old in sources.items()})
     for name in () if asked.to else (each for each in above(asked.prefix) if each in saved):
@@ -117,7 +117,7 @@ def _copy(node: Node, model: Node, uid: int) -> Node:
 
 
 def _relabels(live: Tree, saved: Tree, after: Tree, arrays: dict[str, str]) -> bool:
-    """Whether any variable would be read at another label than before, or than it was saved with."""
+    """Whether a variable would be read at another label than before, or than it was saved with."""
     for name in (name for name, node in after.items() if not node.is_group):
         if (new := after.label_of(name)) is None:
             continue

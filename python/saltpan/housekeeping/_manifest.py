@@ -20,7 +20,7 @@ from saltpan.housekeeping._records import Saved, SavedArray, SavedGroup
 
 _NAME = "manifest.json"
 _FORMAT = 3
-# The most that an entry takes apart from its fields' text, and that indenting adds to a list's item.
+# The most that an entry takes apart from its fields' text, and that indenting adds to an item.
 _ENTRY_BYTES, _ITEM_BYTES = 1024, 8
 
 

@@ -17,7 +17,7 @@ _MOVE_WEIGHT = 256
 _MERGED_WEIGHT = 1 << 20
 """Up to this no group is swapped. It is about 4,000 arrays."""
 _COMMIT_WEIGHT = 20 << 20
-"""Beyond this a revision is sure to be over the budget in crates/saltpan-directory/src/budget.rs."""
+"""Beyond this a revision is over the budget in crates/saltpan-directory/src/budget.rs."""
 _REQUEST_BYTES = 16 << 20
 """`MAX_FRAME_BYTES` in crates/saltpan-proto/src/local.rs."""
 

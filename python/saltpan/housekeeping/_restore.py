@@ -30,7 +30,7 @@ from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
 
 _STACK_LEVEL = 4
-"""Of the caller of `restore_snapshot` or `restore_backup`, from a method that `Restore.run` calls."""
+"""Of the caller of `restore_snapshot` or `restore_backup`, from a step of `Restore.run`."""
 
 
 @dataclass
