@@ -38,7 +38,7 @@ def test_a_restore_whose_node_lost_its_lease_is_unavailable(start_pool, monkeypa
     pool, other = stand_ins.connect(node), stand_ins.connect((node + 1) % 5)
     pool.create("a", 4)[:] = 1
     pool.create_snapshot("kept", "a")
-    reflink = housekeeping._reflink
+    reflink = housekeeping._from_snapshot._reflink
 
     def after_a_pause(*args):
         monkeypatch.undo()
@@ -54,7 +54,7 @@ def test_a_restore_whose_node_lost_its_lease_is_unavailable(start_pool, monkeypa
         stand_ins.wait_for_health()
         reflink(*args)
 
-    monkeypatch.setattr(housekeeping, "_reflink", after_a_pause)
+    monkeypatch.setattr(housekeeping._from_snapshot, "_reflink", after_a_pause)
     with pytest.raises(saltpan.Unavailable):
         housekeeping.restore_snapshot(pool, "kept", "a", to="b")
     assert other.list() == ["a"]
@@ -65,10 +65,10 @@ def test_a_write_whose_hidden_array_goes_before_its_commit_says_to_try_again(poo
 
     def build():
         with _staging.stage(pool, "d") as built:
-            hidden = pool.create(f"{built.lockfile}/new/v", 4)
+            hidden = pool.create(f"{built.root}/v", 4)
             with hidden.write() as view:
                 view[:] = 1
-                pool.delete(hidden.name)
+                pool.delete(built.home, recursive=True)
 
     with pytest.raises(saltpan.Refused, match="nothing was changed, so try again"):
         build()
