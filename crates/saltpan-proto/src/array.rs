@@ -1,5 +1,7 @@
 //! Arrays, who may use them, and changes to the catalog of their names.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ArrayId, Edit, Error, GroupInfo, Result, Revision, STICKY, Version};
@@ -346,7 +348,7 @@ impl CatalogChange {
                 let seen = replacing.iter().filter_map(|it| Some((it.clone(), unchanged_since?)));
                 let unchanged = seen.collect();
                 let rename = Edit::Rename { names, replace: false, inherit: false };
-                let edits = replacing.into_iter().map(delete).chain([rename]);
+                let edits = BTreeSet::from_iter(replacing).into_iter().map(delete).chain([rename]);
                 Revision { unchanged, ..Revision::of(edits) }.into()
             }
             Self::SetAttrs { name, attrs, replacing } => {

@@ -51,13 +51,10 @@ impl Array {
     pub fn spec(self, nodes: usize) -> ArraySpec {
         let (_, columns, item_bytes) = self.geometry();
         ArraySpec {
-            name: self.name(),
-            shape: vec![self.first_rows(nodes) as u64, columns as u64],
             dtype: format!("|V{item_bytes}"),
             item_bytes: item_bytes as u64,
             scratch: self == Self::Scratch,
-            attrs: "{}".into(),
-            fill: Default::default(),
+            ..ArraySpec::of_bytes(&self.name(), &[self.first_rows(nodes) as u64, columns as u64])
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use saltpan_proto::{ArrayListing, ArraySpec, AttrsEdit, Revision};
+use saltpan_proto::{ArrayListing, ArraySpec, Edit, Revision};
 use saltpan_runtime::fake::SeededRng;
 
 use crate::arrays::Array;
@@ -15,14 +15,17 @@ const RECEIPTS: &str = "receipts";
 /// their locks, and so have none. Edits make a batch be published in one entry.
 pub fn of(place: usize, txn: &Txn) -> Option<Revision> {
     txn.writer_id().filter(|_| place % 2 == 1 && txn.batch.is_none() && !txn.is_pulse())?;
-    let (old, new) = (String::new(), String::new());
-    let edit = AttrsEdit { places: vec![(Array::Log.name(), 0)], old, new };
+    let edit = Edit::SetAttrs { name: Array::Log.name(), attrs: "{}".into(), replacing: None };
+    let receipt =
+        Edit::CreateArray { spec: ArraySpec::of_bytes(&receipt(place), &[0]), mode: None };
     Some(Revision {
         absent: Vec::from_iter((place % 7 == 1).then(|| Array::Pulse.name())),
-        attrs: Vec::from_iter((place % 4 == 1).then_some(edit)),
-        receipt: Some(ArraySpec::of_bytes(&format!("{RECEIPTS}/{place}"), &[0])),
-        ..Revision::default()
+        ..Revision::of((place % 4 == 1).then_some(edit).into_iter().chain([receipt]))
     })
+}
+
+fn receipt(place: usize) -> String {
+    format!("{RECEIPTS}/{place}")
 }
 
 pub async fn check(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
@@ -35,14 +38,14 @@ pub async fn check(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
             if page.is_last {
                 return Some(names);
             }
-            after = names.last().cloned();
+            after = Some(page.last);
         }
     };
     let receipts = cluster.on_any(rng, list).await.flatten().ok_or("receipts cannot be listed")?;
     let mut history = cluster.history();
     for (place, txn) in history.transactions.iter().enumerate() {
         let Some(revision) = of(place, txn) else { continue };
-        let has_receipt = revision.receipt.is_some_and(|it| receipts.contains(&it.name));
+        let has_receipt = receipts.contains(&receipt(place));
         if has_receipt != txn.committed().is_some() {
             return Err(format!("{} and its revision did not end alike", txn.describe()));
         } else if has_receipt && !revision.absent.is_empty() {

@@ -212,7 +212,7 @@ impl Directory {
                 Some(staging) if staging.target == Some(target.id) && !staging.is_deleted() => {}
                 Some(_) => return Err(Error::Refused("an array's id is in use; try again".into())),
                 None => {
-                    drop(missing.insert(staged.staging, weight_of_array(target.spec.text_bytes())))
+                    missing.insert(staged.staging, weight_of_array(target.spec.text_bytes()));
                 }
             }
             if let Some(more) = staged.write.appended_rows {

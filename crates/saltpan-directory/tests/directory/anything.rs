@@ -94,7 +94,8 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Maintenance(Maintenance::Overtake { txn: waiter }),
         Command::Maintenance(Maintenance::ReviewWaiters { uid: 1 }),
         Command::Maintenance(Maintenance::Tick { elapsed_s: 100 }),
-        Command::Maintenance(Maintenance::DeleteAbandoned { lockfile: ".staging/a".into() }),
+        Command::Maintenance(Maintenance::DeleteAbandoned { stage: array }),
+        Command::Maintenance(Maintenance::FreeDeleted),
     ];
     for change in catalog_changes(array, pool.version()) {
         commands.push(Command::Catalog {
@@ -133,15 +134,20 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
 fn revision(id: ArrayId, version: Version) -> Revision {
     Revision {
         expected: vec![Expected { id, length: Some(version), ..Expected::default() }],
-        complete: vec![("a".into(), version)],
         absent: vec!["z".into()],
-        names: vec![("a".into(), "b".into())],
-        deleted: vec!["b".into()],
-        attrs: vec![AttrsEdit {
-            places: vec![("d".into(), 1)], old: "}".into(), new: "é}".into()
-        }],
-        access: vec![AccessEdit { name: "d".into(), owner: None, group: None, mode: Some(0o640) }],
-        receipt: Some(spec("r", &[0])),
+        unchanged: vec![("a".into(), version)],
+        edits: vec![
+            Edit::create_group("g/h", Some(0o1777)),
+            Edit::Rename { names: vec![("a".into(), "g/b".into())], replace: true, inherit: true },
+            Edit::rename("g", "i/g"),
+            Edit::Delete { name: "b".into(), recursive: true },
+            Edit::SetAttrs { name: "d".into(), attrs: "é}".into(), replacing: Some("{}".into()) },
+            Edit::SetDims { name: "d".into(), dims: Some(vec!["x".into()]) },
+            Edit::SetLayout { name: "i".into(), layout: "{}".into() },
+            Edit::SetAccess { name: "d".into(), owner: None, group: None, mode: Some(0o640) },
+            Edit::CreateArray { spec: spec("r", &[0]), mode: None },
+        ],
+        umask: Some(0o022),
     }
 }
 

@@ -26,16 +26,16 @@ pub fn limit_room(pool: &mut Pool, room_bytes: u64) {
 #[test]
 fn renames_happen_together_or_not_at_all() {
     let mut pool = Pool::new(3);
-    ["a", "a/x", "a-b", "b"].into_iter().for_each(|name| _ = pool.create(spec(name, &[1])));
+    ["a/w", "a/x", "a-b", "b"].into_iter().for_each(|name| _ = pool.create(spec(name, &[1])));
     let rename = |pairs: [(&str, &str); 2]| CatalogChange::Rename {
         replacing: vec![],
         unchanged_since: None,
         names: pairs.map(|(from, to)| (from.into(), to.into())).into(),
     };
-    let taken = pool.catalog(1, rename([("a", "c"), ("a/x", "b")]));
+    let taken = pool.catalog(1, rename([("a/w", "c"), ("a/x", "b")]));
     assert!(matches!(taken, Err(Error::AlreadyExists(_))));
-    assert_eq!(names(&pool, "a"), ["a", "a/x"]);
-    pool.catalog(1, rename([("a", "b"), ("b", "a/y")])).unwrap();
+    assert_eq!(names(&pool, "a"), ["a/w", "a/x"]);
+    pool.catalog(1, rename([("a/w", "b"), ("b", "a/y")])).unwrap();
     assert_eq!(names(&pool, ""), ["a-b", "a/x", "a/y", "b"]);
 }
 
@@ -50,19 +50,19 @@ fn a_rename_deletes_what_it_replaces_if_that_is_the_callers_and_is_unchanged() {
     };
     let since = pool.version();
     pool.write(old, 0..1);
-    assert!(matches!(pool.catalog(1, replace("a", since)), Err(Error::Refused(_))));
+    assert_eq!(conflict_in(&pool.catalog(1, replace("a", since))), Some(Conflict::Written));
     let since = pool.version();
     pool.catalog(
         1,
         CatalogChange::SetAttrs { name: "a".into(), attrs: "{}".into(), replacing: None },
     )
     .unwrap();
-    assert!(matches!(pool.catalog(1, replace("a", since)), Err(Error::Refused(_))));
+    assert_eq!(conflict_in(&pool.catalog(1, replace("a", since))), Some(Conflict::Tree));
 
     pool.catalog(2, CatalogChange::Create { spec: spec("theirs", &[1]), mode: 0o666 }).unwrap();
     let since = pool.version();
     assert!(matches!(pool.catalog(1, replace("theirs", since)), Err(Error::PermissionDenied(_))));
-    assert!(matches!(pool.catalog(1, replace("copy", since)), Err(Error::BadValue(_))));
+    assert!(matches!(pool.catalog(1, replace("copy", since)), Err(Error::NotFound(_))));
     assert_eq!(names(&pool, ""), ["a", "copy", "theirs"]);
     pool.catalog(1, replace("a", since)).unwrap();
     assert_eq!(names(&pool, ""), ["a", "theirs"]);
@@ -194,19 +194,17 @@ fn a_full_map_alone_stops_no_create() {
 #[test]
 fn a_resumable_import_is_deleted_a_day_after_its_last_write_unless_it_is_locked() {
     let mut pool = Pool::new(3);
+    let stage = pool.create_group(".staging/import-a");
     let delete_at = |pool: &mut Pool, hours: u64| {
         pool.must(Command::Maintenance(Maintenance::SetDate { unix_s: hours * 3600 }));
-        pool.must(Command::Maintenance(Maintenance::DeleteAbandoned {
-            lockfile: ".staging/import-a".into(),
-        }));
+        pool.must(Command::Maintenance(Maintenance::DeleteAbandoned { stage }));
         pool.directory.query(&Query::Array { name: ".staging/import-a/new/v".into() }).is_err()
     };
-    let claim = pool.create(spec(".staging/import-a", &[1]));
     let array = pool.create(spec(".staging/import-a/new/v", &[10]));
     assert!(!delete_at(&mut pool, 23));
     pool.write_on(array, 0..10, 1, &[0, 1, 2]);
     assert!(!delete_at(&mut pool, 46));
-    let builder = pool.lock(0, &[update(claim, 0..1)]);
+    let builder = pool.lock(0, &[lock_of(stage)]);
     assert!(!delete_at(&mut pool, 99));
     pool.must(Command::Close { txn: builder });
     assert!(delete_at(&mut pool, 99));
@@ -233,88 +231,6 @@ fn shared_bytes_last_until_their_last_array_goes_and_their_loss_is_loud_in_each(
     pool.collect(&[]);
     assert_eq!(pool.begin(copy, index(0..100), None).unwrap().ranges[0].shape, [10]);
     assert_ne!(pool.verdict(shard), kept);
-}
-
-#[test]
-fn a_users_groups_are_recorded_with_their_changes_but_not_by_an_old_log() {
-    let mut pool = Pool::new(3);
-    let create = |pool: &mut Pool, name, gids, id| {
-        let (user, fresh_id) = (User { gids, ..user(1) }, ArrayId(id));
-        let change = CatalogChange::Create { spec: spec(name, &[1]), mode: 0o644 };
-        Command::Catalog { txn: pool.txn(0), user, change, fresh_id }
-    };
-    let arrays = vec![(ArrayId(1), 1), (ArrayId(1), 2), (ArrayId(2), 1), (ArrayId(3), 1)];
-    let as_of = |at| Query::OfMembers { group: 50, arrays: arrays.clone(), at };
-    let question = as_of(None);
-    let answer = |ids: &[u64]| Ok(Answer::OfMembers(ids.iter().map(|&id| ArrayId(id)).collect()));
-
-    let as_member = create(&mut pool, "a", vec![1, 50], 1);
-    let version = Version(pool.version().0 + 1);
-    pool.must(as_member);
-    assert_eq!(pool.directory.query(&question), answer(&[1, 2, 3]));
-    let after_leaving = create(&mut pool, "b", vec![1], 2);
-    pool.must(after_leaving);
-    pool.restore();
-    assert_eq!(pool.directory.query(&question), answer(&[1]));
-    assert_eq!(pool.directory.query(&as_of(Some(version))), answer(&[1, 2, 3]));
-    assert_eq!(pool.directory.query(&as_of(Some(pool.version()))), answer(&[1]));
-}
-
-#[test]
-fn an_old_version_is_judged_by_the_last_change_that_it_shows() {
-    let mut pool = Pool::new(3);
-    let command = |pool: &mut Pool, gids: &[u32], change, id| {
-        let user = User { gids: gids.into(), ..user(1) };
-        Command::Catalog { txn: pool.txn(0), user, change, fresh_id: ArrayId(id) }
-    };
-    let change = |pool: &mut Pool, gids: &[u32], change, id| {
-        let command = command(pool, gids, change, id);
-        pool.must(command);
-        pool.version()
-    };
-    let create = |name| CatalogChange::Create { spec: spec(name, &[1]), mode: 0o644 };
-    let edit = |name: &str| CatalogChange::SetAttrs {
-        name: name.into(),
-        attrs: "{}".into(),
-        replacing: None,
-    };
-    let counts = |directory: &saltpan_directory::Directory, group, at| {
-        let question = Query::OfMembers { group, arrays: vec![(ArrayId(1), 1)], at };
-        directory.query(&question) == Ok(Answer::OfMembers(vec![ArrayId(1)]))
-    };
-    change(&mut pool, &[50, 51], create("a"), 1);
-    let left_one = change(&mut pool, &[51], create("b"), 2);
-    let old = pool.directory.clone();
-
-    let edited = change(&mut pool, &[51], edit("a"), 0);
-    let left_both = change(&mut pool, &[], edit("b"), 0);
-    let edited_again = change(&mut pool, &[], edit("a"), 0);
-    change(&mut pool, &[], edit("a"), 0);
-    pool.restore();
-    let versions = [Some(left_one), Some(edited), Some(left_both), Some(edited_again), None];
-    assert_eq!(
-        versions.map(|at| counts(&pool.directory, 50, at)),
-        [true, false, false, false, false]
-    );
-    assert_eq!(
-        versions.map(|at| counts(&pool.directory, 51, at)),
-        [true, true, true, false, false]
-    );
-
-    let before = pool.directory.footprint_bytes();
-    assert!(before > old.footprint_bytes());
-    for _ in 0..100 {
-        change(&mut pool, &[50], edit("b"), 0);
-        change(&mut pool, &[], edit("b"), 0);
-        change(&mut pool, &[], edit("a"), 0);
-    }
-    assert_eq!(pool.directory.footprint_bytes(), before, "joining and leaving piles nothing up");
-    for name in ["a", "b"] {
-        change(&mut pool, &[], CatalogChange::Delete { name: name.into() }, 0);
-    }
-    pool.collect(&[]);
-    assert_eq!(pool.directory.footprint_bytes(), 0);
-    assert!(pool.status().users.is_empty());
 }
 
 #[test]

@@ -346,9 +346,8 @@ fn kept_versions_go_for_a_change_to_the_catalog_only_if_it_then_fits() {
             0 => CatalogChange::Create { spec: with_attrs("b", bytes), mode: 0o600 },
             1 => CatalogChange::SetAttrs { name: "a".into(), attrs, replacing: None },
             2 | 4 => {
-                let edit =
-                    AttrsEdit { places: vec![("a".into(), 0)], old: "xx".into(), new: attrs };
-                let revision = Box::new(Revision { attrs: vec![edit], ..Revision::default() });
+                let edit = Edit::SetAttrs { name: "a".into(), attrs, replacing: Some("xx".into()) };
+                let revision = Box::new(Revision::of([edit]));
                 let lengths = Vec::from_iter((kind == 4).then(|| ("a".into(), 0)));
                 CatalogChange::Revise { revision, lengths }
             }
@@ -436,8 +435,8 @@ fn nothing_is_given_up_for_a_restore_while_it_is_over_its_quota() {
         let snapshot = CatalogChange::CreateSnapshot { name: "s".into(), prefix: "a".into() };
         pool.catalog(1, snapshot).unwrap();
         let (version, name) = (pool.version(), String::from(".staging/r/0"));
-        let lockfile = pool.create(spec(".staging/r", &[1]));
-        pool.lock(0, &[update(lockfile, 0..1)]);
+        let stage = pool.create_group(".staging/r");
+        pool.lock(0, &[lock_of(stage)]);
         pool.create(spec(&name, &[8000]));
         pool.create(spec(".staging/r/1", &[1]));
         pool.create(with_attrs("too much to be assured of more", 50_000));
@@ -493,7 +492,7 @@ fn a_change_that_a_release_makes_room_for_waits_for_it() {
             }
             _ => {
                 let revision =
-                    Revision { receipt: Some(spec("receipt", &[0])), ..Revision::default() };
+                    Revision::of([Edit::CreateArray { spec: spec("receipt", &[0]), mode: None }]);
                 Command::PublishRevised {
                     txn: batch,
                     revised: Revised { revision, fresh_id }.into(),

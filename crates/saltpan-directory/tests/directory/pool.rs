@@ -19,6 +19,18 @@ pub fn update(array: ArrayId, bytes: Range<u64>) -> Declared {
     Declared { array, intent: Intent::Update(index(bytes)) }
 }
 
+/// The range that is a group's locks.
+pub fn lock_of(group: ArrayId) -> Declared {
+    Declared { array: group, intent: Intent::Write(Index::default()) }
+}
+
+pub fn conflict_in<T>(result: &Result<T>) -> Option<Conflict> {
+    match result.as_ref().err()?.reason()? {
+        Reason::Conflict(conflict) => Some(conflict),
+        _ => None,
+    }
+}
+
 pub fn spec(name: &str, shape: &[u64]) -> ArraySpec {
     ArraySpec::of_bytes(name, shape)
 }
@@ -177,6 +189,22 @@ impl Pool {
 
     pub fn create(&mut self, spec: ArraySpec) -> ArrayId {
         self.catalog(1, CatalogChange::Create { spec, mode: 0o600 }).expect("the name is free")
+    }
+
+    pub fn edit(&mut self, uid: u32, edit: Edit) -> Result<ArrayId> {
+        self.catalog(uid, Revision { umask: Some(0o022), ..Revision::of([edit]) }.into())
+    }
+
+    pub fn group(&self, name: &str) -> Result<GroupInfo> {
+        let answer = self.directory.query(&Query::Group { name: name.into() })?;
+        let Answer::Group(group) = answer else { panic!("{answer:?}") };
+        Ok(group)
+    }
+
+    /// Makes a group of user 1.
+    pub fn create_group(&mut self, name: &str) -> ArrayId {
+        self.edit(1, Edit::create_group(name, None)).expect("the name is free");
+        self.group(name).expect("it has been made").id
     }
 
     pub fn lock_as(&mut self, txn: TxnId, thread: u64, ranges: &[Declared]) -> Result<Applied> {

@@ -11,20 +11,21 @@ use crate::pool::*;
 const PIECES: u64 = 10_000;
 
 fn revised(revision: Revision) -> Box<Revised> {
-    Revised { revision, fresh_id: ArrayId(u64::MAX) }.into()
+    Revised { revision, fresh_id: ArrayId(1 << 40) }.into()
 }
 
 /// Puts "new" in the place of "old", and changes the attributes of "a".
 fn replacement() -> Revision {
-    let edit =
-        AttrsEdit { places: vec![("a".into(), 1)], old: String::new(), new: "\"k\":1".into() };
-    Revision {
-        names: vec![("new".into(), "old".into())],
-        deleted: vec!["old".into()],
-        attrs: vec![edit],
-        receipt: Some(spec("receipt", &[0])),
-        ..Revision::default()
-    }
+    Revision::of([
+        Edit::Delete { name: "old".into(), recursive: false },
+        Edit::rename("new", "old"),
+        Edit::SetAttrs { name: "a".into(), attrs: "{\"k\":1}".into(), replacing: None },
+        receipt(),
+    ])
+}
+
+fn receipt() -> Edit {
+    Edit::CreateArray { spec: spec("receipt", &[0]), mode: Some(0o600) }
 }
 
 fn scene() -> (Pool, ArrayId) {
@@ -49,7 +50,7 @@ fn rows_names_and_attributes_appear_together_and_once() {
     let first = pool.must(command.clone());
     assert_eq!(pool.must(command), first);
     assert_eq!(listed(&pool), "a 10003 {\"k\":1};old 10000 {};receipt 0 {};");
-    let again = Revision { receipt: replacement().receipt, ..Revision::default() };
+    let again = Revision::of([receipt()]);
     let commit = pool.append_record(a, 3);
     let repeat = pool.apply(Command::CommitRevised { commit, revised: revised(again) });
     assert!(matches!(repeat, Err(Error::AlreadyExists(_))));
@@ -72,31 +73,27 @@ fn each_condition_refuses_the_whole_commit_and_only_when_it_fails() {
             let (name, mode) = ("a".into(), Some(0o660));
             pool.catalog(1, CatalogChange::SetAccess { name, owner: None, group: None, mode })
         },
-        |pool, _| pool.catalog(1, CatalogChange::Create { spec: spec("a/b", &[1]), mode: 0 }),
+        |pool, _| pool.catalog(1, CatalogChange::Create { spec: spec("d/b", &[1]), mode: 0 }),
     ];
     let refused_by: [&[usize]; 6] = [&[0, 1, 2], &[1, 2], &[2], &[3], &[4], &[4]];
     for (condition, refused_by) in refused_by.into_iter().enumerate() {
         for (number, change) in changes.into_iter().enumerate() {
             let (mut pool, id) = scene();
+            let group = pool.create_group("d");
             let since = |which| Some(pool.version()).filter(|_| which == condition);
             let (bytes, length, truncation, entry) = (since(0), since(1), since(2), since(3));
             let revision = Revision {
-                expected: vec![Expected {
-                    id,
-                    bytes,
-                    length,
-                    truncation,
-                    entry,
-                    ..Default::default()
-                }],
-                complete: Vec::from_iter(since(4).map(|version| ("a".into(), version))),
-                absent: Vec::from_iter(since(5).map(|_| "a/b".into())),
+                expected: vec![
+                    Expected { id, bytes, length, truncation, entry, ..Default::default() },
+                    Expected { id: group, names: since(4), ..Default::default() },
+                ],
+                absent: Vec::from_iter(since(5).map(|_| "d/b".into())),
                 ..replacement()
             };
             change(&mut pool, id).expect("it is valid");
             let (before, commit) = (listed(&pool), pool.append_record(id, 3));
             let applied = pool.apply(Command::CommitRevised { commit, revised: revised(revision) });
-            let is_refused = matches!(applied, Err(Error::Refused(_)));
+            let is_refused = conflict_in(&applied).is_some();
             assert_eq!(is_refused, refused_by.contains(&number), "{condition}, {number}");
             assert_eq!(listed(&pool) == before, is_refused);
         }
@@ -104,21 +101,19 @@ fn each_condition_refuses_the_whole_commit_and_only_when_it_fails() {
 }
 
 #[test]
-fn a_strangers_array_refuses_nothing_and_a_stranger_edits_nothing() {
+fn a_stranger_edits_nothing_and_adds_nothing_to_a_group() {
     let (mut pool, _) = scene();
-    pool.catalog(2, CatalogChange::Create { spec: spec("d/x", &[1]), mode: 0o666 }).expect("free");
-    let revision = Revision { complete: vec![("d".into(), Version(0))], ..replacement() };
-    let access = vec![AccessEdit { name: "a".into(), owner: None, group: None, mode: Some(0o666) }];
-    let Revision { names, deleted, attrs, .. } = replacement();
-    for edit in [
-        Revision { names, ..Revision::default() },
-        Revision { deleted, ..Revision::default() },
-        Revision { attrs, ..Revision::default() },
-        Revision { access, ..Revision::default() },
-    ] {
-        assert!(matches!(pool.catalog(2, edit.into()), Err(Error::PermissionDenied(_))));
+    pool.create_group("d");
+    let (name, mode) = (String::from("a"), Some(0o666));
+    let others = [
+        Edit::SetAccess { name: name.clone(), owner: None, group: None, mode },
+        Edit::SetDims { name, dims: None },
+        Edit::CreateArray { spec: spec("d/x", &[1]), mode },
+    ];
+    for edit in replacement().edits.into_iter().take(3).chain(others) {
+        assert!(matches!(pool.edit(2, edit), Err(Error::PermissionDenied(_))));
     }
-    assert!(pool.catalog(1, revision.into()).is_ok());
+    assert!(pool.catalog(1, replacement().into()).is_ok());
 }
 
 #[test]
@@ -142,7 +137,7 @@ fn a_condition_waits_for_a_batch_that_is_half_published() {
     assert_eq!(pool.log(Command::Publish { txn: batch }), Ok(Applied::Busy));
     let expected = vec![Expected { id, bytes, ..Expected::default() }];
     let revision = Revision { expected, ..replacement() };
-    assert!(matches!(pool.catalog(1, revision.into()), Err(Error::Refused(_))));
+    assert_eq!(conflict_in(&pool.catalog(1, revision.into())), Some(Conflict::Written));
 }
 
 /// Adds up what each thread allocates.
@@ -171,11 +166,14 @@ unsafe impl GlobalAlloc for Counting {
 
 /// A node maps each large allocation anew, so a gigabyte of them takes it seconds.
 #[test]
-fn a_revision_that_is_turned_down_builds_none_of_its_texts() {
+fn a_revision_copies_none_of_the_texts_that_it_leaves_as_they_are() {
     let (mut pool, _) = scene();
-    let (places, new) = (vec![("a".into(), 1); 1000], " ".repeat(1 << 19));
-    let attrs = vec![AttrsEdit { places, old: String::new(), new }];
+    let (name, attrs) = (String::from("a"), " ".repeat(1 << 20));
+    pool.edit(1, Edit::SetAttrs { name: name.clone(), attrs, replacing: None }).expect("it fits");
+    let chmod = Edit::SetAccess { name, owner: None, group: None, mode: Some(0o640) };
+    let edits = [chmod, Edit::rename("a", "b"), Edit::rename("b", "a")].into_iter().cycle();
+    let revision = Revision::of(edits.take(999).chain([Edit::rename("missing", "c")]));
     let before = ALLOCATED_BYTES.get();
-    assert!(pool.catalog(1, Revision { attrs, ..Revision::default() }.into()).is_err());
+    assert!(matches!(pool.catalog(1, revision.into()), Err(Error::NotFound(_))));
     assert!(ALLOCATED_BYTES.get() - before < 32 << 20);
 }

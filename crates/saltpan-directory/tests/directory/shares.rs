@@ -357,6 +357,7 @@ impl Restorer {
         pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(1200) }).expect("it may");
         let source = pool.create(spec("x", &[800]));
         pool.write(source, 0..800);
+        [".staging/r", ".staging/other"].into_iter().for_each(|name| _ = pool.create_group(name));
         pool.catalog(1, snapshot("s", "x")).expect("it fits");
         Self { version: pool.version(), pool, source }
     }
@@ -379,7 +380,7 @@ impl Restorer {
 }
 
 fn is_over_quota<T>(result: Result<T>) -> bool {
-    matches!(result, Err(Error::NoSpace(why)) if why.contains("their quota"))
+    matches!(result.map_err(Error::without_reason), Err(Error::NoSpace(why)) if why.contains("their quota"))
 }
 
 #[test]

@@ -29,7 +29,7 @@ pub fn check_errors(history: &History) -> Result<(), Violation> {
         }
         if let Some((_, Err(error))) = &txn.commit_returned
             && !matches!(
-                error,
+                error.clone().without_reason(),
                 Error::Refused(_)
                     | Error::NoSpace(_)
                     | Error::Unavailable(_)
