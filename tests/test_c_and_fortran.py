@@ -83,6 +83,16 @@ def test_the_python_package_carries_the_library(stand_ins, tmp_path, command):
     assert stand_ins.command("exec", "--node", 0, "--", tmp_path / "a.out").stdout.strip() == "ok"
 
 
+@pytest.mark.parametrize("source", ["groups.c", "groups.f90"])
+def test_a_program_makes_a_dataset_of_a_group(build, stand_ins, pool, source):
+    stand_ins.command("exec", "--node", 0, "--", build(f"tests/native/{source}"))
+    assert (pool.list_groups(), pool.list()) == (["sea"], ["sea/temp"])
+    sea, temp = pool.open_group("sea"), pool.open("sea/temp")
+    assert [*sea.attrs.items()] == [("title", 'a "run"'), ("step", 30), ("dt", 0.1)]
+    assert (temp.dims, dict(temp.attrs), temp[:].tolist()) == (("y", "x"), {"units": "K"}, [[3, 4]])
+    assert (sea.mode, temp.mode) == (0o770, 0o660)
+
+
 def test_the_mpi_example_publishes_whole_steps(build, stand_ins, pool):
     heat = build("examples/heat_mpi.c")
     for steps in (3, 6):

@@ -6,13 +6,7 @@
 #include <string.h>
 #include <unistd.h>
 
-static void expect(int holds, const char *what, int line) {
-    if (holds) return;
-    fprintf(stderr, "line %d: not so: %s (%s)\n", line, what, saltpan_last_error());
-    exit(1);
-}
-#define EXPECT(condition) expect(condition, #condition, __LINE__)
-#define OK(call) EXPECT((call) == SALTPAN_OK)
+#include "expect.h"
 
 static saltpan_pool *pool;
 static saltpan_array *grid, *rows;

@@ -13,6 +13,8 @@ module saltpan
 
   public :: saltpan_connect, saltpan_disconnect, saltpan_last_error
   public :: saltpan_create, saltpan_open, saltpan_close, saltpan_delete, saltpan_shape
+  public :: saltpan_create_group, saltpan_move, saltpan_chmod, saltpan_chown, saltpan_set_dims
+  public :: saltpan_set_attr, saltpan_get_attr, saltpan_delete_attr
   public :: saltpan_read, saltpan_write, saltpan_update, saltpan_append, saltpan_narrow
   public :: saltpan_begin, saltpan_view, saltpan_end, saltpan_commit, saltpan_release
   public :: saltpan_copy_out, saltpan_copy_in, saltpan_pin, saltpan_unpin, saltpan_locate
@@ -174,11 +176,115 @@ contains
     array%handle = c_null_ptr
   end subroutine
 
-  subroutine saltpan_delete(pool, name, stat)
+  ! Deletes an array or an empty group, or if `recursive` a group with all that is in it.
+  subroutine saltpan_delete(pool, name, stat, recursive)
     type(saltpan_pool), intent(in) :: pool
     character(*), intent(in) :: name
     integer, intent(out), optional :: stat
-    call check(c_delete(pool%handle, to_c(name)), stat)
+    logical, intent(in), optional :: recursive
+    if (is_set(recursive)) then
+      call check(c_delete_tree(pool%handle, to_c(name)), stat)
+    else
+      call check(c_delete(pool%handle, to_c(name)), stat)
+    end if
+  end subroutine
+
+  subroutine saltpan_create_group(pool, name, exist_ok, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name
+    logical, intent(in), optional :: exist_ok
+    integer, intent(out), optional :: stat
+    call check(c_create_group(pool%handle, to_c(name), merge(2, 0, is_set(exist_ok))), stat)
+  end subroutine
+
+  subroutine saltpan_move(pool, from, to, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: from, to
+    integer, intent(out), optional :: stat
+    call check(c_move(pool%handle, to_c(from), to_c(to)), stat)
+  end subroutine
+
+  ! Write the mode in octal, as in int(o"660").
+  subroutine saltpan_chmod(pool, name, mode, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name
+    integer, intent(in) :: mode
+    integer, intent(out), optional :: stat
+    call check(c_chmod(pool%handle, to_c(name), mode), stat)
+  end subroutine
+
+  subroutine saltpan_chown(pool, name, owner, group, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name
+    integer(int64), intent(in), optional :: owner, group
+    integer, intent(out), optional :: stat
+    integer(c_int64_t) :: ids(2)
+    ids = -1
+    if (present(owner)) ids(1) = owner
+    if (present(group)) ids(2) = group
+    call check(c_chown(pool%handle, to_c(name), ids(1), ids(2)), stat)
+  end subroutine
+
+  ! Names every dimension of an array, in Fortran order.
+  subroutine saltpan_set_dims(pool, name, dims, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name, dims(:)
+    integer, intent(out), optional :: stat
+    character(len(dims) + 1, c_char), target :: texts(size(dims))
+    type(c_ptr) :: c_order(size(dims))
+    integer :: i
+    do i = 1, size(dims)
+      texts(i) = to_c(dims(i))
+      c_order(size(dims) + 1 - i) = c_loc(texts(i))
+    end do
+    call check(c_set_dims(pool%handle, to_c(name), size(dims), c_order), stat)
+  end subroutine
+
+  ! Sets an attribute of an array or a group to a string, an integer or a finite real.
+  subroutine saltpan_set_attr(pool, name, key, value, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name, key
+    class(*), intent(in) :: value
+    integer, intent(out), optional :: stat
+    character(32) :: json
+    select type (value)
+    type is (character(*))
+      call check(c_set_attr_text(pool%handle, to_c(name), to_c(key), to_c(value)), stat)
+      return
+    type is (integer(int32))
+      write (json, "(i0)") value
+    type is (integer(int64))
+      write (json, "(i0)") value
+    type is (real(real32))
+      write (json, "(es25.16e3)") real(value, real64)
+    type is (real(real64))
+      write (json, "(es25.16e3)") value
+    class default
+      call fail("an attribute is a string, an integer or a real", stat)
+      return
+    end select
+    call check(c_set_attr(pool%handle, to_c(name), to_c(key), to_c(json)), stat)
+  end subroutine
+
+  ! Gives an attribute as JSON, from which a list-directed `read` takes a number or a plain string.
+  subroutine saltpan_get_attr(pool, name, key, json, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name, key
+    character(*), intent(out) :: json
+    integer, intent(out), optional :: stat
+    character(len(json) + 1, c_char) :: text
+    integer(c_size_t) :: length
+    length = 0
+    call check(c_get_attr(pool%handle, to_c(name), to_c(key), text, len(text, c_size_t), length), &
+               stat)
+    json = text(:length)
+  end subroutine
+
+  subroutine saltpan_delete_attr(pool, name, key, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name, key
+    integer, intent(out), optional :: stat
+    call check(c_set_attr(pool%handle, to_c(name), to_c(key)), stat)
   end subroutine
 
   ! The extents when the array was opened.

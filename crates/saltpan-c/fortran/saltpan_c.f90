@@ -86,6 +86,78 @@ module saltpan_c
       character(kind=c_char), intent(in) :: name(*)
     end function
 
+    integer(c_int) function c_create_group(pool, name, flags) &
+        bind(c, name="saltpan_create_group")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: flags
+    end function
+
+    integer(c_int) function c_delete_tree(pool, name) &
+        bind(c, name="saltpan_delete_tree")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    integer(c_int) function c_move(pool, from, to) &
+        bind(c, name="saltpan_move")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: from(*), to(*)
+    end function
+
+    integer(c_int) function c_chmod(pool, name, mode) &
+        bind(c, name="saltpan_chmod")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: mode
+    end function
+
+    integer(c_int) function c_chown(pool, name, owner, group) &
+        bind(c, name="saltpan_chown")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int64_t), value :: owner, group
+    end function
+
+    integer(c_int) function c_set_dims(pool, name, axes, dims) &
+        bind(c, name="saltpan_set_dims")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: axes
+      type(c_ptr), intent(in) :: dims(*)
+    end function
+
+    integer(c_int) function c_set_attr(pool, name, key, json) &
+        bind(c, name="saltpan_set_attr")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*), key(*)
+      character(kind=c_char), intent(in), optional :: json(*)
+    end function
+
+    integer(c_int) function c_set_attr_text(pool, name, key, text) &
+        bind(c, name="saltpan_set_attr_text")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*), key(*), text(*)
+    end function
+
+    integer(c_int) function c_get_attr(pool, name, key, json, room_bytes, length) &
+        bind(c, name="saltpan_get_attr")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*), key(*)
+      character(kind=c_char) :: json(*)
+      integer(c_size_t), value :: room_bytes
+      integer(c_size_t) :: length
+    end function
+
     integer(c_int) function c_shape(array, axes, shape) &
         bind(c, name="saltpan_shape")
       import

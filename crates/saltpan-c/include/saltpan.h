@@ -74,8 +74,9 @@ typedef struct saltpan_array saltpan_array;
 #define SALTPAN_EXIST_OK 2u
 
 /* Makes an array of zeros. `dtype` is NumPy's code for a number: "f4", "f8", "i1" to "i8",
- * "u1" to "u8", "c8" or "c16". Axis 0 may be empty, and grows by appends. Its mode is 0666 less
- * the umask, as for a file. */
+ * "u1" to "u8", "c8" or "c16". Axis 0 may be empty, and grows by appends. Groups above it that
+ * are missing are made too. Its mode is 0666 less the umask, as for a file, but no more open than
+ * its group. In a group that others may write, it gets that group's permissions. */
 saltpan_status saltpan_create(saltpan_pool *pool, const char *name, const char *dtype, int axes,
                               const int64_t *shape, unsigned flags, saltpan_array **array);
 
@@ -90,18 +91,55 @@ saltpan_status saltpan_open(saltpan_pool *pool, const char *name, saltpan_array 
 /* Frees the handle; the array stays. NULL is allowed. */
 void saltpan_close(saltpan_array *array);
 
-/* Deletes an array. Open readers keep their version. */
-saltpan_status saltpan_delete(saltpan_pool *pool, const char *name);
-
-/* Sets an array's Unix mode, such as 0660. */
-saltpan_status saltpan_chmod(saltpan_pool *pool, const char *name, unsigned mode);
-
 /* The shape when the handle was made; `shape` needs room for every axis. After appends, open the
  * array again, or ask saltpan_view_shape. */
 saltpan_status saltpan_shape(const saltpan_array *array, int *axes, int64_t *shape);
 
 /* NumPy's description of an element, such as "<f4". Valid until the handle is closed. */
 const char *saltpan_dtype(const saltpan_array *array);
+
+/* ---- Groups, names and attributes ----
+ *
+ * Names form a tree: "ocean/temp" is the array "temp" in the group "ocean". A group and all that is
+ * in it are a dataset. Adding, deleting or moving a child takes the write bit of its group. */
+
+/* Makes an empty group, and those above it that are missing. With SALTPAN_EXIST_OK, one that is
+ * there already stays as it is. */
+saltpan_status saltpan_create_group(saltpan_pool *pool, const char *name, unsigned flags);
+
+/* Deletes an array, or a group that is empty. Open readers keep their version. */
+saltpan_status saltpan_delete(saltpan_pool *pool, const char *name);
+
+/* Likewise for a group with all that is in it, at once. */
+saltpan_status saltpan_delete_tree(saltpan_pool *pool, const char *name);
+
+/* Gives an array, or a group with all that is in it, a name that is free. Handles keep working. */
+saltpan_status saltpan_move(saltpan_pool *pool, const char *from, const char *to);
+
+/* Sets the Unix mode of an array or a group, such as 0660. In a group of mode 01777, as in /tmp,
+ * all may make children and remove their own. */
+saltpan_status saltpan_chmod(saltpan_pool *pool, const char *name, unsigned mode);
+
+/* Sets the owner, which only an operator may do, and the Unix group. -1 leaves either as it is. */
+saltpan_status saltpan_chown(saltpan_pool *pool, const char *name, int64_t owner, int64_t group);
+
+/* Names every axis of an array, for xarray and for export. */
+saltpan_status saltpan_set_dims(saltpan_pool *pool, const char *name, int axes,
+                                const char *const *dims);
+
+/* Sets one attribute of an array or a group to a JSON value, such as "1.5" or "[0, 40]". NULL
+ * deletes it. A group's attributes are its dataset's global ones. */
+saltpan_status saltpan_set_attr(saltpan_pool *pool, const char *name, const char *key,
+                                const char *json);
+
+/* Likewise to a string, which needs no quotes or escapes. */
+saltpan_status saltpan_set_attr_text(saltpan_pool *pool, const char *name, const char *key,
+                                     const char *text);
+
+/* Gives an attribute as JSON, with a zero at its end, and its length without that. If `room_bytes`
+ * is 0 it gives only the length. Too little room is SALTPAN_BAD_VALUE. */
+saltpan_status saltpan_get_attr(saltpan_pool *pool, const char *name, const char *key, char *json,
+                                size_t room_bytes, size_t *length);
 
 /* ---- Ranges ---- */
 

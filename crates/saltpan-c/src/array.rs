@@ -4,13 +4,13 @@ use std::ffi::{CString, c_char, c_int, c_uint};
 use std::ptr::null;
 
 use saltpan_client::Pool;
-use saltpan_proto::{ArrayInfo, ArraySpec, CatalogChange, Error, Result};
+use saltpan_proto::{ArrayInfo, ArraySpec, Error, Result};
 
 use crate::argument::{Out, give_shape, items, required, text, unsigned};
 use crate::status::{c_string, status};
 
 const SCRATCH: c_uint = 1;
-const EXIST_OK: c_uint = 2;
+pub const EXIST_OK: c_uint = 2;
 
 /// A `saltpan_array`.
 pub struct Array {
@@ -151,30 +151,6 @@ unsafe extern "C" fn saltpan_open(
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_close(array: Option<Box<Array>>) {
     crate::status::end(array);
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn saltpan_delete(pool: Option<&Pool>, name: *const c_char) -> c_int {
-    status(|| {
-        // SAFETY: the header's contract.
-        let name = unsafe { text(name, "name") }?.into();
-        required(pool, "pool")?.change(CatalogChange::Delete { name })
-    })
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn saltpan_chmod(
-    pool: Option<&Pool>,
-    name: *const c_char,
-    mode: c_uint,
-) -> c_int {
-    status(|| {
-        // SAFETY: the header's contract.
-        let name = unsafe { text(name, "name") }?.into();
-        let mode = Some(unsigned(mode, "a mode")?);
-        let change = CatalogChange::SetAccess { name, owner: None, group: None, mode };
-        required(pool, "pool")?.change(change)
-    })
 }
 
 #[unsafe(no_mangle)]

@@ -8,7 +8,9 @@
 mod advice;
 mod argument;
 mod array;
+mod attrs;
 mod masks;
+mod names;
 mod pool;
 mod range;
 mod status;
