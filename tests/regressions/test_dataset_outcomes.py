@@ -53,7 +53,7 @@ def lose_contact_during(stand_ins: StandIns, node: int, call: Callable[[], objec
 def test_outcome_says_committed_only_if_the_call_did_its_work(
     job, start_pool, monkeypatch, tmp_path
 ):
-    """These calls let out the `OutcomeUnknown` of a hidden step, such as making their lockfile.
+    """These calls let out the `OutcomeUnknown` of a hidden step, such as making their stage.
 
     `outcome` then says "committed", though the day was never appended. The control is one change.
     """
@@ -70,15 +70,21 @@ def test_outcome_says_committed_only_if_the_call_did_its_work(
         truncate(pool, "run", 1, along="time")
 
     # The node dies during the first thing that the call asks the directory to change.
-    change = saltpan.Pool.create
+    connection, struck = pool._connection(), []
 
-    def first_change(*args, **options):
-        monkeypatch.undo()
-        return lose_contact_during(stand_ins, node, lambda: change(*args, **options))
+    class Striking:
+        def __getattr__(self, name):
+            call = getattr(connection, name)
+            if struck or name not in ("create", "create_group", "change"):
+                return call
+            struck.append(name)
+            return lambda *args: lose_contact_during(stand_ins, node, lambda: call(*args))
 
-    monkeypatch.setattr(saltpan.Pool, "create", first_change)
+    if job != "control":
+        monkeypatch.setattr(pool, "_connection", Striking)
+    more = day(1).chunk()  # Its rows are staged, which is a hidden step.
     calls = {
-        "write_dataset": lambda: write_dataset(day(1), "run", append_dim="time", pool=pool),
+        "write_dataset": lambda: write_dataset(more, "run", append_dim="time", pool=pool),
         "import_files": lambda: import_files(
             pool, [tmp_path / "day.nc"], "run", along="time", append=True
         ),
@@ -94,6 +100,7 @@ def test_outcome_says_committed_only_if_the_call_did_its_work(
         is_told_done = other.outcome(error.id) == "committed"
     except (saltpan.Unavailable, saltpan.Refused):
         is_told_done = False
+    assert struck or job == "control"
     assert days_in(other) == ([0, 1] if is_told_done else [0])
 
 
@@ -150,20 +157,17 @@ def test_a_write_that_waited_for_an_append_is_kept_or_turned_down(
                 cell[...] = 7
             saved.append(7)
 
-    writer, commit, delete = threading.Thread(target=correct), Revision.commit, pool.delete
+    writer, commit = threading.Thread(target=correct), Revision.commit
 
     def late_commit(revision):
-        if "names" in revision._fields:
+        edits = {kind for edit in revision._fields.get("edits", ()) for kind in edit}
+        if "Rename" in edits:
             writer.start()
+        if edits & {"Rename", "Delete"}:
             time.sleep(0.3)
         return commit(revision)
 
-    def late_delete(name):
-        time.sleep(0.3)
-        return delete(name)
-
     monkeypatch.setattr(Revision, "commit", late_commit)
-    monkeypatch.setattr(pool, "delete", late_delete)
     write_dataset(day(1).transpose(*dims), "run", append_dim="time", pool=pool)
     monkeypatch.undo()
     writer.join() if writer.ident else correct()

@@ -224,7 +224,7 @@ def test_a_strangers_array_gives_him_no_right_to_a_private_dataset(
             else:
                 import_dataset(pool, tmp_path / "in.nc", "d")
                 pool.create_snapshot("nightly", "d")
-                pool.delete("d/v")
+                pool.delete("d/v"), pool.chmod("d", 0o777)
                 squat()
                 housekeeping.restore_snapshot(pool, "nightly")
     finally:
@@ -395,12 +395,14 @@ def test_the_outcome_of_a_dataset_write_is_that_of_the_whole_write(
         stand_ins.signal(signal.SIGCONT, *followers)
 
     def create_as_the_node_dies(*args, **options):
+        struck.append(True)
         monkeypatch.undo()
         stand_ins.signal(signal.SIGSTOP, *followers)  # So that the answer is a moment late.
         threads.submit(lose_the_node)
-        return pool.create(*args, **options)
+        return pool._create(*args, **options)
 
-    monkeypatch.setattr(pool, "create", create_as_the_node_dies)
+    struck = []
+    monkeypatch.setattr(pool, "_create", create_as_the_node_dies)
     with ThreadPoolExecutor() as threads:
         try:
             if how == "write_dataset":
@@ -412,6 +414,7 @@ def test_the_outcome_of_a_dataset_write_is_that_of_the_whole_write(
             is_saved = elsewhere.outcome(error.id) == "committed"
         except (saltpan.Refused, saltpan.Unavailable):
             is_saved = False
+    assert struck
     assert is_saved == ("d/v" in elsewhere)
 
 
@@ -967,15 +970,15 @@ def test_deleting_a_variable_keeps_the_attributes_of_other_groups(pool, tmp_path
 
 
 def after_the_next_listing(pool, monkeypatch, action):
-    arrays, actions = pool._arrays, [action]
+    tree, actions = pool._tree, [action]
 
     def list_and_act(*args, **options):
-        listed = arrays(*args, **options)
+        listed = tree(*args, **options)
         while actions:
             actions.pop()()
         return listed
 
-    monkeypatch.setattr(pool, "_arrays", list_and_act)
+    monkeypatch.setattr(pool, "_tree", list_and_act)
 
 
 def test_a_dataset_that_is_opened_beside_appends_has_all_its_variables(stand_ins, pool):
