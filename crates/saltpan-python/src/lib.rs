@@ -7,6 +7,7 @@ mod allocator;
 mod call;
 mod catalog;
 mod connection;
+mod legacy;
 mod scope;
 mod subscript;
 mod transaction;
@@ -42,6 +43,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
+    module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;
     module.add_function(wrap_pyfunction!(system_call_advice, module)?)?;
     module.add_function(wrap_pyfunction!(subscript::view_at, module)?)?;
     module.add_function(wrap_pyfunction!(subscript::watch_subscripts, module)?)
