@@ -35,7 +35,7 @@ pub(crate) struct Node {
 /// What a group knows of all that is under it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GroupState {
-    /// When it last got or lost a child.
+    /// When it last got or lost a child, or their order changed.
     pub children_at: Version,
     /// When it, or any group under it, last did.
     pub names_at: Version,
@@ -276,6 +276,16 @@ impl Tree {
         let reach_bytes =
             group.map_or(0, |it| it.reach_bytes).saturating_add(1 + leaf.len() as u32);
         self.note_children(parent, reach_bytes, now);
+    }
+
+    /// Puts a node last among the children of its group.
+    pub fn move_last(&mut self, id: ArrayId, now: Version) {
+        let Some(parent) = self.node(id).and_then(|node| node.parent) else { return };
+        let Some(siblings) = self.group_mut(parent) else { return };
+        let position = siblings.next_position;
+        siblings.next_position = position.saturating_add(1);
+        self.nodes.get_mut(&id).into_iter().for_each(|node| node.position = position);
+        self.note_children(parent, 0, now);
     }
 
     /// Takes a node out of its group. It keeps its name until it is attached again.

@@ -86,6 +86,8 @@ pub enum Edit {
         #[serde(default)]
         inherit: bool,
     },
+    /// Puts each of these last among the children of its group, in turn.
+    MoveLast { names: Vec<String> },
     /// Deletes an array or an empty group, or if `recursive` any group. Readers keep their version.
     Delete {
         name: String,
@@ -121,8 +123,9 @@ impl Edit {
     }
 
     fn names(&self) -> impl Iterator<Item = &String> {
-        let (name, pairs) = match self {
-            Self::Rename { names, .. } => (None, &names[..]),
+        let (names, pairs) = match self {
+            Self::Rename { names, .. } => (&[][..], &names[..]),
+            Self::MoveLast { names } => (&names[..], &[][..]),
             Self::CreateArray { spec: ArraySpec { name, .. }, .. }
             | Self::CreateGroup { name, .. }
             | Self::Delete { name, .. }
@@ -130,9 +133,9 @@ impl Edit {
             | Self::SetLayout { name, .. }
             | Self::SetDims { name, .. }
             | Self::SetStorage { name, .. }
-            | Self::SetAccess { name, .. } => (Some(name), &[][..]),
+            | Self::SetAccess { name, .. } => (std::slice::from_ref(name), &[][..]),
         };
-        name.into_iter().chain(pairs.iter().flat_map(|(from, to)| [from, to]))
+        names.iter().chain(pairs.iter().flat_map(|(from, to)| [from, to]))
     }
 
     fn check(&self) -> Result<()> {

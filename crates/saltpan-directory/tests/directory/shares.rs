@@ -272,7 +272,8 @@ fn a_staged_entry_is_charged_for_the_copy_that_publishing_makes() {
 #[test]
 fn listings_come_in_bounded_pages_that_miss_nothing() {
     let mut pool = Pool::new(3);
-    let mut names: Vec<_> = (0..3000).map(|at| format!("a/{at}")).chain(["a".into()]).collect();
+    let mut names: Vec<_> =
+        (0..3000).map(|at| format!("a/{at}")).chain(["a/last".into()]).collect();
     for (at, name) in names.iter().enumerate() {
         pool.catalog(1, create(name, if at % 1000 == 0 { MIB } else { 0 })).unwrap();
     }

@@ -86,6 +86,7 @@ impl<'a> Draft<'a> {
                 self.create_group(name, [attrs, layout], *mode)
             }
             Edit::Rename { names, replace, inherit } => self.rename(names, *replace, *inherit),
+            Edit::MoveLast { names } => names.iter().try_for_each(|name| self.move_last(name)),
             Edit::Delete { name, recursive } => self.delete(self.find(name)?.id, name, *recursive),
             Edit::SetAttrs { name, attrs, replacing } => {
                 let metadata = self.describe(name, None, attrs.len())?;

@@ -1,4 +1,4 @@
-//! The edit that moves arrays and whole groups.
+//! The edits that move arrays and whole groups.
 
 use std::collections::BTreeSet;
 
@@ -58,6 +58,13 @@ impl Draft<'_> {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn move_last(&mut self, name: &str) -> Result<()> {
+        let id = self.find(name)?.id;
+        self.check_may_take(id, name)?;
+        self.plan.tree.move_last(id, self.directory.version);
+        self.entry(id).map(drop)
     }
 
     fn check_source(&self, from: &str, to: &str) -> Result<Lifted> {
