@@ -81,10 +81,11 @@ def test_a_dead_imports_flash_is_shown_and_then_freed_by_itself(stand_ins, pool)
     assert list(pool.create_snapshot("all")) == ["other"]
 
     # One that nobody holds goes, so the directory has looked at the live one too.
+    pool.create_group(f"{_staging.RESUMABLE_PREFIX}key", mode=0o700)
     pool.create(f"{_staging.RESUMABLE_PREFIX}key/new/v", 1)
     pool.create(f"{STAGING_PREFIX}/zzz", 1)
     wait_until(lambda: f"{STAGING_PREFIX}/zzz" not in pool, "an abandoned claim to go")
-    assert len(pool.list(STAGING_PREFIX)) == 3
+    assert len(pool.list(STAGING_PREFIX)) == 2
     builder.kill()
     wait_until(lambda: len(pool.list(STAGING_PREFIX)) == 1, "all but the resumable one to go")
     assert stand_ins.command("ls").stderr == ""
@@ -96,7 +97,7 @@ def test_a_rewrite_never_loses_rows_that_were_appended_at_its_last_moment(pool, 
     commit = Revision.commit
 
     def append_and_commit(revision):
-        if "names" in revision._fields:
+        if any("Rename" in edit for edit in revision._fields.get("edits", ())):
             with pool.open("d/v").append(1) as rows:
                 rows[:] = 2
         commit(revision)

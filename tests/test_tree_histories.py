@@ -22,7 +22,7 @@ import saltpan
 from regressions.test_strangers import be  # noqa: F401
 from saltpan import housekeeping
 from saltpan.housekeeping import _placement
-from trees.model import ALICE, BOB, CAROL, PROJECT, ROOT, STICKY, Node, Refusal, Tree, parent
+from trees.model import ALICE, BOB, CAROL, PROJECT, ROOT, STICKY, Node, Refusal, Tree, above, parent
 from trees.restores import Request, restored
 
 HISTORIES = int(os.environ.get("SALTPAN_HISTORIES", "40"))
@@ -40,8 +40,8 @@ class History:
     def __init__(self, random: Random, be, pool, folder, counts: Counter):
         self.random, self.be, self.pool, self.folder, self.counts = random, be, pool, folder, counts
         self.tree, self.numbers = Tree(), itertools.count(1)
-        self.saves: list[tuple[str, str, int, Tree]] = []
-        """The kind, name, maker and contents of each snapshot and backup."""
+        self.saves: list[tuple[str, str, int, Tree, Tree]] = []
+        """The kind, name, maker and contents of each snapshot and backup, and the groups above."""
         self.last: dict[int, Node] = {}
         """By id, every node as it is now, or was when it was deleted."""
         self.positions: dict[int, int] = {}
@@ -193,10 +193,11 @@ class History:
     def save(self, kind, call):
         prefix = self.random.choice(["", self.some_name(), self.some_name().partition("/")[0]])
         contents, name = self.tree.under(prefix), f"s{next(self.numbers)}"
+        outer = Tree({at: replace(self.tree[at]) for at in above(prefix)})
         readers = [uid for uid in USERS if self.can_read(uid, contents)]
         uid = self.random.choice([ROOT, *readers])
         self.attempt(f"{kind} {name} of {prefix!r}", uid, dict, lambda it: call(it, name, prefix))
-        self.saves.append((kind, name, uid, contents))
+        self.saves.append((kind, name, uid, contents, outer))
         for node in contents.values():
             self.positions[name, node.id] = self.positions[node.id]
 
@@ -207,7 +208,7 @@ class History:
         if not self.saves:
             return
         choice = self.random.choice
-        kind, name, maker, saved = choice(self.saves)
+        kind, name, maker, saved, outer = choice(self.saves)
         prefix, to = choice(["", self.some_name(saved)]), choice([None] * 3 + [self.new_name()])
         users = [uid for uid in USERS if kind == "snapshot" or uid in (ROOT, maker)]
         users = [
@@ -223,10 +224,11 @@ class History:
         is_swapping = uid == ROOT and self.random.random() < 0.4
         if kind == "snapshot":
             saved = Tree({at: self.as_closed_as_now(it) for at, it in saved.items()})
+            outer = Tree({at: self.as_closed_as_now(it) for at, it in outer.items()})
         before, arrays = self.tree, {}
 
         def predict():
-            self.tree, sources = restored(self.tree, saved, asked)
+            self.tree, sources = restored(self.tree, saved, outer, asked)
             arrays.update(sources)
 
         def call(pool):
@@ -267,7 +269,7 @@ class History:
         return replace(node, mode=node.mode & (allowed | 0o1700))
 
     def check_snapshots(self):
-        for _, name, _, saved in (each for each in self.saves if each[0] == "snapshot"):
+        for _, name, _, saved, _ in (each for each in self.saves if each[0] == "snapshot"):
             fixed = self.pool.open_snapshot(name)
             found = {at: (dict(it.attrs), int(it[0])) for at, it in fixed.items()}
             found |= {at: (dict(fixed.open_group(at).attrs), None) for at in fixed.groups}

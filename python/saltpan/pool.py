@@ -340,9 +340,9 @@ class Pool(Client):
         self, listing: _native.Listing, is_wanted: _Choice, at: int | None = None
     ) -> Snapshot | None:
         if listed := [*filter(is_wanted, listing.arrays)]:
-            return Snapshot(self, None, *self._pin_arrays(listed, at), listing.groups)
+            return Snapshot(self, None, *self._pin_arrays(listed, at), listing)
         if listing.groups:
-            return Snapshot(self, None, Pin(listing.version), [], listing.groups)
+            return Snapshot(self, None, Pin(listing.version), [], listing)
         return None
 
     def _pin_arrays(self, listed: builtins.list[_native.ArrayInfo], at: int | None) -> _Pinned:
@@ -412,7 +412,7 @@ class Pool(Client):
     def open_snapshot(self, name: str) -> Snapshot:
         """The snapshot of this name."""
         listing = self._connection().open_snapshot(_checked_name(name))
-        return Snapshot(self, name, Pin(listing.version), listing.arrays, listing.groups)
+        return Snapshot(self, name, Pin(listing.version), listing.arrays, listing)
 
     def list_snapshots(self) -> builtins.list[str]:
         """The names of all snapshots."""

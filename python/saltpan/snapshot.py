@@ -40,14 +40,15 @@ class Snapshot(Mapping[str, Array]):
         name: str | None,
         pin: Pin,
         arrays: Iterable[_native.ArrayInfo],
-        groups: Iterable[_native.GroupInfo],
+        listing: _native.Listing,
     ) -> None:
         self.pool: Any = pool
         self.name = name
         self.version = pin.version
         self._pin = pin
         self._arrays = {info.name: Array(pool, info, pin) for info in arrays}
-        self.groups = {info.name: picklable(info) for info in groups}
+        self.groups = {info.name: picklable(info) for info in listing.groups}
+        self._ancestors = {info.name: picklable(info) for info in listing.ancestors}
 
     def __getitem__(self, name: str) -> Array:
         try:

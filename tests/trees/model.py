@@ -156,4 +156,5 @@ class Tree(dict[str, Node]):
                     group, usual = uid, usual & ~UMASK
         elif not home.is_folder:
             usual &= home.mode | 0o700
+            group = home.group if uid == home.owner or home.group in gids_of(uid) else uid
         self[name] = Node(uid, group, usual if mode is None else mode, {}, value)

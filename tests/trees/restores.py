@@ -21,12 +21,17 @@ class Request:
         return self.to + name[len(self.prefix) :] if self.prefix else f"{self.to}/{name}"
 
 
-def restored(live: Tree, saved: Tree, asked: Request) -> tuple[Tree, dict[str, str]]:
-    """The tree afterwards, and for each restored array the name that it was saved under."""
+def restored(live: Tree, saved: Tree, outer: Tree, asked: Request) -> tuple[Tree, dict[str, str]]:
+    """The tree afterwards, and for each restored array the name that it was saved under.
+
+    `outer` has the groups that were above what was saved.
+    """
     sources = {asked.target(name): name for name in _chosen(saved, asked)}
     wanted = Tree({name: saved[old] for name, old in sources.items()})
-    for name in () if asked.to else (each for each in above(asked.prefix) if each in saved):
-        wanted[name] = replace(saved[name], attrs={})
+    known, uppers = outer | saved, {each for name in wanted for each in above(name)} - wanted.keys()
+    for name in () if asked.to else uppers:
+        if name in live or not asked.author:
+            wanted[name] = replace(known[name], attrs={})
     clashes = any(
         (name in live and live[name].is_group != node.is_group)
         or (name in live and not (node.is_group or asked.overwrite))

@@ -8,7 +8,7 @@ from pathlib import Path
 from saltpan import _access, _native
 from saltpan.errors import RangeLost
 from saltpan.housekeeping import _fair_backup, _manifest, _npy_files
-from saltpan.housekeeping._records import SavedArray, SavedGroup, is_under
+from saltpan.housekeeping._records import SavedArray, SavedGroup, groups_above, is_under
 from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
@@ -44,6 +44,8 @@ def back_up(
         arrays = [each for each in fixed.under(name) if not each.scratch]
         saved = {each.name: SavedArray.of(each._describe()) for each in arrays}
         groups = {at: SavedGroup.of(it) for at, it in fixed.groups.items() if is_under(at, name)}
+        above, known = groups_above([*saved, *groups]) - groups.keys(), fixed._ancestors | fixed.groups
+        ancestors = {at: SavedGroup.of(known[at]).bare() for at in sorted(above & known.keys())}
         lacking = dict.fromkeys(sorted(closed - fixed.keys()), "you may not read it")
         lacking |= dict.fromkeys(
             fixed._purged_under(name), "its owner has purged it from the snapshot"
@@ -54,12 +56,13 @@ def back_up(
                 arrays,
                 partial(_npy_files.save, jobs=jobs),
                 hidden,
-                manifest_bytes=_manifest.most_bytes([*saved.values(), *groups.values()], lacking),
+                manifest_bytes=_manifest.most_bytes([*saved.values(), *groups.values(), *ancestors.values()], lacking),
                 is_named=bool(name),
             )
             left_out |= lacking
             saved = {at: each for at, each in saved.items() if at in files}
-            _manifest.write(hidden, _manifest.Manifest(pool.id, saved, groups, files, [*left_out]))
+            manifest = _manifest.Manifest(pool.id, saved, groups, ancestors, files, [*left_out])
+            _manifest.write(hidden, manifest)
             for each in (*hidden.iterdir(), hidden):
                 _sync(each)
             _sync(hidden.rename(path).parent)

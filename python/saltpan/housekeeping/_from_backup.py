@@ -4,6 +4,7 @@ import os
 import warnings
 from dataclasses import replace
 from pathlib import Path
+from typing import TypeVar
 
 from saltpan import _access
 from saltpan.array import Array
@@ -14,6 +15,8 @@ from saltpan.housekeeping._records import Access, Saved, SavedArray, is_under
 from saltpan.housekeeping._restore import Restore
 from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
+
+_Node = TypeVar("_Node", bound=Saved)
 
 
 def restore_backup(
@@ -58,10 +61,14 @@ class _FromBackup:
         self, pool: Pool, folder: Path, manifest: _manifest.Manifest, uid: int, jobs: int
     ) -> None:
         self._folder, self._files, self._uid, self._jobs = folder, manifest.files, uid, jobs
-        self.arrays, self.groups = manifest.arrays, manifest.groups
-        if manifest.pool != pool.id:
-            self.arrays = {name: replace(each, id=None) for name, each in self.arrays.items()}
-            self.groups = {name: replace(each, id=None) for name, each in self.groups.items()}
+
+        def known(nodes: dict[str, _Node]) -> dict[str, _Node]:
+            """Ids mean nothing in another pool."""
+            is_ours = manifest.pool == pool.id
+            return nodes if is_ours else {at: replace(it, id=None) for at, it in nodes.items()}
+
+        self.arrays, self.groups = known(manifest.arrays), known(manifest.groups)
+        self.ancestors = known(manifest.ancestors)
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         stored = self._files[saved.name]

@@ -71,6 +71,7 @@ class _FromSnapshot:
         self._pool, self._fixed = pool, fixed
         self.arrays = {name: SavedArray.of(each._describe()) for name, each in fixed.items()}
         self.groups = {name: SavedGroup.of(each) for name, each in fixed.groups.items()}
+        self.ancestors = {name: SavedGroup.of(each) for name, each in fixed._ancestors.items()}
         self.lost: list[str] = []
         self.left_out: list[str] = []
 

@@ -118,7 +118,7 @@ class Relabelling:
         self._staying = sorted(live.arrays.keys() - self._restored)
         copies = {at: replace(it, owner=accesses[at].owner) for at, it in self._restored.items()}
         groups = {at: accesses[at] for at in wanted.keys() - self._restored}
-        self._then = _Tree(source.arrays, source.groups)
+        self._then = _Tree(source.arrays, source.ancestors | source.groups)
         self._now = _Tree(live.arrays, live.groups)
         self._after = _Tree({**live.arrays, **copies}, {**groups, **live.groups})
         self._labels = _Labels(self._after, self._listed_by)

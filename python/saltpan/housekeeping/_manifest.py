@@ -31,6 +31,8 @@ class Manifest:
     pool: str | None
     arrays: dict[str, SavedArray]
     groups: dict[str, SavedGroup]
+    ancestors: dict[str, SavedGroup]
+    """The groups above what it was taken of, without their attributes."""
     files: dict[str, Stored]
     left_out: list[str]
     notes: list[str] = field(default_factory=list)
@@ -44,6 +46,7 @@ def write(folder: Path, manifest: Manifest) -> None:
         "format": _FORMAT,
         "pool": manifest.pool,
         "groups": [_entry(each) for each in manifest.groups.values()],
+        "ancestors": [_entry(each) for each in manifest.ancestors.values()],
         "arrays": [_entry(each) | asdict(files[name]) for name, each in manifest.arrays.items()],
         "left_out": manifest.left_out,
     }
@@ -80,26 +83,20 @@ def _is_sound(contents: dict[str, Any]) -> bool:
 
 
 def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest:
-    left_out = contents.get("left_out", [])
-    if contents["format"] == _FORMAT:
-        pool, arrays, groups, notes = (
-            contents["pool"],
-            contents["arrays"],
-            contents["groups"],
-            list[str](),
-        )
-    else:
-        pool = None
-        arrays, groups, notes = _old_manifests.convert(contents["arrays"], left_out, operators)
+    def groups(key: str) -> dict[str, SavedGroup]:
+        return {it["name"]: SavedGroup.of(SimpleNamespace(**it)) for it in contents[key]}
+
+    notes: list[str] = []
+    if contents["format"] != _FORMAT:
+        contents, notes = _old_manifests.convert(contents, operators)
+    arrays = [SimpleNamespace(**it | {"fill": bytes([*it["fill"]])}) for it in contents["arrays"]]
     return Manifest(
-        pool,
-        {
-            it["name"]: SavedArray.of(SimpleNamespace(**it | {"fill": bytes(it["fill"])}))
-            for it in arrays
-        },
-        {it["name"]: SavedGroup.of(SimpleNamespace(**it)) for it in groups},
-        {it["name"]: Stored(it["file"], it["offset"], it["checksum"]) for it in arrays},
-        left_out,
+        contents["pool"],
+        {it.name: SavedArray.of(it) for it in arrays},
+        groups("groups"),
+        groups("ancestors"),
+        {it.name: Stored(it.file, it.offset, it.checksum) for it in arrays},
+        contents["left_out"],
         notes,
     )
 

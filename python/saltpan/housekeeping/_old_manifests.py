@@ -1,11 +1,11 @@
-"""The entries of a manifest of format 1 or 2, as those of format 3."""
+"""A manifest of format 1 or 2, as one of format 3."""
 
 import json
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 from saltpan import _native
-from saltpan.housekeeping._records import ancestors_of
+from saltpan.housekeeping._records import groups_above
 
 Entries = list[dict[str, Any]]
 
@@ -14,10 +14,11 @@ _SUFFIX = ".array"
 
 
 def convert(
-    entries: Entries, left_out: Sequence[str], operators: Collection[int]
-) -> tuple[Entries, Entries, list[str]]:
-    """Its arrays, its groups, and what a user should be told of the conversion."""
-    entries, notes = _without_clashes(entries, left_out)
+    contents: Mapping[str, Any], operators: Collection[int]
+) -> tuple[dict[str, Any], list[str]]:
+    """Also returns what a user should be told of the conversion."""
+    left_out = contents.get("left_out", [])
+    entries, notes = _without_clashes(contents["arrays"], left_out)
     request = {
         "arrays": [{key: each[key] for key in _CONVERTED if key in each} for each in entries],
         "depth": entries[0].get("depth"),
@@ -27,14 +28,15 @@ def convert(
     answer = json.loads(_native.convert_arrays(json.dumps(request)))
     pairs = zip(entries, answer["arrays"], strict=True)
     arrays = [old | new | {"id": None, "scratch": False} for old, new in pairs if new is not None]
-    return arrays, [each | {"id": None} for each in answer["groups"]], notes + answer["notes"]
+    groups = {key: [each | {"id": None} for each in answer[key]] for key in ("groups", "ancestors")}
+    return {"pool": None, "arrays": arrays, **groups, "left_out": left_out}, notes + answer["notes"]
 
 
 def _without_clashes(entries: Entries, left_out: Sequence[str]) -> tuple[Entries, list[str]]:
     """An array could have others under its name. A backup cannot be edited, so it gets another."""
     names = {each["name"] for each in entries}
-    groups = {above for name in (*names, *left_out) for above in ancestors_of(name)}
-    taken, renamed = names | groups, {}
+    groups = groups_above([*names, *left_out])
+    taken, renamed = names | groups, dict[str, str]()
     for name in sorted(names & groups):
         free = name
         while free in taken:

@@ -43,8 +43,8 @@ class Placement:
         """Arrays and trees that go last in their groups."""
         self.replaced: list[str] = []
         """Arrays and trees that take the place of their namesakes."""
-        self.deleted: list[str] = []
-        """Live arrays that go before their copies are added, so that those get their old order."""
+        self.reordered: list[str] = []
+        """Replaced arrays that leave their groups again, to be added in their saved order."""
         self.merged: list[str] = []
         """Live groups that keep their ids."""
         self.swapped: list[str] = []
@@ -56,7 +56,7 @@ class Placement:
         moved = (it for it in wanted if parent_of(it) not in wanted or parent_of(it) in live.groups)
         self._is_vast = _weight(moved) > _MERGED_WEIGHT
         self._place(tops, is_reordered=False)
-        names = [*self.added, *self.replaced, *self.carried]
+        names = [*self.added, *self.replaced, *self.reordered, *self.carried]
         if _weight(names) > _COMMIT_WEIGHT or 2 * len("".join(names)) > _REQUEST_BYTES:
             raise too_many()
 
@@ -65,15 +65,14 @@ class Placement:
         live = self._live
         for name in self.merged:
             revision.expect(live.groups[name].id, name)
-        for name in (*self.deleted, *self.replaced):
+        for name in self.replaced:
             if name in live.groups:
                 revision.expect(live.groups[name].id, name, tree=live.version)
             else:
                 revision.expect_access(live.arrays[name])
-        for name in self.deleted:
-            revision.delete(name)
         revision.rename({name: hidden(name) for name in self.carried})
         revision.rename({hidden(name): name for name in self.replaced}, replace=True)
+        revision.rename({name: hidden(name) for name in self.reordered})
         revision.rename({hidden(name): name for name in self.added})
 
     def _place(self, names: Iterable[str], *, is_reordered: bool) -> None:
@@ -81,8 +80,10 @@ class Placement:
             if name not in self._live.nodes:
                 self.added.append(name)
             elif name in self._live.arrays:
-                (self.added if is_reordered else self.replaced).append(name)
-                self.deleted += [name] * is_reordered
+                self.replaced.append(name)
+                if is_reordered:
+                    self.reordered.append(name)
+                    self.added.append(name)
             elif self._is_swapped(name):
                 self.replaced.append(name)
                 self.swapped += self._shared_groups(name)

@@ -1,8 +1,8 @@
 """What a snapshot or a backup says of its arrays and groups, and what the pool has now."""
 
 import contextlib
-from collections.abc import Iterator
-from dataclasses import dataclass, fields
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, fields, replace
 from typing import Any, NamedTuple, Protocol, Self
 
 from saltpan import _native
@@ -66,6 +66,10 @@ class SavedGroup(Saved):
     uncertain: bool
     """An older release saved it, and may have been asked only for its one child."""
 
+    def bare(self) -> Self:
+        """The same, with no attributes and no layout."""
+        return replace(self, attrs="{}", layout="{}", uncertain=False)
+
 
 class LeftOutError(Exception):
     """A restore is to go on without an array. Its cause is raised if there is no other array."""
@@ -77,6 +81,8 @@ class Source(Protocol):
     arrays: dict[str, SavedArray]
     groups: dict[str, SavedGroup]
     """Only those that it was taken of as a whole."""
+    ancestors: dict[str, SavedGroup]
+    """The groups above those, and above its arrays, if it recorded them. They have no attributes."""
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         """Give an empty array the saved bytes, or raise `LeftOutError`."""
@@ -144,6 +150,11 @@ def ancestors_of(name: str) -> Iterator[str]:
     """The groups above a name, the nearest first, without the root."""
     while name := parent_of(name):
         yield name
+
+
+def groups_above(names: Iterable[str]) -> set[str]:
+    """All that are above any of these names, without the root."""
+    return {above for name in names for above in ancestors_of(name)}
 
 
 def is_under(name: str, prefix: str) -> bool:

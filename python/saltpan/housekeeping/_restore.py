@@ -3,7 +3,7 @@
 import time
 import warnings
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import get_args
 
 from saltpan import _access, _native, _staging
@@ -23,6 +23,7 @@ from saltpan.housekeeping._records import (
     SavedGroup,
     Source,
     ancestors_of,
+    groups_above,
     is_under,
     parent_of,
 )
@@ -73,6 +74,8 @@ class Restore:
         """By its new name, all that is restored, and the saved groups above it."""
         self._whole: dict[str, SavedGroup] = {}
         """The groups that are restored themselves."""
+        self._above: dict[str, SavedGroup] = {}
+        """What the source says of the groups above them, unless they get another name."""
 
     def run(self, quota_pauses_s: Sequence[float] = ()) -> list[str]:
         """Returns the new names of the arrays. After each pause, a refusal for quota is retried."""
@@ -109,16 +112,17 @@ class Restore:
         if not self._wanted:
             raise NotFound(f"nothing was saved under {prefix!r}")
         self._whole = {at: it for at, it in self._wanted.items() if isinstance(it, SavedGroup)}
-        # One that is missing is made again for its owner, and is not given its attributes.
-        for name in () if to else ancestors_of(prefix):
-            if name in source.groups:
-                self._wanted[name] = replace(source.groups[name], attrs="{}", layout="{}")
+        known = {} if to else source.ancestors | source.groups
+        self._above = {name: known[name].bare() for name in self._outer_names() & known.keys()}
+        if self._author is None and self._above.keys() == self._outer_names():
+            # One that is missing is made again for its owner, and is not given its attributes.
+            self._wanted |= self._above
 
     def _plan(self) -> _Plan:
         pool, wanted = self._pool, self._wanted
         live = Live(pool, (self._to or self._prefix).partition("/")[0])
         self._check_names(live)
-        _rights.check_not_taken(pool, wanted, live)
+        _rights.check_not_taken(pool, wanted | self._above, live)
         if self._author:
             _rights.check_author(self._author, wanted, live, self._to)
         records = self._rule.settle(self._whole, live, wanted)
@@ -146,9 +150,8 @@ class Restore:
             raise AlreadyExists(f"{name!r} is an array; move it or delete it, {advice}")
 
     def _outer_names(self) -> set[str]:
-        """The groups above what is restored that the source does not have."""
-        tops = (name for name in self._wanted if parent_of(name) not in self._wanted)
-        return {above for name in tops for above in ancestors_of(name)}
+        """The groups above what is restored that are not built with it."""
+        return groups_above(self._wanted) - self._wanted.keys()
 
     def _fill(self, hidden: HiddenTree) -> None:
         copies = hidden.build(self._wanted)

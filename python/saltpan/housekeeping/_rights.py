@@ -22,6 +22,7 @@ from saltpan.housekeeping._records import (
     SavedGroup,
     Source,
     ancestors_of,
+    groups_above,
     is_under,
     parent_of,
 )
@@ -78,7 +79,7 @@ def strangers(pool: Pool, source: Source, nodes: Mapping[str, Saved]) -> list[st
     if not own:
         _check_unmixed(loose)
         return []
-    with_own = {*own, *(above for name in own for above in ancestors_of(name))}
+    with_own = {*own, *groups_above(own)}
     return [it.name for it in loose if it.name not in with_own and it.owner not in operators]
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from saltpan import _dataset, _locks, _native
 from saltpan._revision import Revision
 from saltpan.errors import NotFound
-from saltpan.housekeeping._records import Live, ancestors_of, decoded, leaf_of, parent_of
+from saltpan.housekeeping._records import Live, decoded, groups_above, leaf_of, parent_of
 from saltpan.pool import Pool
 
 
@@ -46,7 +46,7 @@ def _lengths_of(dim: str, arrays: Sequence[_native.ArrayInfo], live: Live) -> se
     indexes = {each.name: each for each in arrays if leaf_of(each.name) == dim}
     if len(lengths := {each.shape[0] for each in indexes.values()}) > 1:
         return lengths
-    homes = {above for each in arrays for above in ancestors_of(each.name)} & live.groups.keys()
+    homes = groups_above(each.name for each in arrays) & live.groups.keys()
     own = {f"{at}/{dim}" for at in homes if dim in decoded(live.group(at).layout).get("dims", ())}
     own |= indexes.keys()
     longest: dict[str, int] = {}
