@@ -11,9 +11,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from saltpan import _dataset, _owners, _staging
+from saltpan import _staging
 from saltpan.pool import Pool
-from saltpan.transfer import _formats, _replacing, _splitting
+from saltpan.transfer import _choosing, _formats, _replacing, _splitting
 from saltpan.transfer._copying import copy_variables
 from saltpan.transfer._joining import Join
 
@@ -131,6 +131,7 @@ def export_dataset(
 ) -> list[str]:
     """Write the arrays under `name`, at one version, to a Zarr store (`*.zarr`) or a netCDF-4 file.
 
+    One variable, or one subgroup, comes with the coordinates that it has from outside itself.
     With `split`, such as `("time", 12)`, each 12 steps go to a file of their own, whose number is
     put before the suffix: `ocean-0.nc`, `ocean-1.nc`. The files appear once all are synced, and
     with `overwrite` replace all those of an earlier export. Returns the arrays' names.
@@ -140,10 +141,7 @@ def export_dataset(
         raise FileNotFoundError(f"there is no directory {str(path.parent)!r}; make it first")
     if not os.access(path.parent, os.W_OK):
         raise PermissionError(f"you cannot write in {str(path.parent)!r}; pick another directory")
-    with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
-        arrays = _owners.of_dataset(fixed.under(name))
-        fixed._warn_of_purged(name)
-        whole = _dataset.from_arrays(name, arrays, {each.owner for each in arrays})
+    with _choosing.chosen(pool, name, snapshot) as whole:
         _formats.drop_misfit_fills(whole)
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
         find_old = partial(_find_old, path, files, is_split=bool(split), overwrite=overwrite)
@@ -154,7 +152,7 @@ def export_dataset(
                     copy_variables(pool, dataset.variables, targets, jobs, progress)
                 if split:
                     _splitting.mark_as_part(built)
-    return [array.name for array in arrays]
+    return [each.data.name for each in whole.variables]
 
 
 def _names(given: Collection[str]) -> tuple[str, ...]:

@@ -24,7 +24,7 @@ import numpy as np
 from numpy.typing import NDArray
 from tqdm import tqdm
 
-from saltpan import _dataset, _encoding, _native, _staging
+from saltpan import _dataset, _encoding, _locks, _native, _staging
 from saltpan._dataset import Dataset
 from saltpan._staging import Stage
 from saltpan.array import Array
@@ -88,8 +88,8 @@ class Join:
             stage = stack.enter_context(_staging.stage(self.pool, self.name, key))
             files = self._summarize(mapper, progress)
             if self.append:
-                stack.enter_context(_staging.append_lock(self.pool, self.name))
-                stored = _dataset.from_arrays(self.name, self.pool.snapshot(self.name).values())
+                stack.enter_context(_locks.append_lock(self.pool, self.name))
+                stored = _dataset.read(self.pool.snapshot(self.name), self.name)
                 old = Summary.of(repr(self.name), stored, self.dim)
                 stem = f"{_staging.RESUMABLE_PREFIX}receipt-{key}-"
                 receipts += _staging.receipts(self.pool, stem)
@@ -111,7 +111,7 @@ class Join:
                 with self.reader.open(self.paths[0]) as first:
                     layout = _planning.joined_layout(first, files, self.dim, None)
                     arrays = self._create(stage, layout, files, 0)
-            done = stage.open(f"{stage.lockfile}/done")
+            done = stage.open(f"{stage.home}/done")
             with tqdm(desc="copying", total=len(done), unit="task", disable=not progress) as bar:
                 for timeout in (0, None):  # What no helper has taken, then what they have left.
                     for _ in self._work(stage, timeout, mapper):
@@ -128,10 +128,10 @@ class Join:
 
     def help(self, executor: Executor | None) -> None:
         """Copy files for the leader, until none is left or it has ended."""
-        find = partial(_staging.resumable_lockfile, self.pool, self._key())
+        find = partial(_staging.resumable_home, self.pool, self._key())
         deadline, has_met = time.monotonic() + _LEADER_WAIT_S, False
-        while f"{(lockfile := find())}/done" not in self.pool or not has_met:
-            if lockfile in self.pool and _staging.is_held(self.pool, lockfile):
+        while f"{(home := find())}/done" not in self.pool or not has_met:
+            if _staging.is_held(self.pool, home):
                 deadline, has_met = time.monotonic() + 1, True
             elif time.monotonic() > deadline:
                 if has_met or self._is_imported():
@@ -144,16 +144,16 @@ class Join:
             time.sleep(0.2)
         try:
             mapper: MapFunction = map if executor is None else executor.map
-            for _ in self._work(Stage(self.pool, lockfile, self.name), 0, mapper):
+            for _ in self._work(Stage(self.pool, home, self.name), 0, mapper):
                 pass
         except Error:
-            if f"{lockfile}/done" in self.pool and self.pool.list(f"{lockfile}/new"):
+            if f"{home}/done" in self.pool and self.pool.list(f"{home}/new"):
                 raise  # Otherwise the leader has ended, and reports how.
 
     def _is_imported(self) -> bool:
         """Whether the dataset ends with the files' values: the leader may have been quick."""
         with contextlib.suppress(NotFound), self.pool.snapshot(self.name) as snapshot:
-            return self._are_stored(_dataset.from_arrays(self.name, snapshot.values()), 0)
+            return self._are_stored(_dataset.read(snapshot, self.name), 0)
         return False
 
     def _are_stored(self, stored: Dataset, later: int) -> bool:
@@ -316,17 +316,18 @@ class Join:
     ) -> list[Array]:
         """The staged arrays and their tasks: an earlier attempt's, if its inputs were the same."""
         specs = [
-            (each.path, each.shape, str(each.dtype), layout.stored_attrs(position))
-            for position, each in enumerate(layout.variables)
+            (each.path, each.shape, str(each.dtype), each.dims, each.attrs, each.storage)
+            for each in layout.variables
         ]
         inputs = {
             "arrays": specs,
+            "groups": {path: group.texts() for path, group in layout.groups.items()},
             "sources": [each.fingerprint for each in files],
             "access": [_native.default_mode(), os.getegid()],
         }
         plan = hashlib.sha256(_encoding.encode_attrs(inputs).encode()).hexdigest()
         with contextlib.suppress(NotFound):
-            if stage.open(f"{stage.lockfile}/done").attrs["plan"] == plan:
+            if stage.open(f"{stage.home}/done").attrs["plan"] == plan:
                 return [stage.open(f"{stage.root}/{each.path}") for each in layout.variables]
         stage.clear()
         arrays = stage.create(layout)
@@ -338,17 +339,17 @@ class Join:
         cuts = _cut(starts * (joined_bytes / max(starts[-1], 1)))
         tasks = np.array([(cut, starts[cut]) for cut in cuts])
         create = partial(self.pool.create, mode=0o600)
-        create(f"{stage.lockfile}/tasks", tasks.shape, tasks.dtype)[:] = tasks
-        create(f"{stage.lockfile}/done", len(cuts) - 1, "u1", attrs={"plan": plan})
+        create(f"{stage.home}/tasks", tasks.shape, tasks.dtype)[:] = tasks
+        create(f"{stage.home}/done", len(cuts) - 1, "u1", attrs={"plan": plan})
         return arrays
 
     def _work(self, stage: Stage, timeout: float | None, mapper: MapFunction) -> Iterable[None]:
         """Do each task that is not done, and whose lock can be had. Yields after each."""
         cuts, done = (
-            stage.open(f"{stage.lockfile}/tasks")[:].tolist(),
-            stage.open(f"{stage.lockfile}/done"),
+            stage.open(f"{stage.home}/tasks")[:].tolist(),
+            stage.open(f"{stage.home}/done"),
         )
-        staged = _dataset.from_arrays(stage.root, stage.arrays())
+        staged = stage.read()
         left = np.flatnonzero(done[:] == 0).tolist()
         parts = [replace(self, paths=self.paths[cuts[n][0] : cuts[n + 1][0]]) for n in left]
         flags = [done.update(n, timeout=timeout) for n in left]
@@ -396,7 +397,7 @@ class Join:
         self, stage: Stage, stored: Dataset, layout: Dataset, staged: Sequence[Array]
     ) -> None:
         """In one commit. That takes a second copy, since only one transaction's rows stay whole."""
-        live = [_dataset.reopen(each.data, self.name) for each in layout.variables]
+        live = [_dataset.reopen(each.data) for each in layout.variables]
         ranges = [old.append(len(rows)) for old, rows in zip(live, staged, strict=True)]
         with stage.revision.carried_by(transaction := self.pool.transaction(*ranges)):
             for number, rows in enumerate(staged):
@@ -407,11 +408,9 @@ class Join:
     @contextlib.contextmanager
     def _lengthening(self, stage: Stage, stored: Dataset) -> Iterator[None]:
         """The block's commit holds only if the dimension is as the files were checked against."""
-        with _staging.publish_lock(self.pool, self.name):
+        with _locks.publish_lock(self.pool, self.name):
             sizes = {self.dim: None}
-            _staging.expect_lengths(
-                stage.revision, self.pool, self.name, self.name, stored.variables, sizes
-            )
+            _staging.expect_lengths(stage.revision, self.pool, self.name, stored.variables, sizes)
             yield
 
     def _replace(self, stage: Stage, stored: Dataset, layout: Dataset, longer: list[Array]) -> None:
@@ -433,8 +432,8 @@ class Join:
             return new
 
         pairs = [(each.data, new) for each, new in zip(layout.variables, longer, strict=True)]
-        with stage.copying_in(pairs, convert) as replaced, self._lengthening(stage, stored):
-            stage.publish(longer, replaced)
+        with stage.copying_in(pairs, convert), self._lengthening(stage, stored):
+            stage.revision.commit()
 
     def _convert(
         self, raw: NDArray[Any], source: object, path: str, ours: Coding, theirs: Coding

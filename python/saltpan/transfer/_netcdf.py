@@ -15,7 +15,7 @@ from typing import Any
 import netCDF4
 import numpy as np
 
-from saltpan._dataset import Dataset, Group, Variable
+from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan.transfer import _classic, _libnetcdf
 from saltpan.transfer._coding import CONVERTIBLE
 from saltpan.transfer._copying import fixed_width, write_back
@@ -183,11 +183,11 @@ def _attrs(owner: Any) -> dict[str, Any]:
     return {name: owner.getncattr(name) for name in owner.ncattrs()}
 
 
-def _group(group: Any) -> Group:
+def _group(group: Any) -> GroupMetadata:
     dims = group.dimensions
     unlimited = [name for name, dim in dims.items() if dim.isunlimited()]
     attrs, lengths = _attrs(group), {name: len(dim) for name, dim in dims.items()}
-    return Group(attrs, lengths, unlimited, _storage(group, attrs))
+    return GroupMetadata(attrs, lengths, unlimited, _storage(group, attrs))
 
 
 def _storage(owner: Any, attrs: dict[str, Any]) -> dict[str, Any]:
@@ -250,7 +250,7 @@ def _create_dimensions(file: Any, dataset: Dataset, dims: dict[str, tuple[str, .
             lengths[home, dim] = length
             used.add((home, dim))
     for (at, dim), length in lengths.items():
-        unlimited = dim in dataset.groups.get(at, Group()).unlimited
+        unlimited = dim in dataset.groups.get(at, GroupMetadata()).unlimited
         _group_at(file, at).createDimension(dim, None if unlimited else length)
 
 

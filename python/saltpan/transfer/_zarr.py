@@ -16,13 +16,14 @@ import numpy as np
 import zarr
 from zarr.storage import LocalStore
 
-from saltpan._dataset import Dataset, Group, Variable
-from saltpan.array import DIMENSIONS_KEY
+from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan.transfer._coding import same
 from saltpan.transfer._copying import fixed_width, tile_shape, write_back
 from saltpan.transfer._formats import ZARR_CHUNK, ZARR_METADATA
 
 _CHUNK_BYTES = 2 << 20
+_DIMENSIONS_KEY = "_ARRAY_DIMENSIONS"
+"""Where xarray keeps the names of axes in format 2."""
 _TYPES_KEY = "_nc_attribute_types"
 """JSON has one type of number, but that of a `scale_factor` decides the decoded values. So the root
 lists them, under a name that xarray hides."""
@@ -63,7 +64,7 @@ def _describe(path: Path, held: Path, drop: Collection[str]) -> Dataset:
     attrs = {at: _typed(dict(node.attrs), types.get(at, {})) for at, node in members}
     dataset = Dataset(
         [_variable(at, it, attrs[at]) for at, it in members if isinstance(it, zarr.Array)],
-        {at: Group(attrs[at]) for at, it in members if isinstance(it, zarr.Group)},
+        {at: GroupMetadata(attrs[at]) for at, it in members if isinstance(it, zarr.Group)},
     )
     dataset.hand_down_units(dropped)
     return dataset
@@ -136,7 +137,7 @@ def _types(attrs: dict[str, Any]) -> dict[str, str]:
 def _variable(path: str, array: Any, attrs: dict[str, Any]) -> Variable:
     zarr_format = array.metadata.zarr_format
     dtype = fixed_width(array, array.shape) if array.dtype.kind in "OT" else array.dtype
-    dims = attrs.pop(DIMENSIONS_KEY, None) or getattr(array.metadata, "dimension_names", None)
+    dims = attrs.pop(_DIMENSIONS_KEY, None) or getattr(array.metadata, "dimension_names", None)
     if zarr_format == 2 and array.fill_value is not None:
         attrs["_FillValue"] = array.fill_value
     elif "_FillValue" in attrs:
@@ -232,7 +233,7 @@ def _format_for(dataset: Dataset) -> Any:
         v.attrs.get("_FillValue") is not None and not v.storage.get("variable_width") for v in texts
     ):
         return 2
-    return dataset.variables[0].storage.get("zarr_format", 3)
+    return dataset.variables[0].storage.get("zarr_format", 3) if dataset.variables else 3
 
 
 def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
@@ -244,7 +245,7 @@ def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
         dtype = dtype.newbyteorder("<")
     missing = attrs.pop("_FillValue", None)
     if root.metadata.zarr_format == 2:
-        attrs[DIMENSIONS_KEY] = dims
+        attrs[_DIMENSIONS_KEY] = dims
         options = {"fill_value": missing}
     else:
         if missing is not None:

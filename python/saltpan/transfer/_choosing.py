@@ -1,0 +1,158 @@
+"""What an export of a name holds: all that is under it, and the coordinates which that needs.
+
+A variable's coordinates lie beside it or in a group above, so one variable, or one subgroup, is no
+dataset without them.
+"""
+
+import contextlib
+import os
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
+from functools import cache, partial
+from typing import Any
+
+from saltpan import _access, _dataset, _encoding
+from saltpan._dataset import Dataset, GroupMetadata, lineage
+from saltpan._native import ArrayInfo
+from saltpan.errors import NotFound, Unavailable
+from saltpan.pool import Pool
+from saltpan.snapshot import Snapshot
+
+_NAMING_OTHERS = (
+    *("coordinates", "bounds", "climatology", "grid_mapping"),
+    *("formula_terms", "cell_measures", "geometry", "node_coordinates"),
+)
+"""The attributes by which the CF conventions tie a variable to others."""
+_ATTEMPTS = 5
+
+
+@contextlib.contextmanager
+def chosen(pool: Pool, name: str, snapshot: str | None) -> Iterator[Dataset]:
+    """The dataset to export, at one version: the newest, or that of a named snapshot."""
+    if snapshot is None:
+        fixed, outer = _fix_newest(pool, name)
+    else:
+        fixed = pool.open_snapshot(snapshot)
+        infos = {at: each._describe() for at, each in fixed.items()}
+        folders = {
+            at for at, it in fixed.groups.items() if it.mode & _access.STICKY or it.unsettled
+        }
+        root = name
+        while (above := root.rpartition("/")[0]) in fixed.groups.keys() - folders:
+            root = above
+        outer = _needed(name, root, lambda at: _under(at, [*infos.values()]), infos.get)
+    with fixed:
+        dataset = _dataset.read(fixed, name)
+        fixed._warn_of_purged(name)
+        yield _with_outer(dataset, fixed, name, outer)
+
+
+def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[str]]:
+    """Other arrays of the groups above are not pinned, so they need not be readable."""
+
+    def find(at: str) -> ArrayInfo | None:
+        with contextlib.suppress(NotFound):
+            return pool._connection().open(at)
+        return None
+
+    def is_wanted(outer: set[str], info: ArrayInfo) -> bool:
+        return info.name in outer or bool(_under(name, [info]))
+
+    def needed() -> list[str]:
+        return _needed(name, _dataset.root_of(pool, name), pool._arrays, cache(find))
+
+    for _ in range(_ATTEMPTS):
+        outer = needed()
+        top = os.path.commonpath([name, *outer])
+        if top == name != _dataset.root_of(pool, name) and find(name):
+            top = name.rpartition("/")[0]  # For the attributes of the variable's group.
+        fixed = pool._snapshot(top, partial(is_wanted, {*outer}))
+        if needed() == outer and all(each in fixed for each in outer):
+            return fixed, outer
+        fixed.close()
+    raise Unavailable(f"the coordinates of {name!r} keep changing; try later")
+
+
+def _under(name: str, infos: Sequence[ArrayInfo]) -> list[ArrayInfo]:
+    return [each for each in infos if f"{each.name}/".startswith(f"{name}/".lstrip("/"))]
+
+
+def _needed(
+    name: str,
+    root: str,
+    listed: Callable[[str], Sequence[ArrayInfo]],
+    find: Callable[[str], ArrayInfo | None],
+) -> list[str]:
+    """The arrays outside `name`, and inside `root`, to which those inside refer."""
+    if root == name:
+        return []
+    inside = {each.name: each for each in listed(name)}
+    found, waiting = dict(inside), [*inside.values()]
+    # xarray gives a variable every coordinate along its dimensions that any of its fellows lists.
+    fellows = listed(name.rpartition("/")[0]) if name in inside else []
+    unlisted = {
+        word
+        for each in fellows
+        if each.name.count("/") == name.count("/")
+        for word in _words(each, ["coordinates"])
+    }
+    while waiting:
+        user = waiting.pop()
+        named = _words(user, _NAMING_OTHERS)
+        for word in (*(user.dims or ()), *named, *sorted(unlisted if user.name == name else ())):
+            other = _nearest(word, user, root, lambda at: inside.get(at) or find(at))
+            if other and other.name not in found and (word in named or _labels(other, user)):
+                found[other.name] = other
+                waiting.append(other)
+    return sorted(found.keys() - inside.keys())
+
+
+def _words(info: ArrayInfo, keys: Sequence[str]) -> list[str]:
+    """In `area: cell_area` the first word is a key, but in `crs: x y` it is a variable."""
+    attrs: dict[str, Any] = _encoding.decode_attrs(info.attrs)
+    return [
+        word.rstrip(":")
+        for key in keys
+        if isinstance(attrs.get(key), str)
+        for word in attrs[key].split()
+        if key == "grid_mapping" or not word.endswith(":")
+    ]
+
+
+def _nearest(
+    word: str, user: ArrayInfo, root: str, find: Callable[[str], ArrayInfo | None]
+) -> ArrayInfo | None:
+    """As netCDF looks: in the variable's own group, and then outwards."""
+    for group in reversed(lineage(user.name)[root.count("/") : -1]):
+        with contextlib.suppress(ValueError):  # No array can have such a name.
+            if other := find(f"{group}/{word}"):
+                return other
+    return None
+
+
+def _labels(other: ArrayInfo, user: ArrayInfo) -> bool:
+    """Whether it lies along the user's dimensions. Letters lie along one more of their own."""
+    sizes = [*zip(other.dims or (), other.shape, strict=False)]
+    sizes = sizes[:-1] if other.item_bytes == 1 and "S" in other.dtype and sizes[1:] else sizes
+    return bool(sizes) and {*sizes} <= {*zip(user.dims or (), user.shape, strict=False)}
+
+
+def _with_outer(dataset: Dataset, fixed: Snapshot, name: str, outer: Sequence[str]) -> Dataset:
+    """The outer variables come to the root, where every group finds them."""
+    added = [_dataset.from_nodes(at, [fixed[at]], []).variables[0] for at in outer]
+    variables = [*dataset.variables, *added]
+    if len(paths := {each.path for each in variables}) < len(variables) or (
+        paths & dataset.groups.keys()
+    ):
+        raise ValueError(
+            f"a coordinate that {name!r} inherits has the name of something else that it needs; "
+            "export the group above it"
+        )
+    above = [fixed.groups[at] for at in lineage(name)[:-1] if at in fixed.groups]
+    own = dataset.groups[""]
+    if name in fixed and above and not (above[-1].mode & _access.STICKY or above[-1].unsettled):
+        own = replace(GroupMetadata.of(above[-1]), dims={}, unlimited=[])
+    used = {dim for each in variables for dim in each.dims or ()} - own.dims.keys()
+    inherited = [dim for it in above for dim in GroupMetadata.of(it).unlimited if dim in used]
+    own = replace(own, unlimited=[*own.unlimited, *inherited])
+    return Dataset(variables, dataset.groups | {"": own})
