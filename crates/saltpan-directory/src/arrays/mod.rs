@@ -1,12 +1,14 @@
-//! Every array by id, deleted ones too for as long as a version of them is kept.
+//! Every array and group by id, deleted ones too for as long as a version of them is kept.
 
 mod array;
 mod changes;
+mod checks;
 mod copies;
 mod holds;
 mod live;
 mod map;
 mod map_at;
+mod metadata;
 mod retired;
 mod segment;
 mod tiles;
@@ -14,7 +16,7 @@ mod tiles;
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::Pin;
-use saltpan_proto::{ArrayId, Error, Result, Version, format_3};
+use saltpan_proto::{ArrayId, Error, Result, Version};
 use serde::{Deserialize, Serialize};
 
 use self::array::Pinners;
@@ -24,16 +26,19 @@ use self::holds::Holds;
 pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
 pub(crate) use self::map::{Edit, PAGE_PIECES, VersionedMap};
 pub(crate) use self::map_at::MapAt;
+pub(crate) use self::metadata::Metadata;
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
 pub(crate) use self::tiles::TileSegment;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
 use crate::index::sets::set_member;
 use crate::series::SeriesTable;
+use crate::tree::Tree;
 use crate::usage::{Account, Cost, LAPSES, Payer, Usage};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arrays {
     by_id: BTreeMap<ArrayId, Array>,
+    pub tree: Tree,
     with_old_versions: BTreeSet<ArrayId>,
     /// Those with overwritten data that no collection has looked at.
     with_garbage: BTreeSet<ArrayId>,
@@ -42,11 +47,9 @@ pub(crate) struct Arrays {
     pub usage: Usage,
     pub holds: Holds,
     /// No version up to this one is collected, since a silent node may be reading any of them.
-    #[serde(deserialize_with = "format_3::lacks")]
     pub kept_through: Option<Version>,
     /// The old versions that snapshots have let go, each with when, and who pays. A reader's pin may not
     /// have been reported yet, so they stay until every node has reported since.
-    #[serde(deserialize_with = "format_3::lacks")]
     let_go: BTreeMap<(ArrayId, Version), (Version, u32)>,
     /// The date of the entry that is being applied, in seconds since 1970. No promise depends on it.
     pub unix_s: u64,
@@ -72,16 +75,27 @@ impl Arrays {
 
     /// An array that has not been deleted.
     pub fn existing(&self, id: ArrayId) -> Result<&Array> {
-        self.get(id).filter(|array| !array.is_deleted()).ok_or_else(|| self.not_found(id))
+        let exists = |array: &&Array| !array.is_deleted() && !self.tree.is_deleted(id);
+        self.get(id).filter(exists).ok_or_else(|| self.not_found(id))
     }
 
     pub fn not_found(&self, id: ArrayId) -> Error {
-        let name = self.get(id).map_or(id.to_string(), |array| format!("{:?}", array.spec.name));
-        Error::NotFound(format!("array {name} has been deleted; create it or open it again"))
+        let (kind, name) = match self.get(id) {
+            Some(array) => (array.kind(), format!("{:?}", self.name(id))),
+            None => ("array", id.to_string()),
+        };
+        Error::NotFound(format!("{kind} {name} has been deleted; create it or open it again"))
     }
 
+    /// Its name now, or when it was deleted. A batch's staging array has its target's.
     pub fn name(&self, id: ArrayId) -> String {
-        self.get(id).map_or_else(|| id.to_string(), |array| array.spec.name.clone())
+        let Some(array) = self.get(id) else { return id.to_string() };
+        self.tree.name(array.target.unwrap_or(id)).unwrap_or_else(|| array.spec.name.clone())
+    }
+
+    /// When it left the hidden name under which it was filled, if it had one.
+    pub fn published_at(&self, id: ArrayId) -> Version {
+        self.get(id).map_or(Version(0), |it| it.published_at).max(self.tree.published_at(id))
     }
 
     pub fn insert(&mut self, mut array: Array) {
@@ -133,17 +147,6 @@ impl Arrays {
         }
     }
 
-    pub fn upgrade(&mut self) {
-        for id in Vec::from_iter(self.by_id.keys().copied()) {
-            self.update(id, |array| {
-                (array.last_truncation, array.last_catalog_change, array.published_at) =
-                    Default::default();
-                array.map.upgrade();
-                array.overlay.upgrade();
-            });
-        }
-    }
-
     pub fn take_changed(&mut self) -> Vec<ArrayId> {
         std::mem::take(&mut self.changed)
     }
@@ -186,7 +189,7 @@ impl Arrays {
 
     /// Notes that a snapshot of user `uid` no longer holds an array's `version`.
     pub fn let_go(&mut self, array: ArrayId, version: Version, uid: u32, now: Version) {
-        if self.ended_epoch(Pin { array, version, uid }, now).is_some() && !format_3::applies() {
+        if self.ended_epoch(Pin { array, version, uid }, now).is_some() {
             self.let_go.insert((array, version), (now, uid));
         }
     }
@@ -232,18 +235,11 @@ impl Arrays {
         (epoch.until <= now).then_some(epoch.from)
     }
 
-    /// Frees what nobody can read, for a bounded number of steps. Returns the arrays that are gone.
-    pub fn collect(
-        &mut self,
-        horizon: Version,
-        pins: &BTreeSet<Pin>,
-        series: &mut SeriesTable,
-        replays_format_5: bool,
-    ) -> Vec<ArrayId> {
-        let mut gone = Vec::new();
+    /// Frees what nobody can read, for a bounded number of steps.
+    pub fn collect(&mut self, horizon: Version, pins: &BTreeSet<Pin>, series: &mut SeriesTable) {
         // A delayed collection does not list the pins between its horizon and the last one.
         if horizon < self.horizon {
-            return gone;
+            return;
         }
         self.horizon = horizon;
         self.holds.collect(horizon);
@@ -257,12 +253,10 @@ impl Arrays {
             let pins = self.get(id).map(|it| self.pins_on(it, pins, &budget)).unwrap_or_default();
             self.update(id, |array| {
                 let (held, pinners) = (held_epochs(array, &pins), pinners(array, &pins));
-                array.collect(horizon, &held, pinners, series, &budget, replays_format_5);
+                array.collect(horizon, &held, pinners, series, &budget);
             });
             self.charge_pinners(id);
-            gone.extend(self.get(id).is_none().then_some(id));
         }
-        gone
     }
 
     /// What is kept for silent nodes and for nobody else, given the other nodes' `pins`.

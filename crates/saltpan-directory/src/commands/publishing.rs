@@ -41,13 +41,10 @@ impl Directory {
         revised: Option<&Revised>,
         budget: &StepBudget,
     ) -> Result<Applied> {
-        let shortages = self.batches.get(txn).map_or(Vec::new(), |batch| {
-            self.shortages(&batch.user, batch.staging.iter().map(|it| it.target), 0)
-        });
         let applied = self.decide(txn, |it| {
             match it.deferring(|it| it.start_publishing(txn, revised, budget)) {
                 Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-                attempt => it.awaiting_release(shortages, attempt),
+                attempt => it.awaiting_release(attempt),
             }
         });
         match applied? {
@@ -107,10 +104,10 @@ impl Directory {
             if target.is_being_published() {
                 return Ok(Attempt::Busy);
             }
-            target.check_may_write(&batch.user)?;
+            self.arrays.check_may_write(target, &batch.user)?;
             let staged = self.arrays.existing(staging.id)?;
             if staging.appends {
-                target.check_append(staged.spec.rows())?;
+                self.arrays.check_append(target, staged.spec.rows())?;
             }
             let serves = |node| self.series.liveness().serves(node);
             let (mut runs, tiles) = self.losses().unreadable(
@@ -123,33 +120,34 @@ impl Directory {
             if runs.next().is_some() || !tiles.is_empty() {
                 return Err(Error::Refused(format!(
                     "too many of the nodes that held its writes to {:?} were lost; run it again",
-                    target.spec.name
+                    self.arrays.name(target.id)
                 )));
             }
             let (data_bytes, memory_bytes) = growth.entry(target.access.owner).or_insert((0, 0));
             *data_bytes += staging.growth_bytes;
             *memory_bytes += staged.map.unparked_memory_bytes();
         }
-        let changes = batch.staging.iter().filter(|staging| {
+        let changes_any = batch.staging.iter().any(|staging| {
             self.arrays.get(staging.id).is_some_and(|staged| match staging.appends {
                 true => staged.spec.rows() > 0,
                 false => staged.map.live.entries() > 0,
             })
         });
-        let changes = changes.map(|it| (it.target, it.appends));
-        self.check_lengths(batch.lengths.values(), changes, batch.later_grant())?;
+        if changes_any {
+            self.check_lengths(batch.lengths.values())?;
+        }
         // The batch's own user has been paying all along.
         for (&owner, &(data_bytes, memory_bytes)) in
             growth.iter().filter(|it| *it.0 != batch.user.uid)
         {
             self.shares().check_room_to_publish(&batch.user, owner, data_bytes, memory_bytes)?;
         }
-        if revised.is_some_and(|it| self.must_await_batch(&it.revision)) {
-            return Ok(Attempt::Busy);
-        }
         let user = batch.user.clone();
         let checked = revised.map(|it| self.check_revised(&user, &batch.staging, it, budget));
-        let checked = checked.transpose()?;
+        let checked = match checked.transpose()? {
+            Some(None) => return Ok(Attempt::Busy),
+            checked => checked.flatten(),
+        };
         let claims = self.locks.claims_to_stage(txn, txn, budget)?;
         budget.check()?;
 
@@ -169,13 +167,13 @@ impl Directory {
 
     /// Names and attributes have no versions, so edits to them cannot be hidden until a later entry.
     /// A batch that has any is published in one, and this pays for that.
-    fn check_revised<'a>(
+    fn check_revised(
         &self,
         user: &User,
         stagings: &[Staging],
-        Revised { revision, fresh_id }: &'a Revised,
+        Revised { revision, fresh_id }: &Revised,
         budget: &StepBudget,
-    ) -> Result<Checked<'a>> {
+    ) -> Result<Option<Checked>> {
         let written = stagings.iter().map(|it| it.target).collect();
         let checked = self.check_revision(user, revision, *fresh_id, written, budget)?;
         for staging in stagings.iter().filter(|_| revision.has_edits()) {
@@ -208,7 +206,7 @@ impl Directory {
                 continue;
             };
             let is_done = |it: &Outline| it.split == it.cutters.len();
-            let has_overlay = self.arrays.has_overlay(staging.target) && !self.replays_format_5;
+            let has_overlay = self.arrays.has_overlay(staging.target);
             if (staged.tiles().len() + target.tiles().len() == 0 && !has_overlay)
                 || outlines.get(&staging.id).is_some_and(is_done)
             {
@@ -246,7 +244,7 @@ impl Directory {
     fn outline_staged(&mut self, id: ArrayId, budget: &StepBudget) -> Option<Vec<Tile>> {
         let staged = &self.arrays.get(id)?.map.live;
         let steps = staged.entries() as u64 + steps_to_outline(staged.grid(), staged.tiles().len());
-        let cutters = if self.replays_format_5 || steps <= budget.left().max(SMALL_OUTLINE_STEPS) {
+        let cutters = if steps <= budget.left().max(SMALL_OUTLINE_STEPS) {
             budget.try_spend(steps);
             let tiles = staged.tiles().iter().map(|it| it.tile.clone()).collect();
             outline(staged.grid(), staged.within(0..u64::MAX).map(|it| it.piece()), tiles)
@@ -305,8 +303,7 @@ impl Directory {
     fn unmap_under(&mut self, id: TxnId, staging: Staging, budget: &StepBudget) -> bool {
         let outline = self.batches.get_mut(id).and_then(|it| it.outlines.get_mut(&staging.id));
         let Some(Outline { cutters, .. }) = outline else { return true };
-        let mut edit =
-            Edit::new(staging.target, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(staging.target, self.version, &mut self.series);
         self.arrays.update(staging.target, |array| {
             while cutters.pop_if(|it| array.map.unmap(&mut edit, it, budget)).is_some()
                 && !budget.is_spent()
@@ -339,7 +336,7 @@ impl Directory {
         }
         // Out before in, so that a series is charged to one map at a time.
         let version = self.version;
-        let mut edit = Edit::new(staging.id, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(staging.id, self.version, &mut self.series);
         let end = pieces.last().map_or(0, |last| last.bytes.end - shift);
         self.arrays.update(staging.id, |array| array.map.retire(&mut edit, &(0..end)));
         edit.array = staging.target;
@@ -352,7 +349,7 @@ impl Directory {
     /// Says whether the staging array has no tiles left. Moves one, if there is any.
     fn move_tiles(&mut self, staging: Staging, budget: &StepBudget) -> bool {
         let (version, mut tiles) = (self.version, Vec::new());
-        let mut edit = Edit::new(staging.id, self.version, &mut self.series, self.replays_format_5);
+        let mut edit = Edit::new(staging.id, self.version, &mut self.series);
         self.arrays.update(staging.id, |array| {
             while (tiles.is_empty() || !budget.is_spent())
                 && let Some(tile) = array.map.pop_tile(&mut edit, budget)
