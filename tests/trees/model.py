@@ -148,13 +148,13 @@ class Tree(dict[str, Node]):
     def _add(self, uid: int, name: str, mode: int | None, value: int | None) -> None:
         home, most = self.at(parent(name)), 0o777 if value is None else 0o666
         group, usual = uid, most & ~UMASK
-        if home.mode & 0o022 and not home.is_folder:
-            group, usual = home.group, home.mode & most
-            if home.owner not in (uid, ROOT):
-                usual &= ~(UMASK & 0o007)
-                if group not in gids_of(uid):
-                    group, usual = uid, usual & ~UMASK
-        elif not home.is_folder:
-            usual &= home.mode | 0o700
-            group = home.group if uid == home.owner or home.group in gids_of(uid) else uid
+        if not home.is_folder:
+            joins = uid in (ROOT, home.owner) or home.group in gids_of(uid)
+            group = home.group if joins else uid
+            granted = home.mode & 0o077 if joins else (home.mode & home.mode >> 3 & 0o7) * 0o11
+            if not home.mode & 0o022:
+                granted &= usual
+            elif home.owner not in (uid, ROOT):
+                granted &= usual | 0o070 * joins
+            usual = most & (0o700 | granted)
         self[name] = Node(uid, group, usual if mode is None else mode, {}, value)
