@@ -144,3 +144,59 @@ def test_one_attribute_cannot_be_given_two_values(stand_ins, pool, tmp_path):
     done = stand_ins.command("import", january(tmp_path, 2000, "days"), "run", *flags, check=False)
     assert "two values" in done.stderr
     assert pool.list() == []
+
+
+def ocean():
+    bounds = [[0.0, 1], [1, 2]]
+    dataset = xr.Dataset(
+        {
+            "thetao": (("time", "y", "x"), np.ones((2, 1, 3), "f4"), {"grid_mapping": "crs"}),
+            "so": (("time", "y", "x"), np.zeros((2, 1, 3), "f4")),
+            "depth": ("z", [5.0, 15]),
+            "time_bnds": (("time", "nv"), bounds),
+            "crs": ((), 0, {"grid_mapping_name": "latitude_longitude"}),
+        },
+        {
+            "time": ("time", [0.5, 1.5], {"units": "days since 2000-01-01", "bounds": "time_bnds"}),
+            "x": [10, 20, 30],
+            "z": [1, 2],
+            "lat": (("y", "x"), [[1.0, 2, 3]]),
+            "height": 2.0,
+        },
+        {"title": "ocean"},
+    )
+    return dataset
+
+
+@pytest.mark.parametrize("snapshot", [None, "kept"])
+@pytest.mark.parametrize("file", ["one.nc", "one.zarr"])
+def test_one_variable_is_exported_with_its_coordinates(pool, tmp_path, file, snapshot):
+    ocean().to_netcdf(tmp_path / "ocean.nc", unlimited_dims=["time"])
+    import_dataset(pool, tmp_path / "ocean.nc", "runs/ocean")
+    if snapshot:
+        pool.create_snapshot(snapshot, "runs/ocean")
+        pool.open("runs/ocean/x")[:] = 0
+    names = export_dataset(pool, "runs/ocean/thetao", tmp_path / file, snapshot=snapshot)
+    expected = ocean().drop_vars(["so", "depth", "z"])
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / file, decode_times=False), expected)
+    assert sorted(names) == sorted(f"runs/ocean/{name}" for name in expected.variables)
+    if file == "one.nc":
+        assert xr.load_dataset(tmp_path / file).encoding["unlimited_dims"] == {"time"}
+
+
+def test_a_variable_that_lists_no_coordinates_gets_those_that_xarray_shows(pool, tmp_path):
+    write_dataset(ocean(), "ocean", pool=pool)
+    pool.create("ocean/mask", (1, 3), "i1").dims = ("y", "x")
+    export_dataset(pool, "ocean/mask", tmp_path / "mask.nc")
+    shown = stored(pool, "ocean").mask.drop_vars("height")
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / "mask.nc").mask, shown)
+
+
+@pytest.mark.parametrize("name", ["ocean/deep", "ocean/deep/u"])
+def test_a_subgroup_is_exported_with_the_coordinates_that_it_inherits(pool, tmp_path, name):
+    deep = xr.Dataset({"u": (("z", "x"), np.ones((3, 3)))}, {"z": [7, 8, 9]}, {"title": "deep"})
+    write_dataset(ocean(), "ocean", pool=pool)
+    write_dataset(deep, "ocean/deep", pool=pool)
+    export_dataset(pool, name, tmp_path / "deep.nc")
+    expected = deep.assign_coords(x=[10, 20, 30])
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / "deep.nc"), expected)

@@ -6,14 +6,14 @@ dataset without them.
 
 import contextlib
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from typing import Any
 
 from saltpan import _access, _dataset, _encoding
 from saltpan._dataset import Dataset, GroupMetadata, lineage
-from saltpan._native import ArrayInfo
+from saltpan._native import ArrayInfo, GroupInfo
 from saltpan.errors import NotFound, Unavailable
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
@@ -25,6 +25,9 @@ _NAMING_OTHERS = (
 """The attributes by which the CF conventions tie a variable to others."""
 _ATTEMPTS = 5
 
+_Nodes = tuple[Sequence[ArrayInfo], Sequence[GroupInfo]]
+"""At least those that are under a name."""
+
 
 @contextlib.contextmanager
 def chosen(pool: Pool, name: str, snapshot: str | None) -> Iterator[Dataset]:
@@ -34,13 +37,12 @@ def chosen(pool: Pool, name: str, snapshot: str | None) -> Iterator[Dataset]:
     else:
         fixed = pool.open_snapshot(snapshot)
         infos = {at: each._describe() for at, each in fixed.items()}
-        folders = {
-            at for at, it in fixed.groups.items() if it.mode & _access.STICKY or it.unsettled
-        }
+        folders = {at for at, it in fixed.groups.items() if _is_folder(it)}
         root = name
         while (above := root.rpartition("/")[0]) in fixed.groups.keys() - folders:
             root = above
-        outer = _needed(name, root, lambda at: _under(at, [*infos.values()]), infos.get)
+        nodes = [*infos.values()], [*fixed.groups.values()]
+        outer = _needed(name, root, lambda _: nodes, infos.get)
     with fixed:
         dataset = _dataset.read(fixed, name)
         fixed._warn_of_purged(name)
@@ -55,11 +57,15 @@ def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[str]]:
             return pool._connection().open(at)
         return None
 
+    def listed(at: str) -> _Nodes:
+        listing = pool._tree(at)
+        return listing.arrays, listing.groups
+
     def is_wanted(outer: set[str], info: ArrayInfo) -> bool:
-        return info.name in outer or bool(_under(name, [info]))
+        return info.name in outer or _is_under(info, name)
 
     def needed() -> list[str]:
-        return _needed(name, _dataset.root_of(pool, name), pool._arrays, cache(find))
+        return _needed(name, _dataset.root_of(pool, name), listed, cache(find))
 
     for _ in range(_ATTEMPTS):
         outer = needed()
@@ -73,32 +79,34 @@ def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[str]]:
     raise Unavailable(f"the coordinates of {name!r} keep changing; try later")
 
 
-def _under(name: str, infos: Sequence[ArrayInfo]) -> list[ArrayInfo]:
-    return [each for each in infos if f"{each.name}/".startswith(f"{name}/".lstrip("/"))]
+def _is_folder(group: GroupInfo) -> bool:
+    return bool(group.mode & _access.STICKY) or group.unsettled
+
+
+def _is_under(info: ArrayInfo, name: str) -> bool:
+    return f"{info.name}/".startswith(f"{name}/".lstrip("/"))
 
 
 def _needed(
     name: str,
     root: str,
-    listed: Callable[[str], Sequence[ArrayInfo]],
+    listed: Callable[[str], _Nodes],
     find: Callable[[str], ArrayInfo | None],
 ) -> list[str]:
     """The arrays outside `name`, and inside `root`, to which those inside refer."""
     if root == name:
         return []
-    inside = {each.name: each for each in listed(name)}
-    found, waiting = dict(inside), [*inside.values()]
-    # xarray gives a variable every coordinate along its dimensions that any of its fellows lists.
-    fellows = listed(name.rpartition("/")[0]) if name in inside else []
-    unlisted = {
-        word
-        for each in fellows
-        if each.name.count("/") == name.count("/")
-        for word in _words(each, ["coordinates"])
-    }
+    inside = {each.name: each for each in listed(name)[0] if _is_under(each, name)}
+    found, waiting, unlisted = dict(inside), [*inside.values()], set[str]()
+    if name in inside:
+        # xarray gives a variable every coordinate along its dimensions that is listed in its group.
+        arrays, groups = listed(home := name.rpartition("/")[0])
+        listers = [it.attrs for it in arrays if it.name.rpartition("/")[0] == home]
+        for attrs in listers + [it.attrs for it in groups if it.name == home]:
+            unlisted.update(_words(_encoding.decode_attrs(attrs), ["coordinates"]))
     while waiting:
         user = waiting.pop()
-        named = _words(user, _NAMING_OTHERS)
+        named = _words(_encoding.decode_attrs(user.attrs), _NAMING_OTHERS)
         for word in (*(user.dims or ()), *named, *sorted(unlisted if user.name == name else ())):
             other = _nearest(word, user, root, lambda at: inside.get(at) or find(at))
             if other and other.name not in found and (word in named or _labels(other, user)):
@@ -107,9 +115,8 @@ def _needed(
     return sorted(found.keys() - inside.keys())
 
 
-def _words(info: ArrayInfo, keys: Sequence[str]) -> list[str]:
+def _words(attrs: Mapping[str, Any], keys: Sequence[str]) -> list[str]:
     """In `area: cell_area` the first word is a key, but in `crs: x y` it is a variable."""
-    attrs: dict[str, Any] = _encoding.decode_attrs(info.attrs)
     return [
         word.rstrip(":")
         for key in keys
@@ -150,8 +157,12 @@ def _with_outer(dataset: Dataset, fixed: Snapshot, name: str, outer: Sequence[st
         )
     above = [fixed.groups[at] for at in lineage(name)[:-1] if at in fixed.groups]
     own = dataset.groups[""]
-    if name in fixed and above and not (above[-1].mode & _access.STICKY or above[-1].unsettled):
+    if name in fixed and above and not _is_folder(above[-1]):
         own = replace(GroupMetadata.of(above[-1]), dims={}, unlimited=[])
+        own.attrs.pop("coordinates", None)
+        named = {word for each in variables for word in _words(each.attrs, _NAMING_OTHERS)}
+        if loose := [it.path for it in added if it.path not in {*named, *(it.dims or ())}]:
+            own.attrs["coordinates"] = " ".join(loose)  # Or xarray would take them for data.
     used = {dim for each in variables for dim in each.dims or ()} - own.dims.keys()
     inherited = [dim for it in above for dim in GroupMetadata.of(it).unlimited if dim in used]
     own = replace(own, unlimited=[*own.unlimited, *inherited])
