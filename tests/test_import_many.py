@@ -173,7 +173,7 @@ def interrupt_before_publishing(pool, paths, monkeypatch):
         raise KeyboardInterrupt
 
     with monkeypatch.context() as patch:
-        patch.setattr(_joining.Stage, "_commit", interrupt)
+        patch.setattr(_joining.Stage, "publish_new", interrupt)
         with pytest.raises(KeyboardInterrupt):
             import_files(pool, paths, "ocean", along="time")
 

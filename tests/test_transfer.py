@@ -180,24 +180,24 @@ def test_an_interrupted_import_shows_nothing_and_is_cleaned_up(stand_ins, pool, 
         importer = subprocess.Popen(
             [COMMAND, "import", tmp_path / "slow.zarr", "d"], env=stand_ins.env
         )
-        wait_until(lambda: len(pool.list(STAGING_PREFIX)) == 3, "the import to be under way")
+        wait_until(lambda: len(pool.list(STAGING_PREFIX)) == 2, "the import to be under way")
         return importer
 
     with start() as importer:
         importer.terminate()
     assert importer.returncode != 0
-    assert pool.list() == pool.list(STAGING_PREFIX) == []
+    assert pool.list() == pool.list(STAGING_PREFIX) == pool.list_groups(STAGING_PREFIX) == []
 
     with start() as importer:
         try:
             importer.send_signal(signal.SIGSTOP)
             stand_ins.command("import", tmp_path / "small.nc", "first")
-            assert len(pool.list(STAGING_PREFIX)) == 3, "a live import must be left alone"
+            assert len(pool.list(STAGING_PREFIX)) == 2, "a live import must be left alone"
         finally:
             importer.kill()
     assert pool.list("d") == []
     stand_ins.command("import", tmp_path / "small.nc", "d")
-    assert pool.list(STAGING_PREFIX) == []
+    assert pool.list(STAGING_PREFIX) == pool.list_groups(STAGING_PREFIX) == []
 
 
 def assert_fails_in_one_line(stand_ins, *args, saying):
