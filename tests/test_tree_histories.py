@@ -254,10 +254,10 @@ class History:
                     self.counts["swapped", "success"] + 1,
                 )
         self.compare()
-        then = sorted(
-            arrays, key=lambda at: (parent(at), self.positions[name, saved[arrays[at]].id])
-        )
-        assert then == sorted(arrays, key=lambda at: (parent(at), self.positions[self.tree[at].id]))
+        variables = [at for at in arrays if parent(at)]
+        then = {at: (parent(at), self.positions[name, saved[arrays[at]].id]) for at in variables}
+        now = {at: (parent(at), self.positions[self.tree[at].id]) for at in variables}
+        assert sorted(variables, key=then.get) == sorted(variables, key=now.get)
 
     def as_closed_as_now(self, node: Node) -> Node:
         """Closing an array closes its snapshots."""

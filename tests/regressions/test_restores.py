@@ -268,7 +268,7 @@ def test_a_purge_does_not_stop_the_backup_of_all(
         return False
 
     def save_after_a_purge(array, path, jobs):
-        if array.name == "user/x":
+        if array.name == "user/x" and mine[0] == 1:
             mine[:50] = 2
             theirs.purge("user/x")
             wait_until(lambda: is_collected(array), "the old version to go")
@@ -634,7 +634,7 @@ def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_ba
     assert xr.open_dataset("ds", engine="saltpan", pool=pool).attrs == {"run": "old"}
 
 
-@pytest.mark.parametrize("count", [40_000, 260_000], ids=["bytes", "steps"])
+@pytest.mark.parametrize("count", [40_000, 520_000], ids=["bytes", "steps"])
 def test_a_restore_that_is_only_just_too_large_gives_the_same_advice(pool, monkeypatch, count):
     """Conditions that are added after the copying take it over. These stand in for them."""
 

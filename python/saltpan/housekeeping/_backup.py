@@ -44,7 +44,10 @@ def back_up(
         arrays = [each for each in fixed.under(name) if not each.scratch]
         saved = {each.name: SavedArray.of(each._describe()) for each in arrays}
         groups = {at: SavedGroup.of(it) for at, it in fixed.groups.items() if is_under(at, name)}
-        above, known = groups_above([*saved, *groups]) - groups.keys(), fixed._ancestors | fixed.groups
+        above, known = (
+            groups_above([*saved, *groups]) - groups.keys(),
+            fixed._ancestors | fixed.groups,
+        )
         ancestors = {at: SavedGroup.of(known[at]).bare() for at in sorted(above & known.keys())}
         lacking = dict.fromkeys(sorted(closed - fixed.keys()), "you may not read it")
         lacking |= dict.fromkeys(
@@ -56,7 +59,9 @@ def back_up(
                 arrays,
                 partial(_npy_files.save, jobs=jobs),
                 hidden,
-                manifest_bytes=_manifest.most_bytes([*saved.values(), *groups.values(), *ancestors.values()], lacking),
+                manifest_bytes=_manifest.most_bytes(
+                    [*saved.values(), *groups.values(), *ancestors.values()], lacking
+                ),
                 is_named=bool(name),
             )
             left_out |= lacking
