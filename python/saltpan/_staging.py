@@ -339,7 +339,7 @@ def is_held(pool: Pool, home: str) -> bool:
             _locks.holding(pool, pool._connection().open_group(home), timeout=0),
         ):
             pass
-    except Unavailable:
+    except (Deadlock, Unavailable):
         return True
     return False
 
