@@ -120,10 +120,8 @@ class Revision:
         try:
             yield
         except Error as error:
-            self._fields, self._is_sent = (
-                before,
-                isinstance(error, OutcomeUnknown) and self._is_sent,
-            )
+            self._fields = before
+            self._is_sent &= isinstance(error, OutcomeUnknown)
             raise
 
     @contextlib.contextmanager

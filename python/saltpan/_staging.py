@@ -245,9 +245,9 @@ def stage(
 def resumable_home(pool: Pool, key: str) -> str:
     """The one that this user has for a key, or else a free name. Others can guess the key."""
     name = RESUMABLE_PREFIX + key
-    listed = pool._connection().list_staged(name)
-    is_taken = bool(listed.arrays or listed.groups)
-    own = (it.name for it in listed.groups if _is_own_home(it))
+    listed = pool._connection().list_staged(name[:-1])  # It gives only longer names.
+    is_taken = any(it.name == name for each in (listed.arrays, listed.groups) for it in each)
+    own = (it.name for it in listed.groups if it.name.startswith(name) and _is_own_home(it))
     return next(own, f"{name}-{secrets.token_hex(8)}" if is_taken else name)
 
 

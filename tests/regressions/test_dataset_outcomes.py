@@ -121,7 +121,7 @@ def test_an_append_that_raises_unavailable_has_changed_nothing(extra, start_pool
 
     def dying(method):
         def call(self, *args, **options):
-            if self is pool and len(days_in(other)) > 1:
+            if getattr(self, "_pool", self) is pool and len(days_in(other)) > 1:
                 monkeypatch.undo()
                 stand_ins.kill(1)
                 killed.append(1)
@@ -129,8 +129,8 @@ def test_an_append_that_raises_unavailable_has_changed_nothing(extra, start_pool
 
         return call
 
-    for name in ("open", "list", "rename", "delete"):
-        monkeypatch.setattr(saltpan.Pool, name, dying(getattr(saltpan.Pool, name)))
+    for owner, name in ((saltpan.Pool, "_connection"), (saltpan.Transaction, "_abandon")):
+        monkeypatch.setattr(owner, name, dying(getattr(owner, name)))
     try:
         write_dataset(new, "run", append_dim="time", pool=pool)
     except (saltpan.Unavailable, saltpan.Refused):

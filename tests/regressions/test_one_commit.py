@@ -151,7 +151,7 @@ class Intercepted:
 
     def __getattr__(self, name):
         member = getattr(self._target, name)
-        if name not in CALLS:
+        if name not in CALLS or not callable(member):
             return member
 
         def call(*args):
