@@ -293,8 +293,8 @@ def rehearse(operation, files, pool):
     """The calls that it makes, the place of the one that changes the dataset, and the result."""
 
     def note(name, call, _):
+        calls.append(name)  # Also one that raises, since a fault counts those too.
         result = call()
-        calls.append(name)
         if name in CHANGES:
             places.setdefault(state_of(other, trial.name), len(calls) - 1)
         return result
