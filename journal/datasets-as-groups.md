@@ -27,7 +27,7 @@ Users close a dataset by `chmod` on its arrays, as the guide has always said, an
 
 `mode="w"` could swap the hidden tree for the live one, in one edit. But the group would be a new one: its handles and locks would break, and a colleague could not
 do it at all at the top, which is sticky. So the groups that both have stay, with their permissions, and their children are replaced one by one, in one commit.
-A kept subgroup keeps its place in the order. That is one reason why a group's own variables are read before its subgroups', as in netCDF.
+At first a kept subgroup, and a variable that took an old name, kept the old place in the order. The edit `MoveLast` was added to give them the new dataset's.
 
 ## Which names are free
 
@@ -44,6 +44,11 @@ The design has one lock on the group in place of two lockfiles. With one, adding
 a writer takes its range locks before it publishes, and an append takes them after its turn has come. Dropping the second lock for a retry on conflict does not work either,
 since a commit that carries values cannot be tried again. So a group has two locks. Writers of a dataset that does not exist yet have nothing to lock and no
 carried values, so the loser of that race fits its write to the winner's dataset and tries once more.
+
+## A fault test that missed calls
+
+`test_one_commit.py` rehearses an operation, lists its calls, and then fails each by its number. The rehearsal did not count a call that raised, and the fault did. Looking for the
+nearest group raises `NotFound` as a rule, which showed it: "the answer was lost" struck a read. Both count alike now, so the last calls of each operation are struck too.
 
 ## What users lose
 

@@ -135,6 +135,16 @@ def test_replacing_a_tree_keeps_the_groups_that_stay_and_nothing_of_the_rest(poo
     assert (root.mode, pool.open_group("d/stays").mode) == (0o750, 0o700)
 
 
+def test_a_replaced_dataset_has_the_new_order(pool):
+    for order in ("abc", "cab"):
+        own = xr.Dataset(dict.fromkeys(order, 1))
+        tree = xr.DataTree.from_dict({"/": own} | {f"/in_{name}": own for name in order})
+        write_datatree(tree, "d", mode="w", pool=pool)
+        read = xr.open_datatree("d", engine="saltpan", pool=pool)
+        assert [*read.children] == [f"in_{name}" for name in order]
+        assert [*read.data_vars] == [*read["in_a"].data_vars] == [*order]
+
+
 def test_a_lone_array_is_a_dataset_with_no_room_for_more(pool):
     pool.create("temp", (1, 2), dims=["t", "depth"])
     step = OCEAN.drop_attrs().expand_dims("t")

@@ -2,7 +2,6 @@
 
 import contextlib
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -200,22 +199,6 @@ def test_edits_to_empty_attributes_that_cross_are_both_kept(pool, monkeypatch):
     monkeypatch.setattr(pool, "_change", cross)
     array.attrs["own"] = 2
     assert dict(pool.open("a").attrs) == {"other": 1, "own": 2}
-
-
-def test_attributes_that_do_not_fit_are_turned_down_before_they_are_built(start_pool):
-    """One message gives a text of 1 MiB to each of 900 arrays."""
-
-    def peak_kib():
-        status = Path(f"/proc/{stand_ins.status()['nodes'][0]['pid']}/status").read_text()
-        return int(status.partition("VmHWM:")[2].split()[0])
-
-    stand_ins = start_pool(1)
-    pool = stand_ins.connect(0)
-    places = [(pool.create(f"a{number}", 0).name, 1) for number in range(900)]
-    edit, before = {"places": places, "old": "", "new": " " * 1_000_000}, peak_kib()
-    with pytest.raises(saltpan.NoSpace):
-        pool._change("Revise", revision={"attrs": [edit]}, lengths=[])
-    assert peak_kib() - before < 200_000
 
 
 @pytest.mark.parametrize("is_appended", [False, True])

@@ -67,6 +67,10 @@ class Additions:
         for name, group in staying.items():
             _edit_group(revision, group, self.dataset.groups.get(self._path(name), GroupMetadata()))
         stage.graft(arrays, staying)
+        if staying:  # What stays, or takes an old name, would otherwise keep its old place.
+            groups = [path for path in self.dataset.groups if path]
+            order = [*(each.path for each in self.dataset.variables), *groups]
+            revision.edit("MoveLast", names=[*map(self._full_name, order)])
 
     def join_dataset(
         self,
