@@ -224,7 +224,7 @@ def test_a_strangers_array_gives_him_no_right_to_a_private_dataset(
             else:
                 import_dataset(pool, tmp_path / "in.nc", "d")
                 pool.create_snapshot("nightly", "d")
-                pool.delete("d/v")
+                pool.delete("d/v"), pool.chmod("d", 0o777)
                 squat()
                 housekeeping.restore_snapshot(pool, "nightly")
     finally:
@@ -395,12 +395,14 @@ def test_the_outcome_of_a_dataset_write_is_that_of_the_whole_write(
         stand_ins.signal(signal.SIGCONT, *followers)
 
     def create_as_the_node_dies(*args, **options):
+        struck.append(True)
         monkeypatch.undo()
         stand_ins.signal(signal.SIGSTOP, *followers)  # So that the answer is a moment late.
         threads.submit(lose_the_node)
-        return pool.create(*args, **options)
+        return pool._create(*args, **options)
 
-    monkeypatch.setattr(pool, "create", create_as_the_node_dies)
+    struck = []
+    monkeypatch.setattr(pool, "_create", create_as_the_node_dies)
     with ThreadPoolExecutor() as threads:
         try:
             if how == "write_dataset":
@@ -412,22 +414,25 @@ def test_the_outcome_of_a_dataset_write_is_that_of_the_whole_write(
             is_saved = elsewhere.outcome(error.id) == "committed"
         except (saltpan.Refused, saltpan.Unavailable):
             is_saved = False
+    assert struck
     assert is_saved == ("d/v" in elsewhere)
 
 
 def test_a_stranger_cannot_keep_a_private_dataset_from_growing(stand_ins, pool, second_user):
-    """Anyone can make and lock the append's lockfile, whose name is a hash of the dataset's."""
+    """Appends take turns on a lock, which a stranger would keep."""
     write_dataset(rows(0, 2), "d", pool=pool)
     pool.chmod("d/v", 0o600)
     code = """
-        import contextlib, hashlib
-        name = ".staging/append-" + hashlib.sha256(b"d").hexdigest()[:32]
+        import contextlib
+        from saltpan import _locks
+        os.setgroups([]), os.setgid(int(sys.argv[1])), os.setuid(int(sys.argv[1]))
+        pool = saltpan.connect()
         with contextlib.ExitStack() as stack:
-            with contextlib.suppress(saltpan.Error):
-                stack.enter_context(pool.create(name, 1, "u1", mode=0o666).update())
+            with contextlib.suppress(saltpan.PermissionDenied):
+                stack.enter_context(_locks.append_lock(pool, "d"))
             print("held"); input()
     """
-    stranger = stand_ins.start(1, code, uid=second_user)
+    stranger = stand_ins.start(1, code, second_user)
     stranger.hear()
     with ThreadPoolExecutor() as threads:
         append = threads.submit(write_dataset, rows(2, 4), "d", append_dim="time", pool=pool)
@@ -965,15 +970,15 @@ def test_deleting_a_variable_keeps_the_attributes_of_other_groups(pool, tmp_path
 
 
 def after_the_next_listing(pool, monkeypatch, action):
-    arrays, actions = pool._arrays, [action]
+    tree, actions = pool._tree, [action]
 
     def list_and_act(*args, **options):
-        listed = arrays(*args, **options)
+        listed = tree(*args, **options)
         while actions:
             actions.pop()()
         return listed
 
-    monkeypatch.setattr(pool, "_arrays", list_and_act)
+    monkeypatch.setattr(pool, "_tree", list_and_act)
 
 
 def test_a_dataset_that_is_opened_beside_appends_has_all_its_variables(stand_ins, pool):

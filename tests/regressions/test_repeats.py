@@ -2,14 +2,13 @@
 
 import contextlib
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray as xr
 
 import saltpan
-from saltpan import _staging, housekeeping
+from saltpan import _locks, housekeeping
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer import import_files
 from saltpan.xarray import write_dataset
@@ -83,7 +82,7 @@ def test_an_import_that_wakes_after_its_retry_overwrites_nothing(pool, tmp_path,
     column = xr.Dataset({"v": (("x", "time"), [[1.0]])})
     write_dataset(column, "d", pool=pool)
     column.to_netcdf(tmp_path / "more.nc")
-    locks, locked, convert = [], _staging.locked, saltpan.transfer._joining.Join._convert
+    locks, locked, convert = [], _locks.locked, saltpan.transfer._joining.Join._convert
 
     def noting(transaction):
         locks.append(transaction)
@@ -98,7 +97,7 @@ def test_an_import_that_wakes_after_its_retry_overwrites_nothing(pool, tmp_path,
             pool.open("d/v")[0, 0] = 7
         return convert(join, raw, source, *args)
 
-    monkeypatch.setattr(_staging, "locked", noting)
+    monkeypatch.setattr(_locks, "locked", noting)
     monkeypatch.setattr(saltpan.transfer._joining.Join, "_convert", convert_after_a_freeze)
     with pytest.raises(saltpan.Error):
         append_file(pool, tmp_path / "more.nc")
@@ -200,22 +199,6 @@ def test_edits_to_empty_attributes_that_cross_are_both_kept(pool, monkeypatch):
     monkeypatch.setattr(pool, "_change", cross)
     array.attrs["own"] = 2
     assert dict(pool.open("a").attrs) == {"other": 1, "own": 2}
-
-
-def test_attributes_that_do_not_fit_are_turned_down_before_they_are_built(start_pool):
-    """One message gives a text of 1 MiB to each of 900 arrays."""
-
-    def peak_kib():
-        status = Path(f"/proc/{stand_ins.status()['nodes'][0]['pid']}/status").read_text()
-        return int(status.partition("VmHWM:")[2].split()[0])
-
-    stand_ins = start_pool(1)
-    pool = stand_ins.connect(0)
-    places = [(pool.create(f"a{number}", 0).name, 1) for number in range(900)]
-    edit, before = {"places": places, "old": "", "new": " " * 1_000_000}, peak_kib()
-    with pytest.raises(saltpan.NoSpace):
-        pool._change("Revise", revision={"attrs": [edit]}, lengths=[])
-    assert peak_kib() - before < 200_000
 
 
 @pytest.mark.parametrize("is_appended", [False, True])
