@@ -61,6 +61,8 @@ pub(crate) struct Staging {
     pub appends: bool,
     /// What publishing it adds to the target's stored bytes.
     pub growth_bytes: i128,
+    /// Whether it is a user's hidden array. See [`crate::commands::moved_bytes`].
+    pub is_lent: bool,
 }
 
 /// The bytes that a staging array has, as few tiles.

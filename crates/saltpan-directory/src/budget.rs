@@ -61,7 +61,9 @@ pub(crate) fn steps_to_list(series: &[Series]) -> u64 {
 pub(crate) fn steps_to_revise(revision: &Revision) -> u64 {
     let receipt_bytes = revision.receipt.as_ref().map_or(0, |it| it.attrs.len());
     let names = revision.all_names().map(|name| NAME_STEPS + name.len() as u64 / 4);
-    names.sum::<u64>() + revision.expected.len() as u64 * NAME_STEPS / 4 + receipt_bytes as u64 / 64
+    names.sum::<u64>()
+        + (revision.expected.len() + 8 * revision.moved_bytes.len()) as u64 * NAME_STEPS / 4
+        + receipt_bytes as u64 / 64
 }
 
 /// The allowance with which a command is first logged: enough for most commands of its size.

@@ -33,7 +33,7 @@ pub use extent::{
 pub use ids::{ArrayId, ExtentId, Incarnation, NodeId, PoolId, SeriesId, TxnId, Version};
 pub use index::{Axis, Index};
 pub use listing::{ArrayListing, Page, SnapshotSummary};
-pub use revision::{AccessEdit, AttrsEdit, Expected, Revision};
+pub use revision::{AccessEdit, AttrsEdit, Expected, MovedBytes, Revision};
 pub use selection::Selection;
 pub use series::{ExtentRef, Garbage, HolderSet, Series, SeriesKey};
 pub use size::Size;

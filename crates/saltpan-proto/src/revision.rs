@@ -29,6 +29,18 @@ pub struct Revision {
     pub access: Vec<AccessEdit>,
     /// A private array to make, by which a repeat can tell that it has happened.
     pub receipt: Option<ArraySpec>,
+    /// Only for a batch's commit, and not together with edits to the catalog.
+    pub moved_bytes: Vec<MovedBytes>,
+}
+
+/// Replaces the first rows of an array with all the bytes of a hidden one, written or not, and
+/// deletes that. No data is copied. The batch must hold one lock on all those rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MovedBytes {
+    /// The caller's own. Apart from its length, it must be laid out like the target.
+    pub source: ArrayId,
+    /// It keeps its identity, its old versions and its further rows.
+    pub target: ArrayId,
 }
 
 /// An array as it was seen. Each version that is given is the latest at which that part of it may
@@ -46,6 +58,8 @@ pub struct Expected {
     pub entry: Option<Version>,
     /// Its bytes, appended ones included.
     pub bytes: Option<Version>,
+    /// Its bytes, if appends do not matter.
+    pub overwrite: Option<Version>,
     /// Its length.
     pub length: Option<Version>,
     /// Its length, if only a truncation matters.
@@ -100,6 +114,10 @@ impl Revision {
     pub fn check(&self) -> Result<()> {
         self.all_names().try_for_each(|name| check_name(name))?;
         self.receipt.as_ref().map_or(Ok(()), ArraySpec::check)?;
+        if self.has_edits() && !self.moved_bytes.is_empty() {
+            let problem = "one revision cannot both move bytes and edit the catalog";
+            return Err(Error::BadValue(problem.into()));
+        }
         let is_long =
             |it: &AttrsEdit| it.old.len().max(it.new.len()) > crate::array::MAX_ATTRS_BYTES;
         if self.attrs.iter().any(is_long) {

@@ -53,6 +53,8 @@ pub(crate) struct Array {
     /// How many bytes of `map` lie under `overlay`.
     overlaid_bytes: u64,
     pub last_write: Version,
+    /// The last write that was no append.
+    pub last_overwrite: Version,
     pub last_append: Version,
     #[serde(deserialize_with = "format_3::lacks")]
     pub last_truncation: Version,
@@ -90,6 +92,7 @@ impl Array {
             spec,
             access,
             last_write: Version(0),
+            last_overwrite: Version(0),
             last_append: Version(0),
             last_truncation: Version(0),
             last_catalog_change: version,
@@ -114,6 +117,14 @@ impl Array {
     /// The lower one first.
     pub fn layers(&self) -> [&VersionedMap; 2] {
         [&self.map, &self.overlay]
+    }
+
+    /// Whether a map entry of one would mean the same in the other.
+    pub fn is_laid_out_like(&self, other: &Self) -> bool {
+        let (one, other) = (&self.spec, &other.spec);
+        one.shape.get(1..) == other.shape.get(1..)
+            && (one.item_bytes, one.scratch) == (other.item_bytes, other.scratch)
+            && one.fill == other.fill
     }
 
     pub fn has_overlay(&self) -> bool {
@@ -144,7 +155,7 @@ impl Array {
                 .for_each(|it| self.overlay.put(edit, it, version));
             write.tiles.iter().for_each(|tile| self.overlay.put_tile(edit, tile, version));
         }
-        self.last_write = version;
+        (self.last_write, self.last_overwrite) = (version, version);
         self.map.note_all_changed(version);
         self.open_epoch(version);
     }

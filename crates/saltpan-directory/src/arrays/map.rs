@@ -284,6 +284,12 @@ impl VersionedMap {
         }
     }
 
+    /// Makes the holes in `bytes` count as written at `version`.
+    pub fn note_holes_written(&mut self, bytes: Range<u64>, version: Version) {
+        self.note_changed(version, &bytes);
+        self.note_zeroed(bytes, version);
+    }
+
     fn note_zeroed(&mut self, bytes: Range<u64>, version: Version) {
         self.zeroed.insert(bytes, version);
         if self.zeroed.len() > MAX_ZEROED_RUNS {

@@ -248,6 +248,8 @@ impl Directory {
                 array.last_append = version;
             } else if write.pieces.is_empty() && write.tiles.is_empty() {
                 return;
+            } else {
+                array.last_overwrite = version;
             }
             array.last_write = version;
             array.open_epoch(version);

@@ -55,7 +55,7 @@ impl Directory {
                     array.map.forget_zeroed(array.spec.bytes());
                 }
                 (array.last_append, array.last_write) = (version, version);
-                array.last_truncation = version;
+                (array.last_truncation, array.last_overwrite) = (version, version);
                 array.open_epoch(version);
             });
             self.locks.mark_stale(write.array);
@@ -82,15 +82,7 @@ impl Directory {
                 "only its owner may share an array's bytes; copy them".into(),
             ));
         }
-        let kind = |Array { spec, .. }: &Array| {
-            (
-                spec.shape.get(1..).map(<[_]>::to_vec),
-                spec.item_bytes,
-                spec.scratch,
-                spec.fill.clone(),
-            )
-        };
-        if kind(source) != kind(target) || bytes.end > target.spec.bytes() {
+        if !source.is_laid_out_like(target) || bytes.end > target.spec.bytes() {
             let problem = format!("array {name:?} is not laid out like {:?}", source.spec.name);
             return Err(Error::BadValue(problem));
         }

@@ -10,6 +10,7 @@ pub(crate) mod incarnations;
 pub(crate) mod lapses;
 pub(crate) mod locking;
 pub(crate) mod map_changes;
+mod moved_bytes;
 pub(crate) mod outliner;
 pub(crate) mod overlays;
 pub(crate) mod publishing;

@@ -81,6 +81,12 @@ impl Directory {
         revised: Option<&Revised>,
         budget: &StepBudget,
     ) -> Result<Attempt> {
+        let moves = revised.map_or(&[][..], |it| &it.revision.moved_bytes);
+        if self.batches.phase(txn) == Some(Phase::Open)
+            && let Some(wait) = self.lend_sources(txn, moves, budget)?
+        {
+            return Ok(wait);
+        }
         match self.batches.phase(txn) {
             Some(Phase::Splitting) => return Ok(Attempt::Busy),
             Some(Phase::Open) => match self.split_for_batch(txn, budget) {
@@ -133,7 +139,7 @@ impl Directory {
         let changes = batch.staging.iter().filter(|staging| {
             self.arrays.get(staging.id).is_some_and(|staged| match staging.appends {
                 true => staged.spec.rows() > 0,
-                false => staged.map.live.entries() > 0,
+                false => staged.map.live.entries() > 0 || staging.is_lent,
             })
         });
         let changes = changes.map(|it| (it.target, it.appends));
@@ -157,7 +163,10 @@ impl Directory {
         self.check_deferred(&user)?;
         // A transaction that staged itself must keep its locks even if its node is lost now.
         self.locks.hand_to_batch(txn, (txn, owner), claims);
-        staging.iter().for_each(|it| self.arrays.update(it.target, |it| it.hide_changes(version)));
+        let lent = staging.iter().filter(|it| it.is_lent).map(|it| it.id);
+        for id in staging.iter().map(|it| it.target).chain(lent) {
+            self.arrays.update(id, |it| it.hide_changes(version));
+        }
         overlay_cuts.iter().for_each(|cut| self.unmap_on_top(cut));
         self.batches.set_phase(txn, Phase::Publishing);
         if revised.is_some_and(|it| it.revision.has_edits()) {
@@ -337,6 +346,7 @@ impl Directory {
             budget.try_spend(MOVE_STEPS + self.series.steps_to_count(&segment.reference()));
             pieces.extend(piece);
         }
+        self.forget_gone_uses(staging, pieces.iter().map(|it| it.source));
         // Out before in, so that a series is charged to one map at a time.
         let version = self.version;
         let mut edit = Edit::new(staging.id, self.version, &mut self.series, self.replays_format_5);
@@ -362,7 +372,9 @@ impl Directory {
                 tiles.push(tile);
             }
         });
-        edit.array = staging.target;
+        self.forget_gone_uses(staging, tiles.iter().map(|it| it.source));
+        let mut edit =
+            Edit::new(staging.target, self.version, &mut self.series, self.replays_format_5);
         self.arrays.update(staging.target, |array| {
             for mut tile in tiles {
                 tile.source = array.source_in_map(tile.source);
@@ -382,11 +394,16 @@ impl Directory {
                 array.spec.shape[0] += rows;
                 array.last_append = version;
             }
+            if !staging.appends {
+                array.last_overwrite = version;
+            }
             array.last_write = version;
             array.reveal_changes(version);
         });
         if staging.appends {
             self.locks.mark_stale(staging.target);
+        } else if staging.is_lent {
+            self.finish_move(staging.id, staging.target);
         }
         first_row
     }
@@ -416,6 +433,9 @@ impl Directory {
                 return true;
             };
             budget.try_spend(SERIES_STEPS);
+            if staging.is_lent {
+                continue;
+            }
             self.outliners.remove(&staging.id);
             self.arrays.update(staging.id, |array| {
                 array.map.clear(version);

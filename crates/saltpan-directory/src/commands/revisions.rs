@@ -9,6 +9,7 @@ use crate::Directory;
 use crate::arrays::Array;
 use crate::budget::{NAME_STEPS, StepBudget, steps_to_revise};
 use crate::commands::catalog_changes::taken;
+use crate::commands::moved_bytes::check_moves_no_bytes;
 use crate::footprint::weight_of_text;
 use crate::outcomes::Attempt;
 
@@ -34,6 +35,7 @@ impl Directory {
             return Ok(Attempt::Busy);
         }
         let (user, written) = (commit.user.clone(), commit.writes.iter().map(|it| it.array));
+        check_moves_no_bytes(revision)?;
         let checked = self.check_revision(&user, revision, *fresh_id, written.collect(), budget)?;
         let attempt = self.commit(commit, budget)?;
         if matches!(attempt, Attempt::Published(_)) {
@@ -52,6 +54,7 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<()> {
         let cut = lengths.iter().filter_map(|(name, _)| self.catalog.names.get(name).copied());
+        check_moves_no_bytes(revision)?;
         let checked = self.check_revision(user, revision, fresh_id, cut.collect(), budget)?;
         if !lengths.is_empty() {
             self.truncate(user, lengths, budget)?;
@@ -63,7 +66,8 @@ impl Directory {
 
     /// Whether a batch that is sure to commit has yet to show its changes to one of these arrays.
     pub(crate) fn must_await_batch(&self, revision: &Revision) -> bool {
-        let watched = revision.expected.iter().filter(|it| it.bytes.or(it.length).is_some());
+        let watched =
+            revision.expected.iter().filter(|it| it.bytes.or(it.overwrite).or(it.length).is_some());
         let deleted = revision.deleted.iter().flat_map(|name| self.names().named(name));
         watched
             .filter_map(|it| self.arrays.get(it.id))
@@ -129,7 +133,8 @@ impl Directory {
     }
 
     fn check_expected(&self, expected: &Expected) -> Result<()> {
-        let Expected { ref name, id, access, entry, bytes, length, truncation } = *expected;
+        let Expected { ref name, id, access, entry, bytes, overwrite, length, truncation } =
+            *expected;
         let is_later = |changed, seen: Option<Version>| seen.is_some_and(|seen| changed > seen);
         let what = match self.arrays.existing(id).ok() {
             None => "deleted or replaced",
@@ -138,6 +143,7 @@ impl Directory {
             Some(array) if is_later(array.last_truncation, truncation) => "shortened",
             Some(array) if is_later(array.last_append, length) => "resized",
             Some(array) if is_later(array.last_write, bytes) => "written",
+            Some(array) if is_later(array.last_overwrite, overwrite) => "written",
             Some(array) if is_later(array.last_catalog_change, entry) => "changed",
             Some(array) if access.is_some_and(|access| access != array.access) => "changed",
             Some(_) => return Ok(()),

@@ -256,7 +256,13 @@ impl Directory {
             }
             if self.arrays.get(*staging).is_none() {
                 let appends = write.appended_rows.is_some();
-                made.push(Staging { id: *staging, target: target.id, appends, growth_bytes: 0 });
+                made.push(Staging {
+                    id: *staging,
+                    target: target.id,
+                    appends,
+                    growth_bytes: 0,
+                    is_lent: false,
+                });
                 self.arrays.insert(staging_array(*staging, target, appends, user, self.version));
             }
             if let Some(rows) = write.appended_rows.filter(|_| place == 0 && continues_append) {

@@ -161,6 +161,14 @@ impl Locks {
         false
     }
 
+    /// Whether one claim that has passed to `batch` covers this one. Says no if the budget runs out.
+    pub fn is_held_by_batch(&self, claim: &Claim, batch: TxnId, budget: &StepBudget) -> bool {
+        self.held.candidates(claim.array, claim.keys(), budget).any(|(ticket, place)| {
+            let staged = self.by_ticket(ticket).filter(|it| it.is_staged && it.asked.txn == batch);
+            staged.and_then(|it| it.claims.get(place as usize)).is_some_and(|it| it.covers(claim))
+        })
+    }
+
     /// Those of a transaction's claims that `batch` does not hold already.
     pub fn claims_to_stage(
         &self,
@@ -168,18 +176,13 @@ impl Locks {
         batch: TxnId,
         budget: &StepBudget,
     ) -> Result<Vec<Claim>> {
-        let is_held = |claim: &Claim| {
-            self.held.candidates(claim.array, claim.keys(), budget).any(|(ticket, place)| {
-                let staged =
-                    self.by_ticket(ticket).filter(|it| it.is_staged && it.asked.txn == batch);
-                staged
-                    .and_then(|it| it.claims.get(place as usize))
-                    .is_some_and(|it| it.covers(claim))
-            })
-        };
         let claims = self.get(txn).map_or(&[][..], |request| &request.claims);
         budget.spend(2 * RANGE_STEPS * claims.len() as u64)?;
-        let claims = claims.iter().filter(|claim| !is_held(claim)).cloned().collect();
+        let claims = claims
+            .iter()
+            .filter(|claim| !self.is_held_by_batch(claim, batch, budget))
+            .cloned()
+            .collect();
         budget.check().map(|()| claims)
     }
 

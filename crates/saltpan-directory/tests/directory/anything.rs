@@ -142,6 +142,7 @@ fn revision(id: ArrayId, version: Version) -> Revision {
         }],
         access: vec![AccessEdit { name: "d".into(), owner: None, group: None, mode: Some(0o640) }],
         receipt: Some(spec("r", &[0])),
+        moved_bytes: vec![],
     }
 }
 

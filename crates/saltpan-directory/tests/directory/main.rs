@@ -13,6 +13,7 @@ mod lengths;
 mod locks;
 mod model;
 mod model_check;
+mod moved_bytes;
 mod overlays;
 mod pool;
 mod regressions;

@@ -202,7 +202,7 @@ fn stuck() -> (Pool, ArrayId) {
 }
 
 /// Likewise with days of 256 bytes.
-fn small_and_stuck() -> (Pool, ArrayId) {
+pub fn small_and_stuck() -> (Pool, ArrayId) {
     stuck_with(16, |point| [point / 8 * 2, point % 8 * 2])
 }
 
@@ -250,7 +250,7 @@ fn commits(pool: &mut Pool, array: ArrayId, axes: &[Axis], len: u64) -> bool {
     matches!(pool.must(Command::Commit(commit)), Applied::Committed(_))
 }
 
-fn has_overlay(pool: &Pool, array: ArrayId) -> bool {
+pub fn has_overlay(pool: &Pool, array: ArrayId) -> bool {
     let query = Query::Map { array, version: pool.version(), bytes: 0..1 << 16, tiles_from: None };
     let Ok(Answer::Map(page)) = pool.directory.query(&query) else { panic!() };
     !page.overlay.is_empty()
