@@ -19,8 +19,6 @@ Begun = TypeVar("Begun")
 _HOLD_THREAD_S = 1
 _TRIES = 3
 _UNFINISHED = ("waiting", "queued", "no-worker", "processing")
-_NO_BATCH = "batches open"
-"""In the error of crates/saltpan-directory/src/commands/staging.rs."""
 _LEAVING: weakref.WeakSet[Any] = weakref.WeakSet()
 """The workers of this process that have decided to close."""
 _forking = threading.local()
@@ -188,7 +186,7 @@ def once_a_batch_is_free(begin: Callable[[], Begun]) -> Begun:
         try:
             return begin()
         except Unavailable as error:
-            if _NO_BATCH not in str(error) or _current_worker() is None:
+            if error.reason != "too_many_batches" or _current_worker() is None:
                 raise
         _secede()
         time.sleep(_HOLD_THREAD_S)

@@ -13,7 +13,7 @@ from typing import Any, ClassVar, Generic, TypeVar, cast
 from saltpan import _encoding, _native
 from saltpan._access import checked_mode
 from saltpan._client import Client
-from saltpan._dask import check_not_given_up, keep_while_submitted
+from saltpan._dask import keep_while_submitted
 from saltpan._revision import Revision
 from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Conflict, NotFound
@@ -125,7 +125,6 @@ class Node(Generic[InfoT]):
             edit(values := _encoding.decode_attrs(old))
             revision.expect(self._id, self.name)
             revision.set_attrs(self.name, new := _encoding.encode_attrs(values), replacing=old)
-            check_not_given_up()  # Any edit that comes after this refuses the commit.
             with contextlib.suppress(Conflict):
                 revision.commit()
                 return _encoding.decode_attrs(new)

@@ -9,13 +9,21 @@ import contextlib
 import json
 import operator
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from typing import Any, Self
 
 from saltpan import _encoding, _native
 from saltpan._client import Client
+from saltpan._fencing import unless_given_up
 from saltpan.batch import Batch
 from saltpan.errors import Error, OutcomeUnknown, Unavailable
 from saltpan.transaction import Transaction
+
+STAGING_PREFIX = ".staging"
+"""Where datasets are built until they are complete. `Pool.list` leaves out what is there."""
+
+Cuts = Sequence[tuple[str, int]]
+"""Arrays, each with the number of rows that it is to keep."""
 
 
 class Revision:
@@ -107,6 +115,10 @@ class Revision:
         """Name an array's axes."""
         self.edit("SetDims", name=name, dims=dims)
 
+    def move_bytes(self, source: int, target: int) -> None:
+        """Replace an array's first rows with a hidden one's. Its batch must have locked them."""
+        self._add("moved_bytes", {"source": source, "target": target})
+
     def leave_receipt(self, name: str, **attrs: object) -> None:
         """Make an empty array, so that a repeat can tell, and cannot commit."""
         spec = {"name": name, "shape": [0], "dtype": "|u1", "item_bytes": 1, "scratch": False}
@@ -143,16 +155,60 @@ class Revision:
         return transaction
 
     def commit(self, lengths: Mapping[str, int] | None = None) -> None:
-        """Make it, with the carrier's writes, or else with a truncation to these `lengths`."""
+        """Make it, with the carrier's writes, or else with a truncation to these `lengths`.
+
+        In a Dask task that has been given up, it undoes no later change (see `_fencing`).
+        """
         cuts = [(name, operator.index(rows)) for name, rows in (lengths or {}).items()]
         if not all(0 <= rows < 2**63 for _, rows in cuts):
             raise ValueError("a length cannot be negative, or 2**63 or more")
+        send = partial(self._send, cuts)
+        if self.is_carried or not all(map(_is_hidden, self._edited_names(cuts))):
+            unless_given_up(self._pool, send, may_repeat=not self.is_carried)
+        else:  # A write that was given up still clears its hidden arrays away.
+            send(None)
+
+    def _send(self, cuts: Cuts, since: int | None) -> None:
+        fields = self._fields if since is None else self._fenced(cuts, since)
         self._is_sent = True
         if self._carrier is not None:
-            self._carrier._revision = json.dumps(self._fields)
+            self._carrier._revision = json.dumps(fields)
             self._carrier._end(commit=True)
-        elif self._fields:
-            self._pool._change("Revise", revision=self._fields, lengths=cuts)
+        elif fields:
+            self._pool._change("Revise", revision=fields, lengths=cuts)
+
+    def _fenced(self, cuts: Cuts, since: int) -> dict[str, Any]:
+        """Its fields, with the condition that nothing which it destroys is newer than `since`."""
+        expected = self._fields.get("expected", [])
+        ids = {each["name"]: each["id"] for each in expected}
+        entries, trees = set(), {name for name, _ in cuts}
+        for kind, edit in self._edits():
+            if kind == "Rename":
+                trees |= {name for pair in edit["names"] for name in pair[: 1 + edit["replace"]]}
+            elif kind.startswith("Set") and edit["name"] in ids:
+                entries.add(ids[edit["name"]])  # Writes to its bytes, or under it, do not matter.
+            elif not kind.startswith("Create"):
+                trees.add(edit["name"])
+        unchanged = [[name, since] for name in trees if not _is_hidden(name)]
+        return self._fields | {
+            "expected": [*expected, *({"id": id, "entry": since} for id in entries)],
+            "unchanged": [*self._fields.get("unchanged", []), *unchanged],
+        }
+
+    def _edited_names(self, cuts: Cuts) -> Iterator[str]:
+        yield from (name for name, _ in cuts)
+        for kind, edit in self._edits():
+            if kind == "Rename":
+                yield from (name for pair in edit["names"] for name in pair)
+            else:
+                yield edit.get("spec", edit)["name"]
+
+    def _edits(self) -> Iterator[tuple[str, dict[str, Any]]]:
+        return (edit for each in self._fields.get("edits", []) for edit in each.items())
 
     def _add(self, field: str, item: object) -> None:
         self._fields.setdefault(field, []).append(item)
+
+
+def _is_hidden(name: str) -> bool:
+    return name.startswith(f"{STAGING_PREFIX}/")

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import math
 import operator
 import os
@@ -17,7 +16,6 @@ from numpy.typing import DTypeLike, NDArray
 from saltpan import _encoding, _html, _indexing, _memory, _native
 from saltpan._client import Client
 from saltpan._dask import (
-    check_not_given_up,
     may_be_given_up,
     moving_off_a_dead_node,
 )
@@ -99,10 +97,8 @@ class Array(Node[_native.ArrayInfo]):
     @dims.setter
     def dims(self, names: Sequence[str] | None) -> None:
         revision = Revision(self._client)
-        since = self._client._connection().version() if may_be_given_up() else None
-        revision.expect(self._id, self._live_name(), entry=since)
+        revision.expect(self._id, self._live_name())
         revision.set_dims(self.name, checked_dims(names, self.ndim))
-        check_not_given_up()  # Any change that comes after this refuses the commit.
         revision.commit()
 
     def read(
@@ -172,13 +168,9 @@ class Array(Node[_native.ArrayInfo]):
 
         Raises `Unavailable` while a transaction holds a lock on any of the others.
         """
-
-        def cut(since: int | None) -> None:
-            revision = Revision(self._client)
-            revision.expect(self._id, self._live_name(), bytes=since, length=since)
-            revision.commit({self.name: rows})
-
-        unless_given_up(self._client, self.name, cut)
+        revision = Revision(self._client)
+        revision.expect(self._id, self._live_name())
+        revision.commit({self.name: rows})
 
     def wait_for_change(
         self, index: Any = ..., *, since: int | None = None, timeout: float | None = None
@@ -361,24 +353,6 @@ class Array(Node[_native.ArrayInfo]):
         return self._client._connection().is_written(
             self._id, _indexing.parse(index, self.ndim).axes
         )
-
-
-def unless_given_up(pool: Client, name: str, destroy: Callable[[int | None], None]) -> None:
-    """Make a change that takes no lock, but not in a Dask task whose worker has been given up.
-
-    `destroy` must be refused if the array has changed since a version that it is given. A task's
-    repeat can change it only after the scheduler's answer, so a pause after that does no harm.
-    """
-    if may_be_given_up():
-        since, connection = 0, pool._connection()
-        with contextlib.suppress(Error):
-            nothing = Array(pool, connection.open(name))._nothing()
-            since = connection.begin([nothing], None, None).version
-        check_not_given_up()
-        with contextlib.suppress(Refused, Unavailable):
-            return destroy(since)
-        check_not_given_up()  # If it is still wanted, others' writes must not hold it up.
-    return destroy(None)
 
 
 def checked_dims(dims: Sequence[str] | None, ndim: int) -> list[str] | None:

@@ -97,7 +97,8 @@ class Batch(_native.Scope):
             if commit:
                 raise Unavailable("a forked child cannot commit its parent's batch")
         elif commit:
-            self._result.commit(native, self._revision)
+            # Its parts may have got their locks long after this process was given up.
+            self._result.commit(native, self._revision, must_ask=True)
         else:
             native.abort()
         self._open = None

@@ -12,6 +12,7 @@ import secrets
 import time
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from typing import Any, Literal, SupportsIndex
 
 import numpy as np
@@ -19,18 +20,17 @@ from numpy.typing import DTypeLike, NDArray
 
 from saltpan import _access, _dask, _encoding, _html, _native
 from saltpan._client import Client
+from saltpan._fencing import unless_given_up
 from saltpan._node import Pin
+from saltpan._revision import STAGING_PREFIX as STAGING_PREFIX
 from saltpan._revision import Revision
 from saltpan.account import Account
-from saltpan.array import Array, check_names_no_axes, checked_dims, unless_given_up
+from saltpan.array import Array, check_names_no_axes, checked_dims
 from saltpan.batch import Batch, id_of
 from saltpan.errors import Error, NoSpace, NotFound, OutcomeUnknown, PermissionDenied, Unavailable
 from saltpan.group import Group
 from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
-
-STAGING_PREFIX = ".staging"
-"""Where datasets are built until they are complete. `Pool.list` leaves out what is there."""
 
 _SNAPSHOT_TIMEOUT_S = 60
 _SNAPSHOT_ATTEMPTS = 8
@@ -118,6 +118,7 @@ class Pool(Client):
             given = defaults | {key: value for key, value in given.items() if value is not None}
         elif shape is None:
             raise TypeError("an array needs a `shape`, or another that it is `like`")
+        _dask.check_not_given_up()
         return self._create(name, shape, dtype, scratch=scratch, mode=mode, **given)
 
     def _create(
@@ -169,6 +170,7 @@ class Pool(Client):
         """
         mode = None if mode is None else _access.checked_mode(mode, Group._MOST_MODE)
         texts = _encoding.encode_attrs(attrs or {}), "{}"
+        _dask.check_not_given_up()
         info = self._connection().create_group(_checked_name(name), *texts, mode, bool(exist_ok))
         return Group(self, info)
 
@@ -193,18 +195,9 @@ class Pool(Client):
 
         With `recursive`, delete a group and all that is under it, in one atomic change.
         """
-
-        def destroy(since: int | None) -> None:
-            revision = Revision(self)
-            if since is not None:
-                revision.expect_unchanged(name, since)
-            revision.delete(name, recursive=bool(recursive))
-            revision.commit()
-
-        if _checked_name(name).startswith(f"{STAGING_PREFIX}/"):
-            destroy(None)  # A write that was given up still clears its hidden arrays away.
-        else:
-            unless_given_up(self, name, destroy)
+        revision = Revision(self)
+        revision.delete(_checked_name(name), recursive=bool(recursive))
+        revision.commit()
 
     def rename(
         self,
@@ -217,22 +210,18 @@ class Pool(Client):
         The same change deletes the arrays in `replacing`. With `unchanged_since`, it raises
         `Unavailable` instead if one of those was written, or changed otherwise, after that version.
         """
-        pairs = [[*map(_checked_name, pair)] for pair in names.items()]
-        olds = [*map(_checked_name, [replacing] if isinstance(replacing, str) else replacing)]
-
-        def change(since: int | None) -> None:
-            self._change("Rename", names=pairs, replacing=olds, unchanged_since=since)
-
-        if olds and unchanged_since is None:
-            unless_given_up(self, olds[0], change)
-        else:
-            _dask.check_not_given_up()
-            change(unchanged_since)
+        revision = Revision(self)
+        for old in map(_checked_name, [replacing] if isinstance(replacing, str) else replacing):
+            if unchanged_since is not None:
+                revision.expect_unchanged(old, unchanged_since)
+            revision.delete(old)
+        revision.rename({_checked_name(old): _checked_name(new) for old, new in names.items()})
+        revision.commit()
 
     def move(self, source: str, target: str) -> None:
         """Rename an array, or a group with all that is under it, in one atomic change."""
-        _dask.check_not_given_up()
-        self._connection().move(_checked_name(source), _checked_name(target))
+        names = _checked_name(source), _checked_name(target)
+        unless_given_up(self, lambda since: self._connection().move(*names, since))
 
     def chmod(self, name: str, mode: int) -> None:
         """Change who may read and write an array or a group. A group's children keep theirs."""
@@ -258,8 +247,11 @@ class Pool(Client):
         This is for its owner, after overwriting or deleting bytes that should not have been shared.
         The name may be that of a deleted array. Views that are already open stay readable.
         """
-        _dask.check_not_given_up()
-        self._change("Purge", name=_checked_name(name))
+        self._destroy("Purge", name)
+
+    def _destroy(self, kind: str, name: str) -> None:
+        change = partial(self._change, kind, name=_checked_name(name))
+        unless_given_up(self, lambda since: change(unchanged_since=since))
 
     def transaction(
         self,
@@ -402,6 +394,7 @@ class Pool(Client):
 
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:
         """Keep the newest version of all that is at `prefix` until the snapshot is deleted."""
+        _dask.check_not_given_up()
         id = self._change("CreateSnapshot", name=_checked_name(name), prefix=prefix.rstrip("/"))
         try:
             return self.open_snapshot(name)
@@ -420,9 +413,10 @@ class Pool(Client):
 
     def delete_snapshot(self, name: str) -> None:
         """Let a snapshot's version go."""
-        if not _checked_name(name).startswith(f"{_PASSING_PREFIX}/"):
-            _dask.check_not_given_up()
-        self._change("DeleteSnapshot", name=name)
+        if _checked_name(name).startswith(f"{_PASSING_PREFIX}/"):
+            self._change("DeleteSnapshot", name=name)  # Even a task that was given up clears up.
+        else:
+            self._destroy("DeleteSnapshot", name)
 
     def account(self) -> Account:
         """What this connection has cost so far: hits by tier, time stalled, prefetch wasted."""

@@ -99,8 +99,15 @@ class CommitResult:
     def __init__(self) -> None:
         self._answers: list[tuple[int, list[int]]] = []
 
-    def commit(self, native: _native.Transaction, revision: str | None) -> None:
-        """Make the call. Signal handlers run between bytecodes, and none comes before the store."""
+    def commit(self, native: _native.Transaction, revision: str | None, *, must_ask: bool) -> None:
+        """Make the call. If it `must_ask`, it aborts instead in a Dask task that was given up."""
+        if must_ask and revision is None:  # A `Revision` has just asked.
+            try:
+                check_not_given_up()
+            except BaseException:
+                native.abort()
+                raise
+        # Signal handlers run between bytecodes, and none comes before the store.
         self._answers.extend(map(native.commit, [revision]))
 
     @property
@@ -320,7 +327,9 @@ class Transaction(_native.Scope, Generic[Views_co]):
             if commit and any(declared.intent != "read" for declared in self._ranges):
                 raise Unavailable("a forked child cannot commit its parent's transaction")
         elif commit:
-            self._result.commit(opened.native, self._revision)
+            # An append holds no lock, so the scheduler is asked as late as it can be.
+            is_append = any(declared.intent == "append" for declared in self._ranges)
+            self._result.commit(opened.native, self._revision, must_ask=is_append)
         else:
             opened.native.abort()
 

@@ -130,7 +130,6 @@ def test_a_dataset_that_is_persisted_twice_keeps_its_version(pool, idle_client):
         wait_until(lambda: not is_kept(), "the version to go", seconds=5)
 
 
-@pytest.mark.open_bug("DS126", cases=["any change"])
 @pytest.mark.parametrize(
     "when", ["before it asks", "after it asks", "any change after it asks", "control"]
 )

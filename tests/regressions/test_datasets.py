@@ -493,15 +493,15 @@ def test_a_given_up_chunk_of_a_delayed_write_that_has_failed_overwrites_nothing(
         return block
 
     def note_the_end():
-        from saltpan.xarray._writer import _Target
+        from saltpan.xarray import _delayed
 
-        def store(*arguments, real=_Target.__setitem__):
+        def store(*arguments, real=_delayed._assign):
             try:
                 real(*arguments)
             finally:
                 (tmp_path / "ended").touch()
 
-        _Target.__setitem__ = store
+        _delayed._assign = store
 
     ones = da.ones(2).map_blocks(chunk, meta=np.empty(0))
     later = write_dataset(xr.Dataset({"v": ("x", ones)}), "d", compute=False, pool=pool)

@@ -500,13 +500,13 @@ def test_undecoded_bounds_have_the_units_of_a_coordinate_that_stays(pool, mode):
 
 def test_a_write_whose_own_batch_has_ended_is_refused(pool, monkeypatch):
     write_dataset(xr.Dataset({"u": ("time", np.zeros(2))}), "run", pool=pool)
-    store = _writer._store
+    store = _writer.store_chunks
 
     def store_late(chunked, batch):
         pool.outcome(batch)  # This ends it, as the loss of its node's lease would.
         return store(chunked, batch=batch)
 
-    monkeypatch.setattr(_writer, "_store", store_late)
+    monkeypatch.setattr(_writer, "store_chunks", store_late)
     step = xr.Dataset({"u": ("time", da.ones(1))})
     with pytest.raises(saltpan.Refused):
         write_dataset(step, "run", region={"time": slice(1)}, pool=pool)

@@ -1,6 +1,10 @@
 """Chunks of a delayed write that run late or twice: they undo no commit, and are not refused."""
 
+import contextlib
+import functools
 import itertools
+import os
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +19,8 @@ import xarray as xr
 
 import saltpan
 from regressions.test_datasets import two_workers
-from saltpan.xarray import _writer, write_dataset
+from saltpan.pool import STAGING_PREFIX
+from saltpan.xarray import _delayed, write_dataset
 from standins import wait_until
 
 pytestmark = pytest.mark.timeout(180)
@@ -57,16 +62,20 @@ def fail_and_mend(pool, later, folder, **how):
         (folder / "wake").touch()
 
 
-def before_each_overwrite(monkeypatch, action):
+def before_the_last_task(monkeypatch, action):
     """It must be called before the write is."""
-    real = _writer._Target.overwrite
+    real = _delayed._Steps.finish
 
-    def overwrite(target, put_off, apart):
-        if put_off:
-            action()
-        real(target, put_off, apart)
+    def finish(*arguments):
+        action()
+        real(*arguments)
 
-    monkeypatch.setattr(_writer._Target, "overwrite", overwrite)
+    monkeypatch.setattr(_delayed._Steps, "finish", finish)
+
+
+def hidden_arrays(pool):
+    """Those of delayed writes, without their receipts."""
+    return [name for name in pool.list(STAGING_PREFIX) if name.count("/") == 2]
 
 
 def test_a_slow_chunk_of_a_failed_write_overwrites_nothing(pool, tmp_path):
@@ -110,26 +119,127 @@ def test_the_only_chunk_of_an_interrupted_write_overwrites_nothing(pool):
     assert pool.open("d/v")[:].tolist() == [5]
 
 
-@pytest.mark.open_bug("DS136", cases=["the same again"], strict=True)
 @pytest.mark.parametrize("value", [3, 5], ids=["the same again", "another"])
-def test_a_chunk_overwrites_only_what_its_first_task_saw(pool, monkeypatch, value):
-    before_each_overwrite(monkeypatch, lambda: pool.open("d/v").__setitem__(0, value))
+def test_a_delayed_write_overwrites_only_what_its_first_task_saw(pool, monkeypatch, value):
+    before_the_last_task(monkeypatch, lambda: pool.open("d/v").__setitem__(0, value))
     later = delayed_write(pool, lambda block: block, count=1)
     pool.open("d/v")[0] = 3
-    with pytest.raises(saltpan.Error, match=r"compute it again.*written by another"):
+    with pytest.raises(saltpan.Refused, match=r"written.* meanwhile.*nothing was changed"):
         later.compute()
     assert pool.open("d/v")[:].tolist() == [value]
 
 
-def test_an_append_between_its_tasks_does_not_refuse_a_chunk(pool, monkeypatch):
+def test_an_append_between_its_tasks_does_not_refuse_a_delayed_write(pool, monkeypatch):
     def append():
         write_dataset(dataset([7.0]), "d", append_dim="x", pool=pool)
 
-    before_each_overwrite(monkeypatch, append)
+    before_the_last_task(monkeypatch, append)
     later = delayed_write(pool, lambda block: block, count=1)
     pool.open("d/v")[0] = 3
     later.compute()
     assert pool.open("d/v")[:].tolist() == [1, 7]
+
+
+def test_all_chunks_of_all_variables_appear_at_once_in_the_same_arrays(pool, monkeypatch):
+    whole = xr.Dataset(
+        {
+            "tiles": (("y", "x"), np.arange(30.0).reshape(5, 6)),
+            "zeros": (("y", "x"), np.zeros((5, 6), "i2")),
+            "names": ("x", list("abcdef")),
+        }
+    ).chunk(y=(2, 0, 3), x=4)
+    whole["scalar"] = (), da.full((), 7.0)
+
+    def stored():
+        return xr.load_dataset("d", engine="saltpan", pool=pool)
+
+    before_the_last_task(monkeypatch, lambda: xr.testing.assert_identical(stored(), before))
+    later = write_dataset(whole, "d", compute=False, pool=pool)
+    pool.open("d/zeros")[1] = 9
+    tiles, old, before = pool.open("d/tiles"), pool.snapshot("d"), stored()
+    later.compute()
+    xr.testing.assert_identical(stored(), whole.compute())
+    assert tiles[4, 5] == 29
+    assert tiles.wait_for_change(np.s_[4, 5], since=old.version, timeout=0) > old.version
+    assert old["d/zeros"][:].sum() == 54
+    assert hidden_arrays(pool) == []
+
+
+def test_a_delayed_write_may_have_more_variables_than_a_batch_can_stage(pool):
+    ones = da.ones(1)
+    whole = xr.Dataset({f"v{number}": ("x", ones) for number in range(4100)})
+    write_dataset(whole, "d", compute=False, pool=pool).compute()
+    assert [info.written_bytes for info in pool._arrays("d")] == [8] * 4100
+
+
+def test_chunks_are_gathered_if_the_first_task_has_run_again(pool, monkeypatch):
+    """Dask does that when its result is lost with a worker, and keeps the other workers' chunks."""
+    steps, store = [], _delayed._store_chunk
+
+    def begin(self, real=_delayed._Steps.begin):
+        steps.append(self)
+        return real(self)
+
+    def store_elsewhere(*arguments, block_id=None):
+        *arguments, attempt = arguments
+        return store(*arguments, steps[0].begin() if block_id[1] == 1 else attempt, block_id)
+
+    monkeypatch.setattr(_delayed._Steps, "begin", begin)
+    monkeypatch.setattr(_delayed, "_store_chunk", store_elsewhere)
+    values = np.arange(1.0, 25).reshape(4, 6)
+    whole = xr.Dataset({"v": (("y", "x"), values)}).chunk(y=2, x=2)
+    write_dataset(whole, "d", compute=False, pool=pool).compute()
+    assert len(steps) == 3
+    assert pool.open("d/v")[:].tolist() == values.tolist()
+    wait_until(lambda: not hidden_arrays(pool), "the other attempts to go")
+
+
+def fail_at_the_end(count):
+    """Chunks of 1 MiB, of which the last fails the first time, once the others are stored."""
+    runs, noise = itertools.count(1), np.random.default_rng(0).random(1 << 17)
+
+    def chunk(_block):
+        if next(runs) == count:
+            raise OSError("a bad input file")
+        return noise
+
+    return dataset(da.ones(count << 17, chunks=1 << 17).map_blocks(chunk, meta=np.empty(0)))
+
+
+@pytest.mark.parametrize("end", ["compute", "write", "delete"])
+def test_the_chunks_of_a_failed_write_go_once_they_cannot_be_used(pool, end):
+    later = write_dataset(fail_at_the_end(3), "d", compute=False, pool=pool)
+    with pytest.raises(OSError, match="a bad input file"):
+        later.compute(scheduler="sync")
+    assert [pool.open(name).written_bytes for name in hidden_arrays(pool)] == [2 << 20]
+    assert pool.open("d/v").written_bytes == 0
+    if end == "compute":
+        later.compute()
+    elif end == "write":
+        pool.open("d/v")[0] = 1
+    else:
+        pool.delete("d", recursive=True)
+    wait_until(lambda: not hidden_arrays(pool), "the hidden chunks to go")
+
+
+def test_a_failed_computation_leaves_room_in_the_quota_for_the_next(start_pool, second_user):
+    code = """
+        import dask.array as da, itertools, xarray as xr
+        from saltpan.xarray import write_dataset
+        runs, noise = itertools.count(1), np.random.default_rng(0).random(1 << 17)
+        def chunk(_block):
+            return noise if next(runs) != 8 else {}["a bad input"]
+        values = da.ones(8 << 17, chunks=1 << 17).map_blocks(chunk, meta=np.empty(0))
+        later = write_dataset(xr.Dataset({"v": ("x", values)}), "d", compute=False, pool=pool)
+        try:
+            later.compute(scheduler="sync")
+        except KeyError:
+            later.compute(num_workers=4)
+            print(pool.open("d/v").written_bytes >> 20)
+    """
+    stand_ins = start_pool(1, memory="512MiB")
+    stand_ins.command("quota", str(second_user), "10MiB")
+    assert stand_ins.run(0, code, uid=second_user) == "8"
 
 
 def test_a_delayed_write_overwrites_regions_that_were_written_before_it_was_computed(pool):
@@ -139,8 +249,22 @@ def test_a_delayed_write_overwrites_regions_that_were_written_before_it_was_comp
     assert pool.open("d/v")[:].tolist() == [1] * 40
 
 
-def test_a_second_computation_replaces_a_slow_chunk_of_the_first(pool):
+@pytest.mark.parametrize("when", ["before its repeat", "after its repeat"])
+def test_a_second_computation_has_no_slow_chunk_of_the_first(pool, monkeypatch, when):
     """Its values differ, and it lands while the second is running."""
+
+    def let_it_land():
+        wake.set()
+        assert landed.wait(60)
+
+    def assign(array, index, raw, real=_delayed._assign):
+        real(array, index, raw)
+        if raw == 1:
+            landed.set()
+
+    monkeypatch.setattr(_delayed, "_assign", assign)
+    before_the_last_task(monkeypatch, let_it_land)
+    landed = threading.Event()
     runs, begun, wake = [itertools.count(), itertools.count()], threading.Event(), threading.Event()
 
     def chunk(block, block_id=None):
@@ -152,9 +276,8 @@ def test_a_second_computation_replaces_a_slow_chunk_of_the_first(pool):
         if is_first:
             begun.set()
             assert wake.wait(60)
-        elif number == 1:
-            wake.set()
-            wait_until(lambda: pool.open("d/v")[1] == 1, "the slow chunk")
+        elif number == 1 and when == "before its repeat":
+            let_it_land()
         return np.full(1, 1.0 if is_first else 2.0)
 
     later = delayed_write(pool, chunk)
@@ -167,17 +290,15 @@ def test_a_second_computation_replaces_a_slow_chunk_of_the_first(pool):
 
 def test_a_chunk_that_differs_is_repeated_after_its_worker_has_died(stand_ins, pool, tmp_path):
     def die_once_written():
-        import os
+        from saltpan.xarray import _delayed
 
-        from saltpan.xarray._writer import _Target
-
-        def store(*arguments, real=_Target.__setitem__):
+        def store(*arguments, real=_delayed._assign):
             real(*arguments)
             (tmp_path / "died").touch()
             os._exit(1)
 
         if not (tmp_path / "died").exists():
-            _Target.__setitem__ = store
+            _delayed._assign = store
 
     def chunk(block):
         die_once_written()
@@ -205,19 +326,79 @@ def test_a_delayed_write_gives_map_blocks_no_argument_that_dask_2025_1_cannot_ta
     assert pool.open("d/v")[:].tolist() == [0, 1, 2, 3, 4]
 
 
-def test_chunks_are_stored_as_they_come_when_variables_share_an_input(stand_ins, pool):
+@pytest.mark.parametrize("calls", ["one call", "a call for each"])
+def test_chunks_are_stored_as_they_come_when_variables_share_an_input(stand_ins, pool, calls):
     """By the time the last input is read, most of each variable must have been stored."""
     names, count = ("u", "v", "w"), 100
 
     def read(block):
-        return block * [pool.open(f"d/{name}")[:].tolist().count(-1) for name in names]
+        hidden = [name for name in pool.list(".staging") if name.count("/") == 2]
+        stored = [pool.open(name).written_bytes // 8 for name in hidden] + [0] * len(names)
+        return block * (count - min(stored[: len(names)]))
 
-    # Each chunk records how many chunks of each variable were yet to be stored as it was read.
+    # Each chunk records the most chunks of a variable that were yet to be stored as it was read.
     left = da.ones((count, 3), chunks=(1, 3)).map_blocks(read, meta=np.empty((0, 0)))
-    dataset = xr.Dataset({name: ("x", left[:, at]) for at, name in enumerate(names)})
-    later = write_dataset(dataset, "d", compute=False, pool=pool)
+    whole = xr.Dataset({name: ("x", left[:, at]) for at, name in enumerate(names)})
+    parts = [whole] if calls == "one call" else [whole[[name]] for name in names]
+    later = [write_dataset(each, "d", mode="a", compute=False, pool=pool) for each in parts]
     for name in names:
         pool.open(f"d/{name}")[:] = -1
     with two_workers(stand_ins, threads=1):
-        later.compute()
-    assert max(pool.open(f"d/{name}")[:].min() for name in names) < count / 2
+        dask.compute(later)
+    for name in names:
+        assert 0 < pool.open(f"d/{name}")[:].min() < count / 2
+
+
+@pytest.mark.parametrize("step", ["begin", "chunk", "finish"])
+@pytest.mark.parametrize("is_after", [False, True], ids=["before", "after"])
+def test_a_write_outlives_a_worker_that_is_frozen_at_a_step(
+    stand_ins, pool, tmp_path, step, is_after
+):
+    """The worker's process is stopped. It wakes once the write's result has been overwritten."""
+    frozen, ended = tmp_path / "frozen", tmp_path / "ended"
+
+    def plant():
+        import distributed
+
+        from saltpan.xarray import _delayed
+
+        owner, name = (_delayed, "_assign") if step == "chunk" else (_delayed._Steps, step)
+        real = getattr(owner, name)
+
+        def freeze_once(stack):
+            with contextlib.suppress(FileExistsError):
+                with open(frozen, "x") as file:
+                    print(os.getpid(), distributed.get_worker().address, file=file)
+                stack.callback(ended.touch)
+                signal.raise_signal(signal.SIGSTOP)
+
+        @functools.wraps(real)
+        def freezing(*arguments):
+            with contextlib.ExitStack() as stack:
+                if not is_after:
+                    freeze_once(stack)
+                result = real(*arguments)
+                freeze_once(stack)
+                return result
+
+        setattr(owner, name, freezing)
+
+    later = delayed_write(pool, lambda block: block, count=6)
+    with (
+        dask.config.set({"distributed.scheduler.worker-ttl": None}),
+        two_workers(stand_ins, threads=1) as client,
+    ):
+        client.run(plant)
+        future = client.compute(later)
+        wait_until(lambda: frozen.exists() and frozen.read_text(), "the worker to freeze")
+        pid, address = frozen.read_text().split()
+        try:
+            scheduler = client.cluster.scheduler
+            client.sync(scheduler.remove_worker, address, stimulus_id="silent", close=False)
+            future.result(120)
+            assert pool.open("d/v")[:].tolist() == [1] * 6
+            pool.open("d/v")[:] = 5
+        finally:
+            os.kill(int(pid), signal.SIGCONT)
+        wait_until(ended.exists, "the frozen task to end")
+    assert pool.open("d/v")[:].tolist() == [5] * 6

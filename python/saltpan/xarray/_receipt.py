@@ -1,11 +1,12 @@
 """Making a delayed write once, however often Dask runs it."""
 
+import contextlib
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from saltpan._staging import RESUMABLE_PREFIX
-from saltpan.errors import AlreadyExists, Error, Refused, Unavailable
+from saltpan.errors import AlreadyExists, Error, NotFound, Refused, Unavailable
 from saltpan.pool import Pool
 
 _KEPT_S = 23 * 3600
@@ -25,15 +26,33 @@ class Receipt:
         Once a receipt could have expired, `is_harmless` must show from the arrays themselves that
         the write would neither double nor revert anything.
         """
-        if self.name in self._pool:
+        if self.exists():
             return
-        if time.time() > self._expires_at and not is_harmless() and self.name not in self._pool:
-            raise Error(
-                "this delayed write is a day old and its dataset has changed, so it may have been "
-                "made already; look, and call `write_dataset` again if it is missing"
-            )
-        try:
+        if self.may_have_expired() and not is_harmless() and not self.exists():
+            raise self.doubt()
+        with self.excusing():
             write()
-        except (AlreadyExists, Refused, Unavailable, ValueError):
-            if self.name not in self._pool:
+
+    def exists(self) -> bool:
+        """Whether the write is known to have been made."""
+        return self.name in self._pool
+
+    def may_have_expired(self) -> bool:
+        """Whether its absence proves nothing any more."""
+        return time.time() > self._expires_at
+
+    def doubt(self) -> Error:
+        """What to raise if it may have expired, and the write may not be harmless."""
+        return Error(
+            "this delayed write is a day old and its dataset has changed, so it may have been "
+            "made already; look, and call `write_dataset` again if it is missing"
+        )
+
+    @contextlib.contextmanager
+    def excusing(self) -> Iterator[None]:
+        """The block may fail because another run of the write has gone first. Then all is done."""
+        try:
+            yield
+        except (AlreadyExists, NotFound, Refused, Unavailable, ValueError):
+            if not self.exists():
                 raise

@@ -26,7 +26,8 @@ from saltpan.xarray import _coding
 from saltpan.xarray._backend import flat_variables
 from saltpan.xarray._coding import Codec, is_time
 from saltpan.xarray._labels import Given, Labels, Place
-from saltpan.xarray._writer import Source, Writer
+from saltpan.xarray._values import Source
+from saltpan.xarray._writer import Writer
 
 Mode = Literal["w", "w-", "a", "a-", "r+"]
 Region = Mapping[Hashable, slice | Literal["auto"]] | Literal["auto"]

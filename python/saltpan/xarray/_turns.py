@@ -49,7 +49,7 @@ class Turn:
     def __init__(self, pool: Pool, dataset: str, dim: Hashable) -> None:
         self._pool, self._key = pool, f"{os.getpid()} {pool.id} {dataset}"
         last: _Place | None = vars(_last_turns).get(self._key)
-        if last and not last.has_landed and self._receipt(last).name not in pool:
+        if last and not last.has_landed and not self._receipt(last).exists():
             self.place = _Place(last.queue, last.number + 1, last.dims | {dim})
         else:
             self.place, last = _Place(secrets.token_hex(16), 0, frozenset([dim])), None

@@ -3,175 +3,23 @@
 from __future__ import annotations
 
 import contextlib
-import secrets
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
 import numpy as np
 import xarray as xr
-from numpy.typing import NDArray
 
-from saltpan import _dataset, _indexing, _locks, _staging
-from saltpan._dask import moving_off_a_dead_node, once_a_batch_is_free
+from saltpan import _dataset, _locks, _staging
 from saltpan._revision import Revision
 from saltpan.array import Array
-from saltpan.batch import Batch
-from saltpan.errors import (
-    AlreadyExists,
-    Conflict,
-    Error,
-    NotFound,
-    OutcomeUnknown,
-    Refused,
-    Unavailable,
-)
+from saltpan.errors import AlreadyExists, Conflict
 from saltpan.pool import Pool
-from saltpan.transaction import Transaction
 from saltpan.xarray._additions import Additions
-from saltpan.xarray._coding import Codec
-from saltpan.xarray._labels import Given, Labels, Place, Slices, digest
-from saltpan.xarray._receipt import Receipt
-
-_SLAB_BYTES = 2 << 20
-"""Encoding a slab and checking it takes several copies."""
-
-
-@dataclass(frozen=True)
-class Source:
-    """Values to write, and how they become raw ones."""
-
-    variable: xr.Variable
-    codec: Codec
-
-    @property
-    def is_chunked(self) -> bool:
-        """Whether Dask is to compute and write it."""
-        return self.variable.chunks is not None and self.variable.size > 0
-
-    def slabs(self) -> Iterator[NDArray[Any]]:
-        """Its raw values, in order."""
-        for slab in _indexing.slabs(self.variable.shape, self.codec.dtype.itemsize, _SLAB_BYTES):
-            yield self.codec.encode(self.variable[slab].values)
-
-
-@dataclass(frozen=True)
-class _Write:
-    """Values, and their place in an array."""
-
-    array: Array
-    source: Source
-    index: Slices = ()
-    seen_at: int = 0
-    """The version at which that place was found."""
-    is_staged: bool = False
-    """Whether the array is hidden until it is whole, and so needs no batch."""
-
-    def expect(self, revision: Revision) -> None:
-        """After a truncation, its place may be that of other times."""
-        name = self.array.name if self.is_staged else None
-        revision.expect(self.array._id, name, truncation=self.seen_at)
-
-    def is_untouched(self) -> bool:
-        """Whether its place is as it was found."""
-        return not self.array._has_changed(self.index, self.seen_at)
-
-
-@dataclass(frozen=True)
-class _Seen:
-    """What a chunk's range held, with its lock taken."""
-
-    version: int
-    digest: bytes
-
-
-class _WouldOverwrite(Exception):
-    """A delayed chunk has found other values in its range. Its argument is a `_Seen`."""
-
-
-_PutOff = tuple[Slices, Any, _Seen]
-"""A chunk's index, its values, and what they are to replace."""
-
-
-@dataclass(frozen=True)
-class _Target:
-    """An array as Dask writes to it: each chunk is encoded where it was computed.
-
-    A task that Dask has given up may wake at any time. By then its batch has ended, its array has
-    lost its hidden name, or its `receipt` is there, and so it cannot commit. But a computation
-    that has failed leaves no receipt, and its running tasks go on. So there, a chunk overwrites
-    only in a second task, which Dask does not start after a failure, and only what the first saw.
-    """
-
-    array: Array
-    codec: Codec
-    fence: Revision
-    batch: str | None
-    receipt: Receipt | None
-    seen_at: int
-    check_labels: Callable[[Revision], None] | None
-
-    def __setitem__(self, index: Any, values: Any) -> None:
-        self._write(index, values, None)
-
-    def fill(self, values: Any, index: Slices, region: Slices) -> _PutOff | None:
-        """A delayed chunk's first task."""
-        from dask.array.optimization import fuse_slice
-
-        if region:
-            index = fuse_slice(region, index)  # type: ignore[no-untyped-call]
-        try:
-            if np.size(values):
-                self[index] = values
-        except _WouldOverwrite as found:
-            return index, values, found.args[0]
-        return None
-
-    def overwrite(self, put_off: _PutOff | None, _apart: object) -> None:
-        """Its second task."""
-        if put_off:
-            self._write(*put_off)
-
-    def _write(self, index: Any, values: Any, seen: _Seen | None) -> None:
-        pool, raw = self.array.pool, self.codec.encode(np.asarray(values))
-        write = pool.transaction(self.array.write(index), batch=self.batch)
-        write._is_fenced = self.receipt is None
-        if self.batch is None:
-            self.fence.attach(write)
-        if self.receipt is None:
-            self.array._assign(write, raw)
-            return
-        check = partial(self._check_locked, write, index, raw, seen)
-        with _written_in_part(pool):
-            self.receipt.once(
-                partial(self.array._assign, write, raw, check),
-                partial(self._reverts_nothing, index, raw),
-            )
-
-    def _check_locked(
-        self, write: Transaction[Any], index: Any, raw: NDArray[Any], seen: _Seen | None
-    ) -> None:
-        if not self.array._is_written(index):
-            return
-        # A write that has relabelled a new variable has written it too.
-        if self.check_labels:
-            self.check_labels(Revision(self.array.pool))
-        if seen and not self.array._has_changed(index, seen.version):
-            return
-        now = _Seen(write.version or 0, digest([self.array[index]]))
-        if now.digest == digest([np.asarray(raw, self.array.dtype)]):
-            return
-        if seen is None:
-            raise _WouldOverwrite(now)
-        # An append counts as a change, and so may a neighbour's write. Only the values can tell.
-        if now.digest != seen.digest:
-            raise Refused(f"its part of {self.array.name!r} was written by another meanwhile")
-
-    def _reverts_nothing(self, index: Any, raw: NDArray[Any]) -> bool:
-        if not self.array._has_changed(index, self.seen_at):
-            return True
-        return bool(self.array[index].tobytes() == np.asarray(raw, self.array.dtype).tobytes())
+from saltpan.xarray._chunks import open_batch, store_chunks
+from saltpan.xarray._labels import Given, Labels, Place, Slices
+from saltpan.xarray._values import Source, Write
 
 
 class Writer:
@@ -182,13 +30,13 @@ class Writer:
         self.labels = Labels()
         self.additions = Additions(pool, name)
         self._new = self.additions.dataset
-        self._writes: list[_Write] = []
+        self._writes: list[Write] = []
         self._appends: list[tuple[_dataset.Variable, Source, int]] = []
 
     def overwrite(self, stored: _dataset.Variable, source: Source, index: Slices) -> None:
         """Replace part of a stored variable."""
         live = _dataset.reopen(stored.data)
-        self._writes.append(_Write(live, source, index, stored.data.version))
+        self._writes.append(Write(live, source, index, stored.data.version))
 
     def append(self, stored: _dataset.Variable, source: Source, axis: int) -> None:
         """Lengthen a stored variable."""
@@ -255,7 +103,7 @@ class Writer:
     def _keep_labels_with_values(self, *, template: bool) -> None:
         """Dask arrays are written later, or never. Meanwhile no value may have wrong labels."""
 
-        def is_apart(labels: Given, write: _Write) -> bool:
+        def is_apart(labels: Given, write: Write) -> bool:
             if write.source.is_chunked == labels.is_chunked or not labels.labels(write.array):
                 return False
             if write.source.is_chunked:
@@ -290,12 +138,14 @@ class Writer:
 
     def _rest(self, new: Sequence[Array]) -> Any:
         """The delayed chunks. They need the labels, including those of new coordinates."""
+        from saltpan.xarray._delayed import delay  # It needs Dask.
+
         labels = self.labels.for_delayed_chunks(new)
         for array, each in zip(new, self._new.variables, strict=True):
             if f"{self._name}/{each.path}" in self.labels.coordinates and not each.data.is_chunked:
                 labels.keep(Place(array, tuple(map(slice, each.shape)), 0), each.data.slabs())
         check = partial(labels.check, pool=self.pool, name=self._name)
-        return _delay(self.pool, self._writes, check, labels.stripes())
+        return delay(self.pool, self._writes, check, labels.stripes())
 
     def _fit_to_dataset(
         self, revision: Revision, stage: _staging.Stage | None, new: Sequence[Array]
@@ -313,7 +163,7 @@ class Writer:
         self._new.localise_dims()
         arrays = stage.create(self._new) if self.additions.has_new_nodes else []
         for array, variable in zip(arrays, self._new.variables, strict=True):
-            self._writes.append(_Write(array, variable.data, is_staged=True))
+            self._writes.append(Write(array, variable.data, is_staged=True))
         return arrays
 
     def _stage_appends(
@@ -329,7 +179,7 @@ class Writer:
             longer = old.with_length(axis, start + source.variable.shape[axis])
             (arrays[old.path],) = stage.create(_dataset.Dataset([longer], {}))
             index = (*[slice(None)] * axis, slice(start, None))
-            self._writes.append(_Write(arrays[old.path], source, index, is_staged=True))
+            self._writes.append(Write(arrays[old.path], source, index, is_staged=True))
         return arrays
 
     @contextlib.contextmanager
@@ -358,8 +208,8 @@ class Writer:
             stripes = self.labels.stripes()
             if stripes or not all(each.is_staged for each in chunked):
                 writes = [*chunked, *eager]
-                batch = stack.enter_context(_open_batch(self.pool, revision, writes, stripes))
-            _store(chunked, batch=batch)
+                batch = stack.enter_context(open_batch(self.pool, revision, writes, stripes))
+            store_chunks(chunked, batch)
             if not ranges:
                 yield
                 return
@@ -383,151 +233,3 @@ def _chunked(variable: xr.Variable) -> xr.Variable:
     if variable.chunks is not None:
         return variable
     return xr.Variable(variable.dims, np.array(variable.values)).chunk()
-
-
-@contextlib.contextmanager
-def _open_batch(
-    pool: Pool, revision: Revision, writes: Sequence[_Write], stripes: Sequence[Place]
-) -> Iterator[str]:
-    """A batch that locks all its regions at once, so that two such writes take turns."""
-    with contextlib.ExitStack() as stack:
-
-        def begin() -> Batch:
-            stack.enter_context(revision.carried_by(batch := pool.batch()))
-            return batch
-
-        batch = once_a_batch_is_free(begin)
-        regions = {it.array._id: it.array.write(it.index) for it in writes if not it.is_staged}
-        regions |= {it.array._id: it.array.write(it.index) for it in stripes}
-        # A region of more runs than one range may have is locked a chunk at a time instead.
-        too_many = contextlib.nullcontext() if stripes else contextlib.suppress(ValueError)
-        try:
-            with too_many, pool.transaction(*regions.values(), batch=batch).copying():
-                pass
-            yield batch.id
-        except NotFound as error:
-            if f"no open batch {batch.id}:" not in str(error):
-                raise
-            # The caller named no batch. It has ended unpublished, as when its node loses its lease.
-            raise Refused("the write was given up, so nothing was changed; run it again") from error
-
-
-def _store(
-    chunked: Sequence[_Write],
-    batch: str | None = None,
-    receipt: Receipt | None = None,
-    check_labels: Callable[[Revision], None] | None = None,
-) -> Any:
-    """With a `receipt`, it only returns the tasks."""
-    if not chunked:
-        return None
-    import dask.array
-
-    targets: Any = []
-    for each in chunked:
-        each.expect(fence := Revision(each.array.pool))
-        if receipt:
-            fence.expect_absent(receipt.name)
-        own_batch = None if each.is_staged else batch
-        targets.append(
-            _Target(
-                each.array, each.source.codec, fence, own_batch, receipt, each.seen_at, check_labels
-            )
-        )
-    sources: Any = [each.source.variable.data for each in chunked]
-    if receipt:
-        return list(map(_in_two_tasks, sources, targets, (each.index for each in chunked)))
-    regions: Any = [each.index or None for each in chunked]
-    return dask.array.store(sources, targets, lock=False, regions=regions)
-
-
-def _overwrite_block(target: _Target, ndim: int, put_off: _PutOff | None, apart: object) -> Any:
-    """Dask joins the results, and its older versions need arrays for that."""
-    target.overwrite(put_off, apart)
-    return np.empty((0,) * ndim)
-
-
-def _fill_block(
-    target: _Target, slices: Any, region: Slices, values: Any, block_id: Any = None
-) -> _PutOff | None:
-    return target.fill(values, slices[block_id], region)
-
-
-def _in_two_tasks(source: Any, target: _Target, region: Slices) -> Any:
-    """Like a delayed `dask.array.store`, with two tasks for each chunk that Dask cannot fuse."""
-    import dask.array
-    from dask.highlevelgraph import HighLevelGraph
-    from dask.layers import ArraySliceDep
-
-    token = secrets.token_hex(16)
-    fill, name = (f"{step}-{token}" for step in ("store", "overwrite"))
-    apart = "saltpan-apart"
-    first = source.map_blocks(
-        partial(_fill_block, target, ArraySliceDep(source.chunks), region),
-        name=fill,
-        meta=source._meta,
-    )
-    # Dask fuses layers that are blockwise, and a task that has only one dependency.
-    tasks: dict[Any, Any] = {apart: 0}
-    overwrite = partial(_overwrite_block, target, source.ndim)
-    for block in np.ndindex(*source.numblocks):
-        tasks[(name, *block)] = (overwrite, (first.name, *block), apart)
-    graph = HighLevelGraph.from_collections(name, tasks, dependencies=[first])
-    return dask.array.Array(graph, name, source.chunks, meta=source._meta)  # type: ignore[no-untyped-call]
-
-
-def _delay(
-    pool: Pool,
-    writes: Sequence[_Write],
-    check_labels: Callable[[Revision], None],
-    stripes: Sequence[Place],
-) -> Any:
-    """A `dask.delayed` that writes the Dask arrays once, after the new arrays have their names."""
-    from dask.delayed import delayed
-
-    chunked, receipt = [each for each in writes if each.source.is_chunked], Receipt(pool)
-    # The caller may go on to change its Dask arrays in place.
-    published = [
-        replace(
-            each, is_staged=False, source=Source(each.source.variable.copy(), each.source.codec)
-        )
-        for each in chunked
-    ]
-
-    def store_in_batch() -> None:
-        with Revision(pool) as revision, _open_batch(pool, revision, published, stripes) as batch:
-            _store(published, batch=batch)
-            for each in published:
-                each.expect(revision)
-            check_labels(revision)
-            revision.leave_receipt(receipt.name)
-            revision.commit()
-
-    def is_unmade() -> bool:
-        return all(each.is_untouched() for each in published)
-
-    def store_once() -> None:
-        with moving_off_a_dead_node(pool):
-            receipt.once(store_in_batch, is_unmade)
-
-    def finish(*_: object) -> None:
-        with _written_in_part(pool), contextlib.suppress(AlreadyExists):
-            if chunked:
-                pool.create(receipt.name, 0, "u1", mode=0o600)
-
-    # A batch ends in the process that opened it, so a delayed one is a single task.
-    if not all(each.is_staged for each in chunked):
-        return delayed(store_once, pure=False)()
-    return delayed(finish, pure=False)(
-        _store(published, receipt=receipt, check_labels=check_labels)
-    )
-
-
-@contextlib.contextmanager
-def _written_in_part(pool: Pool) -> Iterator[None]:
-    """The delayed chunks of new variables commit one by one, so none can speak for the others."""
-    try:
-        with moving_off_a_dead_node(pool):
-            yield
-    except (OutcomeUnknown, Refused, Unavailable) as error:
-        raise Error(f"some chunks may be written, so compute it again. Of one: {error}") from error
