@@ -4,18 +4,10 @@
 """
 
 import fcntl
-import shutil
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
-import xarray as xr
-
-from formats import fill
-from saltpan.housekeeping import back_up, restore_backup, restore_snapshot, truncate
-from saltpan.xarray import write_dataset
-from standins import COMMAND
 
 NODES = 5
 FORMATS = Path(__file__).with_name("formats")
@@ -68,123 +60,19 @@ def test_its_files_are_refused_also_without_the_mark_that_names_their_format(old
     assert {path: after[path] for path in before} == before
 
 
-@pytest.mark.parametrize("format", [3, 4, 5])
-def test_a_rebuild_that_only_looks_leaves_a_pool_to_its_release(start_pool, format):
-    stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
-    shutil.rmtree(emptied := stand_ins.dir / "node-4")
-    emptied.mkdir()
+@pytest.mark.parametrize(
+    ("archive", "nodes", "remedy"),
+    [
+        ("0.2-format-3-killed", 5, "commit 1a7b8c16"),
+        ("0.2-snapshots-without-depth", 1, "commit 1a7b8c16"),
+        ("0.2-early-format-6", 6, "`saltpan backup` and `restore`"),
+    ],
+)
+def test_another_format_is_refused_untouched_with_its_remedy(start_pool, archive, nodes, remedy):
+    stand_ins = unpacked(start_pool, f"{archive}.tar.xz", nodes)
     before = flash_of(stand_ins.dir)
-    looked = stand_ins.command("rebuild-directory", check=False)
-    assert "nothing was changed" in looked.stderr
-    assert len(looked.stdout.splitlines()) > NODES
-    assert [it for it, now in flash_of(stand_ins.dir).items() if before.get(it) != now] == []
-    assert flash_of(stand_ins.dir).keys() == before.keys()
-    assert not any(emptied.iterdir())
-
-
-def test_a_pool_of_format_3_opens_with_its_data(start_pool):
-    stand_ins = unpacked(start_pool, "0.2-format-3.tar.xz")
-    stand_ins.up()
-    assert stand_ins.connect().open("kept")[:].tolist() == list(range(1000))
-
-
-def run_of(pool, name: str) -> str:
-    return xr.open_dataset(name, engine="saltpan", pool=pool).attrs["run"]
-
-
-@pytest.fixture
-def old_snapshots(start_pool):
-    stand_ins = unpacked(start_pool, "0.2-format-6-snapshots.tar.xz", nodes=1)
-    stand_ins.up()
-    return stand_ins.connect()
-
-
-@pytest.mark.filterwarnings("ignore:.*stayed as they were")
-@pytest.mark.parametrize("source", ["snapshot", "backup of it"])
-@pytest.mark.parametrize("prefix", ["", "part"], ids=["all", "named"])
-def test_a_format_6_snapshot_of_one_variable_erases_no_attributes(
-    old_snapshots, tmp_path, source, prefix
-):
-    pool = old_snapshots
-    if source == "snapshot":
-        restore_snapshot(pool, "part", prefix)
-    else:
-        back_up(pool, "part", tmp_path / "part", snapshot="part")
-        restore_backup(pool, tmp_path / "part", prefix, overwrite=True)
-    assert run_of(pool, "part") == "new"
-
-
-@pytest.mark.open_bug("DS99", strict=True)
-@pytest.mark.filterwarnings("ignore:.*stayed as they were")
-@pytest.mark.parametrize("prefix", ["", "whole"], ids=["all", "named"])
-def test_a_format_6_snapshot_of_a_dataset_of_one_array_brings_its_attributes_back(
-    old_snapshots, prefix
-):
-    restore_snapshot(old_snapshots, "whole", prefix)
-    assert run_of(old_snapshots, "whole") == "old"
-
-
-@pytest.mark.open_bug("REC22", strict=True)
-def test_a_pool_from_before_format_6_was_complete_keeps_its_data_or_is_refused(start_pool):
-    """f799dc8 wrote it, after a retired node had gone back into service."""
-    stand_ins = unpacked(start_pool, "0.2-early-format-6.tar.xz", nodes=6)
-    if stand_ins.command("up", check=False).returncode == 0:
-        assert (stand_ins.connect().open("kept")[:] == range(100_000)).all()
-
-
-@pytest.mark.parametrize("format", [3, 4, 5, 6])
-def test_a_pool_that_was_killed_at_work_comes_through_and_works_on(start_pool, format):
-    stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
-    stand_ins.up()
-    pool = stand_ins.connect()
-    fill.check(pool)
-    marks = [mark.read_text() for mark in stand_ins.dir.glob("node-*/identity")]
-    assert all("format 7" in mark for mark in marks), "an older release must not open it again"
-
-    pool.open("counts")[:10] = range(1, 11)  # These were locked when it died.
-    write_dataset(fill.days(9, 10), "replaced", append_dim="time", pool=pool)
-    truncate(pool, "replaced", 2, along="time")
-    stand_ins.wait_for_health()
-    stand_ins.kill(0, 1, wipe=True)
-    fill.check(stand_ins.connect(4))
-    stand_ins.kill(2, 3, 4)
-    stand_ins.up()
-    fill.check(stand_ins.connect(0))
-
-
-@pytest.mark.parametrize("format", [3, 4])
-def test_a_damaged_disk_comes_through_and_so_does_one_that_misses_the_upgrade(start_pool, format):
-    stand_ins = unpacked(start_pool, f"0.2-format-{format}-killed.tar.xz")
-    for log in stand_ins.dir.glob("node-0/directory/directory-log-*"):
-        with log.open("r+b") as file:
-            file.seek(3 * 4096)
-            file.write(b"damage" * 1000)
-    # A pool of five waits for all five, so an empty disk stands in for the one that is away.
-    late, aside = stand_ins.dir / "node-1", stand_ins.dir.with_name("aside")
-    late.rename(aside)
-    stand_ins.up()
-    stand_ins.wait_for_health()
-    stand_ins.connect().create("later", 3, "i8")[:] = 7
-    stand_ins.kill(*range(NODES))
-    shutil.rmtree(late)
-    aside.rename(late)
-    stand_ins.up()
-    stand_ins.wait_for_health()
-    stand_ins.kill(2, 3)
-    fill.check(stand_ins.connect(1))
-    assert stand_ins.connect(1).open("later")[:].tolist() == [7, 7, 7]
-
-
-def test_nodes_may_die_again_and_again_while_they_convert_format_3(start_pool):
-    stand_ins = unpacked(start_pool, "0.2-format-3-killed.tar.xz")
-    configs = sorted(stand_ins.dir.rglob("*[0-4].toml"))
-    assert len(configs) == NODES
-    for attempt in range(12):
-        starts = ([COMMAND, "node", "--config", config] for config in configs)
-        nodes = [subprocess.Popen(start, stderr=subprocess.DEVNULL) for start in starts]
-        time.sleep(0.004 * 1.6**attempt)
-        for node in nodes:
-            node.kill()
-            node.wait()
-    stand_ins.up()
-    fill.check(stand_ins.connect())
+    for command in ["up", "rebuild-directory"]:
+        refusal = stand_ins.command(command, check=False)
+        assert refusal.returncode != 0
+        assert remedy in refusal.stderr
+    assert flash_of(stand_ins.dir) == before

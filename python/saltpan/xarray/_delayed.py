@@ -294,8 +294,12 @@ def _store_chunk(
 
 
 def _assign(array: Array, index: Slices, raw: NDArray[Any]) -> None:
-    if raw.size:
-        array._assign(array.write(index), raw)
+    try:
+        if raw.size:
+            array._assign(array.write(index), raw)
+    except Refused:
+        array._describe()  # If it has been deleted, that is the error to give.
+        raise
 
 
 def _reverts_nothing(array: Array, index: Slices, raw: NDArray[Any]) -> bool:
@@ -331,7 +335,5 @@ def _unless_made(receipt: Receipt) -> Iterator[None]:
     try:
         with receipt.excusing():
             yield
-    except (NotFound, Refused) as error:
-        if isinstance(error, NotFound) or error.reason == "stage_gone":
-            raise Refused(_GONE) from error
-        raise
+    except NotFound as error:
+        raise Refused(_GONE) from error

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::share::Limit;
-use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User, Version, format_3};
+use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -27,7 +27,7 @@ impl Directory {
         for &(ref name, rows) in lengths {
             let array = self.names().named(name)?;
             budget.spend(array.steps_to_open(user) + SERIES_STEPS)?;
-            array.check_may_write(user)?;
+            self.arrays.check_may_write(array, user)?;
             if array.spec.shape.first().is_none_or(|&length| length < rows) {
                 let problem = format!("array {name:?} has shape {:?}", array.spec.shape);
                 return Err(Error::BadValue(format!(
@@ -51,9 +51,7 @@ impl Directory {
         for (write, rows) in writes.iter().zip(kept_rows) {
             self.arrays.update(write.array, |array| {
                 array.spec.shape[0] = rows;
-                if !self.replays_format_4 {
-                    array.map.forget_zeroed(array.spec.bytes());
-                }
+                array.map.forget_zeroed(array.spec.bytes());
                 (array.last_append, array.last_write) = (version, version);
                 (array.last_truncation, array.last_overwrite) = (version, version);
                 array.open_epoch(version);
@@ -75,15 +73,16 @@ impl Directory {
     ) -> Result<()> {
         let ((source, epoch), target) =
             (self.at(source, version)?, self.names().owned(user, name)?);
-        source.check_may_read(user)?;
-        source.check_may_read_past(user, version, epoch)?;
-        if !source.access.may_manage(user) && !format_3::applies() {
+        self.arrays.check_may_read(source, user)?;
+        self.arrays.check_may_read_past(source, user, version, epoch)?;
+        if !source.access.may_manage(user) {
             return Err(Error::PermissionDenied(
                 "only its owner may share an array's bytes; copy them".into(),
             ));
         }
         if !source.is_laid_out_like(target) || bytes.end > target.spec.bytes() {
-            let problem = format!("array {name:?} is not laid out like {:?}", source.spec.name);
+            let problem =
+                format!("array {name:?} is not laid out like {:?}", self.arrays.name(source.id));
             return Err(Error::BadValue(problem));
         }
         self.check_unlocked(target, 0)?;
@@ -139,8 +138,7 @@ impl Directory {
         self.overdrawn.extend(overdraft);
         if let Some(target) = self.arrays.get(on_top.array).filter(|_| has_overlay) {
             // It is too late to fail, so the count has a bound of its own.
-            let bound =
-                StepBudget::of_steps(if format_3::applies() { u64::MAX } else { MERGE_STEPS });
+            let bound = StepBudget::of_steps(MERGE_STEPS);
             let hidden = under_writes(&target.map.live, &[&on_top], &bound);
             self.write_overlay(on_top.array, &[&on_top], hidden.bytes);
         }
@@ -151,7 +149,7 @@ impl Directory {
         if self.is_locked_from(array, from_row) {
             return Err(Error::Unavailable(format!(
                 "array {:?} is being written there; see `saltpan locks`, and try again",
-                array.spec.name
+                self.arrays.name(array.id)
             )));
         }
         Ok(())

@@ -10,8 +10,7 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::{
-    ArrayId, Axis, Error, Index, MovedBytes, Piece, Result, Revision, STAGING_PREFIX, Source, Tile,
-    TxnId,
+    ArrayId, Axis, Error, Index, MovedBytes, Piece, Result, Revision, Source, Tile, TxnId,
 };
 
 use crate::Directory;
@@ -111,10 +110,10 @@ impl Directory {
             (existing(moved.source)?, existing(moved.target)?, &batch.user);
         // All the arrays change in one entry, and only this bounds their number.
         budget.spend(2 * (NAME_STEPS + RANGE_STEPS + source.steps_to_open(user)))?;
-        source.check_may_read(user)?;
-        target.check_may_write(user)?;
-        let name = &source.spec.name;
-        if source.access.owner != user.uid || !name.starts_with(STAGING_PREFIX) {
+        self.arrays.check_may_read(source, user)?;
+        self.arrays.check_may_write(target, user)?;
+        let name = self.arrays.name(source.id);
+        if source.access.owner != user.uid || !self.arrays.tree.is_hidden(source.id) {
             return Err(Error::PermissionDenied(format!(
                 "array {name:?} is not a hidden one of user {}, so its bytes cannot be moved; copy them",
                 user.uid
@@ -125,7 +124,7 @@ impl Directory {
         } else if source.spec.bytes() > target.spec.bytes() {
             return Err(Error::Refused(format!(
                 "{:?} is shorter than the bytes that are meant for it, so nothing was changed",
-                target.spec.name
+                self.arrays.name(target.id)
             )));
         }
         self.check_not_overdrawn(source).and(self.check_not_overdrawn(target))?;
@@ -138,7 +137,7 @@ impl Directory {
         if !is_locked {
             return Err(Error::Refused(format!(
                 "it does not hold one lock on all that it would replace of array {:?}; run it again",
-                target.spec.name
+                self.arrays.name(target.id)
             )));
         }
         Ok((source, target))
@@ -155,10 +154,10 @@ impl Directory {
     /// Deletes a lent array that has been emptied into its target, in the entry that commits.
     pub(crate) fn finish_move(&mut self, source: ArrayId, target: ArrayId) {
         let Some(array) = self.arrays.get(source) else { return };
-        let (name, bytes, version) = (array.spec.name.clone(), 0..array.spec.bytes(), self.version);
+        let (bytes, version) = (0..array.spec.bytes(), self.version);
         self.arrays.update(target, |array| array.map.note_holes_written(bytes, version));
         self.arrays.update(source, |array| array.reveal_changes(version));
-        self.remove(&name);
+        self.remove(source);
     }
 }
 

@@ -6,6 +6,7 @@ use proptest::prelude::*;
 use saltpan_proto::directory::*;
 use saltpan_proto::{Result, *};
 
+use crate::leader::Leader;
 use crate::overlays::{has_overlay, small_and_stuck};
 use crate::pool::*;
 use crate::tiles::{read, write_tile};
@@ -13,6 +14,7 @@ use crate::tiles::{read, write_tile};
 const FINISH: Command = Command::Maintenance(Maintenance::FinishBatches { uid: 1 });
 const RECEIPT: &str = ".staging/import-receipt";
 
+type Change = fn(&mut Pool, ArrayId);
 type Places = Vec<Option<(SeriesId, u64)>>;
 
 fn hidden(pool: &mut Pool, shape: &[u64]) -> ArrayId {
@@ -46,7 +48,8 @@ fn moving(source: ArrayId, target: ArrayId) -> Revision {
 
 fn unless_overwritten(source: ArrayId, target: ArrayId, since: Version) -> Revision {
     let expected = vec![Expected { id: target, overwrite: Some(since), ..Expected::default() }];
-    Revision { expected, receipt: Some(spec(RECEIPT, &[0])), ..moving(source, target) }
+    let edits = vec![Edit::CreateArray { spec: spec(RECEIPT, &[0]), mode: Some(0o600) }];
+    Revision { expected, edits, ..moving(source, target) }
 }
 
 fn publish(txn: TxnId, revision: Revision) -> Command {
@@ -79,7 +82,7 @@ fn has_receipt(pool: &Pool) -> bool {
 }
 
 fn is_refused(applied: &Result<Applied>) -> bool {
-    matches!(applied, Err(Error::Refused(_)))
+    matches!(applied.clone().map_err(Error::without_reason), Err(Error::Refused(_)))
 }
 
 /// A box of a field of up to 20 x 5 x 6 bytes, and whether it is written as a hole.
@@ -220,7 +223,7 @@ fn scene() -> (Pool, ArrayId, ArrayId) {
 
 #[test]
 fn any_overwrite_since_refuses_it_and_leaves_both_arrays_as_they_were() {
-    let changes: [fn(&mut Pool, ArrayId); 3] = [
+    let changes: [Change; 3] = [
         |pool, array| _ = pool.write(array, 9..10),
         |pool, array| {
             let batch = pool.open_batch(0);
@@ -400,6 +403,12 @@ fn a_move_that_cannot_be_right_is_turned_down() {
         let unlike = hidden(&mut pool, shape);
         assert!(is_bad(try_to_move(&mut pool, moving(unlike, target), 10)));
     }
+    let group = Edit::create_group(".staging/import-group", Some(0o700));
+    pool.edit(1, group).unwrap();
+    let group = pool.group(".staging/import-group").unwrap().id;
+    assert!(try_to_move(&mut pool, moving(group, target), 10).is_err());
+    let renaming = Revision { edits: vec![Edit::rename("a", "b")], ..moving(source, target) };
+    assert!(is_bad(try_to_move(&mut pool, renaming, 10)));
     let longer = hidden(&mut pool, &[11]);
     assert!(is_refused(&try_to_move(&mut pool, moving(longer, target), 10)));
     assert!(is_bad(try_to_move(&mut pool, moving(source, source), 10)));
@@ -417,4 +426,31 @@ fn a_move_that_cannot_be_right_is_turned_down() {
     let commit = pool.append_record(target, 1);
     assert!(is_bad(pool.apply(Command::CommitRevised { commit, revised })));
     assert_eq!([source, target].map(|it| seen(&pool, it, None)), before);
+}
+
+#[test]
+fn a_delayed_writes_stage_is_kept_only_while_it_can_be_published() {
+    let changes: [(Change, bool); 3] = [
+        (|pool, array| _ = pool.write(array, 0..1), false),
+        (|pool, _| _ = pool.catalog(1, CatalogChange::Delete { name: "a".into() }), false),
+        (
+            |pool, array| {
+                let append = pool.append_record(array, 1);
+                pool.must(Command::Commit(append));
+            },
+            true,
+        ),
+    ];
+    for (change, is_kept) in changes {
+        let (pool, _, target) = scene();
+        let mut leader = Leader::new(pool);
+        leader.run_ms(5000);
+        let stage = format!(".staging/import-for-{}-{}-x", target.0, leader.pool.version().0);
+        leader.pool.edit(1, Edit::create_group(&stage, Some(0o700))).unwrap();
+        leader.run_ms(30_000);
+        assert!(leader.pool.group(&stage).is_ok());
+        change(&mut leader.pool, target);
+        leader.run_ms(30_000);
+        assert_eq!(leader.pool.group(&stage).is_ok(), is_kept);
+    }
 }
