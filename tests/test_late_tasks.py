@@ -73,7 +73,7 @@ class Worker:
 def state(pool):
     arrays = {name: pool.open(name) for name in pool.list()}
     return (
-        {name: (it[...].tolist(), dict(it.attrs), it.dims, it.mode) for name, it in arrays.items()},
+        {name: (it[...].tolist(), repr(it.attrs), it.dims, it.mode) for name, it in arrays.items()},
         {name: dict(pool.open_group(name).attrs) for name in pool.list_groups()},
         {name: sorted(pool.open_snapshot(name)) for name in pool.list_snapshots()},
     )

@@ -39,8 +39,7 @@ impl Directory {
         let is_being_published = || {
             let batches = self.batches.being_published().filter_map(|id| self.batches.get(id));
             let stagings = batches.flat_map(|batch| &batch.staging);
-            let lent = stagings.clone().filter(|it| it.is_lent).map(|it| it.id);
-            let mut arrays = stagings.map(|it| it.target).chain(lent);
+            let mut arrays = stagings.flat_map(|it| [it.target, it.id]);
             arrays.any(|array| tree.lineage(array).any(|(id, _)| id == stage))
         };
         if tree.node(stage).is_some_and(|node| node.parent == Some(STAGING))

@@ -55,7 +55,7 @@ fn unless_overwritten(source: ArrayId, target: ArrayId, since: Version) -> Revis
 fn publish(txn: TxnId, revision: Revision) -> Command {
     Command::PublishRevised {
         txn,
-        revised: Revised { revision, fresh_id: ArrayId(u64::MAX) }.into(),
+        revised: Revised { revision, fresh_id: ArrayId(1 << 40) }.into(),
     }
 }
 
@@ -422,7 +422,7 @@ fn a_move_that_cannot_be_right_is_turned_down() {
     }
     let alone = CatalogChange::Revise { revision: moving(source, target).into(), lengths: vec![] };
     assert!(matches!(pool.catalog(1, alone), Err(Error::BadValue(_))));
-    let revised = Revised { revision: moving(source, target), fresh_id: ArrayId(u64::MAX) }.into();
+    let revised = Revised { revision: moving(source, target), fresh_id: ArrayId(1 << 40) }.into();
     let commit = pool.append_record(target, 1);
     assert!(is_bad(pool.apply(Command::CommitRevised { commit, revised })));
     assert_eq!([source, target].map(|it| seen(&pool, it, None)), before);
