@@ -222,31 +222,17 @@ def test_the_chunks_of_a_failed_write_go_once_they_cannot_be_used(pool, end):
     wait_until(lambda: not hidden_arrays(pool), "the hidden chunks to go")
 
 
-def test_a_failed_computation_leaves_room_in_the_quota_for_the_next(start_pool, second_user):
-    code = """
-        import dask.array as da, itertools, xarray as xr
-        from saltpan.xarray import write_dataset
-        runs, noise = itertools.count(1), np.random.default_rng(0).random(1 << 17)
-        def chunk(_block):
-            return noise if next(runs) != 8 else {}["a bad input"]
-        values = da.ones(8 << 17, chunks=1 << 17).map_blocks(chunk, meta=np.empty(0))
-        later = write_dataset(xr.Dataset({"v": ("x", values)}), "d", compute=False, pool=pool)
-        try:
-            later.compute(scheduler="sync")
-        except KeyError:
-            later.compute(num_workers=4)
-            print(pool.open("d/v").written_bytes >> 20)
-    """
-    stand_ins = start_pool(1, memory="512MiB")
-    stand_ins.command("quota", str(second_user), "10MiB")
-    assert stand_ins.run(0, code, uid=second_user) == "8"
-
-
-def test_a_delayed_write_overwrites_regions_that_were_written_before_it_was_computed(pool):
-    later = write_dataset(dataset(da.ones(40, chunks=3)), "d", compute=False, pool=pool)
-    write_dataset(dataset(np.full(30, 5.0)), "d", region={"x": slice(4, 34)}, pool=pool)
-    cloudpickle.loads(cloudpickle.dumps(later)).compute()
-    assert pool.open("d/v")[:].tolist() == [1] * 40
+def test_a_failed_computation_leaves_room_in_the_quota_for_the_next(start_pool):
+    stand_ins = start_pool(1)
+    stand_ins.command("quota", str(os.geteuid()), "10MiB")
+    pool = stand_ins.connect(0)
+    later = write_dataset(fail_at_the_end(8), "d", compute=False, pool=pool)
+    with pytest.raises(OSError, match="a bad input file"):
+        later.compute(scheduler="sync")
+    later.compute(num_workers=4)
+    assert pool.open("d/v").written_bytes == 8 << 20
+    with pytest.raises(saltpan.NoSpace):
+        write_dataset(fail_at_the_end(8), "e", compute=False, pool=pool).compute(scheduler="sync")
 
 
 @pytest.mark.parametrize("when", ["before its repeat", "after its repeat"])

@@ -40,7 +40,7 @@ impl Directory {
         let Some(batch) = self.batches.get(id).filter(|_| !moves.is_empty()) else {
             return Ok(None);
         };
-        self.check_distinct(batch, moves)?;
+        check_distinct(batch, moves)?;
 
         let (counting, mut lent, mut entries) = (StepBudget::of_steps(MERGE_STEPS), Vec::new(), 0);
         for &moved in moves {
@@ -80,22 +80,6 @@ impl Directory {
             batch.staging.push(staging);
         }
         Ok(None)
-    }
-
-    /// Each array may have only one part in the commit.
-    fn check_distinct(&self, batch: &Batch, moves: &[MovedBytes]) -> Result<()> {
-        let sources = BTreeSet::from_iter(moves.iter().map(|it| it.source));
-        let all = BTreeSet::from_iter(moves.iter().flat_map(|it| [it.source, it.target]));
-        let is_empty = |id| self.arrays.get(id).is_none_or(|it| it.map.live.entries() == 0);
-        let clashes = |it: &Staging| {
-            sources.contains(&it.target) || (all.contains(&it.target) && !is_empty(it.id))
-        };
-        if all.len() < 2 * moves.len() || batch.staging.iter().any(clashes) {
-            let advice =
-                "a commit that moves an array's bytes may not change it in another way too";
-            return Err(Error::BadValue(advice.into()));
-        }
-        Ok(())
     }
 
     /// Gives the source and the target.
@@ -159,6 +143,17 @@ impl Directory {
         self.arrays.update(source, |array| array.reveal_changes(version));
         self.remove(source);
     }
+}
+
+/// Each array may have only one part in the commit.
+fn check_distinct(batch: &Batch, moves: &[MovedBytes]) -> Result<()> {
+    let all = BTreeSet::from_iter(moves.iter().flat_map(|it| [it.source, it.target]));
+    let clashes = |it: &Staging| all.contains(&it.target);
+    if all.len() < 2 * moves.len() || batch.staging.iter().any(clashes) {
+        let advice = "a commit that moves an array's bytes may not change it in another way too";
+        return Err(Error::BadValue(advice.into()));
+    }
+    Ok(())
 }
 
 /// For a revision that is made in any other way than by publishing a batch.

@@ -103,7 +103,9 @@ impl Directory {
         let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
         self.allow_own_series(&commit, &mut new);
         self.check_record(&commit, &mut new, budget)?;
-        let writes = commit.writes.iter().map(|write| self.redirect(id, write, budget));
+        // A range that was only locked needs no staging array.
+        let writes = commit.writes.iter().filter(|it| it.appended_rows.is_some() || !it.is_empty());
+        let writes = writes.map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;
         let claims =
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;

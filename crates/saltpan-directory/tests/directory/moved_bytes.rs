@@ -28,18 +28,23 @@ fn rows(count: u64) -> Index {
 /// A batch that holds the lock on a range, and has staged nothing.
 fn batch_locking(pool: &mut Pool, array: ArrayId, index: Index) -> TxnId {
     let batch = pool.open_batch(0);
+    lock_for(pool, batch, array, index);
+    batch
+}
+
+fn lock_for(pool: &mut Pool, batch: TxnId, array: ArrayId, index: Index) {
     let txn = pool.lock_part(batch, 1, &[Declared { array, intent: Intent::Write(index) }]);
+    let empty = ArrayWrite { array, appended_rows: None, pieces: vec![], tiles: vec![] };
     let incarnations = pool.incarnations();
     let nothing = Commit {
         txn,
         user: user(1),
-        writes: vec![],
+        writes: vec![empty],
         series: vec![],
         incarnations,
         lengths: vec![],
     };
     pool.must(stage_command(batch, nothing));
-    batch
 }
 
 fn moving(source: ArrayId, target: ArrayId) -> Revision {
@@ -299,6 +304,23 @@ fn very_many_pieces_take_many_entries_and_writes_to_either_array_wait_for_the_la
     assert!(is_refused(&pool.apply(late)));
     pool.must(append);
     assert_eq!(seen(&pool, target, None)[..PIECES as usize], moved);
+}
+
+#[test]
+fn more_arrays_can_move_than_a_batch_can_stage() {
+    let mut pool = Pool::new(3);
+    let (batch, mut revision) = (pool.open_batch(0), Revision::default());
+    for number in 0..5000 {
+        let (target, source) =
+            (pool.create(spec(&number.to_string(), &[1])), hidden(&mut pool, &[1]));
+        pool.write(source, 0..1);
+        lock_for(&mut pool, batch, target, rows(1));
+        revision.moved_bytes.push(MovedBytes { source, target });
+    }
+    pool.must(publish(batch, revision.clone()));
+    for MovedBytes { source, target } in revision.moved_bytes {
+        assert!(seen(&pool, target, None)[0].is_some() && !exists(&pool, source));
+    }
 }
 
 #[test]
