@@ -168,6 +168,8 @@ CHANGES = {
     "rename": (lambda pool: pool.rename({"d/v": "d/w"}), make_anew),
     "move": (lambda pool: pool.move("d", "e"), overwrite),
     "delete a snapshot": (lambda pool: pool.delete_snapshot("s"), snapshot_again),
+    "delete the last copy": (lambda pool: pool.delete_snapshot("s"), overwrite),
+    "delete the last trace": (lambda pool: pool.delete_snapshot("s"), make_anew),
     "restore": (lambda pool: housekeeping.restore_snapshot(pool, "s"), overwrite),
     "attrs": (lambda pool: set_attrs(pool, 1), there_and_back(set_attrs)),
     "dims": (lambda pool: set_dims(pool, 1), there_and_back(set_dims)),

@@ -20,7 +20,7 @@ import xarray as xr
 import saltpan
 from regressions.test_datasets import two_workers
 from saltpan.pool import STAGING_PREFIX
-from saltpan.xarray import _delayed, write_dataset
+from saltpan.xarray import _chunks, _delayed, write_dataset
 from standins import wait_until
 
 pytestmark = pytest.mark.timeout(180)
@@ -165,11 +165,11 @@ def test_all_chunks_of_all_variables_appear_at_once_in_the_same_arrays(pool, mon
     assert hidden_arrays(pool) == []
 
 
-def test_a_delayed_write_may_have_more_variables_than_a_batch_can_stage(pool):
-    ones = da.ones(1)
-    whole = xr.Dataset({f"v{number}": ("x", ones) for number in range(4100)})
+def test_a_delayed_write_may_have_more_variables_than_are_locked_at_once(pool, monkeypatch):
+    monkeypatch.setattr(_chunks, "_LOCKED_AT_ONCE", 2)
+    whole = xr.Dataset({f"v{number}": ("x", da.full(1, number)) for number in range(5)})
     write_dataset(whole, "d", compute=False, pool=pool).compute()
-    assert [info.written_bytes for info in pool._arrays("d")] == [8] * 4100
+    assert [pool.open(name)[0] for name in pool.list()] == [0, 1, 2, 3, 4]
 
 
 def test_chunks_are_gathered_if_the_first_task_has_run_again(pool, monkeypatch):
@@ -233,6 +233,13 @@ def test_a_failed_computation_leaves_room_in_the_quota_for_the_next(start_pool):
     assert pool.open("d/v").written_bytes == 8 << 20
     with pytest.raises(saltpan.NoSpace):
         write_dataset(fail_at_the_end(8), "e", compute=False, pool=pool).compute(scheduler="sync")
+
+
+def test_a_delayed_write_overwrites_regions_that_were_written_before_it_was_computed(pool):
+    later = write_dataset(dataset(da.ones(40, chunks=3)), "d", compute=False, pool=pool)
+    write_dataset(dataset(np.full(30, 5.0)), "d", region={"x": slice(4, 34)}, pool=pool)
+    cloudpickle.loads(cloudpickle.dumps(later)).compute()
+    assert pool.open("d/v")[:].tolist() == [1] * 40
 
 
 @pytest.mark.parametrize("when", ["before its repeat", "after its repeat"])

@@ -203,7 +203,7 @@ def test_edits_to_empty_attributes_that_cross_are_both_kept(pool, monkeypatch):
 
 
 def test_attributes_that_do_not_fit_are_turned_down_before_they_are_built(start_pool):
-    """One message gives a text of 1 MiB to each of 900 arrays."""
+    """Revisions give a text of 1 MB to each of 900 arrays, as many at once as they can."""
 
     def peak_kib():
         status = Path(f"/proc/{stand_ins.status()['nodes'][0]['pid']}/status").read_text()
@@ -211,10 +211,18 @@ def test_attributes_that_do_not_fit_are_turned_down_before_they_are_built(start_
 
     stand_ins = start_pool(1)
     pool = stand_ins.connect(0)
-    places = [(pool.create(f"a{number}", 0).name, 1) for number in range(900)]
-    edit, before = {"places": places, "old": "", "new": " " * 1_000_000}, peak_kib()
+    names = [pool.create(f"a{number}", 0).name for number in range(900)]
+    text, before = " " * 1_000_000, peak_kib()
+
+    def describe_all(at_once):
+        for start in range(0, len(names), at_once):
+            edits = [{"SetAttrs": {"name": it, "attrs": text}} for it in names[start:][:at_once]]
+            pool._change("Revise", revision={"edits": edits}, lengths=[])
+
+    with pytest.raises(ValueError, match="over 16 MiB"):
+        describe_all(20)
     with pytest.raises(saltpan.NoSpace):
-        pool._change("Revise", revision={"attrs": [edit]}, lengths=[])
+        describe_all(15)
     assert peak_kib() - before < 200_000
 
 

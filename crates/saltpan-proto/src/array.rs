@@ -313,7 +313,8 @@ pub enum CatalogChange {
     SetAccess { name: String, owner: Option<u32>, group: Option<u32>, mode: Option<u16> },
     /// Keeps the newest version of the groups and the readable arrays at or under `prefix`.
     CreateSnapshot { name: String, prefix: String },
-    /// Lets a snapshot's version go, unless it was made after `unchanged_since`.
+    /// Lets a snapshot's version go, unless it was made after `unchanged_since`, or one of its arrays
+    /// has been overwritten or deleted after that.
     DeleteSnapshot { name: String, unchanged_since: Option<Version> },
     /// Removes an array, or deleted ones of that name, from other users' snapshots, and closes its
     /// old versions to them. For its owner. It fails if one of them has been made, changed, written

@@ -60,7 +60,7 @@ pub(crate) struct Array {
     /// How many bytes of `map` lie under `overlay`.
     overlaid_bytes: u64,
     pub last_write: Version,
-    /// The last write that was no append.
+    /// The last write that was no append, or when it was deleted.
     pub last_overwrite: Version,
     pub last_append: Version,
     pub last_truncation: Version,

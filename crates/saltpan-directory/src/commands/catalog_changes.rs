@@ -75,6 +75,7 @@ impl Directory {
                 array.map.clear(version);
                 array.overlay.clear(version);
                 array.close_epoch(version);
+                array.last_overwrite = version;
                 (array.spec.name, array.published_at) = (name, published_at);
                 // Its readers are not given that, and a snapshot has its own copy.
                 array.metadata = Metadata::default();

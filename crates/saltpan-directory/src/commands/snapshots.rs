@@ -1,7 +1,8 @@
 //! Making and deleting named snapshots.
 
 use saltpan_proto::{
-    Conflict, Error, Result, STAGING_PREFIX, SnapshotInfo, User, Version, check_name,
+    ArrayId, ArrayInfo, Conflict, Error, Result, STAGING_PREFIX, SnapshotInfo, User, Version,
+    check_name,
 };
 
 use crate::Directory;
@@ -70,6 +71,12 @@ impl Directory {
         } else if is_later(snapshot.version, unchanged_since) {
             return Err(Conflict::Made.of(name));
         }
+        // Whoever has overwritten or deleted one of its arrays since may have relied on it.
+        let is_replaced =
+            |info: &&ArrayInfo| is_later(self.last_replaced(info.id), unchanged_since);
+        if let Some(info) = unchanged_since.and_then(|_| snapshot.arrays.iter().find(is_replaced)) {
+            return Err(Conflict::Written.of(&info.spec.name));
+        }
         for info in &snapshot.arrays {
             self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
             self.arrays.let_go(info.id, snapshot.version, snapshot.owner, self.version);
@@ -79,6 +86,16 @@ impl Directory {
         self.recharge_snapshot(snapshot.owner, weight_of_snapshot(snapshot) + names_bytes, 0);
         self.catalog.snapshots.remove(name);
         Ok(())
+    }
+
+    /// When an array was last overwritten, or deleted. If that is under way, it is now.
+    fn last_replaced(&self, id: ArrayId) -> Version {
+        match self.arrays.get(id) {
+            Some(array) if !array.is_being_published() && !self.arrays.tree.is_deleted(id) => {
+                array.last_overwrite
+            }
+            _ => self.version,
+        }
     }
 
     /// Charges a snapshot's owner for its new weight, in place of its old one.

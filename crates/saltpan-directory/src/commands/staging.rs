@@ -91,9 +91,10 @@ impl Directory {
         } else if number > records {
             return Err(malformed("an earlier record of its transaction is missing"));
         }
-        if let Some(array) =
-            commit.writes.iter().map(|it| it.array).find(|&id| self.arrays.has_overlay(id))
-        {
+        // A range that was only locked needs no staging array.
+        let changes =
+            || commit.writes.iter().filter(|it| it.appended_rows.is_some() || !it.is_empty());
+        if let Some(array) = changes().map(|it| it.array).find(|&id| self.arrays.has_overlay(id)) {
             match self.merge_to_stage(commit.txn, array) {
                 Attempt::Crowded => {}
                 attempt => return Ok(attempt),
@@ -103,9 +104,7 @@ impl Directory {
         let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
         self.allow_own_series(&commit, &mut new);
         self.check_record(&commit, &mut new, budget)?;
-        // A range that was only locked needs no staging array.
-        let writes = commit.writes.iter().filter(|it| it.appended_rows.is_some() || !it.is_empty());
-        let writes = writes.map(|write| self.redirect(id, write, budget));
+        let writes = changes().map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;
         let claims =
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;

@@ -365,10 +365,11 @@ fn lost_bytes_are_not_moved() {
 }
 
 fn set_access(pool: &mut Pool, array: ArrayId, owner: u32, mode: u16) {
-    let name = pool.begin(array, rows(0), None).unwrap().ranges.remove(0).array.spec.name;
+    let name =
+        pool.begin(array, rows(0), None).expect("it exists").ranges.remove(0).array.spec.name;
     let change =
         CatalogChange::SetAccess { name, owner: Some(owner), group: None, mode: Some(mode) };
-    pool.catalog(0, change).unwrap();
+    pool.catalog(0, change).expect("an operator may");
 }
 
 #[test]
