@@ -97,6 +97,7 @@ OPERATIONS = {
     "delayed region": Operation(
         writing(steps(7, 9).chunk(), region=REGION, compute=False), OLD, is_delayed=True
     ),
+    "delayed new": Operation(writing(MORE.chunk(), mode="w", compute=False), is_delayed=True),
     "delayed append": Operation(
         writing(steps(3, 5).chunk(), compute=False, **APPEND), OLD, is_delayed=True
     ),
@@ -232,10 +233,10 @@ class Trial:
         if operation.old is not None:
             write_dataset(operation.old, self.name, pool=other)
         operation.prepare(other, self.name)
-        self.old = state_of(other, self.name)
         self._run = partial(operation.run, pool, self.name, files)
         if operation.is_delayed:
             self._run = partial(self._run().compute, scheduler="sync")
+        self.old = state_of(other, self.name)
 
     def meddle(self):
         self._seen.add(state_of(self._other, self.name))

@@ -32,7 +32,7 @@ from saltpan._dask import moving_off_a_dead_node
 from saltpan._revision import Revision
 from saltpan._staging import RESUMABLE_PREFIX
 from saltpan.array import Array
-from saltpan.errors import NoSpace, NotFound, PermissionDenied, Refused
+from saltpan.errors import Error, NoSpace, NotFound, PermissionDenied, Refused
 from saltpan.pool import Pool
 from saltpan.xarray._chunks import open_batch, store_chunks
 from saltpan.xarray._coding import Codec
@@ -88,7 +88,7 @@ def _store_once(
 
 def _wait_until_shown(array: Array) -> None:
     """A large commit leaves its receipt first. A repeat that finds that must not return yet."""
-    with contextlib.suppress(NotFound, PermissionDenied):
+    with contextlib.suppress(Error):  # An error would say that the write had not been made.
         array._is_written(())
 
 
