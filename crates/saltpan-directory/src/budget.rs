@@ -69,7 +69,8 @@ pub(crate) fn steps_to_revise(revision: &Revision) -> u64 {
         let levels = name.bytes().filter(|&byte| byte == b'/').count() as u64;
         NAME_STEPS / 2 + levels * LEVEL_STEPS + name.len() as u64 / 4
     };
-    revision.all_names().map(steps).sum::<u64>() + revision.expected.len() as u64 * NAME_STEPS / 4
+    revision.all_names().map(steps).sum::<u64>()
+        + (revision.expected.len() + 16 * revision.moved_bytes.len()) as u64 * NAME_STEPS / 4
 }
 
 /// The allowance with which a command is first logged: enough for most commands of its size.

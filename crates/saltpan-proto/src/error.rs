@@ -84,6 +84,10 @@ pub enum Reason {
     Quota,
     /// A revision is more than one message or log entry may be.
     TooLarge,
+    /// A part's batch is not open.
+    NoBatch,
+    /// The user has as many batches as one may.
+    TooManyBatches,
 }
 
 /// What has happened to something that a change relied on.
@@ -129,6 +133,8 @@ impl Reason {
             Self::NoChange => "no_change",
             Self::Quota => "quota",
             Self::TooLarge => "too_large",
+            Self::NoBatch => "no_batch",
+            Self::TooManyBatches => "too_many_batches",
         }
     }
 
@@ -172,8 +178,12 @@ impl Error {
         let Self::Because { reason, message, .. } = self else { return self };
         match reason {
             Reason::Conflict(_) => Self::Refused(message),
-            Reason::StageGone | Reason::IsGroup | Reason::IsArray => Self::NotFound(message),
-            Reason::TornListing | Reason::NoChange => Self::Unavailable(message),
+            Reason::StageGone | Reason::IsGroup | Reason::IsArray | Reason::NoBatch => {
+                Self::NotFound(message)
+            }
+            Reason::TornListing | Reason::NoChange | Reason::TooManyBatches => {
+                Self::Unavailable(message)
+            }
             Reason::Quota => Self::NoSpace(message),
             Reason::TooLarge => Self::BadValue(message),
         }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::array::{check_dims, check_text};
-use crate::{Access, ArrayId, ArraySpec, Result, Version, check_name};
+use crate::{Access, ArrayId, ArraySpec, Error, Result, Version, check_name};
 
 /// Conditions, and edits to the catalog. It is made alone or as part of a commit, in one log entry,
 /// and fails with that commit unless every condition holds and every edit can be made.
@@ -21,6 +21,18 @@ pub struct Revision {
     pub edits: Vec<Edit>,
     /// The caller's, for what gets no mode of its own. Without one, that is private.
     pub umask: Option<u16>,
+    /// Only for a batch's commit, and only beside edits that create something.
+    pub moved_bytes: Vec<MovedBytes>,
+}
+
+/// Replaces the first rows of an array with all the bytes of a hidden one, written or not, and
+/// deletes that. No data is copied. The batch must hold one lock on all those rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MovedBytes {
+    /// The caller's own. Apart from its length, it must be laid out like the target.
+    pub source: ArrayId,
+    /// It keeps its identity, its old versions and its further rows.
+    pub target: ArrayId,
 }
 
 /// An array or a group as it was seen. Each version that is given is the latest at which that part
@@ -44,6 +56,8 @@ pub struct Expected {
     pub tree: Option<Version>,
     /// Its bytes, appended ones included.
     pub bytes: Option<Version>,
+    /// Its bytes, if appends do not matter.
+    pub overwrite: Option<Version>,
     /// Its length.
     pub length: Option<Version>,
     /// Its length, if only a truncation matters.
@@ -177,6 +191,10 @@ impl Revision {
     /// Turns down one that cannot be valid, before it reaches the log.
     pub fn check(&self) -> Result<()> {
         self.all_names().try_for_each(|name| check_name(name))?;
+        if self.has_edits() && !self.moved_bytes.is_empty() {
+            let problem = "one revision cannot both move bytes and change existing entries";
+            return Err(Error::BadValue(problem.into()));
+        }
         self.edits.iter().try_for_each(Edit::check)
     }
 }

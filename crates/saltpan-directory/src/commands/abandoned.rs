@@ -3,7 +3,7 @@
 //! A stage is a child of `.staging`. Its builder holds its lock, and locks die with their process. A
 //! builder whose stage is deleted before it has locked it makes it again.
 
-use saltpan_proto::ArrayId;
+use saltpan_proto::{ArrayId, Version};
 
 use crate::Directory;
 use crate::tree::STAGING;
@@ -11,6 +11,9 @@ use crate::tree::STAGING;
 /// An import of many files can be resumed, so its arrays are kept for a day after its last write.
 const RESUMABLE_PREFIX: &str = ".staging/import-";
 const RESUMABLE_S: u64 = 24 * 3600;
+/// The stage of a delayed write goes on with `ARRAY-VERSION-`. It can be published only if that array
+/// has not been overwritten since that version.
+const DELAYED_PREFIX: &str = ".staging/import-for-";
 /// One scan looks at about this many names, and each stage is judged by as many.
 const MAX_SCANNED: usize = 4096;
 const MAX_FOUND: usize = 16;
@@ -35,8 +38,9 @@ impl Directory {
         let tree = &self.arrays.tree;
         let is_being_published = || {
             let batches = self.batches.being_published().filter_map(|id| self.batches.get(id));
-            let mut targets = batches.flat_map(|batch| &batch.staging).map(|it| it.target);
-            targets.any(|target| tree.lineage(target).any(|(id, _)| id == stage))
+            let stagings = batches.flat_map(|batch| &batch.staging);
+            let mut arrays = stagings.flat_map(|it| [it.target, it.id]);
+            arrays.any(|array| tree.lineage(array).any(|(id, _)| id == stage))
         };
         if tree.node(stage).is_some_and(|node| node.parent == Some(STAGING))
             && self.is_abandoned(stage, &mut 0)
@@ -55,8 +59,20 @@ impl Directory {
         };
         let mut contents =
             self.arrays.tree.under(stage).take(MAX_SCANNED).inspect(|_| *scanned += 1);
+        let name = self.arrays.name(stage);
         !self.arrays.get(stage).is_some_and(|record| self.is_locked_from(record, 0))
-            && (!self.arrays.name(stage).starts_with(RESUMABLE_PREFIX)
+            && (!name.starts_with(RESUMABLE_PREFIX)
+                || condition_in(&name).is_some_and(|(id, since)| self.is_overwritten(id, since))
                 || contents.all(|visit| is_old(visit.id)))
     }
+
+    fn is_overwritten(&self, id: ArrayId, since: Version) -> bool {
+        !self.arrays.existing(id).is_ok_and(|array| array.last_overwrite <= since)
+    }
+}
+
+/// The array and the version in the name of a delayed write's stage.
+fn condition_in(name: &str) -> Option<(ArrayId, Version)> {
+    let mut numbers = name.strip_prefix(DELAYED_PREFIX)?.split('-').map(|it| it.parse().ok());
+    Some((ArrayId(numbers.next()??), Version(numbers.next()??)))
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use saltpan_proto::directory::{Applied, Revised};
-use saltpan_proto::{ArrayId, Committed, Error, Piece, Result, Tile, TxnId, User};
+use saltpan_proto::{ArrayId, Committed, Error, Piece, Reason, Result, Tile, TxnId, User};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, Split};
@@ -78,6 +78,12 @@ impl Directory {
         revised: Option<&Revised>,
         budget: &StepBudget,
     ) -> Result<Attempt> {
+        let moves = revised.map_or(&[][..], |it| &it.revision.moved_bytes);
+        if self.batches.phase(txn) == Some(Phase::Open)
+            && let Some(wait) = self.lend_sources(txn, moves, budget)?
+        {
+            return Ok(wait);
+        }
         match self.batches.phase(txn) {
             Some(Phase::Splitting) => return Ok(Attempt::Busy),
             Some(Phase::Open) => match self.split_for_batch(txn, budget) {
@@ -130,7 +136,7 @@ impl Directory {
         let changes_any = batch.staging.iter().any(|staging| {
             self.arrays.get(staging.id).is_some_and(|staged| match staging.appends {
                 true => staged.spec.rows() > 0,
-                false => staged.map.live.entries() > 0,
+                false => staged.map.live.entries() > 0 || staging.is_lent,
             })
         });
         if changes_any {
@@ -155,7 +161,10 @@ impl Directory {
         self.check_deferred(&user)?;
         // A transaction that staged itself must keep its locks even if its node is lost now.
         self.locks.hand_to_batch(txn, (txn, owner), claims);
-        staging.iter().for_each(|it| self.arrays.update(it.target, |it| it.hide_changes(version)));
+        let lent = staging.iter().filter(|it| it.is_lent).map(|it| it.id);
+        for id in staging.iter().map(|it| it.target).chain(lent) {
+            self.arrays.update(id, |it| it.hide_changes(version));
+        }
         overlay_cuts.iter().for_each(|cut| self.unmap_on_top(cut));
         self.batches.set_phase(txn, Phase::Publishing);
         if revised.is_some_and(|it| it.revision.has_edits()) {
@@ -334,6 +343,7 @@ impl Directory {
             budget.try_spend(MOVE_STEPS + self.series.steps_to_count(&segment.reference()));
             pieces.extend(piece);
         }
+        self.forget_gone_uses(staging, pieces.iter().map(|it| it.source));
         // Out before in, so that a series is charged to one map at a time.
         let version = self.version;
         let mut edit = Edit::new(staging.id, self.version, &mut self.series);
@@ -359,7 +369,8 @@ impl Directory {
                 tiles.push(tile);
             }
         });
-        edit.array = staging.target;
+        self.forget_gone_uses(staging, tiles.iter().map(|it| it.source));
+        let mut edit = Edit::new(staging.target, self.version, &mut self.series);
         self.arrays.update(staging.target, |array| {
             for mut tile in tiles {
                 tile.source = array.source_in_map(tile.source);
@@ -379,11 +390,16 @@ impl Directory {
                 array.spec.shape[0] += rows;
                 array.last_append = version;
             }
+            if !staging.appends {
+                array.last_overwrite = version;
+            }
             array.last_write = version;
             array.reveal_changes(version);
         });
         if staging.appends {
             self.locks.mark_stale(staging.target);
+        } else if staging.is_lent {
+            self.finish_move(staging.id, staging.target);
         }
         first_row
     }
@@ -401,7 +417,7 @@ impl Directory {
             } else {
                 // What a begin that is still waiting raises. An end call says `Refused`.
                 let why = format!("its batch, {id}, ended while it was still open");
-                self.refuse(request.asked.txn, Error::NotFound(why));
+                self.refuse(request.asked.txn, Reason::NoBatch.error(why));
             }
         }
         let version = self.version;
@@ -413,6 +429,9 @@ impl Directory {
                 return true;
             };
             budget.try_spend(SERIES_STEPS);
+            if staging.is_lent {
+                continue;
+            }
             self.outliners.remove(&staging.id);
             self.arrays.update(staging.id, |array| {
                 array.map.clear(version);

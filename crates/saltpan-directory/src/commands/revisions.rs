@@ -8,6 +8,7 @@ use saltpan_proto::{ArrayId, Error, Reason, Result, Revision, User};
 use crate::Directory;
 use crate::budget::{StepBudget, steps_to_revise};
 use crate::commands::draft::{Draft, Plan};
+use crate::commands::moved_bytes::check_moves_no_bytes;
 use crate::outcomes::Attempt;
 
 /// A revision that has been checked, with what checking it worked out.
@@ -25,6 +26,7 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<Attempt> {
         let (user, written) = (commit.user.clone(), commit.writes.iter().map(|it| it.array));
+        check_moves_no_bytes(revision)?;
         let checked = self.check_revision(&user, revision, *fresh_id, written.collect(), budget)?;
         let Some(checked) = checked else { return Ok(Attempt::Busy) };
         let attempt = self.commit(commit, budget)?;
@@ -44,6 +46,7 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<Attempt> {
         let cut = lengths.iter().filter_map(|(name, _)| self.arrays.tree.find(name));
+        check_moves_no_bytes(revision)?;
         let checked = self.check_revision(user, revision, fresh_id, cut.collect(), budget)?;
         let Some(checked) = checked else { return Ok(Attempt::Busy) };
         if !lengths.is_empty() {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Commit, LockOwner, NodeState, Stage};
-use saltpan_proto::{Access, ArrayId, Error, Result, Source, TxnId, User, Version};
+use saltpan_proto::{Access, ArrayId, Error, Reason, Result, Source, TxnId, User, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -57,7 +57,7 @@ impl Directory {
             let node = txn.node;
             return Err(Error::Unavailable(format!("node {node} is being drained; use another")));
         } else if self.arrays.holds.count_of(user.uid) >= MAX_BATCHES_PER_USER {
-            return Err(Error::Unavailable(format!(
+            return Err(Reason::TooManyBatches.error(format!(
                 "user {} has {MAX_BATCHES_PER_USER} batches open; end some of them",
                 user.uid
             )));
@@ -71,7 +71,10 @@ impl Directory {
         self.decide_exactly(txn, |directory| {
             match directory.deferring(|it| it.stage_record(stage, budget)) {
                 Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-                Err(Error::NotFound(why)) => Err(Error::Refused(why)),
+                Err(
+                    Error::NotFound(why)
+                    | Error::Because { reason: Reason::NoBatch, message: why, .. },
+                ) => Err(Error::Refused(why)),
                 attempt => directory.awaiting_release(attempt),
             }
         })
@@ -88,9 +91,10 @@ impl Directory {
         } else if number > records {
             return Err(malformed("an earlier record of its transaction is missing"));
         }
-        if let Some(array) =
-            commit.writes.iter().map(|it| it.array).find(|&id| self.arrays.has_overlay(id))
-        {
+        // A range that was only locked needs no staging array.
+        let changes =
+            || commit.writes.iter().filter(|it| it.appended_rows.is_some() || !it.is_empty());
+        if let Some(array) = changes().map(|it| it.array).find(|&id| self.arrays.has_overlay(id)) {
             match self.merge_to_stage(commit.txn, array) {
                 Attempt::Crowded => {}
                 attempt => return Ok(attempt),
@@ -100,7 +104,7 @@ impl Directory {
         let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
         self.allow_own_series(&commit, &mut new);
         self.check_record(&commit, &mut new, budget)?;
-        let writes = commit.writes.iter().map(|write| self.redirect(id, write, budget));
+        let writes = changes().map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;
         let claims =
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
@@ -256,7 +260,13 @@ impl Directory {
             }
             if self.arrays.get(*staging).is_none() {
                 let appends = write.appended_rows.is_some();
-                made.push(Staging { id: *staging, target: target.id, appends, growth_bytes: 0 });
+                made.push(Staging {
+                    id: *staging,
+                    target: target.id,
+                    appends,
+                    growth_bytes: 0,
+                    is_lent: false,
+                });
                 self.arrays.insert(staging_array(*staging, target, appends, user, self.version));
             }
             if let Some(rows) = write.appended_rows.filter(|_| place == 0 && continues_append) {
