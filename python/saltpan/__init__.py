@@ -13,10 +13,12 @@ from saltpan.account import Account
 from saltpan.array import Array
 from saltpan.attributes import Attributes
 from saltpan.batch import Batch
+from saltpan.doubt import Doubt
 from saltpan.errors import (
     AlreadyExists,
     Deadlock,
     Error,
+    InDoubt,
     NoSpace,
     NotFound,
     OutcomeUnknown,
@@ -38,8 +40,10 @@ __all__ = [
     "Attributes",
     "Batch",
     "Deadlock",
+    "Doubt",
     "Error",
     "Group",
+    "InDoubt",
     "NoSpace",
     "NotFound",
     "OutcomeUnknown",

@@ -57,6 +57,8 @@ class NoSpace(Refused):
 class OutcomeUnknown(Error):
     """Contact was lost after the commit was sent. Ask any node: `pool.outcome(error.id)`.
 
+    That call raises this too, while a rebuild has left the transaction among `pool.doubts()`.
+
     Attributes:
         id: The transaction's id.
     """
@@ -64,6 +66,13 @@ class OutcomeUnknown(Error):
     def __init__(self, message: str = "", id: str = "") -> None:
         super().__init__(message, id)
         self.id = id
+
+
+class InDoubt(Error):
+    """The directory was rebuilt, and the last change to `name` may have been refused.
+
+    Nothing was changed. Trying again helps only after `Pool.keep` or `Pool.undo`.
+    """
 
 
 class NotFound(Error):

@@ -27,6 +27,7 @@ from saltpan._revision import Revision
 from saltpan.account import Account
 from saltpan.array import Array, check_names_no_axes, checked_dims
 from saltpan.batch import Batch, id_of
+from saltpan.doubt import Doubt
 from saltpan.errors import Error, NoSpace, NotFound, OutcomeUnknown, PermissionDenied, Unavailable
 from saltpan.group import Group
 from saltpan.snapshot import Snapshot
@@ -292,9 +293,29 @@ class Pool(Client):
         """The final word on a transaction, for at least a day.
 
         Asking refuses one that is still open, which only its own user or an operator may do.
-        It raises `NotFound` for one that was given up when the directory was rebuilt.
+        It raises `NotFound` for one that was given up when the directory was rebuilt, and
+        `OutcomeUnknown` for one that is among the `doubts`.
         """
         return self._connection().outcome(id)
+
+    def doubts(self) -> builtins.list[Doubt]:
+        """The changes that a rebuild of the directory has left in doubt, whoever made them."""
+        return [Doubt(**fields) for fields in json.loads(self._connection().doubts())]
+
+    def keep(self, doubt: int) -> None:
+        """Let a change that is in doubt stand, given its id. Its transactions are then committed."""
+        self._settle(doubt, "Committed")
+
+    def undo(self, doubt: int) -> None:
+        """Take back a change that is in doubt, given its id. Its transactions are then refused.
+
+        An array whose bytes come back is a new one, as after a restore: open it again.
+        """
+        self._settle(doubt, "Refused")
+
+    def _settle(self, doubt: int, outcome: str) -> None:
+        change = {"Settle": {"doubt": operator.index(doubt), "outcome": outcome}}
+        self._connection().change(json.dumps(change))
 
     def snapshot(self, prefix: str = "") -> Snapshot:
         """Fix all that is at `prefix` at its newest version, while the result is kept."""

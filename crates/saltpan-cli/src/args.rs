@@ -8,6 +8,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use saltpan_proto::{NodeId, TxnId};
 
 use crate::catalog::CatalogCommand;
+use crate::doubts::DoubtsCommand;
 use crate::founding::RebuildArgs;
 use crate::job::JobArgs;
 use crate::key::KeyArgs;
@@ -161,6 +162,11 @@ pub enum Command {
     },
     /// The last resort when most voters are lost for good: go on from the best survivor
     RebuildDirectory(RebuildArgs),
+    /// List the changes that a rebuild has left in doubt, or keep or undo them
+    Doubts {
+        #[command(subcommand)]
+        command: Option<DoubtsCommand>,
+    },
 }
 
 /// Arguments that another program reads.

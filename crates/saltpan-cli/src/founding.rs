@@ -117,7 +117,7 @@ fn accept(target: &Target, destroyed: &[NodeId]) -> Result<()> {
     match target.connect()?.accept_rebuild(destroyed.to_vec())? {
         Accepted::NotNeeded => println!("the directory runs by itself; nothing was changed"),
         Accepted::Rebuilt => println!(
-            "the directory has been rebuilt without {}; see `saltpan status` for what is lost",
+            "the directory has been rebuilt without {}; see `saltpan status` for what is lost or in doubt",
             list("member", destroyed)
         ),
     }

@@ -5,6 +5,7 @@ mod args;
 mod catalog;
 mod delegate;
 mod doctor;
+mod doubts;
 mod drain;
 mod exit;
 mod founding;
@@ -50,6 +51,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),
         Command::Resume { lost } => resume::run(&target, lost),
+        Command::Doubts { command } => doubts::run(&target, command),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
         Command::Status { json } => status::print(&target, json),
         Command::Ping => status::ping(&target),

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{Call, MAX_ACCESSES, Reply};
-use saltpan_proto::{Access, ArrayListing, STAGING_PREFIX, SnapshotSummary, TreePage};
+use saltpan_proto::{Access, ArrayListing, Doubt, STAGING_PREFIX, SnapshotSummary, TreePage};
 
 use crate::wire::unpack;
 use crate::{ArrayId, ArrayInfo, Error, GroupInfo, Pool, Reason, Result, Version};
@@ -85,6 +85,19 @@ impl Pool {
     pub fn open_snapshot(&self, name: &str) -> Result<Listing> {
         let snapshot = Some(name.into());
         self.whole(ArrayListing { snapshot, with_attrs: true, ..ArrayListing::default() })
+    }
+
+    /// The changes that a rebuild of the directory has left in doubt.
+    pub fn doubts(&self) -> Result<Vec<Doubt>> {
+        let mut doubts = Vec::<Doubt>::new();
+        loop {
+            let after = doubts.last().map_or(0, |doubt| doubt.id);
+            let page = unpack!(self.call(Call::Doubts { after })?, Reply::Doubts(page) => page)?;
+            if page.is_empty() {
+                return Ok(doubts);
+            }
+            doubts.extend(page);
+        }
     }
 
     /// The names of the arrays that their owners have purged from a snapshot, scratch arrays apart.

@@ -48,7 +48,8 @@ impl fmt::Display for Rebuilt {
         write!(
             f,
             "Any later commit that only the lost voters had is missing, and bytes that such a \
-             commit replaced may now be reported as lost"
+             commit replaced may now be reported as lost. Changes that are not known to have been \
+             committed will be in doubt until their owners keep or undo them"
         )
     }
 }

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raft::prelude::{Entry, EntryType};
-use saltpan_directory::Directory;
-use saltpan_proto::directory::{Command, Maintenance, Membership, NodeState};
+use saltpan_directory::{Directory, Replay};
+use saltpan_proto::directory::{Command, Membership, NodeState};
 use saltpan_proto::{Error, NodeId, PoolId, Result, Version, codec};
 use saltpan_runtime::Disk;
 use serde::{Deserialize, Serialize};
@@ -165,7 +165,11 @@ async fn write_new_epoch(shared: &Shared, disk: &dyn Disk) -> Result<(), StoreEr
     let Some(contents) = recovered.contents.take() else { return Ok(()) };
     let PoolView { committed: seen, voter_set: VoterSet { mut lineage, .. }, .. } =
         shared.view.lock().clone();
-    let kept = kept_entries(&contents, seen);
+    let kept = if is_overtaken(&contents, seen) {
+        contents.committed_entries()
+    } else {
+        &contents.entries
+    };
     kept.iter().filter_map(voter_set_in).for_each(|it| lineage.learn(&it.lineage));
     lineage.push(Branch {
         after: seen.index.max(kept_index(&contents, seen)),
@@ -209,42 +213,56 @@ pub(crate) fn new_epoch(
         Error::BadValue("this directory has been rebuilt too often; export to a new pool".into())
     })?;
     let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
-    let (committed, tail) =
-        kept_entries(contents, seen).split_at(contents.committed_entries().len());
-    apply_all(&mut directory, committed);
-    let certain = directory.freeze();
-    apply_all(&mut directory, tail);
-    // Every node must join again: what it holds, and what it has open, may be ahead of this log.
-    for (node, member) in directory.membership().members.clone() {
-        let expire =
-            Command::Maintenance(Maintenance::Expire { node, incarnation: member.incarnation });
-        let _ = directory.apply(Version(start.index), expire);
-        start.index += 1;
+    let (certain, tail) = split(contents, seen);
+    apply_all(&mut directory, certain);
+    let mut replay = Replay::new(directory);
+    for (version, command, steps) in commands_in(tail) {
+        // If a later leader replaced such an entry, it has also deleted the shards that it points at.
+        let moves_shards = matches!(command, Command::Relocate { .. } | Command::Remap(_));
+        if !(moves_shards && is_overtaken(contents, seen)) {
+            replay.apply(version, command, steps);
+        }
     }
-    directory.forget_uncertain_outcomes(&certain);
-    directory.advance(Version(start.index));
+    let directory = replay.finish(Version(start.index));
+    start.index = directory.version().0;
     Ok((start, directory))
 }
 
 fn apply_all(directory: &mut Directory, entries: &[Entry]) {
-    for entry in entries {
-        if entry.entry_type == EntryType::EntryNormal
-            && let Ok(Record::Command(command, steps)) = codec::decode(&entry.data)
-        {
-            let _ = directory.apply_within(Version(entry.index), command, steps);
-        }
+    for (version, command, steps) in commands_in(entries) {
+        let _ = directory.apply_within(version, command, steps);
     }
 }
 
-/// Entries that the survivor did not know to be committed may have been, so they are kept. But not
-/// if a later leader has committed: that may have replaced them, and told users that they were refused.
-fn kept_entries(contents: &Contents, seen: Position) -> &[Entry] {
-    if seen.term > contents.last().term { contents.committed_entries() } else { &contents.entries }
+fn commands_in(entries: &[Entry]) -> impl Iterator<Item = (Version, Command, u64)> {
+    let normal = entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal);
+    normal.filter_map(|entry| match codec::decode(&entry.data) {
+        Ok(Record::Command(command, steps)) => Some((Version(entry.index), command, steps)),
+        _ => None,
+    })
 }
 
-/// The last version that a rebuild keeps.
+/// The entries that are known to be committed, and those after them that may be.
+fn split(contents: &Contents, seen: Position) -> (&[Entry], &[Entry]) {
+    let (entries, committed) = (&contents.entries[..], contents.committed_entries().len());
+    // Up to any entry of `seen`'s term, this log is that leader's.
+    let is_vouched_for = |it: &Entry| it.term == seen.term && it.index <= seen.index;
+    let certain = entries.iter().rposition(is_vouched_for).map_or(0, |at| at + 1).max(committed);
+    // No entry of an earlier term is committed at `seen` or after it.
+    let is_possible = |it: &&Entry| it.term >= seen.term || it.index < seen.index;
+    let (certain, rest) = entries.split_at(certain);
+    (certain, &rest[..rest.iter().take_while(is_possible).count()])
+}
+
+/// Whether a later leader than any in this log has committed.
+fn is_overtaken(contents: &Contents, seen: Position) -> bool {
+    seen.term > contents.last().term
+}
+
+/// The last version that a rebuild keeps, if only in doubt.
 pub(crate) fn kept_index(contents: &Contents, seen: Position) -> u64 {
-    contents.snapshot.position.index + kept_entries(contents, seen).len() as u64
+    let (certain, tail) = split(contents, seen);
+    contents.snapshot.position.index + (certain.len() + tail.len()) as u64
 }
 
 #[cfg(test)]
@@ -252,11 +270,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_tail_that_a_later_leader_may_have_refused_is_not_kept() {
+    fn only_entries_that_may_or_may_not_be_committed_are_in_doubt() {
         let mut contents = Contents::empty();
         contents.entries.extend((1..=9).map(|index| Entry { term: 2, index, ..Entry::default() }));
         contents.hard_state.commit = 6;
-        let kept = |term| kept_index(&contents, Position { term, index: 8 });
-        assert_eq!((kept(2), kept(3)), (9, 6));
+        let lengths = |term, index| {
+            let (certain, tail) = split(&contents, Position { term, index });
+            (certain.len(), tail.len())
+        };
+        assert_eq!([lengths(1, 3), lengths(2, 8), lengths(2, 20)], [(6, 3), (8, 1), (9, 0)]);
+        assert_eq!([lengths(3, 7), lengths(3, 8), lengths(3, 20)], [(6, 0), (6, 1), (6, 3)]);
     }
 }

@@ -165,14 +165,6 @@ impl Directory {
         })
     }
 
-    /// For a rebuild: no longer says "refused" of what the lost voters may have committed after
-    /// `certain`, the last state of this directory that is known to have been committed.
-    pub fn forget_uncertain_outcomes(&mut self, certain: &Frozen) {
-        self.outcomes.forget_uncertain(&certain.0.outcomes);
-        // These will commit, whatever the lost voters did.
-        self.batches.being_published().for_each(|batch| self.outcomes.remember(batch));
-    }
-
     /// Passes over log entries that hold no command.
     pub fn advance(&mut self, version: Version) {
         self.version = self.version.max(version);

@@ -6,6 +6,7 @@
 //!
 //! The state is in `nodes`, `catalog`, `tree`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
 //! it, `queries` read it, and `rules` has what both need to know. `directory` says which command is where.
+//! `doubts` has all that concerns the changes that a rebuild could not vouch for.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod arrays;
@@ -14,6 +15,7 @@ mod budget;
 mod catalog;
 mod commands;
 mod directory;
+mod doubts;
 mod footprint;
 mod index;
 mod locks;
@@ -28,5 +30,6 @@ mod usage;
 
 pub use budget::{first_allowance, next_allowance};
 pub use directory::{Directory, Effects, Frozen, Topic};
+pub use doubts::Replay;
 pub use rules::shares::Shortage;
 pub use scheduler::{Absences, Scheduler};

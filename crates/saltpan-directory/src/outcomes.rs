@@ -46,7 +46,7 @@ pub(crate) enum TxnState {
     Undecided,
     Committed,
     Refused,
-    /// Forgotten, given up by a rebuild, or of an incarnation that the directory has not seen.
+    /// Forgotten, given up or left in doubt by a rebuild, or of an incarnation that the directory has not seen.
     Unknown,
 }
 
@@ -201,24 +201,15 @@ impl Outcomes {
     }
 
     /// For a rebuild, which has applied entries beyond `certain` that may never have been committed.
-    /// Of the incarnations that still ran there, it keeps only what was decided there or is now
-    /// committed. The lost voters may have committed any other transaction.
+    /// Of the incarnations that still ran there, it keeps only what was decided there. The lost voters
+    /// may have decided any other transaction either way.
     pub fn forget_uncertain(&mut self, certain: &Self) {
         for (key, log) in &mut self.logs {
-            let before = certain.logs.get(key);
-            if before.is_some_and(|before| before.ended_s.is_some()) {
-                continue;
+            match certain.logs.get(key) {
+                Some(before) if before.ended_s.is_some() => {}
+                Some(before) => log.forgotten.extend(before.decided.gaps(&(0..=u64::MAX))),
+                None => log.forgotten.insert(0..=u64::MAX),
             }
-            let is_new = |&it: &u64| before.is_none_or(|before| !before.decided.contains(&it));
-            log.forgotten.extend(log.refused.iter().filter(is_new).map(|it| it..=it));
-            log.forgotten.extend(log.decided.gaps(&(0..=u64::MAX)));
-        }
-    }
-
-    /// Takes one transaction back from [`Self::forget_uncertain`].
-    pub fn remember(&mut self, txn: TxnId) {
-        if let Some(log) = self.logs.get_mut(&(txn.node, txn.incarnation)) {
-            log.forgotten.remove(txn.sequence..=txn.sequence);
         }
     }
 

@@ -13,8 +13,8 @@ use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, GroupInfo, Index,
-    Intent, NodeId, Outcome, Page, Result, SnapshotSummary, TreePage, TxnId, User, Version,
+    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Doubt, Error, GroupInfo,
+    Index, Intent, NodeId, Outcome, Page, Result, SnapshotSummary, TreePage, TxnId, User, Version,
     check_name, check_name_length, check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
@@ -238,6 +238,11 @@ impl Engine {
             return Err(Error::BadValue(format!("ask about at most {MAX_ACCESSES} arrays")));
         }
         unpack!(self.0.ask(Query::Accesses(arrays)).await?, Answer::Accesses(it) => it)
+    }
+
+    /// See [`Query::Doubts`].
+    pub async fn doubts(&self, after: u64) -> Result<Vec<Doubt>> {
+        unpack!(self.0.ask(Query::Doubts { after }).await?, Answer::Doubts(it) => it)
     }
 
     /// See [`Query::Purged`].

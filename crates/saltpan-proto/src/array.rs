@@ -329,6 +329,8 @@ pub enum CatalogChange {
     SetQuota { uid: u32, bytes: Option<u64> },
     /// Makes a revision, and with it a `Truncate` to these `lengths`, by the names before its edits.
     Revise { revision: Box<Revision>, lengths: Vec<(String, u64)> },
+    /// Keeps or undoes a [`Doubt`](crate::Doubt), which gives its transactions this outcome.
+    Settle { doubt: u64, outcome: crate::Outcome },
 }
 
 impl From<Revision> for CatalogChange {
@@ -371,7 +373,10 @@ impl CatalogChange {
     pub fn touches_many_arrays(&self) -> bool {
         matches!(
             self,
-            Self::Rename { .. } | Self::CreateSnapshot { .. } | Self::DeleteSnapshot { .. }
+            Self::Rename { .. }
+                | Self::CreateSnapshot { .. }
+                | Self::DeleteSnapshot { .. }
+                | Self::Settle { .. }
         )
     }
 
@@ -399,7 +404,7 @@ impl CatalogChange {
             | Self::SetAccess { name, .. }
             | Self::Purge { name, .. }
             | Self::DeleteSnapshot { name, .. } => check_name(name),
-            Self::SetQuota { .. } => Ok(()),
+            Self::SetQuota { .. } | Self::Settle { .. } => Ok(()),
         }
     }
 }

@@ -72,6 +72,8 @@ pub enum Reason {
     Conflict(Conflict),
     /// The name lies under a hidden group that has been deleted.
     StageGone,
+    /// A rebuild of the directory could not tell whether the last change to it was committed.
+    InDoubt,
     /// An array was asked for, and the name is a group's.
     IsGroup,
     /// A group was asked for, and the name is an array's.
@@ -127,6 +129,7 @@ impl Reason {
             Self::Conflict(Conflict::Resized) => "resized",
             Self::Conflict(Conflict::Shortened) => "shortened",
             Self::StageGone => "stage_gone",
+            Self::InDoubt => "in_doubt",
             Self::IsGroup => "is_group",
             Self::IsArray => "is_array",
             Self::TornListing => "torn_listing",
@@ -181,7 +184,7 @@ impl Error {
             Reason::StageGone | Reason::IsGroup | Reason::IsArray | Reason::NoBatch => {
                 Self::NotFound(message)
             }
-            Reason::TornListing | Reason::NoChange | Reason::TooManyBatches => {
+            Reason::InDoubt | Reason::TornListing | Reason::NoChange | Reason::TooManyBatches => {
                 Self::Unavailable(message)
             }
             Reason::Quota => Self::NoSpace(message),

@@ -3,6 +3,7 @@
 mod array;
 pub mod codec;
 pub mod directory;
+mod doubt;
 mod error;
 mod extent;
 mod group;
@@ -27,6 +28,7 @@ pub use array::{
     Access, ArrayInfo, ArraySpec, CatalogChange, Fill, MAX_NAME_BYTES, STAGING_PREFIX,
     SnapshotInfo, User, check_dims, check_name, check_name_length, dims_bytes,
 };
+pub use doubt::Doubt;
 pub use error::{Conflict, Error, Reason, Result};
 pub use extent::{
     Extent, Holder, Layout, Piece, ShardKey, ShardName, Source, shard_bytes_on_flash,

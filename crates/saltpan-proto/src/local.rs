@@ -24,8 +24,8 @@ use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
-    Error, GroupInfo, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision, Selection,
-    SnapshotSummary, TreePage, TxnId, Version,
+    Doubt, Error, GroupInfo, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision,
+    Selection, SnapshotSummary, TreePage, TxnId, Version,
 };
 
 /// The version of this protocol.
@@ -249,6 +249,8 @@ pub enum Call {
     Purged { snapshot: String, after: String },
     /// Answers `Group`.
     Group { name: String },
+    /// See [`Query::Doubts`](crate::directory::Query::Doubts). Answers `Doubts`.
+    Doubts { after: u64 },
     /// Lets a rebuild go on without these members. For operators. Answers `Accepted`, once it runs.
     AcceptRebuild { destroyed: Vec<NodeId> },
     /// Lets a directory that has stopped go on. For operators. Answers `Resumed`, once it runs.
@@ -335,6 +337,7 @@ pub enum Reply {
     Accesses(Vec<Option<Access>>),
     Purged(Vec<String>),
     Group(GroupInfo),
+    Doubts(Vec<Doubt>),
     Accepted(Accepted),
     Resumed(Resumed),
 }

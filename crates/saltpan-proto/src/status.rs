@@ -104,6 +104,8 @@ pub struct DirectoryStatus {
     pub lost: Vec<(String, Range<u64>)>,
     /// The older versions that have lost bytes, and are still kept.
     pub lost_versions: Vec<LostVersion>,
+    /// How many changes a rebuild has left in doubt, which nobody has kept or undone yet.
+    pub doubts: u64,
     /// The shard bytes that the directory lists on each node. A drain counts this down.
     pub held_bytes: BTreeMap<NodeId, u64>,
     /// Who holds or waits for which range.

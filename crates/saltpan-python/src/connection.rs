@@ -123,6 +123,16 @@ impl Connection {
         Ok(found.iter().map(|it| it.map(|it| (it.owner, it.group, it.mode))).collect())
     }
 
+    /// As JSON, with the transactions' ids as text.
+    fn doubts(&self, py: Python<'_>) -> PyResult<String> {
+        let doubts = waiting(py, || self.pool.doubts())?.into_iter().map(|doubt| {
+            let mut json = serde_json::json!(doubt);
+            json["transactions"] = doubt.transactions.iter().map(ToString::to_string).collect();
+            json
+        });
+        Ok(serde_json::Value::from_iter(doubts).to_string())
+    }
+
     fn purged_from(&self, py: Python<'_>, snapshot: &str) -> PyResult<Vec<String>> {
         waiting(py, || self.pool.purged_from(snapshot))
     }

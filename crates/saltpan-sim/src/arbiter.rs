@@ -54,6 +54,8 @@ pub async fn ask(cluster: &Cluster, rng: &SeededRng, index: usize) {
     let outcome = match cluster.on_any(rng, question).await {
         Some(Ok(outcome)) => outcome,
         Some(Err(Error::Unavailable(_))) | None => return,
+        // Until the operator has settled what a rebuild left in doubt.
+        Some(Err(Error::OutcomeUnknown(_))) if cluster.scenario.has_histories => return,
         Some(Err(error)) => panic!("the outcome of {id} is kept for a day, yet: {error}"),
     };
     tracing::debug!(target: "sim", "the outcome of {id} is {outcome:?}");

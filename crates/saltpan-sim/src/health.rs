@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::arrays::Array;
 use crate::cluster::{Cluster, operator};
-use crate::operator::resume_whole_pool;
+use crate::operator::{keep_doubts, resume_whole_pool};
 use crate::{Promise, Violation};
 
 const WITHIN: Duration = Duration::from_secs(90);
@@ -93,6 +93,10 @@ async fn find_fault(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
         resume_whole_pool(cluster, rng).await;
     }
     let (directory, status) = status?;
+    if directory.doubts > 0 {
+        keep_doubts(cluster, rng).await;
+        return Err("changes are in doubt".into());
+    }
     if status.nodes.len() < cluster.scenario.nodes {
         return Err("some nodes have not joined".into());
     }

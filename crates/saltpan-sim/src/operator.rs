@@ -1,7 +1,7 @@
 //! What the operator says to a directory that has stopped.
 
-use saltpan_proto::NodeId;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
+use saltpan_proto::{CatalogChange, NodeId, Outcome};
 use saltpan_runtime::fake::SeededRng;
 
 use crate::cluster::{Cluster, Node, operator};
@@ -31,6 +31,18 @@ pub async fn accept_rebuild(cluster: &Cluster, rng: &SeededRng, destroyed: &[usi
     tracing::debug!(target: "sim", "`rebuild-directory --accept` gives {accepted:?}");
     if let Some(Ok(Accepted::Rebuilt)) = accepted {
         cluster.history().count("rebuilds by the operator's word", 1);
+    }
+}
+
+/// Keeps what a rebuild has left in doubt. Only the newest log is rebuilt, so none of it was refused.
+pub async fn keep_doubts(cluster: &Cluster, rng: &SeededRng) {
+    let doubts = cluster.on_any(rng, async |node| node.engine.doubts(0).await).await;
+    for doubt in doubts.into_iter().flatten().flatten() {
+        let change = CatalogChange::Settle { doubt: doubt.id, outcome: Outcome::Committed };
+        let keep = async |node: Node| node.engine.catalog(&operator(), change).await;
+        if cluster.on_any(rng, keep).await == Some(Ok(())) {
+            cluster.history().count("changes in doubt that were kept", 1);
+        }
     }
 }
 

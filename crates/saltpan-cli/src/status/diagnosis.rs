@@ -75,6 +75,13 @@ impl Report {
                 first.held_by.join(", ")
             ));
         }
+        if directory.doubts > 0 {
+            self.problems.push(format!(
+                "the rebuild left {} in doubt, whose arrays cannot be used: `saltpan doubts` lists \
+                 what their owners must keep or undo",
+                count(directory.doubts as usize, "change")
+            ));
+        }
         if let Some(repair) = self.repair {
             let advice =
                 if repair.is_stalled { ", and give it more nodes or free flash" } else { "" };

@@ -316,6 +316,7 @@ impl Pool {
                 sleep(Duration::from_millis(50)).await;
             }
         }
+        self.settle_doubts(saltpan_proto::Outcome::Committed).await;
         self.check_ledger().await;
         self.await_that(deadline.saturating_sub(self.world.now()), "it stays whole", is_whole)
             .await;

@@ -1,8 +1,7 @@
 //! Two histories of one pool's directory: neither wins merely by being heard.
 
 use saltpan_consensus::{Freshness, inspect};
-use saltpan_proto::directory::{Applied, Command, Query};
-use saltpan_proto::{Error, Outcome, TxnId};
+use saltpan_proto::directory::Query;
 use saltpan_runtime::fake::{DiskImage, World};
 use tokio::time::{sleep, timeout};
 
@@ -10,7 +9,7 @@ use crate::agent::Agent;
 use crate::harness::{Pool, address, for_seeds, seconds};
 use crate::rebuilds::order_rebuild;
 
-fn set_apart(pool: &Pool, some: &[usize]) {
+pub fn set_apart(pool: &Pool, some: &[usize]) {
     for &one in some {
         for other in pool.all_but(some) {
             pool.network.cut(&address(one), &address(other));
@@ -748,78 +747,5 @@ fn a_node_that_stays_follows_a_pool_that_has_moved_once_its_seeds_say_so() {
         pool.seeds = 1;
         pool.start(stays);
         pool.await_health(seconds(20)).await;
-    });
-}
-
-/// What `outcome` would say on this node. `None` if it says that it does not know.
-async fn outcome(pool: &Pool, node: usize, txn: TxnId) -> Option<Outcome> {
-    let ask = async move |it: Agent| it.control.submit(Command::Refuse { txn }, seconds(9)).await;
-    match pool.on(node, ask).await {
-        Ok(Ok(Applied::Outcome(outcome))) => Some(outcome),
-        Ok(Err(Error::NotFound(why))) if why.contains("rebuilt") => None,
-        other => panic!("no outcome: {other:?}"),
-    }
-}
-
-/// Makes a commit while one voter is cut off, there or elsewhere. The others say what became of it,
-/// and are lost. The directory is rebuilt on that voter, and says it again.
-async fn outcomes_across_a_rebuild(world: World, is_made_there: bool) -> [Option<Outcome>; 2] {
-    let mut pool = Pool::up(world, 5).await;
-    pool.ledger.lock().is_closed = true;
-    sleep(seconds(4)).await;
-    let leader = pool.leader().unwrap();
-    let other = pool.all_but(&[leader])[0];
-    let (survivor, lost) = if is_made_there { (leader, other) } else { (other, leader) };
-    set_apart(&pool, &[survivor]);
-    let txn = pool.agent(leader).unwrap().next_txn().unwrap();
-    assert_eq!(pool.write(leader, seconds(1)).await.is_err(), is_made_there);
-    let txn = TxnId { sequence: txn.sequence + 1, ..txn };
-    let before = outcome(&pool, lost, txn).await;
-    pool.cut_power(&pool.all());
-    order_rebuild(&pool, survivor).await;
-    start_apart(&mut pool, &[survivor]);
-    pool.accept(&pool.all_but(&[survivor])).await.unwrap();
-    [before, outcome(&pool, survivor, txn).await]
-}
-
-/// `journal/histories.md` shows why the survivor cannot know.
-#[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC9.
-fn a_commit_that_was_refused_stays_refused_through_a_rebuild() {
-    for_seeds(0..1, async |world| {
-        let [before, after] = outcomes_across_a_rebuild(world, true).await;
-        assert_eq!(before, after);
-    });
-}
-
-#[test]
-fn a_commit_that_a_rebuild_gave_up_is_not_called_refused() {
-    for_seeds(0..1, async |world| {
-        let [before, after] = outcomes_across_a_rebuild(world, false).await;
-        assert_eq!([before, after], [Some(Outcome::Committed), None]);
-    });
-}
-
-#[test]
-fn a_rebuild_keeps_the_outcomes_that_the_survivor_knew() {
-    for_seeds(0..1, async |world| {
-        let mut pool = Pool::up(world, 5).await;
-        pool.ledger.lock().is_closed = true;
-        sleep(seconds(4)).await;
-        let (refused, of_ended_life) = (pool.agent(1).unwrap(), pool.agent(2).unwrap());
-        let [refused, of_ended_life] = [refused, of_ended_life].map(|it| it.next_txn().unwrap());
-        assert_eq!(outcome(&pool, 1, refused).await, Some(Outcome::Refused));
-        pool.write(1, seconds(1)).await.unwrap();
-        let committed = TxnId { sequence: refused.sequence + 1, ..refused };
-        pool.start(2);
-        pool.await_health(seconds(10)).await;
-        pool.cut_power(&pool.all());
-        order_rebuild(&pool, 0).await;
-        pool.start(0);
-        pool.accept(&[1, 2, 3, 4]).await.unwrap();
-        assert_eq!(outcome(&pool, 0, committed).await, Some(Outcome::Committed));
-        for txn in [refused, of_ended_life] {
-            assert_eq!(outcome(&pool, 0, txn).await, Some(Outcome::Refused));
-        }
     });
 }

@@ -1,14 +1,15 @@
-//! A rebuild waits for the operator to name each silent member.
+//! A rebuild waits for the operator to name each silent member, and leaves in doubt what it cannot know.
 
 use saltpan_consensus::{Freshness, rebuild};
-use saltpan_proto::directory::Query;
+use saltpan_proto::directory::{Answer, Applied, Command, Query};
 use saltpan_proto::recovery::Accepted;
-use saltpan_proto::{Error, NodeId, Result};
+use saltpan_proto::{ArrayId, CatalogChange, Doubt, Error, NodeId, Outcome, Reason, Result, TxnId};
+use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
-use crate::agent::Agent;
+use crate::agent::{Agent, operator};
 use crate::harness::{Pool, for_seeds, seconds};
-use crate::histories::{files, start_apart};
+use crate::histories::{files, set_apart, start_apart};
 
 pub async fn order_rebuild(pool: &Pool, node: usize) {
     pool.kill(node);
@@ -42,6 +43,37 @@ impl Pool {
         let (named, _) = why.split_once("--accept ").expect(&why).1.split_once('`').unwrap();
         let named = Vec::from_iter(named.split(' ').map(|id| id.parse().unwrap()));
         self.start_accept(node, &named).await;
+    }
+
+    async fn ask(&self, query: Query) -> Result<Answer> {
+        let ask = async |it: Agent| it.control.ask(query, Freshness::Newest, seconds(9)).await;
+        self.on(self.running()[0], ask).await
+    }
+
+    async fn doubts(&self) -> Vec<Doubt> {
+        let answer = self.ask(Query::Doubts { after: 0 }).await;
+        let Ok(Answer::Doubts(doubts)) = answer else { panic!("{answer:?}") };
+        doubts
+    }
+
+    /// Runs `saltpan doubts keep --all` or `undo --all`, if the directory has been rebuilt.
+    pub async fn settle_doubts(&self, outcome: Outcome) {
+        let node = self.running()[0];
+        if self.agent(node).is_none_or(|agent| agent.control.last_rebuild().is_none()) {
+            return;
+        }
+        for Doubt { id: doubt, .. } in self.doubts().await {
+            let has_joined = || self.agent(node).unwrap().next_txn().is_some();
+            self.await_that(seconds(5), "the node joins", has_joined).await;
+            let settle = async move |agent: Agent| {
+                let (txn, change) =
+                    (agent.next_txn().unwrap(), CatalogChange::Settle { doubt, outcome });
+                let command =
+                    Command::Catalog { txn, user: operator(), change, fresh_id: ArrayId(!doubt) };
+                agent.control.submit(command, seconds(9)).await
+            };
+            assert_eq!(self.on(node, settle).await, Ok(Ok(Applied::Done)));
+        }
     }
 }
 
@@ -117,5 +149,95 @@ fn accepting_starts_no_rebuild_that_was_not_ordered() {
         sleep(seconds(5)).await;
         let refusal = pool.accept(&[0, 1, 2]).await.unwrap_err().to_string();
         assert!(refusal.contains("no node that answers waits"), "{refusal}");
+    });
+}
+
+async fn ask_outcome(pool: &Pool, node: usize, txn: TxnId) -> Result<Applied> {
+    let ask = async move |it: Agent| it.control.submit(Command::Refuse { txn }, seconds(9)).await;
+    pool.on(node, ask).await.unwrap()
+}
+
+/// What `outcome` would say on this node. `None` if it says that it does not know.
+async fn outcome(pool: &Pool, node: usize, txn: TxnId) -> Option<Outcome> {
+    match ask_outcome(pool, node, txn).await {
+        Ok(Applied::Outcome(outcome)) => Some(outcome),
+        Err(Error::NotFound(why)) if why.contains("rebuilt") => None,
+        other => panic!("no outcome: {other:?}"),
+    }
+}
+
+/// Makes a commit while one voter is cut off, there or elsewhere. The others say what became of it,
+/// and are lost. The directory is rebuilt on that voter, which is all that runs in the end.
+async fn rebuild_after_a_commit(
+    world: World,
+    is_made_there: bool,
+) -> (Pool, TxnId, Option<Outcome>) {
+    let mut pool = Pool::up(world, 5).await;
+    pool.ledger.lock().is_closed = true;
+    sleep(seconds(4)).await;
+    let leader = pool.leader().unwrap();
+    let other = pool.all_but(&[leader])[0];
+    let (survivor, lost) = if is_made_there { (leader, other) } else { (other, leader) };
+    set_apart(&pool, &[survivor]);
+    let txn = pool.agent(leader).unwrap().next_txn().unwrap();
+    assert_eq!(pool.write(leader, seconds(1)).await.is_err(), is_made_there);
+    let txn = TxnId { sequence: txn.sequence + 1, ..txn };
+    let before = outcome(&pool, lost, txn).await;
+    pool.cut_power(&pool.all());
+    order_rebuild(&pool, survivor).await;
+    start_apart(&mut pool, &[survivor]);
+    pool.accept(&pool.all_but(&[survivor])).await.unwrap();
+    (pool, txn, before)
+}
+
+/// The survivor cannot know, so it says so until it is told.
+#[test]
+fn a_commit_that_was_refused_stays_refused_through_a_rebuild() {
+    for_seeds(0..4, async |world| {
+        let (pool, txn, before) = rebuild_after_a_commit(world, true).await;
+        let survivor = pool.running()[0];
+        assert_eq!(before, Some(Outcome::Refused));
+        assert_eq!(ask_outcome(&pool, survivor, txn).await, Err(Error::OutcomeUnknown(txn)));
+        let [doubt] = &pool.doubts().await[..] else { panic!("one change is in doubt") };
+        assert_eq!(doubt.transactions, [txn]);
+        let open = async || pool.ask(Query::Array { name: doubt.names[0].clone() }).await;
+        assert_eq!(open().await.unwrap_err().reason(), Some(Reason::InDoubt));
+
+        pool.settle_doubts(Outcome::Refused).await;
+        assert_eq!(outcome(&pool, survivor, txn).await, before);
+        assert!(matches!(open().await, Err(Error::NotFound(_))));
+    });
+}
+
+#[test]
+fn a_commit_that_a_rebuild_gave_up_is_not_called_refused() {
+    for_seeds(0..1, async |world| {
+        let (pool, txn, before) = rebuild_after_a_commit(world, false).await;
+        let after = outcome(&pool, pool.running()[0], txn).await;
+        assert_eq!([before, after], [Some(Outcome::Committed), None]);
+    });
+}
+
+#[test]
+fn a_rebuild_keeps_the_outcomes_that_the_survivor_knew() {
+    for_seeds(0..1, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.ledger.lock().is_closed = true;
+        sleep(seconds(4)).await;
+        let (refused, of_ended_life) = (pool.agent(1).unwrap(), pool.agent(2).unwrap());
+        let [refused, of_ended_life] = [refused, of_ended_life].map(|it| it.next_txn().unwrap());
+        assert_eq!(outcome(&pool, 1, refused).await, Some(Outcome::Refused));
+        pool.write(1, seconds(1)).await.unwrap();
+        let committed = TxnId { sequence: refused.sequence + 1, ..refused };
+        pool.start(2);
+        pool.await_health(seconds(10)).await;
+        pool.cut_power(&pool.all());
+        order_rebuild(&pool, 0).await;
+        pool.start(0);
+        pool.accept(&[1, 2, 3, 4]).await.unwrap();
+        assert_eq!(outcome(&pool, 0, committed).await, Some(Outcome::Committed));
+        for txn in [refused, of_ended_life] {
+            assert_eq!(outcome(&pool, 0, txn).await, Some(Outcome::Refused));
+        }
     });
 }

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use saltpan_proto::directory::ArrayWrite;
-use saltpan_proto::{
-    Access, ArrayId, ArraySpec, Grid, Piece, Source, Tile, User, Version,
-};
+use saltpan_proto::{Access, ArrayId, ArraySpec, Grid, Piece, Source, Tile, User, Version};
 use serde::{Deserialize, Serialize};
 
 use super::map::{Edit, VersionedMap};

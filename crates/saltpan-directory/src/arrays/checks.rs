@@ -53,6 +53,7 @@ impl Arrays {
     }
 
     pub fn check_may_write(&self, array: &Array, user: &User) -> Result<()> {
+        self.check_not_in_doubt(array.id, None)?;
         match array.may_write(user) {
             true => Ok(()),
             false if array.is_group => Err(self.no_array(array)),

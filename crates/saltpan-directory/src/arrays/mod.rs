@@ -30,6 +30,7 @@ pub(crate) use self::metadata::Metadata;
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
 pub(crate) use self::tiles::TileSegment;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
+use crate::doubts::Doubts;
 use crate::index::sets::set_member;
 use crate::series::SeriesTable;
 use crate::tree::Tree;
@@ -66,6 +67,10 @@ pub(crate) struct Arrays {
     changed: Vec<ArrayId>,
     #[serde(skip)]
     pub copies: Copies,
+    pub doubts: Doubts,
+    /// Those that an entry has made or updated, while a rebuild wants to know.
+    #[serde(skip)]
+    pub touched: Option<BTreeSet<ArrayId>>,
 }
 
 impl Arrays {
@@ -100,6 +105,7 @@ impl Arrays {
 
     pub fn insert(&mut self, mut array: Array) {
         array.modified_s = self.unix_s;
+        self.touched.iter_mut().for_each(|touched| _ = touched.insert(array.id));
         self.usage.recharge(owner_of(&array), Cost::default(), array.owners_cost());
         self.description_bytes += array.description_bytes();
         self.copies.add(&array);
@@ -114,6 +120,7 @@ impl Arrays {
     /// The one way to change an array, so that the totals and indexes stay true.
     pub fn update(&mut self, id: ArrayId, change: impl FnOnce(&mut Array)) {
         let Some(array) = self.by_id.get_mut(&id) else { return };
+        self.touched.iter_mut().for_each(|touched| _ = touched.insert(id));
         let entries = |array: &Array| {
             (array.map.live.entries() + array.overlay.live.entries() + array.retired_entries())
                 as u64

@@ -43,14 +43,19 @@ impl Directory {
             CatalogChange::SetQuota { .. } if !user.operator => {
                 return Err(Error::PermissionDenied("only an operator may set a quota".into()));
             }
-            CatalogChange::SetQuota { uid, bytes } => {
-                let membership = &mut self.nodes.membership;
-                membership.quotas.remove(&uid);
-                membership.quotas.extend(bytes.map(|bytes| (uid, bytes)));
-                membership.changed = self.version;
+            CatalogChange::SetQuota { uid, bytes } => self.set_quota(uid, bytes),
+            CatalogChange::Settle { doubt, outcome } => {
+                self.settle_doubt(user, doubt, outcome, fresh_id)?
             }
         }
         Ok(Attempt::Published(Vec::new()))
+    }
+
+    pub(crate) fn set_quota(&mut self, uid: u32, bytes: Option<u64>) {
+        let membership = &mut self.nodes.membership;
+        membership.quotas.remove(&uid);
+        membership.quotas.extend(bytes.map(|bytes| (uid, bytes)));
+        membership.changed = self.version;
     }
 
     /// Deletes an array or a whole group, with no checks. None of it may be being published.

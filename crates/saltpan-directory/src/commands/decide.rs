@@ -146,7 +146,8 @@ impl Directory {
                     txn.node
                 )))
             }),
-            TxnState::Unknown => Err(unknown(txn)),
+            // Only `outcome` can speak for one that has been in doubt.
+            TxnState::Unknown => self.forgotten_outcome(txn).and(Err(Error::OutcomeUnknown(txn))),
         };
         answer.map(Applied::Committed)
     }
@@ -173,7 +174,7 @@ impl Directory {
             TxnState::Undecided => Ok(Answer::Pending),
             TxnState::Committed => Ok(Answer::Outcome(Outcome::Committed)),
             TxnState::Refused => Ok(Answer::Outcome(Outcome::Refused)),
-            TxnState::Unknown => Err(unknown(txn)),
+            TxnState::Unknown => self.forgotten_outcome(txn).map(Answer::Outcome),
         }
     }
 
@@ -189,8 +190,12 @@ impl Directory {
             }
             TxnState::Committed => Ok(Applied::Outcome(Outcome::Committed)),
             TxnState::Refused => Ok(Applied::Outcome(Outcome::Refused)),
-            TxnState::Unknown => Err(unknown(txn)),
+            TxnState::Unknown => self.forgotten_outcome(txn).map(Applied::Outcome),
         }
+    }
+
+    fn forgotten_outcome(&self, txn: TxnId) -> Result<Outcome> {
+        self.arrays.doubts.outcome(txn).unwrap_or_else(|| Err(unknown(txn)))
     }
 }
 

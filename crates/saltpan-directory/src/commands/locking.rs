@@ -180,6 +180,7 @@ impl Directory {
                 budget.spend(RANGE_STEPS)?;
                 continue;
             }
+            self.arrays.check_not_in_doubt(range.array, None)?;
             let array = self.arrays.existing(range.array)?;
             budget.spend(RANGE_STEPS + array.steps_to_open(&asked.user))?;
             self.arrays.check_access(array, &asked.user, &range.intent, budget)?;

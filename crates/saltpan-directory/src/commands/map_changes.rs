@@ -71,6 +71,7 @@ impl Directory {
         bytes: &Range<u64>,
         budget: &StepBudget,
     ) -> Result<()> {
+        self.arrays.check_not_in_doubt(source, Some(version))?;
         let ((source, epoch), target) =
             (self.at(source, version)?, self.names().owned(user, name)?);
         self.arrays.check_may_read(source, user)?;

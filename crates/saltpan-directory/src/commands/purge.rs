@@ -25,6 +25,7 @@ impl Directory {
         unchanged_since: Option<Version>,
     ) -> Result<()> {
         check_name(name)?;
+        self.arrays.doubts.check_name(name)?;
         let deleted = (self.arrays.old())
             .filter(|it| it.is_deleted() && it.spec.name == name && it.target.is_none());
         let listed = self.catalog.snapshots.values().flat_map(|snapshot| &snapshot.arrays);

@@ -1,5 +1,7 @@
 //! Making and deleting named snapshots.
 
+use std::collections::BTreeSet;
+
 use saltpan_proto::{
     ArrayId, ArrayInfo, Conflict, Error, Result, STAGING_PREFIX, SnapshotInfo, User, Version,
     check_name,
@@ -14,6 +16,8 @@ use crate::usage::{Account, Cost};
 impl Directory {
     pub(crate) fn snapshot(&mut self, user: &User, name: String, prefix: &str) -> Result<()> {
         check_name(&name)?;
+        self.arrays.doubts.check_snapshot(Some(&name))?;
+        self.arrays.doubts.check_tree(prefix)?;
         if self.catalog.snapshots.contains_key(&name) {
             return Err(Error::AlreadyExists(format!(
                 "snapshot {name:?} already exists; delete it or choose another name"
@@ -48,12 +52,21 @@ impl Directory {
         if user.operator {
             self.catalog.operators.insert(owner);
         }
-        self.recharge_snapshot(owner, 0, weight_of_snapshot(&snapshot));
+        self.add_snapshot(snapshot, BTreeSet::new());
+        Ok(())
+    }
+
+    /// `purged` are the names of the arrays that have been purged from it.
+    pub(crate) fn add_snapshot(&mut self, snapshot: SnapshotInfo, purged: BTreeSet<String>) {
+        let SnapshotInfo { owner, version, .. } = snapshot;
+        self.recharge_snapshot(owner, 0, weight_with(&snapshot, &purged));
         for info in &snapshot.arrays {
             self.arrays.update(info.id, |array| _ = array.snapshots.insert(version, owner));
         }
+        if !purged.is_empty() {
+            self.purged.insert(snapshot.name.clone(), purged);
+        }
         self.catalog.snapshots.insert(snapshot.name.clone(), snapshot);
-        Ok(())
     }
 
     pub(crate) fn delete_snapshot(
@@ -63,6 +76,7 @@ impl Directory {
         unchanged_since: Option<Version>,
     ) -> Result<()> {
         check_name(name)?;
+        self.arrays.doubts.check_may_delete_snapshot(name)?;
         let Some(snapshot) = self.catalog.snapshots.get(name) else {
             return Err(Error::NotFound(format!("there is no snapshot {name:?}")));
         };
@@ -77,14 +91,11 @@ impl Directory {
         if let Some(info) = unchanged_since.and_then(|_| snapshot.arrays.iter().find(is_replaced)) {
             return Err(Conflict::Written.of(&info.spec.name));
         }
-        for info in &snapshot.arrays {
-            self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
-            self.arrays.let_go(info.id, snapshot.version, snapshot.owner, self.version);
-        }
         let purged = self.purged.remove(name).unwrap_or_default();
-        let names_bytes: u64 = purged.iter().map(|name| weight_of_purged(name)).sum();
-        self.recharge_snapshot(snapshot.owner, weight_of_snapshot(snapshot) + names_bytes, 0);
-        self.catalog.snapshots.remove(name);
+        if let Some(snapshot) = self.catalog.snapshots.remove(name) {
+            self.let_go_of(&snapshot);
+            self.recharge_snapshot(snapshot.owner, weight_with(&snapshot, &purged), 0);
+        }
         Ok(())
     }
 
@@ -98,10 +109,22 @@ impl Directory {
         }
     }
 
+    /// Its arrays no longer keep a snapshot's version.
+    pub(crate) fn let_go_of(&mut self, snapshot: &SnapshotInfo) {
+        for info in &snapshot.arrays {
+            self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
+            self.arrays.let_go(info.id, snapshot.version, snapshot.owner, self.version);
+        }
+    }
+
     /// Charges a snapshot's owner for its new weight, in place of its old one.
     pub(crate) fn recharge_snapshot(&mut self, owner: u32, old_bytes: u64, new_bytes: u64) {
         let cost = |memory_bytes| Cost { memory_bytes, ..Cost::default() };
         self.arrays.usage.recharge((owner, Account::Snapshots), cost(old_bytes), cost(new_bytes));
         self.catalog.snapshot_bytes = self.catalog.snapshot_bytes + new_bytes - old_bytes;
     }
+}
+
+fn weight_with(snapshot: &SnapshotInfo, purged: &BTreeSet<String>) -> u64 {
+    weight_of_snapshot(snapshot) + purged.iter().map(|name| weight_of_purged(name)).sum::<u64>()
 }

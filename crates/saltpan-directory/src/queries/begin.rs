@@ -84,6 +84,7 @@ impl Directory {
         // A writer's version is that of its locks, and it may be filling a hidden array.
         let only_reads = query.ranges.iter().all(|(range, _)| !range.intent.writes());
         for (declared, cached) in &query.ranges {
+            self.arrays.check_not_in_doubt(declared.array, query.at.filter(|_| batch.is_none()))?;
             if query.at.is_none() && (batch.is_none() || declared.intent.writes()) {
                 self.arrays.existing(declared.array)?;
             }

@@ -36,6 +36,9 @@ impl Directory {
             }
             return Ok(list_snapshot(names.snapshot(name)?, after));
         }
+        if is_first {
+            self.arrays.doubts.check_listing(prefix)?;
+        }
         let rest = names.under(prefix, after.unwrap_or("")).map(|it| {
             let key = it.visit.name.clone() + if it.record.is_group { "/" } else { "" };
             let listed = match changed_after {

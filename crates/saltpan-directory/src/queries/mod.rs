@@ -28,7 +28,10 @@ impl Directory {
                 Answer::Group(self.names().of_kind(name, true)?.group_info(true))
             }
             Query::Arrays(listing) => Answer::Arrays(self.list_tree(listing)?),
-            Query::Snapshots { after } => Answer::Snapshots(self.list_snapshots(after.as_deref())),
+            Query::Snapshots { after } => {
+                self.arrays.doubts.check_snapshot(None)?;
+                Answer::Snapshots(self.list_snapshots(after.as_deref()))
+            }
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
@@ -74,6 +77,7 @@ impl Directory {
             Query::Landed { txn, arrays, since } => {
                 Answer::Landed(self.landed(*txn, arrays, *since))
             }
+            Query::Doubts { after } => Answer::Doubts(self.arrays.doubts.page(*after)),
             Query::Status => Answer::Status(self.status()),
         })
     }
@@ -103,6 +107,7 @@ impl Directory {
     }
 
     fn written(&self, user: &User, id: ArrayId, index: &Index) -> Result<Answer> {
+        self.arrays.check_not_in_doubt(id, None)?;
         let array = self.arrays.existing(id)?;
         self.arrays.check_may_read(array, user)?;
         let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
@@ -115,6 +120,7 @@ impl Directory {
     }
 
     fn changed(&self, user: &User, id: ArrayId, index: &Index, since: Version) -> Result<Answer> {
+        self.arrays.check_not_in_doubt(id, None)?;
         let array = self.arrays.existing(id)?;
         self.arrays.check_may_read(array, user)?;
         let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;

@@ -40,6 +40,7 @@ impl Directory {
                 | Query::Verdicts { .. }
                 | Query::Membership
                 | Query::Status
+                | Query::Doubts { .. }
                 | Query::Bloated { .. }
                 | Query::Landed { .. }
                 | Query::Locks { .. },

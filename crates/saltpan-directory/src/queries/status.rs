@@ -30,6 +30,7 @@ impl Directory {
             lost_bytes,
             lost,
             lost_versions,
+            doubts: self.arrays.doubts.count(),
             held_bytes: members.map(|&node| (node, self.series.held_bytes(node))).collect(),
             locks: self.lock_page(LockCursor::default()).locks,
             old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),

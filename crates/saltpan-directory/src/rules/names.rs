@@ -30,6 +30,7 @@ impl<'a> Names<'a> {
 
     pub fn of_kind(self, name: &str, is_group: bool) -> Result<Named<'a>> {
         check_name(name)?;
+        self.arrays.doubts.check_name(name)?;
         let tree = &self.arrays.tree;
         let found = tree.find(name).and_then(|id| self.with_record(tree.visit(id)?));
         let found = found.ok_or_else(|| missing(tree, name, kind(is_group)))?;
@@ -88,6 +89,7 @@ impl<'a> Names<'a> {
 
     pub fn snapshot(self, name: &str) -> Result<&'a SnapshotInfo> {
         check_name(name)?;
+        self.arrays.doubts.check_snapshot(Some(name))?;
         self.catalog.snapshots.get(name).ok_or_else(|| {
             Error::NotFound(format!("there is no snapshot {name:?}; see `saltpan snapshot ls`"))
         })

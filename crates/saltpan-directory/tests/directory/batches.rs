@@ -82,15 +82,27 @@ fn a_batch_that_has_begun_to_be_published_commits_though_its_node_is_lost() {
 #[test]
 fn a_rebuild_does_not_deny_a_batch_that_it_goes_on_to_publish() {
     let (mut pool, arrays, batch) = half_published();
-    let certain = pool.directory.freeze();
-    let expire = Maintenance::Expire { node: batch.node, incarnation: batch.incarnation };
-    pool.log(Command::Maintenance(expire)).expect("it cannot fail");
-    pool.directory.forget_uncertain_outcomes(&certain);
-    while seen(&pool, arrays, None) == [1, 1] {
-        pool.log(FINISH).expect("it cannot fail");
-    }
+    let certain = pool.start_tail();
+    pool.rebuild(certain);
+    assert_eq!(seen(&pool, arrays, None), [PIECES as usize + 1; 2]);
     let outcome = pool.directory.query(&Query::Outcome { txn: batch });
     assert_eq!(outcome, Ok(Answer::Outcome(Outcome::Committed)));
+}
+
+#[test]
+fn a_batch_whose_end_was_not_known_to_be_committed_is_undone_whole() {
+    let mut pool = Pool::new(3);
+    let arrays = ["a", "b"].map(|name| pool.create(spec(name, &[PIECES + 1])));
+    let batch = pool.open_batch(0);
+    arrays.iter().for_each(|&array| pool.stage(batch, array, 0, 1, PIECES));
+    let certain = pool.start_tail();
+    assert_eq!(pool.log(Command::Publish { txn: batch }), Ok(Applied::Busy));
+    pool.rebuild(certain);
+    let [doubt] = &pool.doubts()[..] else { panic!("{:?}", pool.doubts()) };
+    assert_eq!((doubt.names.len(), &doubt.transactions[..]), (2, &[batch][..]));
+    let undo = saltpan_proto::CatalogChange::Settle { doubt: doubt.id, outcome: Outcome::Refused };
+    pool.catalog(1, undo).expect("it is the owner");
+    assert_eq!((pool.outcome(batch), pool.status().stored_bytes), (Ok(Outcome::Refused), 0));
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod batches;
 mod catalog;
 mod commits;
 mod costs;
+mod doubts;
 mod groups;
 mod lapses;
 mod leader;

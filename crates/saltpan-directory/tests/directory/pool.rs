@@ -69,6 +69,8 @@ pub struct Pool {
     pub allowances: Vec<u64>,
     /// Whether a command has had to wait for room that is kept for silent nodes.
     pub shortages: Vec<saltpan_directory::Shortage>,
+    /// The entries since [`Self::start_tail`].
+    pub tail: Option<Vec<(Version, Command, u64)>>,
     counter: u64,
 }
 
@@ -112,6 +114,7 @@ impl Pool {
         loop {
             self.allowances.push(allowance);
             let version = Version(self.version().0 + 1);
+            self.tail.iter_mut().for_each(|tail| tail.push((version, command.clone(), allowance)));
             let (applied, effects) =
                 self.directory.apply_within(version, command.clone(), allowance);
             self.garbage.extend(effects.garbage);

@@ -33,6 +33,7 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Group { .. }
             | Call::Accesses { .. }
             | Call::Purged { .. }
+            | Call::Doubts { .. }
     )
 }
 
@@ -160,6 +161,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             engine.is_written(user, array, index).await.map(Reply::Written)
         }
         Call::Accesses { arrays } => engine.accesses(arrays).await.map(Reply::Accesses),
+        Call::Doubts { after } => engine.doubts(after).await.map(Reply::Doubts),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;

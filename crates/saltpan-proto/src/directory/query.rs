@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::{Coding, Membership};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
-    Access, ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, GroupInfo, Incarnation, Index,
-    NodeId, Opened, Outcome, Page, Piece, Result, Series, SeriesId, SeriesKey, ShardKey,
+    Access, ArrayId, ArrayInfo, ArrayListing, Declared, Doubt, Error, Grid, GroupInfo, Incarnation,
+    Index, NodeId, Opened, Outcome, Page, Piece, Result, Series, SeriesId, SeriesKey, ShardKey,
     SnapshotSummary, Tile, TreePage, TxnId, User, Version,
 };
 
@@ -69,6 +69,8 @@ pub enum Query {
     Landed { txn: TxnId, arrays: Vec<ArrayId>, since: Version },
     /// One group, by name.
     Group { name: String },
+    /// The next few changes that are in doubt, from after this id. None at the end.
+    Doubts { after: u64 },
 }
 
 /// The answer to a [`Query`].
@@ -104,6 +106,7 @@ pub enum Answer {
     Purged(Vec<String>),
     Landed(Vec<(ArrayId, Version)>),
     Group(GroupInfo),
+    Doubts(Vec<Doubt>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

@@ -168,6 +168,7 @@ impl<'a> Draft<'a> {
     /// child's owner to change, or a stranger could take a name that a builder needs.
     fn reach<'n>(&self, name: &'n str) -> Result<(ArrayId, &'n str)> {
         self.budget.spend(self.user.gids.len() as u64 / 16)?;
+        self.directory.arrays.doubts.check_name(name)?;
         let (id, rest) = self.plan.tree.nearest(name);
         let stage = self.plan.tree.lineage(id).find(|(_, node)| node.parent == Some(STAGING));
         match stage.map(|(stage, _)| (stage, self.access(stage))) {

@@ -128,6 +128,7 @@ impl Draft<'_> {
 
     /// Checks that the user may take a node out of its group. Returns that, and the node's position.
     pub(super) fn check_may_take(&self, id: ArrayId, name: &str) -> Result<(ArrayId, u64)> {
+        self.directory.arrays.doubts.check_tree(name)?;
         let node = self.plan.tree.node(id);
         let Some((node, parent)) = node.zip(node.and_then(|node| node.parent)) else {
             return Err(Error::PermissionDenied(format!("{name:?} is the pool's own")));

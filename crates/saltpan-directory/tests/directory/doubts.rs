@@ -1,0 +1,346 @@
+//! Changes that a rebuild cannot vouch for: nothing shows them until they are kept or undone.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use saltpan_directory::{Directory, Replay};
+use saltpan_proto::directory::{Answer, Applied, Command, Query};
+use saltpan_proto::{
+    ArrayId, ArrayListing, CatalogChange, Doubt, Edit, Error, Index, Outcome, Reason, Result,
+    TreePage, TxnId, Version,
+};
+
+use crate::pool::{Pool, spec, update};
+
+impl Pool {
+    /// Returns the directory as it is. What is logged from now on is not known to be committed.
+    pub fn start_tail(&mut self) -> Directory {
+        self.tail = Some(Vec::new());
+        self.directory.clone()
+    }
+
+    /// Rebuilds the directory, restarts the nodes, and collects all that nothing keeps.
+    pub fn rebuild(&mut self, certain: Directory) {
+        let mut replay = Replay::new(certain);
+        for (version, command, allowance) in self.tail.take().unwrap_or_default() {
+            replay.apply(version, command, allowance);
+        }
+        self.directory = replay.finish(Version(self.version().0 + 1000));
+        (0..self.directory.membership().members.len() as u32).for_each(|node| self.start(node));
+        self.collect(&[]);
+        self.restore();
+    }
+
+    pub fn doubts(&self) -> Vec<Doubt> {
+        let answer = self.directory.query(&Query::Doubts { after: 0 });
+        let Ok(Answer::Doubts(doubts)) = answer else { panic!("{answer:?}") };
+        doubts
+    }
+
+    fn settle(&mut self, uid: u32, doubt: u64, outcome: Outcome) -> Result<()> {
+        self.catalog(uid, CatalogChange::Settle { doubt, outcome }).map(drop)
+    }
+
+    pub fn outcome(&mut self, txn: TxnId) -> Result<Outcome> {
+        let Applied::Outcome(outcome) = self.apply(Command::Refuse { txn })? else { panic!() };
+        Ok(outcome)
+    }
+
+    fn listing(&self, prefix: &str, snapshot: Option<&str>) -> Result<TreePage> {
+        let (prefix, snapshot) = (prefix.into(), snapshot.map(Into::into));
+        let listing = ArrayListing { prefix, snapshot, with_attrs: true, ..Default::default() };
+        let Answer::Arrays(page) = self.directory.query(&Query::Arrays(listing))? else { panic!() };
+        Ok(page)
+    }
+
+    fn id_of(&self, name: &str) -> Result<ArrayId> {
+        let answer = self.directory.query(&Query::Array { name: name.into() })?;
+        let Answer::Array(array) = answer else { panic!() };
+        Ok(array.id)
+    }
+
+    /// By name, all that a user can see of each array and group, its id apart.
+    fn contents(&self, snapshot: Option<&str>) -> BTreeMap<String, String> {
+        let page = self.listing("", snapshot).expect("nothing is in doubt");
+        let groups = page.groups.into_iter();
+        let groups =
+            groups.map(|it| (it.name, format!("{:?}", (it.attrs, it.access, it.position))));
+        let arrays = page.items.into_iter().map(|it| {
+            let pieces = self.map(it.id, page.version, 0..it.spec.bytes()).expect("it is kept");
+            let sources =
+                pieces.iter().flat_map(|it| it.bytes.clone().map(|at| it.clip(&(at..at + 1))));
+            let seen = (&it.spec, it.access, it.position, Vec::from_iter(sources));
+            (it.spec.name.clone(), format!("{seen:?}"))
+        });
+        groups.chain(arrays).collect()
+    }
+
+    fn snapshot(&mut self, name: &str, prefix: &str) -> Result<ArrayId> {
+        self.catalog(1, CatalogChange::CreateSnapshot { name: name.into(), prefix: prefix.into() })
+    }
+
+    fn delete_snapshot(&mut self, uid: u32, name: &str) -> Result<ArrayId> {
+        self.catalog(
+            uid,
+            CatalogChange::DeleteSnapshot { name: name.into(), unchanged_since: None },
+        )
+    }
+}
+
+fn is_in_doubt<T>(result: Result<T>) -> bool {
+    result.is_err_and(|error| error.reason() == Some(Reason::InDoubt))
+}
+
+fn delete(name: &str) -> Edit {
+    Edit::Delete { name: name.into(), recursive: true }
+}
+
+fn rename(from: &str, to: &str) -> Edit {
+    Edit::Rename { names: vec![(from.into(), to.into())], replace: true, inherit: false }
+}
+
+fn set_attrs(name: &str, attrs: &str) -> Edit {
+    Edit::SetAttrs { name: name.into(), attrs: attrs.into(), replacing: None }
+}
+
+#[test]
+fn a_write_in_doubt_stops_every_use_of_its_array_and_no_other() {
+    let mut pool = Pool::new(3);
+    let [array, other] = ["g/a", "g/b"].map(|name| pool.create(spec(name, &[8])));
+    pool.write(array, 0..8);
+    let certain = pool.start_tail();
+    let txn = pool.write(array, 2..4).holders[0].expect("it was placed").placed_by;
+    pool.rebuild(certain);
+
+    let [Doubt { id, ref names, ref transactions, before: Some(ref before), .. }] =
+        pool.doubts()[..]
+    else {
+        panic!("{:?}", pool.doubts())
+    };
+    assert_eq!((&names[..], &transactions[..]), (&["g/a".to_string()][..], &[txn][..]));
+    assert_eq!(pool.status().doubts, 1);
+    assert_eq!(pool.outcome(txn), Err(Error::OutcomeUnknown(txn)));
+    let (locker, append) = (pool.txn(0), pool.append_record(array, 1));
+    assert!(is_in_doubt(pool.id_of("g/a")));
+    assert!(is_in_doubt(pool.begin(array, Index::default(), None)));
+    assert!(is_in_doubt(pool.begin(array, Index::default(), Some(pool.version()))));
+    assert!(is_in_doubt(pool.lock_as(locker, 1, &[update(array, 0..1)])));
+    assert!(is_in_doubt(pool.apply(Command::Commit(append))));
+    for edit in
+        [delete("g/a"), delete("g"), rename("g", "h"), rename("g/b", "g/a"), set_attrs("g/a", "{}")]
+    {
+        assert!(is_in_doubt(pool.edit(1, edit)));
+    }
+    let (source, version, name) = (array, pool.version(), "g/b".into());
+    assert!(is_in_doubt(
+        pool.catalog(1, CatalogChange::Reflink { source, version, name, bytes: 0..8 })
+    ));
+    assert!(is_in_doubt(pool.snapshot("all", "")));
+    assert!(is_in_doubt(pool.delete_snapshot(0, before)));
+
+    pool.write(other, 0..8);
+    assert_eq!(pool.listing("g", None).map(|page| page.items.len()), Ok(2));
+    let version = pool.listing("", Some(before)).expect("it can be looked at").version;
+    assert!(pool.begin(array, Index::default(), Some(version)).is_ok());
+
+    assert!(matches!(pool.settle(2, id, Outcome::Committed), Err(Error::PermissionDenied(_))));
+    pool.settle(1, id, Outcome::Committed).expect("it is the owner");
+    assert_eq!(pool.outcome(txn), Ok(Outcome::Committed));
+    assert!(pool.begin(array, Index::default(), None).is_ok());
+    assert_eq!(pool.settle(1, id, Outcome::Committed), Ok(()));
+    assert!(matches!(pool.settle(1, id, Outcome::Refused), Err(Error::BadValue(_))));
+    assert!(matches!(pool.settle(0, id + 1, Outcome::Refused), Err(Error::NotFound(_))));
+}
+
+#[test]
+fn a_name_whose_deletion_is_in_doubt_is_neither_missing_nor_free() {
+    let mut pool = Pool::new(3);
+    let [array, _] = ["g/a", "h/a"].map(|name| pool.create(spec(name, &[8])));
+    let certain = pool.start_tail();
+    pool.edit(1, delete("g/a")).expect("it is there");
+    pool.rebuild(certain);
+    assert!(is_in_doubt(pool.id_of("g/a")));
+    assert!(is_in_doubt(pool.begin(array, Index::default(), None)));
+    assert!(is_in_doubt(pool.edit(1, Edit::create_group("g/a/b", None))));
+    assert!(is_in_doubt(pool.listing("g", None)) && is_in_doubt(pool.listing("", None)));
+    assert!(pool.listing("h", None).is_ok());
+}
+
+#[test]
+fn only_an_operator_settles_what_concerns_two_users_or_a_quota() {
+    let mut pool = Pool::new(3);
+    pool.create(spec("a", &[8]));
+    let certain = pool.start_tail();
+    let give = Edit::SetAccess { name: "a".into(), owner: Some(2), group: None, mode: None };
+    pool.edit(0, give).expect("an operator may");
+    pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(5) }).expect("an operator may");
+    pool.rebuild(certain);
+    assert_eq!(pool.doubts().len(), 2);
+    for Doubt { id, .. } in pool.doubts() {
+        for uid in [1, 2] {
+            assert!(matches!(
+                pool.settle(uid, id, Outcome::Refused),
+                Err(Error::PermissionDenied(_))
+            ));
+        }
+        pool.settle(0, id, Outcome::Refused).expect("an operator may");
+    }
+    assert!(pool.directory.membership().quotas.is_empty());
+    assert_eq!(pool.listing("a", None).map(|page| page.items[0].access.owner), Ok(1));
+}
+
+#[test]
+fn a_snapshot_that_was_replaced_in_doubt_can_be_either_one() {
+    for outcome in [Outcome::Committed, Outcome::Refused] {
+        let mut pool = Pool::new(3);
+        let array = pool.create(spec("a", &[8]));
+        pool.write(array, 0..8);
+        pool.snapshot("latest", "a").expect("the name is free");
+        pool.write(array, 0..8);
+        let (old, certain) = (pool.contents(Some("latest")), pool.start_tail());
+        pool.delete_snapshot(1, "latest").expect("it is there");
+        pool.collect(&[]);
+        pool.snapshot("latest", "a").expect("the name is free");
+        let new = pool.contents(Some("latest"));
+        pool.rebuild(certain);
+        assert!(is_in_doubt(pool.listing("", Some("latest"))));
+        pool.settle(1, pool.doubts()[0].id, outcome).expect("it is the owner");
+        pool.collect(&[]);
+        assert_eq!(
+            pool.contents(Some("latest")),
+            if outcome == Outcome::Refused { old } else { new }
+        );
+    }
+}
+
+#[test]
+fn a_purge_in_doubt_hides_the_old_versions_and_destroys_them_only_once_it_is_kept() {
+    for (outcome, left) in [(Outcome::Committed, 0), (Outcome::Refused, 1)] {
+        let mut pool = Pool::new(3);
+        let array = pool.create(spec("a", &[8]));
+        let backup = CatalogChange::CreateSnapshot { name: "backup".into(), prefix: "a".into() };
+        pool.catalog(0, backup).expect("the name is free");
+        let (version, certain) = (pool.version(), pool.start_tail());
+        pool.catalog(1, CatalogChange::Purge { name: "a".into(), unchanged_since: None })
+            .expect("it owns it");
+        pool.rebuild(certain);
+        assert!(is_in_doubt(pool.begin(array, Index::default(), Some(version))));
+        pool.settle(1, pool.doubts()[0].id, outcome).expect("it is the owner");
+        assert_eq!(pool.contents(Some("backup")).len(), left);
+    }
+}
+
+#[test]
+fn a_commit_that_needed_the_room_of_a_collection_is_not_dropped() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[100 << 20]));
+    let certain = pool.start_tail();
+    // Together these versions would fill the flash twice.
+    for _ in 0..20 {
+        pool.write(array, 0..100 << 20);
+        pool.collect(&[]);
+    }
+    let append = pool.append_record(array, 8);
+    let txn = append.txn;
+    pool.must(Command::Commit(append));
+    pool.rebuild(certain);
+    pool.settle(1, pool.doubts()[0].id, Outcome::Committed).expect("it is the owner");
+    assert_eq!(pool.outcome(txn), Ok(Outcome::Committed));
+    assert_eq!(pool.status().stored_bytes, (100 << 20) + 8);
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Create(String),
+    Write(String, u64),
+    Append(String),
+    Truncate(String),
+    Edit(Edit),
+    Snapshot(String),
+    Collect,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let name = || "[abcd](/[ab]){0,2}";
+    prop_oneof![
+        4 => name().prop_map(Step::Create),
+        6 => (name(), 0..3u64).prop_map(|(name, at)| Step::Write(name, at)),
+        2 => name().prop_map(Step::Append),
+        1 => name().prop_map(Step::Truncate),
+        1 => name().prop_map(|name| Step::Edit(delete(&name))),
+        2 => (name(), name()).prop_map(|(from, to)| Step::Edit(rename(&from, &to))),
+        2 => (name(), 0..9).prop_map(|(name, n)| Step::Edit(set_attrs(&name, &format!("{{\"n\":{n}}}")))),
+        1 => name().prop_map(Step::Snapshot),
+        2 => Just(Step::Collect),
+    ]
+}
+
+/// Many steps fail, as they may in any log.
+fn take(pool: &mut Pool, step: Step) -> Result<()> {
+    match step {
+        Step::Create(name) => {
+            _ = pool.catalog(1, CatalogChange::Create { spec: spec(&name, &[6]), mode: 0o600 })?
+        }
+        Step::Write(name, at) => _ = pool.write(pool.id_of(&name)?, at..at + 2),
+        Step::Append(name) => {
+            let append = pool.append_record(pool.id_of(&name)?, 2);
+            pool.apply(Command::Commit(append))?;
+        }
+        Step::Truncate(name) => {
+            _ = pool.catalog(1, CatalogChange::Truncate { lengths: vec![(name, 4)] })?
+        }
+        Step::Edit(edit) => _ = pool.edit(1, edit)?,
+        Step::Snapshot(prefix) => _ = pool.snapshot(&prefix.replace('/', "-"), &prefix)?,
+        Step::Collect => pool.collect(&[]),
+    }
+    Ok(())
+}
+
+proptest! {
+    #[test]
+    fn each_doubt_ends_as_it_was_before_the_tail_or_after_it_and_nothing_leaks(
+        start in prop::collection::vec(step(), 0..40),
+        tail in prop::collection::vec(step(), 0..20),
+        choices in any::<u32>(),
+    ) {
+        let mut pool = Pool::new(3);
+        start.into_iter().for_each(|step| _ = take(&mut pool, step));
+        let (before, certain) = (pool.contents(None), pool.start_tail());
+        tail.into_iter().for_each(|step| _ = take(&mut pool, step));
+        let after = pool.contents(None);
+        pool.rebuild(certain);
+        for name in before.keys().chain(after.keys()).filter(|&it| before.get(it) != after.get(it)) {
+            prop_assert!(is_in_doubt(pool.id_of(name)), "{name} has changed in silence");
+        }
+
+        let mut expected = after;
+        for doubt in pool.doubts() {
+            let is_kept = choices >> doubt.id & 1 == 1;
+            let outcome = if is_kept { Outcome::Committed } else { Outcome::Refused };
+            prop_assert_eq!(pool.settle(0, doubt.id, outcome), Ok(()));
+            pool.collect(&[]);
+            for &txn in &doubt.transactions {
+                prop_assert_eq!(pool.outcome(txn), Ok(outcome));
+            }
+            let is_undone = |name: &String| {
+                !is_kept && doubt.names.iter().any(|it| format!("{name}/").starts_with(&format!("{it}/")))
+            };
+            expected.retain(|name, _| !is_undone(name));
+            expected.extend(before.clone().into_iter().filter(|(name, _)| is_undone(name)));
+        }
+        pool.restore();
+        prop_assert_eq!(pool.contents(None), expected);
+
+        let Ok(Answer::Snapshots(snapshots)) = pool.directory.query(&Query::Snapshots { after: None }) else { panic!() };
+        for snapshot in snapshots.items {
+            prop_assert!(!snapshot.name.starts_with("in-doubt"));
+            pool.contents(Some(&snapshot.name));
+            pool.delete_snapshot(1, &snapshot.name).expect("it is there");
+        }
+        ["a", "b", "c", "d"].into_iter().for_each(|name| _ = pool.edit(1, delete(name)));
+        pool.collect(&[]);
+        let status = pool.status();
+        prop_assert_eq!((status.arrays, status.extents, status.map_entries), (0, 0, 0));
+        prop_assert_eq!(pool.directory.footprint_bytes(), Pool::new(3).directory.footprint_bytes());
+    }
+}
