@@ -437,8 +437,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC3](bug-REC3-source-changes-during-import.md) | A source that changed during its import came in as zeros, or as a mixture |
 | [REC4](bug-REC4-copy-takes-the-original-over.md) | Restarting a copy of a pool took the original over |
 | [REC5](bug-REC5-descriptors-on-old-kernels.md) | Before Linux 5.9, a view read zeros once the program had closed its descriptors |
+| [REC6](bug-REC6-a-rebuild-beside-living-machines.md) | After a rebuild, two directories answered |
 | [REC7](bug-REC7-pools-of-format-3.md) | A pool of format 3 was refused |
 | [REC8](bug-REC8-a-node-joins-a-copy.md) | A node that a copy lacked joined the copy |
+| [REC9](bug-REC9-a-rebuild-revives-a-refused-commit.md) | A rebuild brought back a commit that had been refused |
 | [REC10](bug-REC10-a-copy-takes-the-only-seed.md) | A copy that named the original's only seed took that node |
 | [REC11](bug-REC11-a-clone-misses-its-original.md) | A clone did not find its original in a stopped pool |
 | [REC12](bug-REC12-a-copy-that-starts-at-once.md) | A node joined a copy that started as its own pool stopped |
@@ -545,6 +547,7 @@ The designs and checks that several of them share:
 - [Three suspicions about the client](client-loose-ends.md)
 - [Pages of a spill that are dropped with the library unaware](dropped-pages.md)
 - [Two histories of one directory](histories.md)
+- [A rebuild reports, and waits](rebuild-reports-and-waits.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)
 - [One change to a dataset is one commit](one-commit.md)

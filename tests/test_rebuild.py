@@ -1,10 +1,12 @@
-"""Rebuilding the directory on real processes: the wait for the operator."""
+"""Rebuilding the directory on real processes: the wait for the operator, and changes in doubt."""
 
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import saltpan
 from standins import COMMAND, StandIns, noise, wait_until
@@ -59,3 +61,87 @@ def test_a_rebuild_that_is_not_accepted_gives_way_to_the_voters_that_return(star
         stand_ins.up()
     assert (stand_ins.connect().open("a")[:] == 7).all()
     assert not list(stand_ins.dir.glob("node-*/directory/directory-replaced-*"))
+
+
+def rebuild_with_empty_others(stand_ins: StandIns, node: int) -> None:
+    """The other nodes keep their shards, and answer, so no word is needed."""
+    stand_ins.command("down")
+    for folder in stand_ins.dir.glob("node-*/directory"):
+        if folder.parent.name != f"node-{node}":
+            shutil.rmtree(folder)
+    order_rebuild(stand_ins, node)
+    stand_ins.up()
+
+
+def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_settled(start_pool):
+    """The leader logs four changes alone. The others refuse them, and lose their directories."""
+    stand_ins, old = start_pool(5), noise(0, 1000)
+    stand_ins.wait_for_health()
+    leader = stand_ins.leader()
+    others = [node for node in range(5) if node != leader]
+    pool = stand_ins.connect(leader)
+    for name in ["written", "ocean/deleted", "ocean/stays", "described", "calm"]:
+        pool.create(name, old.shape, "u1", dims=["x"])[:] = old
+    written, described = pool.open("written"), pool.open("described")
+    batch = pool.batch()
+    batch.__enter__()
+    with pool.transaction(written.write(np.s_[10:20]), batch=batch) as (view,):
+        view[:] = 1
+    changes = [
+        lambda: pool.delete("ocean/deleted"),
+        lambda: pool.create("made", 5, "u1"),
+        lambda: described.attrs.update(a=1),
+    ]
+    stand_ins.kill(*others)
+    with ThreadPoolExecutor(len(changes)) as threads:
+        ends = [threads.submit(change) for change in changes]
+        with pytest.raises(saltpan.OutcomeUnknown):
+            batch.__exit__(None, None, None)
+    ids = [batch.id, *(end.exception().id for end in ends)]
+    stand_ins.kill(leader)
+    starts = [launch(stand_ins, node) for node in others]
+    await_advice(stand_ins, f"resume --lost {leader}")
+    stand_ins.command("resume", "--lost", leader)
+    for start in starts:
+        start.wait()
+    assert {stand_ins.connect(others[0]).outcome(id) for id in ids} == {"refused"}
+
+    rebuild_with_empty_others(stand_ins, leader)
+    pool = stand_ins.connect(others[0])
+    doubts = {doubt.names[0]: doubt for doubt in pool.doubts()}
+    assert set(doubts) == {"written", "ocean/deleted", "made", "described"}
+    assert "`saltpan doubts`" in stand_ins.command("status", check=False).stdout
+    assert batch.id in stand_ins.command("doubts").stdout
+    for name, doubt in doubts.items():
+        with pytest.raises(saltpan.InDoubt, match=f"saltpan doubts undo {doubt.id}") as raised:
+            pool.open(name)
+        assert raised.value.name == name
+    for id in ids:
+        with pytest.raises(saltpan.OutcomeUnknown):
+            pool.outcome(id)
+    with pytest.raises(saltpan.InDoubt):
+        xr.open_dataset("ocean", engine="saltpan", pool=pool)
+    assert np.array_equal(pool.open("calm")[:], old)
+    assert np.array_equal(pool.open_snapshot(doubts["written"].before)["written"][:], old)
+
+    stand_ins.command("down")
+    stand_ins.up()
+    pool = stand_ins.connect()
+    pool.undo(doubts["written"].id)
+    pool.keep(doubts["made"].id)
+    stand_ins.command("doubts", "undo", "--all")
+    assert [pool.outcome(id) for id in ids] == ["refused", "refused", "committed", "refused"]
+    for name in ["written", "ocean/deleted"]:
+        assert np.array_equal(pool.open(name)[:], old)
+    assert (dict(pool.open("described").attrs), pool.open("made").shape) == ({}, (5,))
+    assert list(xr.open_dataset("ocean", engine="saltpan", pool=pool)) == ["deleted", "stays"]
+    assert (pool.doubts(), pool.list_snapshots()) == ([], [])
+    stand_ins.wait_for_health()
+
+
+def test_only_an_operator_accepts_a_rebuild(stand_ins, second_user, public_dir):
+    command = [shutil.copy(COMMAND, public_dir), "--pool", stand_ins.dir, "rebuild-directory"]
+    done = subprocess.run(
+        [*command, "--accept", "1"], user=second_user, cwd="/", capture_output=True, text=True
+    )
+    assert "only an operator" in done.stderr

@@ -303,7 +303,7 @@ class Pool(Client):
         return [Doubt(**fields) for fields in json.loads(self._connection().doubts())]
 
     def keep(self, doubt: int) -> None:
-        """Let a change that is in doubt stand, given its id. Its transactions are then committed."""
+        """Let a change in doubt stand, given its id. Its transactions are then committed."""
         self._settle(doubt, "Committed")
 
     def undo(self, doubt: int) -> None:

@@ -213,6 +213,13 @@ impl Outcomes {
         }
     }
 
+    /// Takes one transaction back from [`Self::forget_uncertain`].
+    pub fn remember(&mut self, txn: TxnId) {
+        if let Some(log) = self.logs.get_mut(&(txn.node, txn.incarnation)) {
+            log.forgotten.remove(txn.sequence..=txn.sequence);
+        }
+    }
+
     pub fn tick(&mut self, elapsed_s: u32) {
         self.clock_s = self.clock_s.saturating_add(elapsed_s.into());
         let now_s = self.clock_s;

@@ -134,6 +134,7 @@ fn every_promise_holds_with_disks_from_before_the_pool_grew_and_with_rebuilds() 
     assert_all_pass(&summary);
     let counts = summary.counts();
     for path in [
+        "changes in doubt that were kept",
         "faults: RebuildAfterThreeLosses",
         "faults: RebuildBesideThePool",
         "faults: RebuildNeedlessly",

@@ -146,7 +146,7 @@ impl Directory {
                     txn.node
                 )))
             }),
-            // Only `outcome` can speak for one that has been in doubt.
+            // For one that is in doubt or was undone, its node must ask for the outcome.
             TxnState::Unknown => self.forgotten_outcome(txn).and(Err(Error::OutcomeUnknown(txn))),
         };
         answer.map(Applied::Committed)

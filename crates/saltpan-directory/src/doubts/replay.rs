@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Command, Maintenance};
-use saltpan_proto::{
-    ArrayId, CatalogChange, Doubt, GroupInfo, Outcome, SnapshotInfo, TxnId, Version,
-};
+use saltpan_proto::{ArrayId, CatalogChange, Doubt, GroupInfo, SnapshotInfo, TxnId, Version};
 
 use super::{Other, Record, outermost_first};
 use crate::Directory;
@@ -137,6 +135,10 @@ impl Replay {
     fn add_doubt(&mut self, change: Change) {
         let Change { transactions, names, is_listed, others, mut owners } = change;
         let Self { directory, certain, .. } = self;
+        if !transactions.is_empty() && transactions.iter().all(|it| certain.publishing.contains(it))
+        {
+            return transactions.into_iter().for_each(|txn| directory.outcomes.remember(txn));
+        }
         let name_of = |id, side| format!("in-doubt-{id}-{side}");
         let is_free = |&id: &u64| {
             ["before", "after"]
@@ -144,14 +146,7 @@ impl Replay {
                 .all(|it| !directory.catalog.snapshots.contains_key(&name_of(id, *it)))
         };
         let id = (directory.arrays.doubts.last_id + 1..u64::MAX).find(is_free).unwrap_or(u64::MAX);
-        let doubts = &mut directory.arrays.doubts;
-        doubts.last_id = id;
-        if !transactions.is_empty() && transactions.iter().all(|it| certain.publishing.contains(it))
-        {
-            doubts.transactions.extend(transactions.iter().map(|&txn| (txn, id)));
-            doubts.settled.insert(id, Outcome::Committed);
-            return;
-        }
+        directory.arrays.doubts.last_id = id;
         let old = Names { catalog: &directory.catalog, arrays: &certain.arrays };
         let sides = [
             snapshot_of(old, &names, name_of(id, "before"), certain.version),

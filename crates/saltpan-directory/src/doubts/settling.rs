@@ -48,6 +48,10 @@ impl Directory {
         for name in record.own_snapshots() {
             let _ = self.delete_snapshot(&operator(), name, None);
         }
+        if outcome == Outcome::Committed {
+            // A repeat of one of them is told its version again, and where its rows went.
+            record.doubt.transactions.iter().for_each(|&txn| self.outcomes.remember(txn));
+        }
         match outcome {
             Outcome::Committed => record.others.into_iter().for_each(|it| self.keep_other(it)),
             Outcome::Refused => record.others.into_iter().rev().for_each(|it| self.undo_other(it)),

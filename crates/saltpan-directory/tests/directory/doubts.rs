@@ -242,10 +242,11 @@ fn a_commit_that_needed_the_room_of_a_collection_is_not_dropped() {
     }
     let append = pool.append_record(array, 8);
     let txn = append.txn;
-    pool.must(Command::Commit(append));
+    let committed = pool.must(Command::Commit(append.clone()));
     pool.rebuild(certain);
     pool.settle(1, pool.doubts()[0].id, Outcome::Committed).expect("it is the owner");
     assert_eq!(pool.outcome(txn), Ok(Outcome::Committed));
+    assert_eq!(pool.apply(Command::Commit(append)), Ok(committed));
     assert_eq!(pool.status().stored_bytes, (100 << 20) + 8);
 }
 
