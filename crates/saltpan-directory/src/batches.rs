@@ -144,6 +144,12 @@ impl Batches {
         self.unfinished.iter().filter(|it| it.1 == Phase::Publishing).map(|it| it.2)
     }
 
+    /// The arrays that those write.
+    pub fn targets_being_published(&self) -> impl Iterator<Item = ArrayId> {
+        let batches = self.being_published().filter_map(|id| self.get(id));
+        batches.flat_map(|batch| &batch.staging).map(|it| it.target)
+    }
+
     pub fn phase(&self, id: TxnId) -> Option<Phase> {
         self.get(id).map(|batch| batch.phase)
     }

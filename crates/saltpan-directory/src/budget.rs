@@ -43,7 +43,9 @@ pub(crate) const NAME_STEPS: u64 = 64;
 /// To go through one more group on the way to a name, and to note a change there.
 pub(crate) const LEVEL_STEPS: u64 = 12;
 /// To look at one array or group in a walk of the tree.
-pub(crate) const VISIT_STEPS: u64 = 8;
+pub(crate) const VISIT_STEPS: u64 = 40;
+/// To pass a name in a group, without looking at what it stands for.
+pub(crate) const KEY_STEPS: u64 = 2;
 /// To make an array or a group, or to free one.
 pub(crate) const CREATE_STEPS: u64 = 128;
 /// A log entry merges an overlay for about this long.

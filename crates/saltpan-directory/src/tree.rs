@@ -13,6 +13,8 @@ use imbl::{OrdMap, OrdSet};
 use saltpan_proto::{Access, ArrayId, STAGING_PREFIX, STICKY, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::budget::LEVEL_STEPS;
+
 pub(crate) const ROOT: ArrayId = ArrayId(u64::MAX);
 pub(crate) const STAGING: ArrayId = ArrayId(u64::MAX - 1);
 /// The permissions of those two.
@@ -132,6 +134,11 @@ impl Tree {
     pub fn lineage(&self, id: ArrayId) -> impl Iterator<Item = (ArrayId, &Node)> {
         let with_node = |id| Some((id, self.node(id)?));
         std::iter::successors(with_node(id), move |(_, node)| with_node(node.parent?))
+    }
+
+    /// What it costs to go from a node to its top.
+    pub fn steps_to_reach(&self, id: ArrayId) -> u64 {
+        self.lineage(id).count() as u64 * LEVEL_STEPS
     }
 
     /// Its name, or the one that it had if it is in a deleted subtree.

@@ -34,8 +34,7 @@ impl Directory {
     pub(crate) fn delete_abandoned(&mut self, stage: ArrayId) {
         let tree = &self.arrays.tree;
         let is_being_published = || {
-            let batches = self.batches.being_published().filter_map(|id| self.batches.get(id));
-            let mut targets = batches.flat_map(|batch| &batch.staging).map(|it| it.target);
+            let mut targets = self.batches.targets_being_published();
             targets.any(|target| tree.lineage(target).any(|(id, _)| id == stage))
         };
         if tree.node(stage).is_some_and(|node| node.parent == Some(STAGING))

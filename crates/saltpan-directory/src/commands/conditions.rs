@@ -16,6 +16,7 @@ impl Directory {
     ) -> Result<bool> {
         let (tree, mut is_known) = (&self.arrays.tree, true);
         for expected in &revision.expected {
+            budget.spend(VISIT_STEPS + 2 * tree.steps_to_reach(expected.id))?;
             self.check_entry(expected)?;
             is_known &= self.check_bytes(expected, budget)?;
         }
@@ -24,6 +25,7 @@ impl Directory {
         }
         for &(ref name, since) in &revision.unchanged {
             let Some(id) = tree.find(name) else { continue };
+            budget.spend(2 * tree.steps_to_reach(id))?;
             if self.names().stamp(name) > since {
                 return Err(Conflict::Tree.of(name));
             }
@@ -61,7 +63,7 @@ impl Directory {
             return Ok(is_known);
         }
         for (name, array) in self.arrays_under(id) {
-            budget.spend(VISIT_STEPS)?;
+            budget.spend(VISIT_STEPS + name.len() as u64 / 16)?;
             is_known &= bytes.or(length).is_none() || !array.is_being_published();
             let changes = [
                 (array.last_truncation, truncation, Conflict::Shortened),

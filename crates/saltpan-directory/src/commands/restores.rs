@@ -14,6 +14,7 @@ use saltpan_proto::{
 
 use crate::Directory;
 use crate::arrays::Array;
+use crate::budget::{StepBudget, VISIT_STEPS};
 use crate::commands::draft::Plan;
 
 /// What a rename does to an owner of overdrawn arrays.
@@ -92,6 +93,7 @@ impl Directory {
         &self,
         revision: &Revision,
         plan: &Plan,
+        budget: &StepBudget,
     ) -> Result<Vec<ArrayId>> {
         let (mut exchanges, mut sources) = (BTreeMap::<u32, Exchange>::new(), BTreeSet::new());
         let (mut restored, moves) =
@@ -103,11 +105,20 @@ impl Directory {
             let (owner, bytes) = (array.access.owner, array.stored_bytes());
             let exchange = exchanges.entry(owner).or_default();
             exchange.restored_bytes += bytes;
-            exchange.replaced_bytes = plan.deleted_bytes.get(&owner).copied().unwrap_or(0);
             if sources.insert(source) {
                 exchange.paid_twice_bytes += self.arrays.snapshots_bytes(source, owner).min(bytes);
             }
             restored.push(id);
+        }
+        let deleted = plan.deleted.iter().take_while(|_| !restored.is_empty());
+        for visit in deleted.flat_map(|&id| plan.tree.under(id)) {
+            budget.spend(VISIT_STEPS)?;
+            let replaced =
+                self.arrays.get(visit.id).filter(|it| !self.overdrawn.contains_key(&it.id));
+            if let Some(array) = replaced {
+                let exchange = exchanges.entry(array.access.owner);
+                exchange.and_modify(|it| it.replaced_bytes += array.stored_bytes());
+            }
         }
         let mut growing = exchanges.iter().filter(|(_, it)| it.restored_bytes > it.replaced_bytes);
         let checked = growing.try_for_each(|(&owner, it)| {

@@ -75,7 +75,7 @@ impl Directory {
             if written.iter().any(is_deleted) {
                 return Err(Error::BadValue("an array is named twice; name each once".into()));
             }
-            let restored = self.check_quota_to_restore(revision, &plan)?;
+            let restored = self.check_quota_to_restore(revision, &plan, budget)?;
             Ok((!plan.must_wait).then_some(Checked { plan, restored }))
         };
         check().map_err(|error| match budget.is_spent() {

@@ -4,8 +4,12 @@ use saltpan_proto::{Access, Error, Result, STICKY, User};
 
 /// Whether a user may take a child out of a group.
 pub(crate) fn may_remove(user: &User, parent: Access, child: Access) -> bool {
-    parent.may_write(user)
-        && (!parent.is_sticky() || parent.may_manage(user) || child.may_manage(user))
+    may_remove_any(user, parent) || (parent.may_write(user) && child.may_manage(user))
+}
+
+/// Likewise, whoever owns the child.
+pub(crate) fn may_remove_any(user: &User, parent: Access) -> bool {
+    parent.may_write(user) && (!parent.is_sticky() || parent.may_manage(user))
 }
 
 /// Whether a user may change attributes. Those of a sticky group are its owner's alone.

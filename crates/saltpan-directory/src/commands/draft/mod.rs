@@ -23,10 +23,8 @@ pub(crate) struct Plan {
     pub tree: Tree,
     created: BTreeMap<ArrayId, Array>,
     entries: BTreeMap<ArrayId, Entry>,
-    /// By owner, the bytes of the deleted arrays that were not overdrawn.
-    pub deleted_bytes: BTreeMap<u32, u64>,
-    /// How many subtrees are deleted.
-    deletions: usize,
+    /// The tops of the subtrees that are deleted.
+    pub deleted: Vec<ArrayId>,
     /// A batch that is sure to commit has yet to show its writes to an array that is deleted.
     pub must_wait: bool,
 }
@@ -49,6 +47,8 @@ pub(crate) struct Draft<'a> {
     seed: ArrayId,
     /// The positions of what has been deleted, by parent and leaf, for what takes its name.
     vacated: BTreeMap<(ArrayId, String), u64>,
+    /// Whether it deletes a group that is not empty.
+    deletes_trees: bool,
     plan: Plan,
 }
 
@@ -64,14 +64,26 @@ impl<'a> Draft<'a> {
             tree: directory.arrays.tree.clone(),
             created: BTreeMap::new(),
             entries: BTreeMap::new(),
-            deleted_bytes: BTreeMap::new(),
-            deletions: 0,
+            deleted: Vec::new(),
             must_wait: false,
         };
         let creator = Creator { user, umask: revision.umask.unwrap_or(PRIVATE_UMASK) };
         let (seed, fresh_id, vacated) = (fresh_id, Some(fresh_id), BTreeMap::new());
-        let mut draft = Self { directory, user, creator, budget, fresh_id, seed, vacated, plan };
+        let mut draft = Self {
+            directory,
+            user,
+            creator,
+            budget,
+            fresh_id,
+            seed,
+            vacated,
+            deletes_trees: false,
+            plan,
+        };
         revision.edits.iter().try_for_each(|edit| draft.edit(edit))?;
+        if draft.deletes_trees {
+            draft.look_for_batches()?;
+        }
         draft.check_room().map(|()| draft.plan)
     }
 
@@ -226,7 +238,7 @@ impl<'a> Draft<'a> {
 impl Directory {
     /// The tree must not have changed since the plan was made.
     pub(crate) fn apply_plan(&mut self, user: &User, plan: Plan) {
-        let Plan { tree, created, entries, deletions, .. } = plan;
+        let Plan { tree, created, entries, deleted, .. } = plan;
         if user.operator && !created.is_empty() {
             self.catalog.operators.insert(user.uid);
         }
@@ -239,8 +251,8 @@ impl Directory {
                 record.last_catalog_change = version;
             });
         }
-        if deletions > 0 {
-            self.free_deleted(deletions);
+        if !deleted.is_empty() {
+            self.free_deleted(deleted.len());
         }
     }
 }

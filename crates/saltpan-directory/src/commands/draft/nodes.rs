@@ -4,9 +4,9 @@ use saltpan_proto::{Access, ArrayId, ArraySpec, Error, Result};
 
 use super::{Draft, taken};
 use crate::arrays::Array;
-use crate::budget::{CREATE_STEPS, LEVEL_STEPS, VISIT_STEPS};
+use crate::budget::{CREATE_STEPS, KEY_STEPS, VISIT_STEPS};
 use crate::rules::names::{kind, missing, not_owned};
-use crate::rules::permissions::{check_mode, may_remove};
+use crate::rules::permissions::{check_mode, may_remove, may_remove_any};
 use crate::tree::STAGING;
 
 /// A free name, as the id of its group and its last part.
@@ -85,9 +85,9 @@ impl Draft<'_> {
     }
 
     fn add(&mut self, record: Array, place: Place) -> Result<()> {
-        let (id, levels) = (record.id, self.plan.tree.lineage(place.0).count() as u64);
+        let (id, steps) = (record.id, self.plan.tree.steps_to_reach(place.0));
         let text_steps = (record.text_bytes() + self.user.gids.len()) as u64 / 64;
-        self.budget.spend(CREATE_STEPS + levels * LEVEL_STEPS + text_steps)?;
+        self.budget.spend(CREATE_STEPS + steps + text_steps)?;
         if self.record(id).is_some() || self.plan.tree.node(id).is_some() {
             return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
         }
@@ -105,24 +105,21 @@ impl Draft<'_> {
 
     pub(super) fn delete(&mut self, id: ArrayId, name: &str, is_recursive: bool) -> Result<()> {
         let (parent, position) = self.check_may_take(id, name)?;
-        if !is_recursive && self.plan.tree.children(id, "").next().is_some() {
+        if self.plan.tree.children(id, "").next().is_none() {
+            self.plan.must_wait |= self.record(id).is_some_and(Array::is_being_published);
+        } else if is_recursive {
+            self.check_may_empty(id)?;
+            self.deletes_trees = true;
+        } else {
             return Err(Error::BadValue(format!(
                 "group {name:?} is not empty; to delete all that is in it, use `saltpan rm -r`"
             )));
         }
-        self.check_may_empty(id)?;
-        for visit in self.plan.tree.under(id) {
-            let Some(array) = self.directory.arrays.get(visit.id) else { continue };
-            self.plan.must_wait |= array.is_being_published();
-            if !self.directory.overdrawn.contains_key(&array.id) {
-                *self.plan.deleted_bytes.entry(array.access.owner).or_default() +=
-                    array.stored_bytes();
-            }
-        }
+        self.budget.spend(CREATE_STEPS)?;
         let leaf = name.rsplit_once('/').map_or(name, |(_, leaf)| leaf);
         self.vacated.insert((parent, leaf.into()), position);
         self.plan.tree.delete(id, self.directory.version);
-        self.plan.deletions += 1;
+        self.plan.deleted.push(id);
         Ok(())
     }
 
@@ -144,11 +141,31 @@ impl Draft<'_> {
     /// Checks that the user may delete all that is under a node. Nothing hidden is worth protecting
     /// from the user whose stage it is in.
     pub(super) fn check_may_empty(&self, id: ArrayId) -> Result<()> {
-        let is_free = self.user.operator || self.plan.tree.is_hidden(id);
-        self.plan.tree.under(id).skip(1).try_for_each(|visit| {
-            self.budget.spend(VISIT_STEPS + self.user.gids.len() as u64 / 64)?;
-            if is_free { Ok(()) } else { self.check_may_take(visit.id, &visit.name).map(drop) }
-        })
+        let tree = &self.plan.tree;
+        let mut groups = Vec::from_iter((!self.user.operator && !tree.is_hidden(id)).then_some(id));
+        let steps = VISIT_STEPS + self.user.gids.len() as u64 / 64;
+        while let Some(group) = groups.pop() {
+            self.budget.spend(steps)?;
+            // Unless it matters whose they are, its arrays are not looked up.
+            let may_take_all = may_remove_any(self.user, self.access(group));
+            for (key, child) in tree.children(group, "") {
+                self.budget.spend(if may_take_all { KEY_STEPS } else { steps })?;
+                if !may_take_all && !may_remove(self.user, self.access(group), self.access(child)) {
+                    return self.check_may_take(child, &self.name(child)).map(drop);
+                }
+                groups.extend(key.ends_with('/').then_some(child));
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the revision wait if a batch is being published under a group that it deletes.
+    pub(super) fn look_for_batches(&mut self) -> Result<()> {
+        for target in self.directory.batches.targets_being_published() {
+            self.budget.spend(self.plan.tree.steps_to_reach(target))?;
+            self.plan.must_wait |= self.plan.tree.is_deleted(target);
+        }
+        Ok(())
     }
 
     pub(super) fn may_not_change(&self, group: ArrayId) -> Error {
