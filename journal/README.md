@@ -12,6 +12,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [commit-protocol](commit-protocol.md) | How is a commit saved, atomic, fenced and over in 10 s? |
 | [small-commits](small-commits.md) | Where does the time of a 4 KiB commit go? |
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
+| [groups](groups.md) | How does the directory keep groups, and change a whole tree in one entry? |
 | [series](series.md) | How does the map of 60 TB become a thousand entries? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |

@@ -157,6 +157,11 @@ impl Tree {
         self.top(id) == Some(STAGING)
     }
 
+    /// The child of `.staging` that a node is, or is under.
+    pub fn stage_of(&self, id: ArrayId) -> Option<ArrayId> {
+        self.lineage(id).find(|(_, node)| node.parent == Some(STAGING)).map(|(stage, _)| stage)
+    }
+
     pub fn is_visible(&self, id: ArrayId) -> bool {
         self.top(id) == Some(ROOT)
     }
@@ -314,10 +319,10 @@ impl Tree {
         self.deleted.insert(id);
     }
 
-    /// A deleted node that has no children.
-    pub fn next_to_free(&self) -> Option<ArrayId> {
+    /// A node that has no children, of the deleted subtree of `top`.
+    pub fn next_to_free(&self, top: ArrayId) -> Option<ArrayId> {
         let first_child = |&id: &ArrayId| self.children(id, "").next().map(|(_, child)| child);
-        std::iter::successors(self.deleted.get_min().copied(), first_child).last()
+        std::iter::successors(self.deleted.contains(&top).then_some(top), first_child).last()
     }
 
     /// Forgets a deleted node that has no children.

@@ -14,6 +14,7 @@ use crate::arrays::Array;
 use crate::budget::{MERGE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
 use crate::commands::cuts::under_writes;
 use crate::footprint::weight_of;
+use crate::rules::permissions::check_builder;
 use crate::series::Reference;
 
 impl Directory {
@@ -53,7 +54,7 @@ impl Directory {
                 array.spec.shape[0] = rows;
                 array.map.forget_zeroed(array.spec.bytes());
                 (array.last_append, array.last_write) = (version, version);
-                array.last_truncation = version;
+                (array.last_truncation, array.last_overwrite) = (version, version);
                 array.open_epoch(version);
             });
             self.locks.mark_stale(write.array);
@@ -73,6 +74,10 @@ impl Directory {
     ) -> Result<()> {
         let ((source, epoch), target) =
             (self.at(source, version)?, self.names().owned(user, name)?);
+        if let Some(stage) = self.arrays.tree.stage_of(target.id).and_then(|id| self.arrays.get(id))
+        {
+            check_builder(user, stage.access, || self.arrays.name(stage.id))?;
+        }
         self.arrays.check_may_read(source, user)?;
         self.arrays.check_may_read_past(source, user, version, epoch)?;
         if !source.access.may_manage(user) {
@@ -80,15 +85,7 @@ impl Directory {
                 "only its owner may share an array's bytes; copy them".into(),
             ));
         }
-        let kind = |Array { spec, .. }: &Array| {
-            (
-                spec.shape.get(1..).map(<[_]>::to_vec),
-                spec.item_bytes,
-                spec.scratch,
-                spec.fill.clone(),
-            )
-        };
-        if kind(source) != kind(target) || bytes.end > target.spec.bytes() {
+        if !source.is_laid_out_like(target) || bytes.end > target.spec.bytes() {
             let problem =
                 format!("array {name:?} is not laid out like {:?}", self.arrays.name(source.id));
             return Err(Error::BadValue(problem));

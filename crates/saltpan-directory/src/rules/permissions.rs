@@ -17,6 +17,20 @@ pub(crate) fn may_describe(user: &User, access: Access) -> bool {
     access.may_manage(user) || (access.may_write(user) && !access.is_sticky())
 }
 
+/// What is in a stage is for the stage's owner alone to change. That holds for operators too: a stage
+/// that has been abandoned is deleted, anyone can then make one of its name, and a builder that goes
+/// on must not fill that.
+pub(crate) fn check_builder(user: &User, stage: Access, name: impl Fn() -> String) -> Result<()> {
+    if stage.owner == user.uid {
+        return Ok(());
+    }
+    Err(Error::PermissionDenied(format!(
+        "{:?} is an unfinished write of user {}; an operator can only delete it whole",
+        name(),
+        stage.owner
+    )))
+}
+
 pub(crate) fn check_mode(mode: u16, is_group: bool) -> Result<()> {
     if mode > 0o777 | if is_group { STICKY } else { 0 } {
         let example = if is_group { "0o775, or 0o1777 for a sticky group" } else { "0o640" };

@@ -12,8 +12,8 @@ use crate::arrays::{Array, Metadata};
 use crate::budget::{NAME_STEPS, StepBudget};
 use crate::footprint::{weight_of_array, weight_of_text};
 use crate::rules::names::{check_kind, missing, not_owned};
-use crate::rules::permissions::{Creator, check_handover, check_mode, may_describe};
-use crate::tree::{PUBLIC_FOLDER, STAGING, Tree};
+use crate::rules::permissions::{Creator, check_builder, check_handover, check_mode, may_describe};
+use crate::tree::{PUBLIC_FOLDER, Tree};
 
 /// For a revision that gives none.
 const PRIVATE_UMASK: u16 = 0o077;
@@ -176,20 +176,15 @@ impl<'a> Draft<'a> {
         found.ok_or_else(|| missing(&self.plan.tree, name, "array or group"))
     }
 
-    /// [`Tree::nearest`], for a name that is to be changed. All under a child of `.staging` is for that
-    /// child's owner to change, or a stranger could take a name that a builder needs.
+    /// [`Tree::nearest`], for a name that is to be changed.
     fn reach<'n>(&self, name: &'n str) -> Result<(ArrayId, &'n str)> {
         self.budget.spend(self.user.gids.len() as u64 / 16)?;
         let (id, rest) = self.plan.tree.nearest(name);
-        let stage = self.plan.tree.lineage(id).find(|(_, node)| node.parent == Some(STAGING));
-        match stage.map(|(stage, _)| (stage, self.access(stage))) {
-            Some((stage, access))
-                if (stage != id || !rest.is_empty()) && !access.may_manage(self.user) =>
-            {
-                Err(not_owned("the unfinished write", &self.name(stage), access.owner))
-            }
-            _ => Ok((id, rest)),
+        if let Some(stage) = self.plan.tree.stage_of(id).filter(|&it| it != id || !rest.is_empty())
+        {
+            check_builder(self.user, self.access(stage), || self.name(stage))?;
         }
+        Ok((id, rest))
     }
 
     fn name(&self, id: ArrayId) -> String {
@@ -251,9 +246,7 @@ impl Directory {
                 record.last_catalog_change = version;
             });
         }
-        if !deleted.is_empty() {
-            self.free_deleted(deleted.len());
-        }
+        self.free_deleted(deleted);
     }
 }
 

@@ -4,7 +4,7 @@ use saltpan_proto::{Access, ArrayId, ArraySpec, Error, Result};
 
 use super::{Draft, taken};
 use crate::arrays::Array;
-use crate::budget::{CREATE_STEPS, KEY_STEPS, VISIT_STEPS};
+use crate::budget::{CREATE_STEPS, FREE_STEPS, KEY_STEPS, VISIT_STEPS};
 use crate::rules::names::{kind, missing, not_owned};
 use crate::rules::permissions::{check_mode, may_remove, may_remove_any};
 use crate::tree::STAGING;
@@ -115,7 +115,7 @@ impl Draft<'_> {
                 "group {name:?} is not empty; to delete all that is in it, use `saltpan rm -r`"
             )));
         }
-        self.budget.spend(CREATE_STEPS)?;
+        self.budget.spend(FREE_STEPS)?;
         let leaf = name.rsplit_once('/').map_or(name, |(_, leaf)| leaf);
         self.vacated.insert((parent, leaf.into()), position);
         self.plan.tree.delete(id, self.directory.version);
@@ -161,9 +161,9 @@ impl Draft<'_> {
 
     /// Has the revision wait if a batch is being published under a group that it deletes.
     pub(super) fn look_for_batches(&mut self) -> Result<()> {
-        for target in self.directory.batches.targets_being_published() {
-            self.budget.spend(self.plan.tree.steps_to_reach(target))?;
-            self.plan.must_wait |= self.plan.tree.is_deleted(target);
+        for array in self.directory.batches.arrays_being_published() {
+            self.budget.spend(self.plan.tree.steps_to_reach(array))?;
+            self.plan.must_wait |= self.plan.tree.is_deleted(array);
         }
         Ok(())
     }
