@@ -13,6 +13,7 @@ use crate::job::JobArgs;
 use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
 use crate::standin::UpArgs;
+use crate::upgrade::UpgradeArgs;
 use crate::words::node_id;
 
 /// Shared arrays on a cluster's memory and flash, used through transactions
@@ -153,6 +154,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Convert a stopped pool of release 0.2. It may be cut off and repeated
+    Upgrade(UpgradeArgs),
     /// The last resort when most voters are lost for good: go on from the best survivor
     RebuildDirectory(RebuildArgs),
 }

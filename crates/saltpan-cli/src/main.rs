@@ -19,6 +19,7 @@ mod status;
 mod table;
 mod target;
 mod top;
+mod upgrade;
 mod wear;
 mod words;
 
@@ -49,6 +50,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
+        Command::Upgrade(args) => upgrade::run(&target, &args),
         Command::Status { json } => status::print(&target, json),
         Command::Ping => status::ping(&target),
         Command::Job(args) => job::run(&target, &args),

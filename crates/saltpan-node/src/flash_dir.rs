@@ -1,7 +1,7 @@
 //! The node's directory: whose it is, who has it now, and what lies in it.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,17 +12,16 @@ use rustix::fs::{Access, AtFlags, CWD, accessat};
 use rustix::io::Errno;
 use rustix::process::geteuid;
 use saltpan_flash::DirectDisk;
-use saltpan_proto::{NodeId, PoolId};
+use saltpan_proto::{NodeId, PAGE_BYTES, PoolId};
 use saltpan_runtime::{Disk, Metrics};
-use xxhash_rust::xxh3::xxh3_64;
+use saltpan_upgrade::Stage;
 
-use crate::{formats, wear};
+use crate::{mark, wear};
 
-const FORMAT: &str = "8";
-const FORMAT_LABEL: &str = "(saltpan format ";
-const IDENTITY: &str = "identity";
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
+/// The subdirectory in which an upgrade keeps the old one.
+pub const KEPT: &str = "directory-0.2";
 pub const SHARDS: &str = "shards";
 pub const CACHE: &str = "cache";
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,27 +41,41 @@ impl FlashDir {
     /// Holds a directory, if it exists, to read it. Its mark stays, so that the release which wrote
     /// it can still open it.
     pub(crate) fn open_unchanged(path: &Path, pool: PoolId, node: NodeId) -> Result<Option<Self>> {
-        let open = || match path.try_exists()? {
-            true => {
-                let dir = Self::lock(path)?;
-                dir.is_marked(&owner(pool, node))?;
-                dir.check_no_file_is_another_users()?;
-                anyhow::Ok(Some(dir))
-            }
-            false => Ok(None),
+        let open = || {
+            let Some((dir, stage)) = Self::open_at_any_stage(path, pool, node)? else {
+                return Ok(None);
+            };
+            stage.map_or(Ok(()), mark::check_is_done).map(|()| Some(dir))
         };
         open().with_context(|| format!("cannot use the directory {}", path.display()))
+    }
+
+    /// Likewise for one that may need an upgrade. It has no stage if it has neither a mark nor a log.
+    pub(crate) fn open_at_any_stage(
+        path: &Path,
+        pool: PoolId,
+        node: NodeId,
+    ) -> Result<Option<(Self, Option<Stage>)>> {
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let dir = Self::lock(path)?;
+        let marked = mark::read(&dir.path, pool, node)?;
+        dir.check_no_file_is_another_users()?;
+        let stage = if marked.is_some() { marked } else { dir.stage_of_unmarked()? };
+        Ok(Some((dir, stage)))
     }
 
     /// Claims a directory, which may be empty or absent.
     pub(crate) fn claim(path: &Path, pool: PoolId, node: NodeId) -> Result<Self> {
         let claim = || {
             create_private(path)?;
-            let (dir, owner) = (Self::lock(path)?, owner(pool, node));
-            if !dir.is_marked(&owner)? {
-                let mut identity = File::create(dir.path.join(IDENTITY))?;
-                writeln!(identity, "{owner}\n{}", checksum(&owner))?;
-                identity.sync_all()?;
+            let dir = Self::lock(path)?;
+            if let Some(stage) = mark::read(&dir.path, pool, node)? {
+                mark::check_is_done(stage)?;
+            } else {
+                dir.stage_of_unmarked()?.map_or(Ok(()), mark::check_is_done)?;
+                mark::write(&dir.path, pool, node, Stage::Done)?;
             }
             for part in [REPLICA, SHARDS, CACHE] {
                 create_private(&dir.path.join(part))?;
@@ -144,35 +157,28 @@ impl FlashDir {
         Ok(())
     }
 
-    /// Whether it is marked as `owner`'s, in this format. An error if it is someone else's.
-    ///
-    /// A mark that is missing or damaged does not keep a node from its own files: each of them
-    /// names its pool as well.
-    fn is_marked(&self, owner: &str) -> Result<bool> {
-        let identity = match fs::read(self.path.join(IDENTITY)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            read => read?,
-        };
-        if let Some((found, sum)) = String::from_utf8_lossy(&identity).split_once('\n')
-            && sum.trim_end() == checksum(found)
-        {
-            let format = found.rsplit_once(FORMAT_LABEL).map(|(_, it)| it.trim_end_matches(')'));
-            if let Some(format) = format.filter(|&format| format != FORMAT) {
-                bail!(formats::refusal(format));
-            }
-            ensure!(
-                found == owner,
-                "it belongs to {found}, and this is {owner}; empty it, or choose another `dir`"
-            );
-            return Ok(true);
-        }
+    /// A mark that is missing or damaged does not keep a node from its own files: each of them names
+    /// its pool and its format as well. An error if the directory is not a node's.
+    fn stage_of_unmarked(&self) -> Result<Option<Stage>> {
         for entry in fs::read_dir(&self.path)? {
             let name = entry?.file_name();
-            let known = [IDENTITY, REPLICA, SHARDS, CACHE, wear::FILE, wear::DRAFT, "lost+found"];
-            let ours = known.iter().any(|known| name == *known);
+            let files = [mark::FILE, mark::DRAFT, wear::FILE, wear::DRAFT];
+            let folders = [REPLICA, KEPT, SHARDS, CACHE, "lost+found"];
+            let ours = files.iter().chain(&folders).any(|known| name == *known);
             ensure!(ours, "it holds {name:?}, which is not a node's; choose an empty `dir`");
         }
-        Ok(false)
+        let mut stage = None;
+        for file in fs::read_dir(self.path.join(REPLICA)).into_iter().flatten().flatten() {
+            // Whether a file that cannot be read matters is for the replica to say.
+            let mut start = Vec::new();
+            let _ =
+                File::open(file.path()).and_then(|it| it.take(PAGE_BYTES).read_to_end(&mut start));
+            if saltpan_consensus::is_of_earlier_format(start.into()) {
+                return Ok(Some(Stage::Old));
+            }
+            stage = Some(Stage::Done);
+        }
+        Ok(stage)
     }
 }
 
@@ -183,14 +189,6 @@ fn is_gone(path: &Path, held: &File) -> bool {
         (Err(error), _) => error.kind() == ErrorKind::NotFound,
         (Ok(_), Err(_)) => false,
     }
-}
-
-fn owner(pool: PoolId, node: NodeId) -> String {
-    format!("node {node} of pool {pool} {FORMAT_LABEL}{FORMAT})")
-}
-
-fn checksum(line: &str) -> String {
-    format!("{:016x}", xxh3_64(line.as_bytes()))
 }
 
 fn create_private(path: &Path) -> std::io::Result<()> {
@@ -209,29 +207,8 @@ mod tests {
         assert!(claim(1, 1).is_err());
         drop(held);
         assert!(claim(2, 1).is_err() && claim(1, 2).is_err());
-        fs::write(temp.path().join(IDENTITY), b"node 1 of p\xffol\n00").unwrap();
+        fs::write(temp.path().join(mark::FILE), b"node 1 of p\xffol\n00").unwrap();
         claim(1, 1).unwrap();
         assert!(claim(2, 1).is_err(), "a damaged mark is written anew");
-    }
-
-    #[test]
-    fn any_other_format_is_refused_untouched_with_its_own_remedy() {
-        for (format, remedy) in [
-            ("1", "`saltpan export`"),
-            ("3", "1a7b8c16"),
-            ("6", "`saltpan backup`"),
-            ("7", "start the pool with that version"),
-            ("7.1", "1a7b8c16"),
-            ("99", "do not empty it"),
-        ] {
-            let temp = tempfile::tempdir().unwrap();
-            let found = format!("node 1 of pool {} (saltpan format {format})", PoolId(1));
-            let mark = format!("{found}\n{}\n", checksum(&found));
-            fs::write(temp.path().join(IDENTITY), &mark).unwrap();
-            let refusal = FlashDir::claim(temp.path(), PoolId(1), NodeId(1)).err().unwrap();
-            assert!(format!("{refusal:#}").contains(remedy), "{refusal:#}");
-            assert_eq!(fs::read_to_string(temp.path().join(IDENTITY)).unwrap(), mark);
-            assert_eq!(fs::read_dir(temp.path()).unwrap().count(), 1);
-        }
     }
 }

@@ -32,7 +32,7 @@ pub(crate) async fn set_aside(disk: &dyn Disk, pool: PoolId, why: Aside) -> Resu
     let Some(Position { term, index }) = last else { return Ok(()) };
     let (prefix, most) = why.prefix_and_limit();
     let name = format!("{prefix}{term:020}-{index:020}");
-    if let Err(error) = copy(disk, FILES[recovered.file], &name).await {
+    if let Err(error) = copy_file((disk, FILES[recovered.file]), (disk, &name)).await {
         let _ = disk.remove(&name).await;
         return Err(error.into());
     }
@@ -45,8 +45,12 @@ pub(crate) async fn set_aside(disk: &dyn Disk, pool: PoolId, why: Aside) -> Resu
     Ok(())
 }
 
-async fn copy(disk: &dyn Disk, from: &str, to: &str) -> std::io::Result<()> {
-    let (from, to) = (disk.open(from).await?, disk.open(to).await?);
+/// Makes a new file, durably, with the same pages. Runs of zeros take no flash.
+pub async fn copy_file(
+    from: (&dyn Disk, &str),
+    (disk, to): (&dyn Disk, &str),
+) -> std::io::Result<()> {
+    let (from, to) = (from.0.open(from.1).await?, disk.open(to).await?);
     let size_bytes = from.size().await?;
     for offset in (0..size_bytes).step_by(READ_STEP_BYTES) {
         let len = READ_STEP_BYTES.min((size_bytes - offset) as usize);

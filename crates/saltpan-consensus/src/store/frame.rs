@@ -110,6 +110,12 @@ impl LogRecord {
     }
 }
 
+/// Whether a file that begins with these bytes is a log or a watermark of an earlier release.
+pub fn is_of_earlier_format(start: Bytes) -> bool {
+    let any_pool = PoolId(0);
+    matches!(LogRecord::parse(&start, 0, any_pool), Err(StoreError::Format(..FORMAT)))
+}
+
 fn tag(secret: Option<&Secret>, label: &[u8], bytes: &[u8]) -> u64 {
     secret.map_or_else(|| xxh3_64(bytes), |secret| secret.tag(label, bytes))
 }

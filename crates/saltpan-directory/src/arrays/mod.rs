@@ -106,6 +106,17 @@ impl Arrays {
         self.by_id.insert(array.id, array);
     }
 
+    /// Works out anew what each user pays for arrays and their old versions, and forgets all else.
+    pub fn recount(&mut self) {
+        self.usage = Usage::default();
+        self.description_bytes = self.by_id.values().map(Array::description_bytes).sum();
+        let newest = self.by_id.values().map(|array| (owner_of(array), array.owners_cost()));
+        let older = self.charged.values().flatten().map(|(&payer, &cost)| (payer, cost));
+        newest
+            .chain(older)
+            .for_each(|(payer, cost)| self.usage.recharge(payer, Cost::default(), cost));
+    }
+
     /// Works out what a Raft snapshot does not have.
     pub fn count_copies(&mut self) {
         self.by_id.values().for_each(|array| self.copies.add(array));

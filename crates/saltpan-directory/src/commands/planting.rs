@@ -4,11 +4,13 @@ use saltpan_proto::{ArrayId, Error, GroupInfo, Result};
 
 use crate::Directory;
 use crate::arrays::Array;
+use crate::footprint::{weight_of_purged, weight_of_snapshot};
 
 impl Directory {
     /// Builds the tree of a directory that has none. `groups` come parents first. Each of `arrays` is
     /// the id and the position of one that is not deleted, and has its whole name in its spec.
     pub fn plant_tree(&mut self, groups: &[GroupInfo], arrays: &[(ArrayId, u64)]) -> Result<()> {
+        self.recount();
         for group in groups {
             let GroupInfo { id, access, position, unsettled, modified_s, .. } = *group;
             if self.arrays.get(id).is_some() {
@@ -21,6 +23,18 @@ impl Directory {
             self.arrays.tree.group_mut(id).into_iter().for_each(|it| it.is_unsettled = unsettled);
         }
         arrays.iter().try_for_each(|&(id, position)| self.plant(id, position))
+    }
+
+    /// Works out anew what each user pays, which depends on how names and attributes are stored.
+    pub fn recount(&mut self) {
+        self.arrays.recount();
+        self.catalog.snapshot_bytes = 0;
+        let charges = Vec::from_iter(self.catalog.snapshots.values().map(|snapshot| {
+            let purged = self.purged.get(&snapshot.name).into_iter().flatten();
+            let names_bytes: u64 = purged.map(|name| weight_of_purged(name)).sum();
+            (snapshot.owner, weight_of_snapshot(snapshot) + names_bytes)
+        }));
+        charges.into_iter().for_each(|(owner, bytes)| self.recharge_snapshot(owner, 0, bytes));
     }
 
     fn plant(&mut self, id: ArrayId, position: u64) -> Result<()> {

@@ -512,7 +512,8 @@ impl Pool {
     /// Carries on from a snapshot. Its indexes are built from nothing, so they check the others.
     pub fn restore(&mut self) {
         let named = rmp_serde::to_vec_named(&self.directory).expect("a checkpoint can hold it");
-        let read: Directory = rmp_serde::from_slice(&named).expect("it reads back");
+        let mut read: Directory = rmp_serde::from_slice(&named).expect("it reads back");
+        read.recount();
         assert_eq!(codec::encode(&read), codec::encode(&self.directory));
         let restored = codec::decode(&codec::encode(&self.directory)).expect("it decodes");
         assert!(self.directory == restored, "a snapshot changed the directory");

@@ -1,0 +1,54 @@
+//! `saltpan upgrade`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use saltpan_node::{Config, KEPT, Upgrade};
+
+use crate::standin::StandIns;
+use crate::target::Target;
+use crate::words::count;
+
+#[derive(clap::Args)]
+pub struct UpgradeArgs {
+    /// On real machines: this stopped node's configuration. Run it on each of them
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Copies of the other voters' `directory/checkpoint`, if this one stopped amid commits
+    #[arg(long, value_name = "FILE", num_args = 1.., requires = "config")]
+    checkpoint: Vec<PathBuf>,
+    /// Show the plan, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub fn run(target: &Target, args: &UpgradeArgs) -> Result<()> {
+    let (nodes, _lock) = match &args.config {
+        Some(path) => (vec![Config::load(path)?], Vec::new()),
+        None => {
+            let mut pool = StandIns::open(target.dir()?)?;
+            let lock = pool.lock()?;
+            ensure!(
+                pool.running().next().is_none(),
+                "nodes are running; stop them with `saltpan down` first"
+            );
+            (pool.nodes, lock)
+        }
+    };
+    let Some(upgrade) = Upgrade::plan(&nodes, &args.checkpoint)? else {
+        println!("nothing to upgrade: no node here has an older format");
+        return Ok(());
+    };
+    let nodes = count(upgrade.nodes().len(), "node");
+    println!("The plan for {nodes}:");
+    upgrade.lines().iter().for_each(|line| println!("- {line}"));
+    if args.dry_run {
+        println!("nothing was changed; run it without --dry-run to upgrade");
+        return Ok(());
+    }
+    upgrade.carry_out()?;
+    println!(
+        "upgraded {nodes}. Start the pool once every node is; each keeps its old files in {KEPT}/"
+    );
+    Ok(())
+}
