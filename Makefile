@@ -24,7 +24,7 @@ NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
-.PHONY: check check-rust check-python build-tests build-rust-tests build-planted test test-rust test-python test-lowest test-hostile test-mpi test-planted test-rare lint lint-rust lint-python lint-deploy format demo docs install install-lowest wheel packages
+.PHONY: check check-rust check-python build-tests build-rust-tests build-planted build-last-release test test-rust test-python test-lowest test-hostile test-mpi test-planted test-rare lint lint-rust lint-python lint-deploy format demo docs install install-lowest wheel packages
 
 check:
 	$(MAKE) -j --keep-going --output-sync=target lint-rust lint-python check-rust check-python
@@ -42,8 +42,22 @@ test: packages
 	$(MAKE) -j$(SUITES_AT_ONCE) $(BUILT) --keep-going --output-sync=target test-python test-rust test-planted test-lowest
 	$(MAKE) $(BUILT) test-hostile
 
-BUILT := --old-file=install --old-file=install-lowest --old-file=build-planted
-build-tests: install install-lowest build-planted build-rust-tests
+BUILT := --old-file=install --old-file=install-lowest --old-file=build-planted --old-file=build-last-release
+build-tests: install install-lowest build-planted build-last-release build-rust-tests
+
+# The command of release 0.2, from this repository's history, for the first step of an upgrade.
+# It only starts and stops small pools, so it is not optimised.
+LAST_RELEASE := 1a7b8c16c36915dae1b62af79117f5ad154a8099
+build-last-release: target/last-release/saltpan
+target/last-release/saltpan:
+	mkdir -p $(@D)/source
+	git archive --output $(@D)/source.tar $(LAST_RELEASE) Cargo.toml Cargo.lock crates bench/saltpan-bench
+	tar xf $(@D)/source.tar -C $(@D)/source
+	$(APART) cargo build --locked -p saltpan-cli --manifest-path $(@D)/source/Cargo.toml --target-dir $(@D)/build \
+		--config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0' \
+		--config profile.dev.package.xxhash-rust.opt-level=2 --config profile.dev.debug=false --config profile.dev.incremental=false
+	mv $(@D)/build/debug/saltpan $@
+	rm -r $(@D)/build $(@D)/source $(@D)/source.tar
 
 build-rust-tests:
 	$(APART) cargo test --locked --workspace --no-run
@@ -51,7 +65,7 @@ build-rust-tests:
 test-rust:
 	$(APART) cargo test --locked --workspace --no-fail-fast $(NEED_ROOT)
 
-test-python: install
+test-python: install build-last-release
 	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 $(TIMED_TESTS:%=--ignore %)
 
 # With the lowest versions of xarray and the others that pyproject.toml allows.

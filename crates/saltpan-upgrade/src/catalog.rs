@@ -113,7 +113,7 @@ impl Old {
             clashes.is_empty(),
             "a name is now an array's or a group's, but these are both: {:?}; start the pool with \
              {LAST_RELEASE}, give each of these arrays another name with Python's \
-             `pool.rename(NAME, NEW)`, and stop it again",
+             `pool.rename({{NAME: NEW}})`, and stop it again",
             clashes.iter().format(", ")
         );
         let Converted { arrays, groups, notes, .. } =

@@ -1,0 +1,82 @@
+"""What the fixtures hold, as any release shows it to its users.
+
+`make.py` saves this under the release that wrote a pool, and the tests compare it after the upgrade.
+"""
+
+import hashlib
+import tempfile
+import warnings
+from pathlib import Path
+from typing import Any
+
+import netCDF4
+import numpy as np
+import xarray as xr
+
+import saltpan
+from saltpan.transfer import export_dataset
+
+ALICE, BOB, MALLORY, PROJECT = 61001, 61002, 61003, 62000
+QUOTA = "64MiB"
+TREES = ["days", "replaced", "model", "moved", "mixed", "empty", "team/ocean", "results/alice"]
+"""The datasets that every reader gets alike."""
+EXPORTED = ["model", "days"]
+SNAPSHOTS = {"all": ["days", "model", "empty", "team/ocean"], "whole": ["whole"], "tiles": []}
+"""Each with the datasets that it has whole."""
+
+
+def digest(values: Any) -> str:
+    return hashlib.sha256(np.ascontiguousarray(values).tobytes()).hexdigest()[:16]
+
+
+def arrays_of(source: Any, names: list[str]) -> dict[str, Any]:
+    def facts(it: saltpan.Array) -> list[Any]:
+        attrs = {k: v for k, v in it.attrs.items() if k not in ("_SALTPAN", "_ARRAY_DIMENSIONS")}
+        kind = repr((it.shape, it.dtype, it.dims, it.fill_value, attrs))
+        return [kind, it.owner, it.group, it.mode, digest(it[...])]
+
+    return {name: facts(source(name)) for name in names if not name.endswith("/.group")}
+
+
+def tree_of(pool: saltpan.Pool, name: str, **options: Any) -> list[Any]:
+    """Every group and variable in its order, with the types of all attributes."""
+    groups = xr.open_groups(name, engine="saltpan", pool=pool, decode_cf=False, **options)
+    return [
+        [path, repr(it.attrs), sorted(it.encoding.get("unlimited_dims", ())), _variables_of(it)]
+        for path, it in groups.items()
+    ]
+
+
+def _variables_of(dataset: xr.Dataset) -> list[list[str]]:
+    variables = dataset.variables.items()
+    return [[name, repr((it.dims, it.attrs)), digest(it.values)] for name, it in variables]
+
+
+def file_of(pool: saltpan.Pool, name: str) -> list[str]:
+    """How an export keeps it."""
+
+    def lines(group: Any) -> list[str]:
+        dims = [(it.name, len(it), it.isunlimited()) for it in group.dimensions.values()]
+        kept = [(it.name, it.chunking(), it.filters()) for it in group.variables.values()]
+        inner = [line for each in group.groups.values() for line in lines(each)]
+        return [repr((group.path, group.__dict__, dims, kept)), *inner]
+
+    with tempfile.TemporaryDirectory() as folder:
+        export_dataset(pool, name, Path(folder, "out.nc"))
+        with netCDF4.Dataset(Path(folder, "out.nc")) as file:
+            return lines(file)
+
+
+def contents_of(pool: saltpan.Pool) -> dict[str, Any]:
+    snapshots = {name: pool.open_snapshot(name) for name in pool.list_snapshots()}
+    with warnings.catch_warnings(action="ignore"):
+        return {
+            "arrays": arrays_of(pool.open, pool.list()),
+            "trees": {name: tree_of(pool, name) for name in TREES},
+            "files": {name: file_of(pool, name) for name in EXPORTED},
+            "snapshots": {at: arrays_of(it.__getitem__, [*it]) for at, it in snapshots.items()},
+            "trees of snapshots": {
+                at: {name: tree_of(pool, name, snapshot=at) for name in names}
+                for at, names in SNAPSHOTS.items()
+            },
+        }
