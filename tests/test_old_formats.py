@@ -1,78 +1,39 @@
-"""A pool that an earlier release wrote either opens with all its data, or is refused untouched.
-
-`formats/` has a stopped pool from each format, made by the release that it is named for.
-"""
-
-import fcntl
-import subprocess
-from pathlib import Path
+"""A node refuses any format but its own, untouched, and says what to do. See also test_upgrade.py."""
 
 import pytest
 
-NODES = 5
-FORMATS = Path(__file__).with_name("formats")
+from formats.releases import old_pool
 
-
-@pytest.fixture(autouse=True)
-def _one_at_a_time():
-    """Pools from one archive have one id, so they would share their cgroups, and remove them."""
-    with open(__file__) as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        yield
-
-
-def flash_of(pool_dir: Path) -> dict[Path, bytes]:
-    files = (path for path in pool_dir.glob("node-*/**/*") if path.is_file())
-    return {path: path.read_bytes() for path in files}
-
-
-def unpacked(start_pool, archive: str, nodes: int = NODES):
-    stand_ins = start_pool(nodes)
-    stand_ins.command("down")
-    # Its key and its nodes' flash take the place of the new pool's.
-    unpack = ["tar", "xf", FORMATS / archive, "--recursive-unlink", "--no-same-owner"]
-    subprocess.run(unpack, cwd=stand_ins.dir, check=True)
-    return stand_ins
-
-
-@pytest.fixture
-def old_pool(start_pool):
-    return unpacked(start_pool, "0.1.tar.xz")
-
-
-def test_a_pool_from_release_0_1_is_refused_untouched(old_pool):
-    before = flash_of(old_pool.dir)
-    config = next(old_pool.dir.rglob("*0.toml"))
-    for command in [("up",), ("node", "--config", config)]:
-        refusal = old_pool.command(*command, check=False)
-        assert refusal.returncode != 0
-        assert "saltpan 0.1 wrote it" in refusal.stderr
-        assert "saltpan export" in refusal.stderr
-    assert flash_of(old_pool.dir) == before
-
-
-def test_its_files_are_refused_also_without_the_mark_that_names_their_format(old_pool):
-    for mark in old_pool.dir.glob("node-*/identity"):
-        mark.unlink()
-    before = flash_of(old_pool.dir)
-    assert old_pool.command("up", check=False).returncode != 0
-    after = flash_of(old_pool.dir)
-    assert {path: after[path] for path in before} == before
+STEPS = ["commit 1a7b8c16", "saltpan upgrade"]
 
 
 @pytest.mark.parametrize(
-    ("archive", "nodes", "remedy"),
+    ("archive", "nodes", "advice"),
     [
-        ("0.2-format-3-killed", 5, "commit 1a7b8c16"),
-        ("0.2-snapshots-without-depth", 1, "commit 1a7b8c16"),
-        ("0.2-early-format-6", 6, "`saltpan backup` and `restore`"),
+        ("0.1", 5, ["saltpan 0.1 wrote it", "saltpan export"]),
+        ("817c83f-killed", 6, STEPS),
+        ("1b35f8d7-killed", 6, STEPS),
     ],
 )
-def test_another_format_is_refused_untouched_with_its_remedy(start_pool, archive, nodes, remedy):
-    stand_ins = unpacked(start_pool, f"{archive}.tar.xz", nodes)
-    before = flash_of(stand_ins.dir)
-    for command in ["up", "rebuild-directory"]:
-        refusal = stand_ins.command(command, check=False)
-        assert refusal.returncode != 0
-        assert remedy in refusal.stderr
-    assert flash_of(stand_ins.dir) == before
+def test_a_pool_of_an_earlier_release_is_refused_untouched(archive, nodes, advice):
+    with old_pool(archive, nodes) as pool:
+        for command in [("up",), ("node", "--config", pool.config(0)), ("rebuild-directory",)]:
+            refusal = pool.refusal_of(*command)
+            assert all(each in refusal for each in advice), refusal
+        assert advice[0] in pool.refusal_of("upgrade")
+
+        # Its files are refused also without the mark that names their format.
+        for mark in pool.dir.glob("node-*/identity"):
+            mark.unlink()
+        for command in [("up",), ("node", "--config", pool.config(0)), ("upgrade",)]:
+            pool.refusal_of(*command)
+
+
+def test_a_format_that_was_never_released_is_refused_by_both_releases():
+    """REC22. f799dc8 wrote it in format 6, whose rules then changed under the same mark."""
+    with old_pool("0.2-early-format-6") as pool:
+        before = pool.flash()
+        refusals = [pool.refusal_of(command) for command in ("up", "upgrade")]
+        refusals += [pool.under_0_2(it, check=False).stderr for it in ("up", "checkpoint")]
+        assert all("`saltpan backup` and `restore`" in each for each in refusals), refusals
+        assert pool.flash() == before

@@ -1,0 +1,304 @@
+"""What 817c83f and 1b35f8d7 stored comes whole through both steps of an upgrade.
+
+`formats/make.py` made the pools and backups under those commits, and saved what they showed.
+"""
+
+import itertools
+import json
+import shutil
+import signal
+import subprocess
+import threading
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import xarray as xr
+
+import saltpan
+from formats.contents import ALICE, BOB, PROJECT, TREES, arrays_of, contents_of, tree_of
+from formats.releases import LAST_RELEASE, NODES, old_pool, unpack
+from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
+from saltpan.xarray import write_dataset
+from standins import COMMAND, _is_running, wait_until
+
+COMMITS = ["817c83f", "1b35f8d7"]
+
+
+def run_of(pool, name):
+    return xr.open_dataset(name, engine="saltpan", pool=pool).attrs.get("run")
+
+
+def plain(value):
+    return json.loads(json.dumps(value))
+
+
+def check_contents(old, node=0):
+    expected, pool = json.loads((old.dir / "expected.json").read_text()), old.connect(node)
+    for part, found in plain(contents_of(pool)).items():
+        assert found == expected["contents"][part], part
+    assert {id: pool.outcome(id) for id in expected["outcomes"]} == expected["outcomes"]
+
+
+def quotas_of(old):
+    users = old.status()["users"]
+    return {int(uid): it["quota_bytes"] for uid, it in users.items() if it["quota_bytes"]}
+
+
+def check_owners(old, plan):
+    pool = old.connect()
+    groups = {name: pool.open_group(name) for name in pool.list_groups()}
+    access = {name: (it.owner, it.group, it.mode) for name, it in groups.items()}
+    assert access["results/bob"] == (BOB, BOB, 0o755)
+    assert access["private"] == (ALICE, ALICE, 0o700)
+    assert access["team/ocean"] == access["team"] == (ALICE, PROJECT, 0o775)
+    assert access["results"] == access["squatted"] == (0, 0, 0o1777)
+    assert quotas_of(old) == {ALICE: 64 << 20}
+
+    assert '"squatted" has arrays of uids 61001, 61003' in plan
+    with pytest.raises(saltpan.PermissionDenied):
+        run_of(pool, "squatted")
+    pool.move("squatted/mine", "mallorys")
+    pool.chown("squatted", owner=ALICE)
+    pool.chmod("squatted", 0o755)
+    assert run_of(pool, "squatted") == "alice's"
+
+    assert '"mixed/z" has attributes for "mixed" that the group does not get' in plan
+    assert pool.open("mixed/z").set_aside == {"/": '{"run": "foreign"}'}
+
+
+def check_restores(pool, restore, *, knows_depth):
+    """DS99. `whole` was saved with its one variable, and of `part` only one variable was."""
+    if knows_depth:
+        restore("whole"), restore("part")
+    else:
+        for name, attributes in [("whole", "saved"), ("part", "present")]:
+            with pytest.raises(ValueError, match="--attributes saved"):
+                restore(name)
+            assert run_of(pool, name) == "new"
+            restore(name, attributes=attributes)
+    assert (run_of(pool, "whole"), run_of(pool, "part")) == ("old", "new")
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize("ending", ["stopped", "killed"])
+@pytest.mark.parametrize("commit", COMMITS)
+def test_a_pool_comes_through_whole_and_works_on(commit, ending, tmp_path):
+    with old_pool(f"{commit}-{ending}") as old:
+        old.start_and_stop()
+        shards = {path: it for path, it in old.flash().items() if "shards" in path.parts}
+        plan = old.command("upgrade").stdout
+        assert shards.items() <= old.flash().items()
+        assert "later release" in old.under_0_2("up", check=False).stderr
+        old.up()
+        check_contents(old)
+        pool = old.connect()
+        wait_until(lambda: not pool.list(".staging"), "what was staged to be deleted")
+
+        old.wait_for_health()
+        old.kill(0, 1, wipe=True)
+        check_contents(old, 4)
+        old.kill(*range(2, NODES))
+        old.up()
+        check_contents(old)
+
+        pool = old.connect()
+        check_owners(old, plan)
+        back_up(pool, "whole", tmp_path / "whole", snapshot="whole")
+        if commit == "817c83f":
+            with pytest.raises(ValueError, match="--attributes saved"):
+                restore_backup(pool, tmp_path / "whole", overwrite=True)
+        restore = lambda name, **options: restore_snapshot(pool, name, **options)
+        check_restores(pool, restore, knows_depth=commit == "1b35f8d7")
+        pool.open("counts")[:10] = 7  # These were locked when it was killed.
+        more = xr.Dataset({"t": (("time", "x"), [[5.0, 10.0]])}, {"time": [5]})
+        write_dataset(more, "days", append_dim="time", pool=pool)
+        assert pool.open("days/t")[:, 1].tolist() == [0, 2, 4, 6, 8, 10]
+
+        # Every user is charged for just what they have, so nothing is left without it.
+        for name in pool.list_snapshots():
+            pool.delete_snapshot(name)
+        for name in (*pool.list(), *pool.list_groups()):
+            if "/" not in name:
+                pool.delete(name, recursive=True)
+        is_empty = lambda: not any(it["directory_bytes"] for it in old.status()["users"].values())
+        wait_until(lambda: is_empty() and not old.status()["map_entries"], "an empty directory")
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize("commit", COMMITS)
+def test_a_backup_is_restored_whole(pool, tmp_path, commit):
+    unpack(f"{commit}-backups", tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())["contents"]
+    with warnings.catch_warnings(action="ignore"):
+        restore_backup(pool, tmp_path / "all")
+    assert {name: plain(tree_of(pool, name)) for name in TREES} == expected["trees"]
+    # Only an operator gives arrays back to their owners, and whoever runs a node is one.
+    assert plain(arrays_of(pool.open, pool.list())) == expected["arrays"]
+
+    pool.delete("model", recursive=True)
+    restore_backup(pool, tmp_path / "model")
+    assert plain(tree_of(pool, "model")) == expected["trees"]["model"]
+
+    def restore(name, **options):
+        restore_backup(pool, tmp_path / f"snapshot-{name}", overwrite=True, **options)
+
+    check_restores(pool, restore, knows_depth=commit == "1b35f8d7")
+
+
+def test_it_refuses_a_node_that_has_no_current_checkpoint():
+    with old_pool("1b35f8d7-killed") as old:
+        assert "has no checkpoint" in old.refusal_of("upgrade")
+        old.start_and_stop()
+        checkpoint = old.dir / "node-2/directory/checkpoint"
+        stale = checkpoint.read_bytes()
+        old.under_0_2("up")
+        assert "nodes are running" in old.command("upgrade", check=False).stderr
+        running = old.command("upgrade", "--config", old.config(0), check=False)
+        assert "a running node has it" in running.stderr
+        old.under_0_2("down")
+        good = checkpoint.read_bytes()
+        damaged = bytes([*good[:-99], good[-99] ^ 1, *good[-98:]])
+        for bad, why in [(stale, "has changed since"), (damaged, "damaged"), (b"", "damaged")]:
+            checkpoint.write_bytes(bad)
+            refusal = old.refusal_of("upgrade")
+            assert why in refusal
+            assert "commit 1a7b8c16" in refusal
+        old.under_0_2("checkpoint")
+
+        # An empty disk needs no upgrade.
+        shutil.rmtree(old.dir / "node-1")
+        before = old.flash()
+        assert "Snapshots: 4" in old.command("upgrade", "--dry-run").stdout
+        assert old.flash() == before
+        old.command("upgrade")
+        assert "nothing to upgrade" in old.command("upgrade").stdout
+        old.up()
+        check_contents(old)
+
+
+def test_an_array_that_has_others_under_its_name_must_be_renamed_first():
+    with old_pool("817c83f-stopped") as old:
+        old.under_0_2("up")
+        old.under_0_2("mv", "sparse", "counts/sparse")
+        old.under_0_2("snapshot", "create", "both", "counts")
+        old.under_0_2("down")
+        assert 'these are both: "counts"' in old.refusal_of("upgrade")
+        old.under_0_2("up")
+        old.under_0_2("mv", "counts/sparse", "sparse")
+        old.under_0_2("down")
+        assert 'its array becomes "counts.array"' in old.command("upgrade").stdout
+        old.up()
+        pool = old.connect()
+        both = pool.open_snapshot("both")
+        assert [*both] == ["counts.array", "counts/sparse"]
+        assert both["counts.array"][:].tolist() == pool.open("counts")[:].tolist()
+
+
+def test_it_may_be_killed_again_and_again_and_undone_before_the_first_start():
+    with old_pool("1b35f8d7-stopped") as old:
+        old.start_and_stop()
+        # Each attempt is killed as soon as it has begun on one more node.
+        for node in range(NODES):
+            with subprocess.Popen([COMMAND, "upgrade"], env=old.env) as upgrade:
+                mark = old.dir / f"node-{node}/directory-0.2/identity"
+                while not mark.exists() and upgrade.poll() is None:
+                    pass
+                upgrade.kill()
+            assert old.under_0_2("up", check=False).returncode != 0 or node == 0
+            old.under_0_2("down")
+        old.command("upgrade")
+
+        for node in old.dir.glob("node-*"):
+            shutil.rmtree(node / "directory")
+            (node / "directory-0.2").rename(node / "directory")
+            (node / "directory/identity").rename(node / "identity")
+        old.start_and_stop()
+        old.command("upgrade")
+        old.up()
+        check_contents(old)
+
+
+def upgrade_each_machine(old, copies):
+    """As the runbook has it. Returns the nodes that needed the other voters' checkpoints."""
+    copies.mkdir()
+    for node in range(NODES):
+        shutil.copy(old.dir / f"node-{node}/directory/checkpoint", copies / str(node))
+    refused = []
+    for node in range(NODES):
+        command = ("upgrade", "--config", old.config(node))
+        if (done := old.command(*command, check=False)).returncode:
+            assert "--checkpoint" in done.stderr
+            refused.append(node)
+            old.command(*command, "--checkpoint", *copies.iterdir())
+    return refused
+
+
+def quotas_under_each_leader(old):
+    """They must be the same, whichever voter's directory answers."""
+    seen = [quotas_of(old)]
+    for _ in range(3):
+        old.wait_for_health()
+        old.kill(old.leader())
+        old.up()
+        seen.append(quotas_of(old))
+    assert all(each == seen[0] for each in seen)
+    return seen[0]
+
+
+def start_with_five_voters(old):
+    def nodes():
+        return old.start_under_0_2("--nodes", NODES)
+
+    wait_until(lambda: sum(node["voter"] for node in nodes()) == 5, "five voters")
+    return nodes()
+
+
+@pytest.mark.parametrize("first", ["leader", "followers"])
+def test_machines_that_stop_one_by_one_under_load_lose_no_commit(tmp_path, first):
+    with old_pool() as old, ThreadPoolExecutor(3) as programs:
+        nodes = start_with_five_voters(old)
+        uids, confirmed, is_over = itertools.count(70_000), set(), threading.Event()
+
+        def commit():
+            while not is_over.is_set():
+                if old.under_0_2("quota", uid := next(uids), "1GiB", check=False).returncode == 0:
+                    confirmed.add(uid)
+
+        running = [programs.submit(commit) for _ in range(3)]
+        try:
+            nodes.sort(key=lambda it: it["leader"] != (first == "leader"))
+            for place, node in enumerate(nodes):
+                if place < 3:
+                    enough = len(confirmed) + 10
+                    wait_until(lambda: len(confirmed) >= enough, "more commits")  # noqa: B023
+                old.signal(signal.SIGTERM, node["id"])
+                wait_until(lambda: not _is_running(node["pid"]), "a node to stop")  # noqa: B023
+        finally:
+            is_over.set()
+        for each in running:
+            each.result()
+        upgrade_each_machine(old, tmp_path / "copies")
+        old.up()
+        assert confirmed <= quotas_under_each_leader(old).keys()
+
+
+def test_a_voter_that_cannot_tell_what_was_committed_needs_the_others_checkpoints(tmp_path):
+    with old_pool() as old:
+        nodes = start_with_five_voters(old)
+        old.under_0_2("quota", ALICE, "1GiB")
+        [leader] = (node["id"] for node in nodes if node["leader"])
+        logs = [*old.dir.glob(f"node-{leader}/directory/directory-log-*")]
+        # The leader logs a change that it cannot commit.
+        old.signal(signal.SIGSTOP, *(node for node in range(NODES) if node != leader))
+        socket = {"SALTPAN_SOCKET": str(old.dir / f"run/node-{leader}.sock")}
+        command = [LAST_RELEASE, "snapshot", "rm", "a name to look for"]
+        with subprocess.Popen(command, env=socket) as program:
+            is_logged = lambda: any(b"a name to look for" in log.read_bytes() for log in logs)
+            wait_until(is_logged, "the entry")
+            old.kill(*range(NODES))
+            program.kill()
+        old.under_0_2("checkpoint")
+        assert leader in upgrade_each_machine(old, tmp_path / "copies")
+        old.up()
+        assert quotas_under_each_leader(old) == {ALICE: 1 << 30}
