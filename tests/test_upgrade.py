@@ -63,8 +63,10 @@ def check_owners(old, plan):
     pool.chmod("squatted", 0o755)
     assert run_of(pool, "squatted") == "alice's"
 
-    assert '"mixed/z" has attributes for "mixed" that the group does not get' in plan
-    assert pool.open("mixed/z").set_aside == {"/": '{"run": "foreign"}'}
+    # 817c83f did not record where a variable was written, so its readers took the last one's copy.
+    name, run = ("a", "native") if run_of(pool, "mixed") == "foreign" else ("z", "foreign")
+    assert f'"mixed/{name}" has attributes for "mixed" that the group does not get' in plan
+    assert pool.open(f"mixed/{name}").set_aside == {"/": json.dumps({"run": run})}
 
 
 def check_restores(pool, restore, *, knows_depth):
@@ -302,3 +304,12 @@ def test_a_voter_that_cannot_tell_what_was_committed_needs_the_others_checkpoint
         assert leader in upgrade_each_machine(old, tmp_path / "copies")
         old.up()
         assert quotas_under_each_leader(old) == {ALICE: 1 << 30}
+
+
+@pytest.mark.parametrize("commit", COMMITS)
+def test_a_commit_that_only_a_killed_leader_knew_of_is_kept(tmp_path, commit):
+    with old_pool(f"{commit}-killed") as old:
+        old.under_0_2("checkpoint")
+        assert upgrade_each_machine(old, tmp_path / "copies")
+        old.up()
+        check_contents(old)

@@ -105,6 +105,14 @@ class Array(Node[_native.ArrayInfo]):
         check_not_given_up()  # Any change that comes after this refuses the commit.
         revision.commit()
 
+    @property
+    def set_aside(self) -> dict[str, str]:
+        """What it carried under release 0.2 that no group got, as JSON texts. Usually nothing.
+
+        A key such as `/forecast` is the path of a group in the dataset that it was written to.
+        """
+        return dict(_encoding.decode_attrs(self._describe().storage).get("set_aside", {}))
+
     def read(
         self,
         index: Any = ...,

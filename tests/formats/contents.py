@@ -39,12 +39,18 @@ def arrays_of(source: Any, names: list[str]) -> dict[str, Any]:
 
 
 def tree_of(pool: saltpan.Pool, name: str, **options: Any) -> list[Any]:
-    """Every group and variable in its order, with the types of all attributes."""
+    """Each group's attributes with their types, and its variables and subgroups in their order."""
     groups = xr.open_groups(name, engine="saltpan", pool=pool, decode_cf=False, **options)
-    return [
-        [path, repr(it.attrs), sorted(it.encoding.get("unlimited_dims", ())), _variables_of(it)]
-        for path, it in groups.items()
-    ]
+
+    def describe(path: str) -> list[Any]:
+        # Old releases listed no group that only lay between others.
+        it, start = groups.get(path or "/", xr.Dataset()), f"{path}/"
+        children = (at[len(start) :].partition("/")[0] for at in groups if at.startswith(start))
+        inner = [describe(start + child) for child in dict.fromkeys(children) if child]
+        unlimited = sorted(it.encoding.get("unlimited_dims", ()))
+        return [path, repr(it.attrs), unlimited, _variables_of(it), inner]
+
+    return describe("")
 
 
 def _variables_of(dataset: xr.Dataset) -> list[list[str]]:

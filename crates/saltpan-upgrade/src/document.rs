@@ -89,7 +89,7 @@ impl<'a> Record<'a> {
         Ok(())
     }
 
-    fn to_bytes(&self) -> Result<Vec<u8>> {
+    pub fn to_bytes(&self) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         rmp::encode::write_map_len(&mut bytes, self.0.len() as u32)?;
         for (key, value) in &self.0 {

@@ -13,6 +13,8 @@ mod document;
 mod plan;
 mod replica;
 mod state;
+#[cfg(test)]
+mod tests;
 
 pub use checkpoint::Checkpoint;
 pub use choice::Evidence;
