@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -199,6 +200,30 @@ def test_edits_to_empty_attributes_that_cross_are_both_kept(pool, monkeypatch):
     monkeypatch.setattr(pool, "_change", cross)
     array.attrs["own"] = 2
     assert dict(pool.open("a").attrs) == {"other": 1, "own": 2}
+
+
+def test_attributes_that_do_not_fit_are_turned_down_before_they_are_built(start_pool):
+    """Revisions give a text of 1 MB to each of 900 arrays, as many at once as they can."""
+
+    def peak_kib():
+        status = Path(f"/proc/{stand_ins.status()['nodes'][0]['pid']}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0])
+
+    stand_ins = start_pool(1)
+    pool = stand_ins.connect(0)
+    names = [pool.create(f"a{number}", 0).name for number in range(900)]
+    text, before = " " * 1_000_000, peak_kib()
+
+    def describe_all(at_once):
+        for start in range(0, len(names), at_once):
+            edits = [{"SetAttrs": {"name": it, "attrs": text}} for it in names[start:][:at_once]]
+            pool._change("Revise", revision={"edits": edits}, lengths=[])
+
+    with pytest.raises(ValueError, match="over 16 MiB"):
+        describe_all(20)
+    with pytest.raises(saltpan.NoSpace):
+        describe_all(15)
+    assert peak_kib() - before < 200_000
 
 
 @pytest.mark.parametrize("is_appended", [False, True])

@@ -148,6 +148,7 @@ fn revision(id: ArrayId, version: Version) -> Revision {
             Edit::CreateArray { spec: spec("r", &[0]), mode: None },
         ],
         umask: Some(0o022),
+        moved_bytes: vec![],
     }
 }
 

@@ -58,7 +58,7 @@ fn check_error(
     let batch = txn.batch.filter(|_| txn.begun().is_none()).map(|at| &history.transactions[at]);
     let uses_scratch = txn.tiles.iter().any(|tile| tile.array == Array::Scratch);
     let after_any_fault = || history.is_excused(Duration::ZERO..returned, |_| true);
-    let (is_allowed, promise) = match error {
+    let (is_allowed, promise) = match &error.clone().without_reason() {
         Error::RangeLost { array, .. } if *array == Array::Scratch.name() => {
             (after_any_fault(), Promise::Saved)
         }
