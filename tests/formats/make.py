@@ -57,7 +57,9 @@ def write(pool: saltpan.Pool, name: str, variables: str, run: str) -> None:
 def write_model(path: Path) -> None:
     """Nothing in it is in the order of its names."""
     with netCDF4.Dataset(path, "w") as root:
-        root.setncatts({"title": "Modèle", "scale": np.float32(0.1), "ids": np.arange(3, dtype="i2")})
+        root.setncatts(
+            {"title": "Modèle", "scale": np.float32(0.1), "ids": np.arange(3, dtype="i2")}
+        )
         root.createDimension("time", None), root.createDimension("y", 4)
         root.createDimension("unused", 7)
         root.createVariable("zeta", "f4", ("time", "y"), zlib=True, chunksizes=(1, 2))[:3] = 1.5

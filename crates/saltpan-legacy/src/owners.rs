@@ -38,7 +38,11 @@ pub(crate) fn access_above(arrays: &[&Carrier], operators: &[u32]) -> Option<Acc
         }
         by_all | most_shared.map_or(0, |_| GROUP_WRITE)
     };
-    Some(Access { owner: first.owner, group, mode: 0o700 | read | read >> 2 | write })
+    Some(Access {
+        owner: first.owner,
+        group,
+        mode: 0o700 | read | read >> 2 | write | (write & WORLD_WRITE) << 3,
+    })
 }
 
 struct Trust<'a> {

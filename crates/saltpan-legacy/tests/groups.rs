@@ -149,7 +149,7 @@ fn a_group_is_its_owners_or_their_unix_groups_or_else_a_folder() {
     assert_eq!(access_with(shared, other(1, 1, 0o644)), (1, PROJECT, 0o755));
     assert_eq!(access_with(shared, other(1, PROJECT, 0o664)), (1, PROJECT, 0o775));
     assert_eq!(access_with(shared, other(2, PROJECT, 0o664)), (1, PROJECT, 0o775));
-    assert_eq!(access_with((1, 0o666), other(2, 2, 0o666)), (1, 2, 0o757));
+    assert_eq!(access_with((1, 0o666), other(2, 2, 0o666)), (1, 2, 0o777));
     assert_eq!(access_with((1, 0o644), other(2, 2, 0o644)), folder);
 
     // Trust must be mutual, so nothing that a stranger sets gives them a group, nor an operator's.
