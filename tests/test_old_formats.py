@@ -1,4 +1,4 @@
-"""A node refuses any format but its own, untouched, and says what to do. See also test_upgrade.py."""
+"""A node refuses any format but its own, untouched, and says what to do."""
 
 import pytest
 

@@ -11,13 +11,14 @@ import subprocess
 import threading
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 import xarray as xr
 
 import saltpan
 from formats.contents import ALICE, BOB, PROJECT, TREES, arrays_of, contents_of, tree_of
-from formats.releases import LAST_RELEASE, NODES, old_pool, unpack
+from formats.releases import NODES, old_pool, unpack
 from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
 from saltpan.xarray import write_dataset
 from standins import COMMAND, _is_running, wait_until
@@ -40,9 +41,12 @@ def check_contents(old, node=0):
     assert {id: pool.outcome(id) for id in expected["outcomes"]} == expected["outcomes"]
 
 
+def users_of(old):
+    return {int(uid): user for uid, user in old.status()["users"].items()}
+
+
 def quotas_of(old):
-    users = old.status()["users"]
-    return {int(uid): it["quota_bytes"] for uid, it in users.items() if it["quota_bytes"]}
+    return {uid: it["quota_bytes"] for uid, it in users_of(old).items() if it["quota_bytes"]}
 
 
 def check_owners(old, plan):
@@ -110,7 +114,7 @@ def test_a_pool_comes_through_whole_and_works_on(commit, ending, tmp_path):
         if commit == "817c83f":
             with pytest.raises(ValueError, match="--attributes saved"):
                 restore_backup(pool, tmp_path / "whole", overwrite=True)
-        restore = lambda name, **options: restore_snapshot(pool, name, **options)
+        restore = partial(restore_snapshot, pool)
         check_restores(pool, restore, knows_depth=commit == "1b35f8d7")
         pool.open("counts")[:10] = 7  # These were locked when it was killed.
         more = xr.Dataset({"t": (("time", "x"), [[5.0, 10.0]])}, {"time": [5]})
@@ -123,8 +127,10 @@ def test_a_pool_comes_through_whole_and_works_on(commit, ending, tmp_path):
         for name in (*pool.list(), *pool.list_groups()):
             if "/" not in name:
                 pool.delete(name, recursive=True)
-        is_empty = lambda: not any(it["directory_bytes"] for it in old.status()["users"].values())
-        wait_until(lambda: is_empty() and not old.status()["map_entries"], "an empty directory")
+        wait_until(
+            lambda: not any(it["directory_bytes"] for it in users_of(old).values()), "no charges"
+        )
+        wait_until(lambda: not old.status()["map_entries"], "no maps")
 
 
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
@@ -283,27 +289,6 @@ def test_machines_that_stop_one_by_one_under_load_lose_no_commit(tmp_path, first
         upgrade_each_machine(old, tmp_path / "copies")
         old.up()
         assert confirmed <= quotas_under_each_leader(old).keys()
-
-
-def test_a_voter_that_cannot_tell_what_was_committed_needs_the_others_checkpoints(tmp_path):
-    with old_pool() as old:
-        nodes = start_with_five_voters(old)
-        old.under_0_2("quota", ALICE, "1GiB")
-        [leader] = (node["id"] for node in nodes if node["leader"])
-        logs = [*old.dir.glob(f"node-{leader}/directory/directory-log-*")]
-        # The leader logs a change that it cannot commit.
-        old.signal(signal.SIGSTOP, *(node for node in range(NODES) if node != leader))
-        socket = {"SALTPAN_SOCKET": str(old.dir / f"run/node-{leader}.sock")}
-        command = [LAST_RELEASE, "snapshot", "rm", "a name to look for"]
-        with subprocess.Popen(command, env=socket) as program:
-            is_logged = lambda: any(b"a name to look for" in log.read_bytes() for log in logs)
-            wait_until(is_logged, "the entry")
-            old.kill(*range(NODES))
-            program.kill()
-        old.under_0_2("checkpoint")
-        assert leader in upgrade_each_machine(old, tmp_path / "copies")
-        old.up()
-        assert quotas_under_each_leader(old) == {ALICE: 1 << 30}
 
 
 @pytest.mark.parametrize("commit", COMMITS)

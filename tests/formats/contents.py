@@ -1,6 +1,6 @@
 """What the fixtures hold, as any release shows it to its users.
 
-`make.py` saves this under the release that wrote a pool, and the tests compare it after the upgrade.
+`make.py` saves this under the release that wrote a pool, for the tests to compare with.
 """
 
 import hashlib

@@ -66,7 +66,7 @@ def old_pool(archive: str | None = None, nodes: int = NODES) -> Iterator[OldPool
         parent.chmod(0o755)
         pool = OldPool(parent / "pool")
         if archive:
-            # Pools from one archive have one id, so they would share their cgroups, and remove them.
+            # Pools from one archive have one id, so they would share their cgroups.
             fcntl.flock(stack.enter_context(open(FORMATS / f"{archive}.tar.xz")), fcntl.LOCK_EX)
         stack.callback(pool._stop)
         stack.callback(lambda: print(pool.log_tails()))  # Shown if the test fails.
