@@ -32,7 +32,7 @@ class Judge(Errors):
         for op in sorted(self.ops.values(), key=lambda op: op["t0"]):
             if op["kind"] == "chmod" and op["fate"] != "no":
                 chmods[op["name"]].append(op)
-            if op["kind"] == "trespass" and "result" in op:
+            if op["kind"] in ("trespass", "squat") and "result" in op:
                 self.expect(
                     op["fate"] != "yes", [76], "another user changed an array's name or mode", op
                 )

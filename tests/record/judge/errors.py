@@ -11,9 +11,9 @@ from .races import OUTGROWN, outgrowth
 # Who may get these errors whatever the faults. Those who ask for one catch it themselves.
 USERS_OF_DELETED_ARRAYS = ("lodger", "sweeper", "housekeeper", "corrector", "forecaster")
 ENTITLED = {
-    "PermissionDenied": ("spy",),
-    "AlreadyExists": ("owner", "squatter", "scratcher", "housekeeper"),
-    "NotFound": (*USERS_OF_DELETED_ARRAYS, "spy", "historian", "sluggard", "squatter", "meddler"),
+    "PermissionDenied": ("spy", "squatter"),
+    "AlreadyExists": ("owner", "scratcher", "housekeeper"),
+    "NotFound": (*USERS_OF_DELETED_ARRAYS, "spy", "historian", "sluggard", "meddler"),
     "Deadlock": ("sweeper", "sluggard"),
 }
 FILLERS = ("glutton", "hog", "hoarder")
@@ -98,7 +98,6 @@ class Errors(Claims):
         causes = {
             "historian": "relic/.* did not exist at version",
             "spy": "there is no snapshot",
-            "squatter": '/y"',
             "meddler": re.escape(op.get("target", "")),
         }
         return role in causes and re.search(causes[role], text)

@@ -183,13 +183,9 @@ class Catalog(Client):
                     draw.choice(acts)(name)
 
     def squatter(self):
-        """Another user, who gives the datasets a coordinate of their own, open or closed."""
+        """Another user, who tries to give the datasets a coordinate of their own, open or closed."""
         self.become(USERS[1])
         while self.running(0.5):
             name, mode = f"{self.draw.choice(self.datasets)}/y", self.draw.choice([0o644, 0o600])
             with self.call("squat", node := self.any_node()):
-                pool = self.pool(node)
-                if name in pool.list(name):
-                    pool.delete(name)
-                else:
-                    pool.create(name, 6, "i8", dims=["y"], mode=mode)[:] = range(6, 0, -1)
+                self.pool(node).create(name, 6, "i8", dims=["y"], mode=mode)[:] = range(6, 0, -1)

@@ -69,9 +69,8 @@ class Watched:
     def snapshot(self, name):
         return self.watch(name, self.pool.snapshot(name))
 
-    def _snapshot_to_read(self, name, *more):
-        fixed, owners = self.pool._snapshot_to_read(name, *more)
-        return self.watch(name, fixed), owners
+    def _snapshot(self, name, is_wanted):
+        return self.watch(name, self.pool._snapshot(name, is_wanted))
 
     def watch(self, name, fixed):
         self.note(tb=now(), version=fixed.version)

@@ -29,6 +29,7 @@ class Intruders(Trials):
         os.setgroups([])
         self.write = write_dataset
         first = lambda pool: write_dataset(steps(0, 1), f"warden0/{next(self.calls)}", pool=pool)
+        self.persist("make", lambda pool: pool.create_group("warden0", mode=0o1777, exist_ok=True))
         self.persist("make", first)  # Its imports may be out of the other users' reach.
         self.rounds(self.interfere, self.operate, self.purge, self.inherit, self.plant, self.decoy)
 
@@ -80,13 +81,14 @@ class Intruders(Trials):
             pool.delete_snapshot(label)
 
     def inherit(self, op, node, name):
-        """Variables join and replace private ones, beside a stranger's that is open to all."""
+        """Variables join and replace private ones, and a stranger cannot add one that is open."""
         with self.acting_as(OWNER, node) as pool:
             self.write(steps(0, 1)[["a"]], name, pool=pool)
             pool.chmod(f"{name}/a", 0o600)
         if self.draw.random() < 0.5:
             with self.acting_as(STRANGER, node) as pool:
-                pool.create(f"{name}/0", 1, "i4", dims=["time"], mode=0o666)
+                add = lambda: pool.create(f"{name}/0", 1, "i4", dims=["time"], mode=0o666)
+                self.deny(op, 76, "add to a dataset", add)
         with self.acting_as(OWNER, node) as pool:
             for mode in "aw":
                 self.write(steps(0, 1), name, mode=mode, pool=pool)
@@ -98,6 +100,7 @@ class Intruders(Trials):
         """A stranger's open array is there first, and the owner's umask is private."""
         with self.acting_as(STRANGER, node) as pool:
             planted = f"{name}/{self.draw.choice('0a')}"
+            pool.create_group(name, mode=self.draw.choice([0o755, 0o777]))
             pool.create(planted, (1, 64), "i4", dims=["time", "x"], mode=0o666)
         with self.acting_as(OWNER, node) as pool, contextlib.ExitStack() as stack:
             stack.callback(os.umask, os.umask(0o077))
@@ -115,7 +118,6 @@ class Intruders(Trials):
                 make = lambda: pool.create(".staging", 1, "u1", mode=0o666)
                 self.answer(make, self.sp.AlreadyExists, self.sp.PermissionDenied, ValueError)
             self.write(steps(0, 1), f"{name}/short", pool=self.pool(node))
-            self.answer(lambda: self.pool(node).delete(".staging"), self.sp.NotFound)
             return values
 
         long = steps(0, 1)[["a"]].chunk()

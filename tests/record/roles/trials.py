@@ -31,7 +31,11 @@ class Trials(Client):
                 sys.exit(0)
 
     def remove(self, prefix):
-        self.persist("tidy", lambda pool: [pool.delete(each) for each in pool.list(prefix)])
+        def empty(pool):
+            for name in pool.open_group(prefix).children if pool.list_groups(prefix) else ():
+                pool.delete(name, recursive=True)
+
+        self.persist("tidy", empty)
 
     def rounds(self, *trials, rest=1.0):
         """Calls each trial in turn, with its call, its node and a name that nothing has yet."""
