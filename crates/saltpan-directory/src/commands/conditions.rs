@@ -55,18 +55,19 @@ impl Directory {
 
     /// As [`Self::check_conditions`], for what is expected of the bytes at or under a node.
     fn check_bytes(&self, expected: &Expected, budget: &StepBudget) -> Result<bool> {
-        let Expected { id, bytes, length, truncation, .. } = *expected;
+        let Expected { id, bytes, overwrite, length, truncation, .. } = *expected;
         let mut is_known = true;
-        if bytes.or(length).or(truncation).is_none() {
+        if bytes.or(overwrite).or(length).or(truncation).is_none() {
             return Ok(is_known);
         }
         for (name, array) in self.arrays_under(id) {
             budget.spend(VISIT_STEPS)?;
-            is_known &= bytes.or(length).is_none() || !array.is_being_published();
+            is_known &= bytes.or(overwrite).or(length).is_none() || !array.is_being_published();
             let changes = [
                 (array.last_truncation, truncation, Conflict::Shortened),
                 (array.last_append, length, Conflict::Resized),
                 (array.last_write, bytes, Conflict::Written),
+                (array.last_overwrite, overwrite, Conflict::Written),
             ];
             if let Some((.., conflict)) = changes.iter().find(|it| is_later(it.0, it.1)) {
                 return Err(conflict.of(&name));
