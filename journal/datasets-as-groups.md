@@ -38,6 +38,9 @@ lets a user prepare a private or shared place for an import.
 A name can be taken while the values are written. The directory stops an ordinary user at the commit, unless the taker has opened the group to all, and never stops an operator.
 So a stage notes the nearest group when it begins, and raises `AlreadyExists` if a stranger's has come since.
 
+The stage's own name can be taken too. The pool deletes the stage of a builder that has lost its lease, anyone can then make a group of that name, and an operator's
+later calls would work inside it. The first version missed this. The commit now expects the stage's id, and staged arrays are made with mode 600 whatever they would inherit.
+
 ## Locks
 
 The design has one lock on the group in place of two lockfiles. With one, adding a variable would wait for the whole of a long append, and the two could deadlock:

@@ -73,6 +73,7 @@ class Stage:
                 attrs=variable.attrs,
                 dims=variable.dims,
                 storage=variable.storage,
+                mode=0o600,  # Until it is published, whatever has become of the home.
             )
             for variable in dataset.variables
         ]
@@ -223,11 +224,13 @@ def stage(
         except Unavailable as error:
             hint = "; the same import may be running already" * bool(key)
             raise Unavailable(f"{error}{hint}") from None
+        # Once the pool has deleted it, anyone can make another of its name.
+        built.revision.expect(held.id, held.name)
         is_kept = False
         try:
             remove_abandoned(pool)
             yield built
-        except (NotFound, Refused) as error:
+        except (AlreadyExists, NotFound, PermissionDenied, Refused) as error:
             if not _is_gone(pool, held):
                 raise
             problem = "its node lost touch with the pool, which deleted the unfinished write"

@@ -199,6 +199,29 @@ def test_a_stranger_cannot_take_the_name_of_a_staged_variable(stand_ins, pool, s
         assert pool.list(stage.root) == []
 
 
+@pytest.mark.parametrize("uid", [0, OWNER], ids=["operator", "user"])
+def test_a_stranger_who_takes_the_name_of_a_lost_stage_gets_and_plants_nothing(
+    pool, be, monkeypatch, uid
+):
+    """The pool deletes the stage of a builder whose node has lost its lease."""
+    create, left = _staging.Stage.create, []
+
+    def create_late(stage, dataset):
+        pool.delete(stage.home, recursive=True)
+        os.seteuid(0)
+        with be(STRANGER) as theirs:
+            theirs.create_group(stage.home, mode=0o777)
+        os.seteuid(uid)
+        arrays = create(stage, dataset)
+        left.extend(each.mode for each in arrays)
+        return arrays
+
+    monkeypatch.setattr(_staging.Stage, "create", create_late)
+    with be(uid) as own, pytest.raises((saltpan.Refused, saltpan.Unavailable), match="try again"):
+        write_dataset(OCEAN, "d", pool=own)
+    assert (pool.list_groups(), {*left} - {0o600}) == ([], set())
+
+
 @pytest.mark.parametrize("size", [1 << 40, 1 << 60])
 def test_a_backup_says_what_it_left_out_and_restores_the_rest(pool, be, tmp_path, size):
     pool.create("ours", 4, "u1")[:] = 7
