@@ -21,6 +21,7 @@ mod status;
 mod table;
 mod target;
 mod top;
+mod upgrade;
 mod wear;
 mod words;
 
@@ -53,6 +54,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Resume { lost } => resume::run(&target, lost),
         Command::Doubts { command } => doubts::run(&target, command),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
+        Command::Upgrade(args) => upgrade::run(&target, &args),
         Command::Status { json } => status::print(&target, json),
         Command::Ping => status::ping(&target),
         Command::Job(args) => job::run(&target, &args),

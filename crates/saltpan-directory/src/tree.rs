@@ -13,6 +13,8 @@ use imbl::{OrdMap, OrdSet};
 use saltpan_proto::{Access, ArrayId, STAGING_PREFIX, STICKY, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::budget::LEVEL_STEPS;
+
 pub(crate) const ROOT: ArrayId = ArrayId(u64::MAX);
 pub(crate) const STAGING: ArrayId = ArrayId(u64::MAX - 1);
 /// The permissions of those two.
@@ -134,6 +136,11 @@ impl Tree {
         std::iter::successors(with_node(id), move |(_, node)| with_node(node.parent?))
     }
 
+    /// What it costs to go from a node to its top.
+    pub fn steps_to_reach(&self, id: ArrayId) -> u64 {
+        self.lineage(id).count() as u64 * LEVEL_STEPS
+    }
+
     /// Its name, or the one that it had if it is in a deleted subtree.
     pub fn name(&self, id: ArrayId) -> Option<String> {
         let leaves = self.lineage(id).filter(|&(id, _)| id != ROOT).map(|(_, node)| &*node.leaf);
@@ -148,6 +155,11 @@ impl Tree {
 
     pub fn is_hidden(&self, id: ArrayId) -> bool {
         self.top(id) == Some(STAGING)
+    }
+
+    /// The child of `.staging` that a node is, or is under.
+    pub fn stage_of(&self, id: ArrayId) -> Option<ArrayId> {
+        self.lineage(id).find(|(_, node)| node.parent == Some(STAGING)).map(|(stage, _)| stage)
     }
 
     pub fn is_visible(&self, id: ArrayId) -> bool {
@@ -307,10 +319,10 @@ impl Tree {
         self.deleted.insert(id);
     }
 
-    /// A deleted node that has no children.
-    pub fn next_to_free(&self) -> Option<ArrayId> {
+    /// A node that has no children, of the deleted subtree of `top`.
+    pub fn next_to_free(&self, top: ArrayId) -> Option<ArrayId> {
         let first_child = |&id: &ArrayId| self.children(id, "").next().map(|(_, child)| child);
-        std::iter::successors(self.deleted.get_min().copied(), first_child).last()
+        std::iter::successors(self.deleted.contains(&top).then_some(top), first_child).last()
     }
 
     /// Forgets a deleted node that has no children.

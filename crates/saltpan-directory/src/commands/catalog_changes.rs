@@ -4,11 +4,13 @@ use saltpan_proto::{ArrayId, CatalogChange, Error, Result, User};
 
 use crate::Directory;
 use crate::arrays::Metadata;
-use crate::budget::{CREATE_STEPS, LEVEL_STEPS, StepBudget};
+use crate::budget::{FREE_STEPS, StepBudget};
 use crate::outcomes::Attempt;
 
 /// One log entry frees deleted arrays for about this long, besides those that it names.
 const FREEING_STEPS: u64 = 512 << 10;
+/// The leader has at most this many subtrees freed in one.
+const MAX_FREED_TOPS: usize = 2048;
 
 impl Directory {
     pub(crate) fn change_catalog(
@@ -61,32 +63,42 @@ impl Directory {
     /// Deletes an array or a whole group, with no checks. None of it may be being published.
     pub(crate) fn remove(&mut self, id: ArrayId) {
         self.arrays.tree.delete(id, self.version);
-        self.free_deleted(1);
+        self.free_deleted([id]);
     }
 
-    /// Frees at least `least` deleted nodes if there are so many, and more for a bounded time. The
-    /// leader has the rest freed later. Until then they only take room: nothing can find or write them.
-    pub(crate) fn free_deleted(&mut self, least: usize) {
-        let (budget, version) = (StepBudget::of_steps(FREEING_STEPS), self.version);
-        for count in 0.. {
-            let Some(id) = self.arrays.tree.next_to_free() else { break };
-            let (name, published_at) = (self.arrays.name(id), self.arrays.published_at(id));
-            let levels = name.split('/').count() as u64;
-            if !budget.try_spend(CREATE_STEPS + levels * LEVEL_STEPS) && count >= least {
-                break;
+    pub(crate) fn go_on_freeing(&mut self) {
+        self.free_deleted(Vec::from_iter(self.arrays.tree.deleted_tops().take(MAX_FREED_TOPS)));
+    }
+
+    /// Frees deleted subtrees for a bounded time, and at least one node of each. The leader has the rest
+    /// freed later. Until then it only takes room: nothing can find or write it.
+    pub(crate) fn free_deleted(&mut self, tops: impl IntoIterator<Item = ArrayId>) {
+        let budget = StepBudget::of_steps(FREEING_STEPS);
+        for top in tops {
+            while let Some(id) = self.arrays.tree.next_to_free(top) {
+                let steps = FREE_STEPS + self.arrays.tree.steps_to_reach(id);
+                self.free(id);
+                if !budget.try_spend(steps) {
+                    break;
+                }
             }
-            self.arrays.tree.free(id);
-            self.arrays.update(id, |array| {
-                array.map.clear(version);
-                array.overlay.clear(version);
-                array.close_epoch(version);
-                array.last_overwrite = version;
-                (array.spec.name, array.published_at) = (name, published_at);
-                // Its readers are not given that, and a snapshot has its own copy.
-                array.metadata = Metadata::default();
-            });
-            self.overdrawn.remove(&id);
-            self.locks.mark_stale(id);
         }
+    }
+
+    fn free(&mut self, id: ArrayId) {
+        let (name, published_at) = (self.arrays.name(id), self.arrays.published_at(id));
+        let version = self.version;
+        self.arrays.tree.free(id);
+        self.arrays.update(id, |array| {
+            array.map.clear(version);
+            array.overlay.clear(version);
+            array.close_epoch(version);
+            array.last_overwrite = version;
+            (array.spec.name, array.published_at) = (name, published_at);
+            // Its readers are not given that, and a snapshot has its own copy.
+            array.metadata = Metadata::default();
+        });
+        self.overdrawn.remove(&id);
+        self.locks.mark_stale(id);
     }
 }

@@ -4,13 +4,31 @@ use saltpan_proto::{Access, Error, Result, STICKY, User};
 
 /// Whether a user may take a child out of a group.
 pub(crate) fn may_remove(user: &User, parent: Access, child: Access) -> bool {
-    parent.may_write(user)
-        && (!parent.is_sticky() || parent.may_manage(user) || child.may_manage(user))
+    may_remove_any(user, parent) || (parent.may_write(user) && child.may_manage(user))
+}
+
+/// Likewise, whoever owns the child.
+pub(crate) fn may_remove_any(user: &User, parent: Access) -> bool {
+    parent.may_write(user) && (!parent.is_sticky() || parent.may_manage(user))
 }
 
 /// Whether a user may change attributes. Those of a sticky group are its owner's alone.
 pub(crate) fn may_describe(user: &User, access: Access) -> bool {
     access.may_manage(user) || (access.may_write(user) && !access.is_sticky())
+}
+
+/// What is in a stage is for the stage's owner alone to change. That holds for operators too: a stage
+/// that has been abandoned is deleted, anyone can then make one of its name, and a builder that goes
+/// on must not fill that.
+pub(crate) fn check_builder(user: &User, stage: Access, name: impl Fn() -> String) -> Result<()> {
+    if stage.owner == user.uid {
+        return Ok(());
+    }
+    Err(Error::PermissionDenied(format!(
+        "{:?} is an unfinished write of user {}; an operator can only delete it whole",
+        name(),
+        stage.owner
+    )))
 }
 
 pub(crate) fn check_mode(mode: u16, is_group: bool) -> Result<()> {

@@ -140,7 +140,7 @@ impl Change<'_> {
         match Vec::from_iter(name.split('/'))[..] {
             [".staging", stage, _, ..] => {
                 let stage = self.model.nodes.get(&format!(".staging/{stage}"))?;
-                require(self.owns(stage.access))
+                require(stage.access.owner == self.user.uid)
             }
             _ => Some(()),
         }
