@@ -55,7 +55,7 @@ enum Subject {
 impl Replay {
     /// Starts from the last state that is known to have been committed.
     pub fn new(mut directory: Directory) -> Self {
-        directory.free_deleted(usize::MAX);
+        directory.free_all_deleted();
         // An entry that makes a snapshot changes no array.
         let taken = BTreeSet::from_iter(directory.catalog.snapshots.values().map(|it| it.version));
         let mut earlier = (0..=directory.version.0).rev().map(Version);
@@ -89,7 +89,7 @@ impl Replay {
         };
         transactions.retain(|&txn| target.outcomes.state(txn) == TxnState::Committed);
         directory.advance(version);
-        directory.free_deleted(usize::MAX);
+        directory.free_all_deleted();
 
         let mut change = Change { transactions: Vec::from_iter(transactions), ..Change::default() };
         for id in directory.arrays.touched.take().unwrap_or_default() {
@@ -172,6 +172,13 @@ impl Replay {
 }
 
 impl Directory {
+    /// So that each deletion shows in the records at its own entry.
+    fn free_all_deleted(&mut self) {
+        while self.arrays.tree.deleted_tops().next().is_some() {
+            self.go_on_freeing();
+        }
+    }
+
     /// Adds one of a doubt's two snapshots and returns its name, unless it is empty.
     fn add_side(&mut self, snapshot: SnapshotInfo, owner: u32) -> Option<String> {
         if snapshot.arrays.is_empty() && snapshot.groups.is_empty() {

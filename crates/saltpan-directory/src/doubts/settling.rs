@@ -110,7 +110,7 @@ impl Directory {
             self.put_back(id, array);
         }
         unused.iter().for_each(|&id| self.arrays.tree.delete(id, now));
-        self.free_deleted(1);
+        self.free_deleted(unused);
         Ok(())
     }
 
