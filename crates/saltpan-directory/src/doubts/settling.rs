@@ -137,7 +137,9 @@ impl Directory {
                 return Ok(());
             }
             let (source, budget) = ((original.id, version), StepBudget::unlimited());
-            self.without_limits(|it| it.reflink(&operator(), source, &name, &bytes, &budget))
+            // Only its owner may fill a hidden array.
+            let user = User { uid: original.access.owner, ..operator() };
+            self.without_limits(|it| it.reflink(&user, source, &name, &bytes, &budget))
         });
         if copied.is_err() {
             copies.values().for_each(|&id| self.remove(id));
