@@ -57,6 +57,7 @@ nav:
       - docs/api.md
   - For operators:
       - docs/runbook.md
+      - docs/upgrading.md
       - docs/capacity.md
       - docs/security.md
   - Evidence:

@@ -52,6 +52,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [full-wire](full-wire.md) | Where does a stripe wait, and when does `auto` cache it? |
 | [shards-lost-before-the-commit](shards-lost-before-the-commit.md) | What if a holder loses a shard while its transaction is open? |
 | [format-2](format-2.md) | What becomes of a pool that 0.1 wrote? |
+| [upgrades](upgrades.md) | How does a pool change its format with no old rules kept, and no commit lost? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
 | [pco](pco.md) | Should a library replace our codec? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |

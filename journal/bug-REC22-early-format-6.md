@@ -22,3 +22,8 @@ put a shard there. So one log has two true outcomes, and nothing in it says whic
 **What to do.** Move such a pool by `saltpan backup` under its own version, and `saltpan restore` into a new pool.
 
 **Test.** `test_a_pool_from_before_format_6_was_complete_keeps_its_data_or_is_refused`, in `tests/test_old_formats.py`, is expected to fail.
+
+## Fixed
+
+From release 0.2 on, formats 4 to 6 are refused untouched, and no release replays another's log: see [upgrades](upgrades.md).
+The test is now `test_a_format_that_was_never_released_is_refused_by_both_releases`.

@@ -1,8 +1,9 @@
 //! Which of several copies of a group's attributes a reader got.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::carried::{Carrier, GroupCopy};
+use crate::groups_above;
 
 /// One array's copy of some group.
 #[derive(Clone, Copy)]
@@ -11,18 +12,35 @@ pub(crate) struct Candidate<'a> {
     pub copy: &'a GroupCopy<'a>,
 }
 
-/// How many arrays at or under each prefix were written to each dataset.
-pub(crate) struct Homes<'a>(BTreeMap<(&'a str, Option<&'a str>), usize>);
+/// Where the datasets are, and where their arrays come from.
+pub(crate) struct Datasets<'a> {
+    /// The groups that hold a dataset's variable, or are its root.
+    groups: BTreeSet<&'a str>,
+    /// How many arrays under each prefix were written to each dataset.
+    homes: BTreeMap<(&'a str, Option<&'a str>), usize>,
+}
 
-impl<'a> Homes<'a> {
-    pub fn count(arrays: &'a [Carrier<'a>]) -> Self {
-        let mut counts = BTreeMap::new();
+impl<'a> Datasets<'a> {
+    pub fn new(arrays: &'a [Carrier<'a>]) -> Self {
+        let variables = arrays.iter().filter(|it| it.layout.group.is_some());
+        let groups = variables.flat_map(|it| it.root().into_iter().chain([it.folder()])).collect();
+        let mut homes = BTreeMap::new();
         for array in arrays {
-            for prefix in crate::groups_above(&array.old.name) {
-                *counts.entry((prefix, array.layout.home.as_deref())).or_default() += 1;
+            for prefix in groups_above(&array.old.name) {
+                *homes.entry((prefix, array.layout.home.as_deref())).or_default() += 1;
             }
         }
-        Self(counts)
+        Self { groups, homes }
+    }
+
+    /// The one of a group's [`contenders`] that a reader got who opened its whole dataset. One who
+    /// opened only the group could get another.
+    pub fn choose<'c>(&self, group: &str, contenders: &[Candidate<'c>]) -> Option<Candidate<'c>> {
+        let root = groups_above(group).find(|it| self.groups.contains(it)).unwrap_or(group);
+        contenders
+            .iter()
+            .copied()
+            .max_by_key(|it| (self.rank(it.carrier, root), it.carrier.order()))
     }
 
     /// A reader of the dataset `root` took the copy of the array that ranks highest. An array that
@@ -36,35 +54,20 @@ impl<'a> Homes<'a> {
             Some("") => array.folder() == root,
             _ => array.root().is_some(),
         };
-        let fellows = self.0.get(&(root, home)).copied().unwrap_or_default();
+        let fellows = self.homes.get(&(root, home)).copied().unwrap_or_default();
         (is_in_place, fellows, is_in_place || is_in_its_group)
     }
 }
 
-/// The copies that can speak for a group, and the dataset in which they are compared.
-///
-/// Its own arrays' copies count if there are any. Another array's is current only for a group that
-/// has none, and is taken from the innermost dataset that has one.
-pub(crate) fn contenders<'a>(
-    group: &'a str,
-    candidates: &[Candidate<'a>],
-) -> (Vec<Candidate<'a>>, &'a str) {
-    let own = Vec::from_iter(candidates.iter().copied().filter(|it| it.carrier.folder() == group));
-    let roots = |of: &[Candidate<'a>]| Vec::from_iter(of.iter().filter_map(|it| it.carrier.root()));
-    if own.is_empty() {
-        let root = roots(candidates).into_iter().max_by_key(|root| root.len());
-        let of_root = candidates.iter().copied().filter(|it| it.carrier.root() == root);
-        return (of_root.collect(), root.unwrap_or(group));
+/// The copies that can speak for a group. Its own arrays' count if there are any. Another array's is
+/// current only for a group that has none, and is taken from the innermost dataset that has one.
+pub(crate) fn contenders<'a>(group: &str, mut copies: Vec<Candidate<'a>>) -> Vec<Candidate<'a>> {
+    let is_own = |it: &Candidate| it.carrier.folder() == group;
+    if copies.iter().any(is_own) {
+        copies.retain(is_own);
+    } else {
+        let root = copies.iter().filter_map(|it| it.carrier.root()).max_by_key(|root| root.len());
+        copies.retain(|it| it.carrier.root() == root);
     }
-    let root = roots(&own).into_iter().min_by_key(|root| root.len());
-    (own, root.unwrap_or(group))
-}
-
-/// The one of a group's [`contenders`] that a reader got.
-pub(crate) fn choose<'a>(
-    contenders: &[Candidate<'a>],
-    root: &str,
-    homes: &Homes,
-) -> Option<Candidate<'a>> {
-    contenders.iter().copied().max_by_key(|it| (homes.rank(it.carrier, root), it.carrier.order()))
+    copies
 }

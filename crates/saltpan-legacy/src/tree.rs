@@ -6,7 +6,7 @@ use itertools::Itertools;
 use saltpan_proto::{Access, Error, Result};
 
 use crate::carried::Carrier;
-use crate::copies::{Candidate, Homes, choose, contenders};
+use crate::copies::{Candidate, Datasets, contenders};
 use crate::owners::{FOLDER, access_above};
 use crate::scope::Held;
 use crate::{Converted, NewGroup, OldArray, Scope, groups_above, parent_of};
@@ -51,12 +51,12 @@ pub fn convert(arrays: &[OldArray], scope: &Scope, operators: &[u32]) -> Result<
     }
     let carriers = Vec::from_iter(arrays.iter().map(Carrier::new));
     let in_order = Vec::from_iter(carriers.iter().sorted_by_key(|it| it.order()));
-    let (found, homes) = (find_groups(&in_order), Homes::count(&carriers));
+    let (found, datasets) = (find_groups(&in_order), Datasets::new(&carriers));
     let mut settled = BTreeMap::new();
     // A name sorts after that of its parent.
     for (name, group) in &found {
         let parent = settled.get(parent_of(name)).and_then(|it: &Settled| it.access);
-        settled.insert(&**name, settle(name, group, parent, &homes, operators));
+        settled.insert(&**name, settle(name, group, parent, &datasets, operators));
     }
     let positions = positions(&in_order, &found);
     let (mut converted, prefix) = (Converted::default(), scope.prefix(arrays));
@@ -111,16 +111,18 @@ fn find_groups<'a>(in_order: &[&'a Carrier<'a>]) -> BTreeMap<String, Found<'a>> 
                 entry(&mut found, &name).copies.push(Candidate { carrier, copy });
             }
         }
+    }
+    for &carrier in in_order {
         groups_above(&carrier.old.name).for_each(|it| entry(&mut found, it).arrays.push(carrier));
     }
     found
 }
 
 fn settle<'a>(
-    name: &'a str,
+    name: &str,
     group: &Found<'a>,
     parent: Option<Access>,
-    homes: &Homes,
+    datasets: &Datasets,
     operators: &[u32],
 ) -> Settled<'a> {
     let access = match group.arrays[..] {
@@ -134,9 +136,8 @@ fn settle<'a>(
             || crate::is_within(it.carrier.folder(), name)
             || access.is_some_and(|access| access.owner == it.carrier.old.access.owner)
     };
-    let copies = Vec::from_iter(group.copies.iter().filter(may_speak).copied());
-    let (contenders, root) = contenders(name, &copies);
-    let chosen = choose(&contenders, root, homes);
+    let contenders = contenders(name, group.copies.iter().filter(may_speak).copied().collect());
+    let chosen = datasets.choose(name, &contenders);
     // Each of the strangers read their own copy, so one counts only if the others are the same.
     let is_agreed =
         |one: &Candidate| contenders.iter().all(|it| it.copy.attrs.is_like(&one.copy.attrs));

@@ -117,6 +117,16 @@ fn a_group_gets_the_copy_that_readers_got_and_the_others_stay_with_their_arrays(
 }
 
 #[test]
+fn a_subgroups_copies_are_ranked_among_all_of_its_dataset() {
+    let converted = whole(&[
+        variable("d/g/from_root", ("d", "", 1), &[("", 1)]),
+        variable("d/g/from_afar", ("other", "", 2), &[("", 2)]),
+        variable("d/v", ("d", "", 0), &[("", 1)]),
+    ]);
+    assert_eq!(run_of(&converted, "d/g"), Some(1));
+}
+
+#[test]
 fn children_keep_their_order_and_markers_go() {
     let marker = OldArray {
         shape: vec![0],
