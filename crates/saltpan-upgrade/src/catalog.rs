@@ -134,18 +134,23 @@ impl Old {
                 staged.len()
             ));
         }
-        for snapshot in self.catalog.snapshots.values() {
-            self.convert_snapshot(pool, snapshot, &mut catalog)?;
+        // What a snapshot has in common with the live catalog is said once.
+        let said = BTreeSet::from_iter(catalog.notes.clone());
+        for (name, snapshot) in &self.catalog.snapshots {
+            let notes = self.convert_snapshot(pool, snapshot, &mut catalog)?;
+            let notes = notes.iter().filter(|&note| !said.contains(note));
+            catalog.notes.extend(notes.map(|note| format!("Snapshot {name:?}: {note}")));
         }
         Ok(catalog)
     }
 
+    /// Adds it to `catalog`, and returns its notes.
     fn convert_snapshot(
         &self,
         pool: PoolId,
         old: &OldSnapshot,
         catalog: &mut Catalog,
-    ) -> Result<()> {
+    ) -> Result<Vec<String>> {
         let OldSnapshot { ref name, owner, version, created_s, .. } = *old;
         let describe =
             |it: &OldInfo| self.describe(it.id, &it.spec, &it.spec.attrs, it.access, version);
@@ -170,9 +175,7 @@ impl Old {
         notes.extend(uncertain.map(|it| {
             format!("It may be of all of {:?} or of a part, so a restore asks which attributes to keep if they have changed.", it.name)
         }));
-        // What the live catalog has in common with it has been said.
-        notes.extend(converted.notes.into_iter().filter(|it| !catalog.notes.contains(it)));
-        catalog.notes.extend(notes.iter().map(|note| format!("Snapshot {name:?}: {note}")));
+        notes.extend(converted.notes);
         let [groups, ancestors] = [converted.groups, converted.ancestors]
             .map(|it| group_infos(pool, it, version, created_s));
         let snapshot = SnapshotInfo {
@@ -185,7 +188,7 @@ impl Old {
             ancestors,
         };
         catalog.snapshots.insert(name.clone(), snapshot);
-        Ok(())
+        Ok(notes)
     }
 
     fn describe(
