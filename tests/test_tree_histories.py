@@ -1,12 +1,13 @@
 """Random histories of four users on a real pool, against the model tree in `trees/`.
 
 After every step the pool's whole tree must be the model's, and a refusal must be one that the model
-gives. `SALTPAN_HISTORIES=2000` runs more of them. They are the same on every run.
+gives. `SALTPAN_HISTORIES=300` runs that many in each series. They are the same on every run.
 """
 
 # ruff: noqa: F811 (`be` is a fixture)
 
 import itertools
+import json
 import os
 import shutil
 import warnings
@@ -15,7 +16,7 @@ from dataclasses import replace
 from random import Random
 
 import pytest
-from hypothesis import HealthCheck, given, note, settings
+from hypothesis import HealthCheck, Phase, given, note, settings
 from hypothesis import strategies as st
 
 import saltpan
@@ -25,7 +26,7 @@ from saltpan.housekeeping import _placement
 from trees.model import ALICE, BOB, CAROL, PROJECT, ROOT, STICKY, Node, Refusal, Tree, above, parent
 from trees.restores import Request, restored
 
-HISTORIES = int(os.environ.get("SALTPAN_HISTORIES", "40"))
+HISTORIES = int(os.environ.get("SALTPAN_HISTORIES", "10"))
 STEPS = 50
 USERS = [ROOT, ALICE, BOB, CAROL]
 GROUP_MODES = [0o755, 0o775, 0o775, 0o777, 0o555, STICKY | 0o777]
@@ -45,6 +46,14 @@ class History:
         self.last: dict[int, Node] = {}
         """By id, every node as it is now, or was when it was deleted."""
         self.positions: dict[int, int] = {}
+
+    def begin(self):
+        """With a dataset, and a snapshot of it, so that few steps have nothing to work on."""
+        uid = self.random.choice(USERS)
+        for name in ("a/t", "a/v", self.random.choice(["a/w", "a/b/v"])):
+            self.make(uid, name, None, 1)
+        self.compare()
+        self.snapshot()
 
     def step(self):
         [kind] = self.random.choices([*SHARES], [*SHARES.values()])
@@ -69,12 +78,18 @@ class History:
         return outcome == "success"
 
     def compare(self):
-        listing = self.pool._connection().list_tree("", False)
-        found = {}
-        for info in (*listing.groups, *listing.arrays):
-            node = self.open(self.pool, info.name, is_group=info in listing.groups)
-            value = int(node[0]) if isinstance(node, saltpan.Array) else None
-            found[info.name] = (info.owner, info.group, info.mode & 0o1666, dict(node.attrs), value)
+        listing = self.pool._connection().list_tree("", True)
+        values = {it.name: int(saltpan.Array(self.pool, it)[0]) for it in listing.arrays}
+        found = {
+            it.name: (
+                it.owner,
+                it.group,
+                it.mode & 0o1666,
+                json.loads(it.attrs),
+                values.get(it.name),
+            )
+            for it in (*listing.groups, *listing.arrays)
+        }
         tree = self.tree.items()
         assert found == {
             at: (it.owner, it.group, it.mode & 0o1666, it.attrs, it.value) for at, it in tree
@@ -85,10 +100,6 @@ class History:
             readers = {uid for uid in node.readers if node.lets(uid, 4)}
             node.id, node.readers = info.id, frozenset(readers)
             self.last[info.id], self.positions[info.id] = node, info.position
-
-    @staticmethod
-    def open(pool, name, *, is_group):
-        return pool.open_group(name) if is_group else pool.open(name)
 
     def some_name(self, tree=None) -> str:
         return self.random.choice(sorted(tree or self.tree))
@@ -113,7 +124,9 @@ class History:
             mode, value = choice([None, *GROUP_MODES]), None
         else:
             mode = choice([None] * 8 + ARRAY_MODES)
+        self.make(uid, name, mode, value)
 
+    def make(self, uid, name, mode, value):
         def call(pool):
             if value is None:
                 pool.create_group(name, mode=mode)
@@ -130,12 +143,14 @@ class History:
         uid = self.some_user(node)
 
         def call(pool):
-            self.open(pool, name, is_group=node.is_group).attrs = attrs
+            (pool.open_group if node.is_group else pool.open)(name).attrs = attrs
 
         self.attempt(f"set_attrs {name}", uid, lambda: self.tree.set_attrs(uid, name, attrs), call)
 
     def write(self):
-        node, value = self.tree[name := self.some_name()], self.random.choice([1, 2, 3])
+        labels = {name: None for name in self.tree if name.endswith("/t")}
+        name = self.some_name(self.random.choice([labels, None]))
+        node, value = self.tree[name], self.random.choice([1, 2, 3])
         uid = self.some_user(node)
 
         def call(pool):
@@ -205,11 +220,12 @@ class History:
         return all(it.is_group or uid in self.last[it.id].readers for it in tree.values())
 
     def restore(self):
-        if not self.saves:
-            return
         choice = self.random.choice
         kind, name, maker, saved, outer = choice(self.saves)
-        prefix, to = choice(["", self.some_name(saved)]), choice([None] * 3 + [self.new_name()])
+        prefix, to = (
+            choice(["", *[self.some_name(saved)] * 2]),
+            choice([None] * 3 + [self.new_name()]),
+        )
         users = [uid for uid in USERS if kind == "snapshot" or uid in (ROOT, maker)]
         users = [
             uid for uid in users if self.can_read(uid, saved) and self.can_read(uid, self.tree)
@@ -286,7 +302,8 @@ class History:
 
 
 @pytest.mark.timeout(300 + 10 * HISTORIES)
-def test_random_histories_of_several_users_match_the_model(be, pool, public_dir):
+@pytest.mark.parametrize("series", range(3))
+def test_random_histories_of_several_users_match_the_model(be, pool, public_dir, series):
     counts = Counter()
 
     @settings(
@@ -294,13 +311,15 @@ def test_random_histories_of_several_users_match_the_model(be, pool, public_dir)
         derandomize=True,
         database=None,
         deadline=None,
+        phases=[Phase.generate],
         suppress_health_check=[*HealthCheck],
     )
-    @given(st.randoms(use_true_random=True), st.just(STEPS))
-    def run(random, steps):
-        history = History(random, be, pool, public_dir, counts)
+    @given(st.integers(0, 2**32))
+    def run(seed):
+        history = History(Random(f"{series} {seed}"), be, pool, public_dir, counts)
         try:
-            for _ in range(steps):
+            history.begin()
+            for _ in range(STEPS):
                 history.step()
             history.check_snapshots()
             assert not pool.list(".staging")

@@ -293,3 +293,11 @@ def test_a_coordinate_of_characters_labels_a_newer_variable(pool):
     pool.create("d/z", 2, dims=["cell"])
     with pytest.raises(ValueError, match="d/z"):
         housekeeping.restore_snapshot(pool, "s")
+
+
+def test_an_old_coordinate_can_be_restored_beside_the_present_one(pool):
+    write_dataset(_years("v", 2000), "d", pool=pool)
+    pool.create_snapshot("s")
+    pool.open("d/time")[:] = [2050, 2051]
+    housekeeping.restore_snapshot(pool, "s", "d/time", to="d/old_time")
+    assert opened(pool).old_time.to_series().to_dict() == {2050: 2000, 2051: 2001}

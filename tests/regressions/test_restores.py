@@ -268,14 +268,14 @@ def test_a_purge_does_not_stop_the_backup_of_all(
         return False
 
     def save_after_a_purge(array, path, jobs):
-        if array.name == "user/x" and mine[0] == 1:
+        if array.name == "user/x":
             mine[:50] = 2
             theirs.purge("user/x")
             wait_until(lambda: is_collected(array), "the old version to go")
         return save(array, path, jobs)
 
     monkeypatch.setattr(_npy_files, "save", save_after_a_purge)
-    with pytest.raises(OSError, match="has all but 'user/x'"):
+    with pytest.raises(OSError, match="has all but 'user/x' .its owner has purged"):
         housekeeping.back_up(pool, "", tmp_path / "backup", snapshot="nightly")
     assert (tmp_path / "backup" / "0.npy").exists()
 

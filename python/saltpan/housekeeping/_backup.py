@@ -6,12 +6,15 @@ from functools import partial
 from pathlib import Path
 
 from saltpan import _access, _native
-from saltpan.errors import RangeLost
+from saltpan.array import Array
+from saltpan.errors import NotFound, RangeLost, Unavailable
 from saltpan.housekeeping import _fair_backup, _manifest, _npy_files
 from saltpan.housekeeping._records import SavedArray, SavedGroup, groups_above, is_under
 from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
+
+_PURGED = "its owner has purged it from the snapshot"
 
 
 def back_up(
@@ -50,14 +53,12 @@ def back_up(
         )
         ancestors = {at: SavedGroup.of(known[at]).bare() for at in sorted(above & known.keys())}
         lacking = dict.fromkeys(sorted(closed - fixed.keys()), "you may not read it")
-        lacking |= dict.fromkeys(
-            fixed._purged_under(name), "its owner has purged it from the snapshot"
-        )
+        lacking |= dict.fromkeys(fixed._purged_under(name), _PURGED)
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
             files, left_out, lost = _fair_backup.save_all(
                 arrays,
-                partial(_npy_files.save, jobs=jobs),
+                partial(_save, fixed, jobs=jobs),
                 hidden,
                 manifest_bytes=_manifest.most_bytes(
                     [*saved.values(), *groups.values(), *ancestors.values()], lacking
@@ -79,6 +80,16 @@ def back_up(
             raise RangeLost(problem, lost.array, lost.bytes.start, lost.bytes.stop)
         raise OSError(problem)
     return [*saved]
+
+
+def _save(fixed: Snapshot, array: Array, file: Path, jobs: int) -> _npy_files.Stored:
+    """A version that was purged meanwhile is not worth another try."""
+    try:
+        return _npy_files.save(array, file, jobs)
+    except Unavailable as error:
+        if fixed.name and array.name in fixed.pool._connection().purged_from(fixed.name):
+            raise NotFound(_PURGED) from error
+        raise
 
 
 def _readable(pool: Pool, name: str, closed: set[str]) -> Snapshot:

@@ -74,7 +74,7 @@ def save_all(
 
 
 def _through_outages(save: Save, array: Array, file: Path) -> Stored:
-    """Raises `NotFound` if it keeps failing in a pool that answers, as when it was purged."""
+    """Raises `NotFound` if it keeps failing in a pool that answers."""
     for _ in range(_TRIES):
         try:
             return save(array, file)

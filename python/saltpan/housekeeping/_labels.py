@@ -153,7 +153,7 @@ class Relabelling:
     def _check_restored(self, name: str, label: str) -> None:
         saved = self._restored[name]
         then, now = self._then.find(label, saved.name), self._after.find(label, name)
-        if then is None or now is None or now in self._restored:
+        if then is None or then == saved.name or now is None or now in self._restored:
             return
         if self._differs(self._source.arrays[then], now):
             raise ValueError(
