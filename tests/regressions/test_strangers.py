@@ -265,7 +265,7 @@ def test_an_array_that_is_purged_during_a_backup_stops_no_other(pool, be, tmp_pa
 
 
 @pytest.mark.parametrize(
-    "edit", ["none", "name", "place", "owner", "group", "new group", "file", "link"]
+    "edit", ["none", "name", "stage", "place", "owner", "group", "new group", "file", "link"]
 )
 def test_an_operator_restores_from_a_users_folder_only_what_is_that_users(pool, be, tmp_path, edit):
     pool.create("precious", 4, "u1", mode=0o600)[:] = 7
@@ -279,6 +279,7 @@ def test_an_operator_restores_from_a_users_folder_only_what_is_that_users(pool, 
     with editing_manifest(folder) as manifest:
         manifest["arrays"][0] |= {
             "name": {"name": "precious"},
+            "stage": {"name": ".staging/planted"},
             "place": {"name": "closed/new"},
             "owner": {"owner": OWNER},
             "group": {"group": PROJECT},
@@ -288,7 +289,7 @@ def test_an_operator_restores_from_a_users_folder_only_what_is_that_users(pool, 
         if edit == "new group":
             texts = {"attrs": "{}", "layout": "{}", "uncertain": False}
             manifest["groups"] = [manifest["arrays"][0] | texts | {"name": "new", "owner": 0}]
-    refused = pytest.raises((OSError, saltpan.PermissionDenied))
+    refused = pytest.raises(ValueError if edit == "stage" else (OSError, saltpan.PermissionDenied))
     with contextlib.nullcontext() if edit == "none" else refused:
         housekeeping.restore_backup(pool, folder, overwrite=True)
 
@@ -744,3 +745,30 @@ def test_a_user_restores_only_their_own_from_a_folder(be, pool):
         assert housekeeping.restore_snapshot(hers, "s", "all", to="e") == [f"e/{OWNER}"]
     with be(READER) as his, pytest.raises(saltpan.PermissionDenied, match="several users"):
         housekeeping.restore_snapshot(his, "s", "all", to="f")
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+def test_a_stranger_who_makes_a_lost_stage_again_steers_no_restore(
+    be, pool, tmp_path, monkeypatch, source
+):
+    with be(OWNER) as hers:
+        hers.create("d/v", 1, mode=0o600)[:] = 7
+    pool.create_snapshot("s")
+    housekeeping.back_up(pool, "", tmp_path / "b")
+    pool.open("d/v")[:], planted = 8, []
+
+    def lose_the_stage(nodes, copies):
+        [(_, copy)] = copies
+        pool.delete(home := "/".join(copy.name.split("/")[:2]), recursive=True)
+        with be(STRANGER) as theirs:
+            stack.enter_context(_locks.holding(theirs, theirs.create_group(home)._describe(), None))
+            planted.append(theirs.create(copy.name, 1))
+
+    monkeypatch.setattr(housekeeping._labels, "write_zeros", lose_the_stage)
+    with contextlib.ExitStack() as stack:
+        with pytest.raises(saltpan.Error):
+            if source == "snapshot":
+                housekeeping.restore_snapshot(pool, "s")
+            else:
+                housekeeping.restore_backup(pool, tmp_path / "b", overwrite=True)
+        assert (pool.open("d/v")[0], planted[0][0]) == (8, 0)

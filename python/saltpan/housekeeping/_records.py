@@ -106,6 +106,10 @@ class Live:
         self.groups = {each.name: each for each in listing.groups}
         self.nodes: dict[str, Info] = {**self.arrays, **self.groups}
 
+    def nearest_group(self, name: str) -> _native.GroupInfo | None:
+        """The first group above a name that exists, unless that is the root."""
+        return next((self.groups[at] for at in ancestors_of(name) if at in self.groups), None)
+
     def group(self, name: str) -> _native.GroupInfo:
         """One of its groups, with its attributes and layout."""
         with contextlib.suppress(NotFound):

@@ -28,7 +28,7 @@ from saltpan.housekeeping._records import (
     parent_of,
 )
 from saltpan.housekeeping._rights import User
-from saltpan.pool import Pool
+from saltpan.pool import STAGING_PREFIX, Pool
 
 _STACK_LEVEL = 4
 """Of the caller of `restore_snapshot` or `restore_backup`, from a step of `Restore.run`."""
@@ -82,11 +82,11 @@ class Restore:
         self._choose()
         self._plan()  # So that what is sure to fail does so before hours of copying.
         with _staging.stage(self._pool, "restore") as stage:
-            hidden = HiddenTree(self._pool, stage.root)
+            hidden = HiddenTree(self._pool, stage)
             self._fill(hidden)
             plan = self._plan()
             self._finish(hidden, plan)
-            self._revise(stage.revision, hidden, plan)
+            self._revise(hidden.guard(stage.revision), hidden, plan)
             _commit(stage.revision, quota_pauses_s)
         self._warn(plan)
         return self._array_names()
@@ -111,6 +111,8 @@ class Restore:
                 self._wanted[target] = each
         if not self._wanted:
             raise NotFound(f"nothing was saved under {prefix!r}")
+        for name in (name for name in self._wanted if is_under(name, STAGING_PREFIX)):
+            raise ValueError(f"{name!r} is a name for unfinished writes; restore under another")
         self._whole = {at: it for at, it in self._wanted.items() if isinstance(it, SavedGroup)}
         known = {} if to else source.ancestors | source.groups
         self._above = {name: known[name].bare() for name in self._outer_names() & known.keys()}
@@ -125,6 +127,8 @@ class Restore:
         _rights.check_not_taken(pool, wanted | self._above, live)
         if self._author:
             _rights.check_author(self._author, wanted, live, self._to)
+        for name in self._homes_of_changes(live) if self._caller else ():
+            _access.check_may_add(pool, live.groups[name])
         records = self._rule.settle(self._whole, live, wanted)
         accesses = _rights.accesses(pool, self._source, wanted, live)
         coordinates = _labels.Relabelling(pool, self._source, live, wanted, accesses).check()
@@ -148,6 +152,11 @@ class Restore:
                 raise AlreadyExists(f"{name!r} exists; delete it, {advice}")
         for name in live.arrays.keys() & self._outer_names():
             raise AlreadyExists(f"{name!r} is an array; move it or delete it, {advice}")
+
+    def _homes_of_changes(self, live: Live) -> list[str]:
+        """The live groups that are to get new children."""
+        new = (name for name in self._wanted if name not in live.groups)
+        return sorted({home.name for name in new if (home := live.nearest_group(name))})
 
     def _outer_names(self) -> set[str]:
         """The groups above what is restored that are not built with it."""

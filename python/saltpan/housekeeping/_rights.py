@@ -21,7 +21,6 @@ from saltpan.housekeeping._records import (
     SavedArray,
     SavedGroup,
     Source,
-    ancestors_of,
     groups_above,
     is_under,
     parent_of,
@@ -115,7 +114,7 @@ def check_author(author: User, wanted: Mapping[str, Saved], live: Live, to: str 
     for name, saved in wanted.items():
         if name in live.groups:
             continue
-        home = next((live.groups[at] for at in ancestors_of(name) if at in live.groups), None)
+        home = live.nearest_group(name)
         is_closed = home and is_under(home.name, to or "") and not author.has(WRITE, home)
         is_taken = name in live.arrays and live.arrays[name].owner != author.uid
         if is_taken or is_closed or not author.could_own(saved):
