@@ -60,6 +60,8 @@ pub(crate) struct Array {
     /// How many bytes of `map` lie under `overlay`.
     overlaid_bytes: u64,
     pub last_write: Version,
+    /// The last write that was no append, or when it was deleted.
+    pub last_overwrite: Version,
     pub last_append: Version,
     pub last_truncation: Version,
     /// When it was made, or last got a name, attributes or permissions.
@@ -95,6 +97,7 @@ impl Array {
             spec,
             access,
             last_write: Version(0),
+            last_overwrite: Version(0),
             last_append: Version(0),
             last_truncation: Version(0),
             last_catalog_change: version,
@@ -136,6 +139,14 @@ impl Array {
         [&self.map, &self.overlay]
     }
 
+    /// Whether a map entry of one would mean the same in the other.
+    pub fn is_laid_out_like(&self, other: &Self) -> bool {
+        let (one, other) = (&self.spec, &other.spec);
+        one.shape.get(1..) == other.shape.get(1..)
+            && (one.item_bytes, one.scratch) == (other.item_bytes, other.scratch)
+            && one.fill == other.fill
+    }
+
     pub fn has_overlay(&self) -> bool {
         self.overlay.live.entries() > 0
     }
@@ -164,7 +175,7 @@ impl Array {
                 .for_each(|it| self.overlay.put(edit, it, version));
             write.tiles.iter().for_each(|tile| self.overlay.put_tile(edit, tile, version));
         }
-        self.last_write = version;
+        (self.last_write, self.last_overwrite) = (version, version);
         self.map.note_all_changed(version);
         self.open_epoch(version);
     }

@@ -12,8 +12,8 @@ use saltpan_proto::directory::{
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{
-    ArrayId, Committed, Error, ExtentId, Intent, MAX_COMMIT_PIECES, Outcome, Result, Revision,
-    Series, Source, TxnId, Version,
+    ArrayId, Committed, Error, ExtentId, Intent, MAX_COMMIT_PIECES, Outcome, Reason, Result,
+    Revision, Series, Source, TxnId, Version,
 };
 use saltpan_runtime::Counter;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -373,7 +373,9 @@ async fn give_up(
 ) -> Result<Committed> {
     txn.node.count("commits_failed", 1);
     let refusal = match error {
-        Error::Unavailable(why) | Error::NotFound(why) => Error::Refused(why),
+        Error::Unavailable(why)
+        | Error::NotFound(why)
+        | Error::Because { reason: Reason::NoBatch, message: why, .. } => Error::Refused(why),
         error => error,
     };
     let left = || deadline.saturating_duration_since(Instant::now());
