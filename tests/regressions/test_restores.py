@@ -634,13 +634,17 @@ def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_ba
     assert xr.open_dataset("ds", engine="saltpan", pool=pool).attrs == {"run": "old"}
 
 
-@pytest.mark.parametrize("count", [40_000, 520_000], ids=["bytes", "steps"])
-def test_a_restore_that_is_only_just_too_large_gives_the_same_advice(pool, monkeypatch, count):
+@pytest.mark.parametrize(
+    ("count", "start"),
+    [(40_000, "x" * 495), (260_000, "a/b/c/d/"), (520_000, "x")],
+    ids=["bytes", "steps", "memory"],
+)
+def test_a_restore_that_is_only_just_too_large_gives_the_same_advice(pool, monkeypatch, count, start):
     """Conditions that are added after the copying take it over. These stand in for them."""
 
     def commit(revision, pauses, real=_restore._commit):
         for number in range(count):
-            revision.expect_absent(f"{number}".ljust(500 if count == 40_000 else 8, "x"))
+            revision.expect_absent(f"{start}{number}")
         real(revision, pauses)
 
     pool.create("ds/v", 1, "u1")

@@ -93,7 +93,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
             }
             let Some(message) = message else {
                 let advice = "the call is too large for this node; split it into several";
-                return unread(Error::BadValue(advice.into()));
+                return unread(saltpan_proto::Reason::TooLarge.error(advice));
             };
             if is_covered || charge.try_resize(bytes, Some(Term::Short)) {
                 return Ok(Incoming::Message { message, bytes, charge });
