@@ -94,6 +94,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [joining-files](joining-files.md) | How are thousands of files loaded as one dataset, by many processes? |
 | [read-back-rule](read-back-rule.md) | What makes a join or an append right, whatever the files' encodings? |
 | [housekeeping](housekeeping.md) | How do dates, shortening, restoring and backups work, and who frees a dead import? |
+| [restoring-groups](restoring-groups.md) | What does a restore do to a group, and how do 200,000 arrays come back in one log entry? |
 | [small-files](small-files.md) | Why were many small files slow to import, and a Zarr export slow to write? |
 | [ordinary-programs](ordinary-programs.md) | Do programs that we did not write run unchanged, and how fast? |
 | [fancy-indexing](fancy-indexing.md) | How can points in no order cost less than a round trip each, and what does one cost? |
@@ -360,9 +361,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS94](bug-DS94-cleared-attributes.md) | `attrs.clear()` deleted the axes' names and the dataset's attributes |
 | [DS95](bug-DS95-fill-values-fill-a-backup.md) | Any user could stop a backup with unwritten fill values |
 | [DS96](bug-DS96-appends-as-arguments.md) | Delayed appends that were another call's arguments were refused |
-| [DS97](bug-DS97-restore-of-very-many-arrays.md) | Very many arrays cannot be restored at once (open) |
+| [DS97](bug-DS97-restore-of-very-many-arrays.md) | Very many arrays cannot be restored at once (closed by [restores on groups](restoring-groups.md)) |
 | [DS98](bug-DS98-every-worker-closes.md) | Every Dask worker closed when their nodes restarted together |
-| [DS99](bug-DS99-restored-variable-reverts-attributes.md) | Restoring one variable took its dataset's attributes back |
+| [DS99](bug-DS99-restored-variable-reverts-attributes.md) | Restoring one variable took its dataset's attributes back (closed by [restores on groups](restoring-groups.md)) |
 | [DS100](bug-DS100-recode-changes-default-fills.md) | A recode changed stored numbers that equal netCDF's default fill |
 | [DS101](bug-DS101-silent-gaps-in-transfers.md) | Five rare ways in which an export, a restore or an import was short or wrong in silence |
 | [DS102](bug-DS102-exported-time-of-zero.md) | A netCDF export turned a time of zero into a missing value |
@@ -394,23 +395,23 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS128](bug-DS128-restored-coordinate-hides-an-inherited-one.md) | A restored coordinate hid one that a newer variable inherited |
 | [DS129](bug-DS129-late-chunk-of-a-failed-write.md) | A late chunk of a delayed write that had failed overwrote later commits |
 | [DS130](bug-DS130-outage-during-a-backup.md) | A short outage made a backup leave out another user's array |
-| [DS131](bug-DS131-given-away-since-the-backup.md) | A variable from a backup brings old attributes to a dataset that was given away (partly open) |
-| [DS132](bug-DS132-restored-variable-of-another-owner.md) | A restored variable reverted the attributes of a dataset with other owners (partly open) |
-| [DS133](bug-DS133-deleted-coordinate-refused.md) | A subgroup's deleted coordinate could not be restored |
+| [DS131](bug-DS131-given-away-since-the-backup.md) | A variable from a backup brings old attributes to a dataset that was given away (closed by [restores on groups](restoring-groups.md)) |
+| [DS132](bug-DS132-restored-variable-of-another-owner.md) | A restored variable reverted the attributes of a dataset with other owners (closed by [restores on groups](restoring-groups.md)) |
+| [DS133](bug-DS133-deleted-coordinate-refused.md) | A subgroup's deleted coordinate could not be restored (closed by [restores on groups](restoring-groups.md)) |
 | [DS134](bug-DS134-converted-array-by-array.md) | A dataset that was converted array by array lost its attributes |
 | [DS135](bug-DS135-partly-listed-coordinates.md) | A restore relabelled a variable that listed only some coordinates |
 | [DS136](bug-DS136-slow-chunk-of-a-failed-write.md) | A slow chunk of a delayed write that had failed overwrote later commits |
 | [DS137](bug-DS137-many-versions-in-one-graph.md) | A graph over many datasets held a Dask client's event loop up |
 | [DS138](bug-DS138-refusal-names-a-hidden-array.md) | A refused dataset write told its user to create a hidden array |
 | [DS139](bug-DS139-copy-speaks-for-its-group.md) | A new array that copied a variable's attributes replaced its group's (closed by [groups](datasets-as-groups.md)) |
-| [DS140](bug-DS140-given-away-since-the-snapshot.md) | A variable from a snapshot brings old attributes to another user's dataset (open) |
+| [DS140](bug-DS140-given-away-since-the-snapshot.md) | A variable from a snapshot brings old attributes to another user's dataset (closed by [restores on groups](restoring-groups.md)) |
 | [DS141](bug-DS141-others-variables-relabelled.md) | A restored coordinate relabelled an operator's, a guest's or an unreadable newer variable |
 | [DS142](bug-DS142-delayed-writes-with-old-dask.md) | Delayed writes failed with the oldest versions of Dask that are allowed |
 | [DS143](bug-DS143-delayed-overwrites-held-in-memory.md) | A delayed write over written ranges held whole variables in its workers |
-| [DS144](bug-DS144-variable-closed-before-its-deletion.md) | A variable that was closed before its deletion brings a colleague old attributes (open) |
-| [DS145](bug-DS145-variable-for-a-bare-group.md) | One variable brings old attributes to an imported group that has no arrays (open) |
-| [DS146](bug-DS146-root-that-was-never-written.md) | A whole restore keeps the newer attributes of a root that had never been written (open) |
-| [DS147](bug-DS147-only-variable-of-an-added-group.md) | Restoring the only variable of an added group erased its newer attributes (partly open) |
+| [DS144](bug-DS144-variable-closed-before-its-deletion.md) | A variable that was closed before its deletion brings a colleague old attributes (closed by [restores on groups](restoring-groups.md)) |
+| [DS145](bug-DS145-variable-for-a-bare-group.md) | One variable brings old attributes to an imported group that has no arrays (closed by [restores on groups](restoring-groups.md)) |
+| [DS146](bug-DS146-root-that-was-never-written.md) | A whole restore keeps the newer attributes of a root that had never been written (closed by [restores on groups](restoring-groups.md)) |
+| [DS147](bug-DS147-only-variable-of-an-added-group.md) | Restoring the only variable of an added group erased its newer attributes (closed by [restores on groups](restoring-groups.md)) |
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K3](bug-K3-long-columns.md) | Setting a long column hung, or failed at its end |
 | [K4](bug-K4-pause-kills-programs.md) | A short pause of its own node killed a program |

@@ -275,7 +275,7 @@ def test_a_purge_does_not_stop_the_backup_of_all(
         return save(array, path, jobs)
 
     monkeypatch.setattr(_npy_files, "save", save_after_a_purge)
-    with pytest.raises(OSError, match="has all but 'user/x' .its owner has purged"):
+    with pytest.raises(OSError, match=r"has all but 'user/x' \(its owner has purged"):
         housekeeping.back_up(pool, "", tmp_path / "backup", snapshot="nightly")
     assert (tmp_path / "backup" / "0.npy").exists()
 

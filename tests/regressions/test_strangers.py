@@ -765,10 +765,11 @@ def test_a_stranger_who_makes_a_lost_stage_again_steers_no_restore(
             planted.append(theirs.create(copy.name, 1))
 
     monkeypatch.setattr(housekeeping._labels, "write_zeros", lose_the_stage)
+    calls = {
+        "snapshot": lambda: housekeeping.restore_snapshot(pool, "s"),
+        "backup": lambda: housekeeping.restore_backup(pool, tmp_path / "b", overwrite=True),
+    }
     with contextlib.ExitStack() as stack:
         with pytest.raises(saltpan.Error):
-            if source == "snapshot":
-                housekeeping.restore_snapshot(pool, "s")
-            else:
-                housekeeping.restore_backup(pool, tmp_path / "b", overwrite=True)
+            calls[source]()
         assert (pool.open("d/v")[0], planted[0][0]) == (8, 0)

@@ -82,7 +82,7 @@ class Source(Protocol):
     groups: dict[str, SavedGroup]
     """Only those that it was taken of as a whole."""
     ancestors: dict[str, SavedGroup]
-    """The groups above those, and above its arrays, if it recorded them. They have no attributes."""
+    """The groups above those, and above its arrays, if it recorded them. Without attributes."""
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         """Give an empty array the saved bytes, or raise `LeftOutError`."""
