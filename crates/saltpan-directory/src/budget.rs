@@ -43,9 +43,13 @@ pub(crate) const NAME_STEPS: u64 = 64;
 /// To go through one more group on the way to a name, and to note a change there.
 pub(crate) const LEVEL_STEPS: u64 = 12;
 /// To look at one array or group in a walk of the tree.
-pub(crate) const VISIT_STEPS: u64 = 8;
-/// To make an array or a group, or to free one.
-pub(crate) const CREATE_STEPS: u64 = 128;
+pub(crate) const VISIT_STEPS: u64 = 96;
+/// To pass a name in a group, without looking at what it stands for.
+pub(crate) const KEY_STEPS: u64 = 2;
+/// To make an array or a group.
+pub(crate) const CREATE_STEPS: u64 = 384;
+/// To free one.
+pub(crate) const FREE_STEPS: u64 = 128;
 /// A log entry merges an overlay for about this long.
 pub(crate) const MERGE_STEPS: u64 = 2 << 20;
 /// A collection stops here, and the next one goes on.

@@ -301,7 +301,7 @@ impl Directory {
             Maintenance::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
             Maintenance::SetDate { unix_s } => self.arrays.unix_s = unix_s,
             Maintenance::DeleteAbandoned { stage } => self.delete_abandoned(stage),
-            Maintenance::FreeDeleted => self.free_deleted(1),
+            Maintenance::FreeDeleted => self.go_on_freeing(),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
             Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
             Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),

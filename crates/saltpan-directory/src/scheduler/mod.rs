@@ -202,7 +202,8 @@ impl Scheduler {
             maintenance
                 .extend(stages.into_iter().map(|stage| Maintenance::DeleteAbandoned { stage }));
         }
-        if directory.arrays.tree.next_to_free().is_some() && clock >= self.last_freeing + FREE_EVERY
+        if directory.arrays.tree.deleted_tops().next().is_some()
+            && clock >= self.last_freeing + FREE_EVERY
         {
             self.last_freeing = clock;
             maintenance.push(Maintenance::FreeDeleted);

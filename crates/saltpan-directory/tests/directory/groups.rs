@@ -55,6 +55,7 @@ fn a_tree_of_any_size_is_replaced_at_once_and_freed_bit_by_bit() {
     let before = pool.directory.footprint_bytes();
 
     pool.edit(1, replace(".staging/r/new", "ocean")).unwrap();
+    assert!(pool.allowances.iter().all(|&steps| steps < 2 << 20), "{:?}", pool.allowances);
     assert!(pool.status().arrays > 3 * ARRAYS as u64 / 2, "most have yet to be freed");
     assert_ne!(array(&pool, "ocean/99999").unwrap().id, old);
     assert!(matches!(pool.begin(old, index(0..9), None), Err(Error::NotFound(_))));
@@ -154,6 +155,22 @@ fn a_stage_goes_whole_and_is_never_made_again_by_its_builder() {
     for edit in [create, Edit::rename(".staging/s/new", "d")] {
         assert_eq!(pool.edit(1, edit).unwrap_err().reason(), Some(Reason::StageGone));
     }
+}
+
+#[test]
+fn an_operator_whose_stage_is_gone_fills_none_that_a_stranger_has_made_in_its_name() {
+    let mut pool = Pool::new(3);
+    pool.catalog(0, CatalogChange::Create { spec: spec("secret", &[9]), mode: 0o600 }).unwrap();
+    let (source, version) = (array(&pool, "secret").unwrap().id, pool.version());
+    pool.create_group(".staging/s");
+    pool.create(spec(".staging/s/0", &[9]));
+    let reflink =
+        CatalogChange::Reflink { source, version, name: ".staging/s/0".into(), bytes: 0..9 };
+    let create = CatalogChange::Create { spec: spec(".staging/s/1", &[9]), mode: 0o600 };
+    for change in [reflink, create, Edit::rename(".staging/s/0", "restored").into()] {
+        assert!(matches!(pool.catalog(0, change), Err(Error::PermissionDenied(_))));
+    }
+    pool.edit(0, delete(".staging/s")).unwrap();
 }
 
 #[test]

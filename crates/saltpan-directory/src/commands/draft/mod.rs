@@ -12,8 +12,8 @@ use crate::arrays::{Array, Metadata};
 use crate::budget::{NAME_STEPS, StepBudget};
 use crate::footprint::{weight_of_array, weight_of_text};
 use crate::rules::names::{check_kind, missing, not_owned};
-use crate::rules::permissions::{Creator, check_handover, check_mode, may_describe};
-use crate::tree::{PUBLIC_FOLDER, STAGING, Tree};
+use crate::rules::permissions::{Creator, check_builder, check_handover, check_mode, may_describe};
+use crate::tree::{PUBLIC_FOLDER, Tree};
 
 /// For a revision that gives none.
 const PRIVATE_UMASK: u16 = 0o077;
@@ -23,10 +23,8 @@ pub(crate) struct Plan {
     pub tree: Tree,
     created: BTreeMap<ArrayId, Array>,
     entries: BTreeMap<ArrayId, Entry>,
-    /// By owner, the bytes of the deleted arrays that were not overdrawn.
-    pub deleted_bytes: BTreeMap<u32, u64>,
-    /// How many subtrees are deleted.
-    deletions: usize,
+    /// The tops of the subtrees that are deleted.
+    pub deleted: Vec<ArrayId>,
     /// A batch that is sure to commit has yet to show its writes to an array that is deleted.
     pub must_wait: bool,
 }
@@ -49,6 +47,8 @@ pub(crate) struct Draft<'a> {
     seed: ArrayId,
     /// The positions of what has been deleted, by parent and leaf, for what takes its name.
     vacated: BTreeMap<(ArrayId, String), u64>,
+    /// Whether it deletes a group that is not empty.
+    deletes_trees: bool,
     plan: Plan,
 }
 
@@ -64,14 +64,26 @@ impl<'a> Draft<'a> {
             tree: directory.arrays.tree.clone(),
             created: BTreeMap::new(),
             entries: BTreeMap::new(),
-            deleted_bytes: BTreeMap::new(),
-            deletions: 0,
+            deleted: Vec::new(),
             must_wait: false,
         };
         let creator = Creator { user, umask: revision.umask.unwrap_or(PRIVATE_UMASK) };
         let (seed, fresh_id, vacated) = (fresh_id, Some(fresh_id), BTreeMap::new());
-        let mut draft = Self { directory, user, creator, budget, fresh_id, seed, vacated, plan };
+        let mut draft = Self {
+            directory,
+            user,
+            creator,
+            budget,
+            fresh_id,
+            seed,
+            vacated,
+            deletes_trees: false,
+            plan,
+        };
         revision.edits.iter().try_for_each(|edit| draft.edit(edit))?;
+        if draft.deletes_trees {
+            draft.look_for_batches()?;
+        }
         draft.check_room().map(|()| draft.plan)
     }
 
@@ -164,20 +176,15 @@ impl<'a> Draft<'a> {
         found.ok_or_else(|| missing(&self.plan.tree, name, "array or group"))
     }
 
-    /// [`Tree::nearest`], for a name that is to be changed. All under a child of `.staging` is for that
-    /// child's owner to change, or a stranger could take a name that a builder needs.
+    /// [`Tree::nearest`], for a name that is to be changed.
     fn reach<'n>(&self, name: &'n str) -> Result<(ArrayId, &'n str)> {
         self.budget.spend(self.user.gids.len() as u64 / 16)?;
         let (id, rest) = self.plan.tree.nearest(name);
-        let stage = self.plan.tree.lineage(id).find(|(_, node)| node.parent == Some(STAGING));
-        match stage.map(|(stage, _)| (stage, self.access(stage))) {
-            Some((stage, access))
-                if (stage != id || !rest.is_empty()) && !access.may_manage(self.user) =>
-            {
-                Err(not_owned("the unfinished write", &self.name(stage), access.owner))
-            }
-            _ => Ok((id, rest)),
+        if let Some(stage) = self.plan.tree.stage_of(id).filter(|&it| it != id || !rest.is_empty())
+        {
+            check_builder(self.user, self.access(stage), || self.name(stage))?;
         }
+        Ok((id, rest))
     }
 
     fn name(&self, id: ArrayId) -> String {
@@ -226,7 +233,7 @@ impl<'a> Draft<'a> {
 impl Directory {
     /// The tree must not have changed since the plan was made.
     pub(crate) fn apply_plan(&mut self, user: &User, plan: Plan) {
-        let Plan { tree, created, entries, deletions, .. } = plan;
+        let Plan { tree, created, entries, deleted, .. } = plan;
         if user.operator && !created.is_empty() {
             self.catalog.operators.insert(user.uid);
         }
@@ -239,9 +246,7 @@ impl Directory {
                 record.last_catalog_change = version;
             });
         }
-        if deletions > 0 {
-            self.free_deleted(deletions);
-        }
+        self.free_deleted(deleted);
     }
 }
 
