@@ -95,7 +95,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [joining-files](joining-files.md) | How are thousands of files loaded as one dataset, by many processes? |
 | [read-back-rule](read-back-rule.md) | What makes a join or an append right, whatever the files' encodings? |
 | [housekeeping](housekeeping.md) | How do dates, shortening, restoring and backups work, and who frees a dead import? |
-| [restoring-groups](restoring-groups.md) | What does a restore do to a group, and how do 200,000 arrays come back in one log entry? |
+| [restoring-groups](restoring-groups.md) | What does a restore do to a group, and how do 80,000 arrays come back in one log entry? |
 | [small-files](small-files.md) | Why were many small files slow to import, and a Zarr export slow to write? |
 | [ordinary-programs](ordinary-programs.md) | Do programs that we did not write run unchanged, and how fast? |
 | [fancy-indexing](fancy-indexing.md) | How can points in no order cost less than a round trip each, and what does one cost? |
