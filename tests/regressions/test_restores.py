@@ -639,7 +639,9 @@ def test_restoring_a_dataset_that_has_gained_a_variable_brings_its_attributes_ba
     [(40_000, "x" * 495), (260_000, "a/b/c/d/"), (520_000, "x")],
     ids=["bytes", "steps", "memory"],
 )
-def test_a_restore_that_is_only_just_too_large_gives_the_same_advice(pool, monkeypatch, count, start):
+def test_a_restore_that_is_only_just_too_large_gives_the_same_advice(
+    pool, monkeypatch, count, start
+):
     """Conditions that are added after the copying take it over. These stand in for them."""
 
     def commit(revision, pauses, real=_restore._commit):

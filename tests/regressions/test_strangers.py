@@ -796,3 +796,25 @@ def test_a_stranger_who_makes_a_lost_stage_again_steers_no_restore(
         with pytest.raises(saltpan.Error):
             calls[source]()
         assert (pool.open("d/v")[0], planted[0][0]) == (8, 0)
+
+
+@pytest.mark.parametrize(
+    ("module", "step", "error"),
+    [("_labels", "write_zeros", saltpan.AlreadyExists), ("_restore", "_commit", saltpan.Refused)],
+)
+def test_a_stranger_who_takes_the_new_name_meanwhile_gets_no_restore(
+    be, pool, monkeypatch, module, step, error
+):
+    pool.create("d/v", 1)
+    pool.create_snapshot("s")
+    real = getattr(module := getattr(housekeeping, module), step)
+
+    def take_the_name(*args):
+        with be(STRANGER) as theirs:
+            theirs.create_group("back", mode=0o777)
+        real(*args)
+
+    monkeypatch.setattr(module, step, take_the_name)
+    with pytest.raises(error, match="back"):
+        housekeeping.restore_snapshot(pool, "s", to="back")
+    assert pool.list() == ["d/v"]

@@ -80,11 +80,13 @@ class Restore:
     def run(self, quota_pauses_s: Sequence[float] = ()) -> list[str]:
         """Returns the new names of the arrays. After each pause, a refusal for quota is retried."""
         self._choose()
-        self._plan()  # So that what is sure to fail does so before hours of copying.
+        first = self._plan()  # So that what is sure to fail does so before hours of copying.
         with _staging.stage(self._pool, "restore") as stage:
             hidden = HiddenTree(self._pool, stage)
             self._fill(hidden)
             plan = self._plan()
+            free = self._outer_names() - first.live.groups.keys()
+            _rights.check_still_free(self._pool, free, plan.live)
             self._finish(hidden, plan)
             self._revise(hidden.guard(stage.revision), hidden, plan)
             _commit(stage.revision, quota_pauses_s)
@@ -195,18 +197,26 @@ class Restore:
             revision.expect(live.groups[name].id, name, entry=live.version)
             revision.set_attrs(name, plan.records.texts[name][0])
             revision.set_layout(name, plan.records.texts[name][1])
-        outer = sorted(self._outer_names() - live.groups.keys())
+        plan.placement.add_to(revision, hidden.name_of)
+        self._settle_outer_groups(revision, plan)
+
+    def _settle_outer_groups(self, revision: Revision, plan: _Plan) -> None:
+        """The moves make those that are missing, as `Pool.create` would."""
+        groups = plan.live.groups
         owners = {plan.accesses[name][:2] for name in plan.placement.added}
         is_mixed = len({owner for owner, _ in owners}) > 1
-        plan.placement.add_to(revision, hidden.name_of)
-        if self._to in outer and is_mixed:
-            # It stands for the root, whose children were no dataset.
-            revision.set_access(self._to, mode=STICKY | 0o111 | _native.default_mode())
-        for name in outer if not (self._to or is_mixed or self._caller) else ():
-            # An operator's would keep the user from changing what is restored under it.
-            owner, group = min(owners)
+        for name in sorted(self._outer_names()):
+            if name in groups:
+                revision.expect(groups[name].id, name)
+                continue
             revision.expect_absent(name)
-            revision.set_access(name, owner=owner, group=group)
+            if name == self._to and is_mixed:
+                # It stands for the root, whose children were no dataset.
+                revision.set_access(name, mode=STICKY | 0o111 | _native.default_mode())
+            elif not (self._to or is_mixed or self._caller):
+                # An operator's would keep the user from changing what is restored under it.
+                owner, group = min(owners)
+                revision.set_access(name, owner=owner, group=group)
 
     def _homes(self, live: Live) -> set[str]:
         """The live groups that get arrays, but for folders."""

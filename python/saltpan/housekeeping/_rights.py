@@ -13,7 +13,7 @@ from typing import Any, Self
 
 from saltpan import _access, _native
 from saltpan._access import STICKY, WRITE, Info
-from saltpan.errors import PermissionDenied
+from saltpan.errors import AlreadyExists, PermissionDenied
 from saltpan.housekeeping._records import (
     Access,
     Live,
@@ -104,6 +104,14 @@ def check_not_taken(pool: Pool, wanted: Mapping[str, Saved], live: Live) -> None
                 f"{name!r} belongs to uid {now.owner}, and is not the group of uid {saved.owner} "
                 "that was saved; have it moved, or restore under a new name with `--to`"
             )
+
+
+def check_still_free(pool: Pool, names: set[str], live: Live) -> None:
+    """The same for groups that were missing when the restore began."""
+    trusted = {os.geteuid(), *_access.operators(pool)}
+    for name in sorted(names & live.groups.keys()):
+        if (owner := live.groups[name].owner) not in trusted:
+            raise AlreadyExists(f"uid {owner} has made {name!r} meanwhile, so nothing was changed")
 
 
 def check_author(author: User, wanted: Mapping[str, Saved], live: Live, to: str | None) -> None:
