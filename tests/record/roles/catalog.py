@@ -183,7 +183,7 @@ class Catalog(Client):
                     draw.choice(acts)(name)
 
     def squatter(self):
-        """Another user, who tries to give the datasets a coordinate of their own, open or closed."""
+        """Another user, who tries to give the datasets a coordinate, open or closed."""
         self.become(USERS[1])
         while self.running(0.5):
             name, mode = f"{self.draw.choice(self.datasets)}/y", self.draw.choice([0o644, 0o600])
