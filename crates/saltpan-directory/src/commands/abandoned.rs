@@ -37,10 +37,8 @@ impl Directory {
     pub(crate) fn delete_abandoned(&mut self, stage: ArrayId) {
         let tree = &self.arrays.tree;
         let is_being_published = || {
-            let batches = self.batches.being_published().filter_map(|id| self.batches.get(id));
-            let stagings = batches.flat_map(|batch| &batch.staging);
-            let mut arrays = stagings.flat_map(|it| [it.target, it.id]);
-            arrays.any(|array| tree.lineage(array).any(|(id, _)| id == stage))
+            let mut arrays = self.batches.arrays_being_published();
+            arrays.any(|array| tree.stage_of(array) == Some(stage))
         };
         if tree.node(stage).is_some_and(|node| node.parent == Some(STAGING))
             && self.is_abandoned(stage, &mut 0)

@@ -14,6 +14,7 @@ use crate::arrays::Array;
 use crate::budget::{MERGE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
 use crate::commands::cuts::under_writes;
 use crate::footprint::weight_of;
+use crate::rules::permissions::check_builder;
 use crate::series::Reference;
 
 impl Directory {
@@ -73,6 +74,10 @@ impl Directory {
     ) -> Result<()> {
         let ((source, epoch), target) =
             (self.at(source, version)?, self.names().owned(user, name)?);
+        if let Some(stage) = self.arrays.tree.stage_of(target.id).and_then(|id| self.arrays.get(id))
+        {
+            check_builder(user, stage.access, || self.arrays.name(stage.id))?;
+        }
         self.arrays.check_may_read(source, user)?;
         self.arrays.check_may_read_past(source, user, version, epoch)?;
         if !source.access.may_manage(user) {
