@@ -82,7 +82,7 @@ class Source(Protocol):
     groups: dict[str, SavedGroup]
     """Only those that it was taken of as a whole."""
     ancestors: dict[str, SavedGroup]
-    """The groups above those, and above its arrays, if it recorded them. They have no attributes."""
+    """The groups above those, and above its arrays, if it recorded them. Without attributes."""
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         """Give an empty array the saved bytes, or raise `LeftOutError`."""
@@ -105,6 +105,10 @@ class Live:
         self.arrays = {each.name: each for each in listing.arrays}
         self.groups = {each.name: each for each in listing.groups}
         self.nodes: dict[str, Info] = {**self.arrays, **self.groups}
+
+    def nearest_group(self, name: str) -> _native.GroupInfo | None:
+        """The first group above a name that exists, unless that is the root."""
+        return next((self.groups[at] for at in ancestors_of(name) if at in self.groups), None)
 
     def group(self, name: str) -> _native.GroupInfo:
         """One of its groups, with its attributes and layout."""

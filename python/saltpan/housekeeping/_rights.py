@@ -13,7 +13,7 @@ from typing import Any, Self
 
 from saltpan import _access, _native
 from saltpan._access import STICKY, WRITE, Info
-from saltpan.errors import PermissionDenied
+from saltpan.errors import AlreadyExists, PermissionDenied
 from saltpan.housekeeping._records import (
     Access,
     Live,
@@ -21,7 +21,6 @@ from saltpan.housekeeping._records import (
     SavedArray,
     SavedGroup,
     Source,
-    ancestors_of,
     groups_above,
     is_under,
     parent_of,
@@ -107,6 +106,14 @@ def check_not_taken(pool: Pool, wanted: Mapping[str, Saved], live: Live) -> None
             )
 
 
+def check_still_free(pool: Pool, names: set[str], live: Live) -> None:
+    """The same for groups that were missing when the restore began."""
+    trusted = {os.geteuid(), *_access.operators(pool)}
+    for name in sorted(names & live.groups.keys()):
+        if (owner := live.groups[name].owner) not in trusted:
+            raise AlreadyExists(f"uid {owner} has made {name!r} meanwhile, so nothing was changed")
+
+
 def check_author(author: User, wanted: Mapping[str, Saved], live: Live, to: str | None) -> None:
     """An operator does with a manifest no more than the user who owns it could do.
 
@@ -115,7 +122,7 @@ def check_author(author: User, wanted: Mapping[str, Saved], live: Live, to: str 
     for name, saved in wanted.items():
         if name in live.groups:
             continue
-        home = next((live.groups[at] for at in ancestors_of(name) if at in live.groups), None)
+        home = live.nearest_group(name)
         is_closed = home and is_under(home.name, to or "") and not author.has(WRITE, home)
         is_taken = name in live.arrays and live.arrays[name].owner != author.uid
         if is_taken or is_closed or not author.could_own(saved):
