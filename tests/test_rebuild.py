@@ -47,6 +47,7 @@ def test_a_rebuild_serves_nobody_until_the_silent_members_are_named(start_pool):
         assert too_few.returncode != 0
         assert command in too_few.stderr
         assert "has been rebuilt" in stand_ins.command(*command.split()).stdout
+    stand_ins.command("doubts", "keep", "--all")
     assert np.array_equal(stand_ins.connect(leader).open("a")[:], data)
     assert "nothing was changed" in stand_ins.command(*command.split()).stdout
 
@@ -83,14 +84,14 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
     for name in ["written", "ocean/deleted", "ocean/stays", "described", "calm"]:
         pool.create(name, old.shape, "u1", dims=["x"])[:] = old
     written, described = pool.open("written"), pool.open("described")
-    batch = pool.batch()
+    mode, batch = described.mode, pool.batch()
     batch.__enter__()
     with pool.transaction(written.write(np.s_[10:20]), batch=batch) as (view,):
         view[:] = 1
     changes = [
         lambda: pool.delete("ocean/deleted"),
         lambda: pool.create("made", 5, "u1"),
-        lambda: described.attrs.update(a=1),
+        lambda: described.chmod(0o400),
     ]
     stand_ins.kill(*others)
     with ThreadPoolExecutor(len(changes)) as threads:
@@ -133,7 +134,7 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
     assert [pool.outcome(id) for id in ids] == ["refused", "refused", "committed", "refused"]
     for name in ["written", "ocean/deleted"]:
         assert np.array_equal(pool.open(name)[:], old)
-    assert (dict(pool.open("described").attrs), pool.open("made").shape) == ({}, (5,))
+    assert (pool.open("described").mode, pool.open("made").shape) == (mode, (5,))
     assert list(xr.open_dataset("ocean", engine="saltpan", pool=pool)) == ["deleted", "stays"]
     assert (pool.doubts(), pool.list_snapshots()) == ([], [])
     stand_ins.wait_for_health()
