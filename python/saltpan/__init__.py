@@ -13,10 +13,12 @@ from saltpan.account import Account
 from saltpan.array import Array
 from saltpan.attributes import Attributes
 from saltpan.batch import Batch
+from saltpan.doubt import Doubt
 from saltpan.errors import (
     AlreadyExists,
     Deadlock,
     Error,
+    InDoubt,
     NoSpace,
     NotFound,
     OutcomeUnknown,
@@ -25,6 +27,7 @@ from saltpan.errors import (
     Refused,
     Unavailable,
 )
+from saltpan.group import Group
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
@@ -37,7 +40,10 @@ __all__ = [
     "Attributes",
     "Batch",
     "Deadlock",
+    "Doubt",
     "Error",
+    "Group",
+    "InDoubt",
     "NoSpace",
     "NotFound",
     "OutcomeUnknown",

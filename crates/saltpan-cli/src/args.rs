@@ -8,12 +8,14 @@ use clap::{CommandFactory, Parser, Subcommand};
 use saltpan_proto::{NodeId, TxnId};
 
 use crate::catalog::CatalogCommand;
+use crate::doubts::DoubtsCommand;
 use crate::founding::RebuildArgs;
 use crate::job::JobArgs;
 use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
 use crate::moving::RenumberArgs;
 use crate::standin::UpArgs;
+use crate::upgrade::UpgradeArgs;
 use crate::words::node_id;
 
 /// Shared arrays on a cluster's memory and flash, used through transactions
@@ -170,8 +172,15 @@ pub enum Command {
         #[arg(long, value_name = "K", value_parser = node_id, num_args = 1.., value_delimiter = ',')]
         lost: Vec<NodeId>,
     },
+    /// Convert a stopped pool of release 0.2. It may be cut off and repeated
+    Upgrade(UpgradeArgs),
     /// The last resort when most voters are lost for good: go on from the best survivor
     RebuildDirectory(RebuildArgs),
+    /// List the changes that a rebuild has left in doubt, or keep or undo them
+    Doubts {
+        #[command(subcommand)]
+        command: Option<DoubtsCommand>,
+    },
 }
 
 /// Arguments that another program reads.

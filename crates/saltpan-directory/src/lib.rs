@@ -4,8 +4,9 @@
 //! state on every voter. [`Scheduler`] is what the leader knows besides, from its clock and the
 //! heartbeats. It changes nothing itself: it proposes commands, and hands out tasks.
 //!
-//! The state is in `nodes`, `catalog`, `groups`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
+//! The state is in `nodes`, `catalog`, `tree`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
 //! it, `queries` read it, and `rules` has what both need to know. `directory` says which command is where.
+//! `doubts` has all that concerns the changes that a rebuild could not vouch for.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod arrays;
@@ -14,8 +15,8 @@ mod budget;
 mod catalog;
 mod commands;
 mod directory;
+mod doubts;
 mod footprint;
-mod groups;
 mod index;
 mod locks;
 mod nodes;
@@ -24,9 +25,11 @@ mod queries;
 mod rules;
 mod scheduler;
 mod series;
+mod tree;
 mod usage;
 
 pub use budget::{first_allowance, next_allowance};
 pub use directory::{Directory, Effects, Frozen, Topic};
+pub use doubts::Replay;
 pub use rules::shares::Shortage;
 pub use scheduler::{Absences, Scheduler};

@@ -3,8 +3,10 @@
 mod array;
 pub mod codec;
 pub mod directory;
+mod doubt;
 mod error;
 mod extent;
+mod group;
 mod ids;
 mod index;
 pub mod job;
@@ -23,17 +25,19 @@ mod tile;
 mod transaction;
 
 pub use array::{
-    Access, ArrayInfo, ArraySpec, CatalogChange, Fill, STAGING_PREFIX, SnapshotInfo, User,
-    check_name, check_name_length,
+    Access, ArrayInfo, ArraySpec, CatalogChange, Fill, MAX_NAME_BYTES, STAGING_PREFIX,
+    SnapshotInfo, User, check_dims, check_name, check_name_length, dims_bytes,
 };
-pub use error::{Error, Result};
+pub use doubt::Doubt;
+pub use error::{Conflict, Error, Reason, Result};
 pub use extent::{
     Extent, Holder, Layout, Piece, ShardKey, ShardName, Source, shard_bytes_on_flash,
 };
+pub use group::{GroupInfo, STICKY};
 pub use ids::{ArrayId, ExtentId, Incarnation, NodeId, PoolId, SeriesId, TxnId, Version};
 pub use index::{Axis, Index};
-pub use listing::{ArrayListing, Page, SnapshotSummary};
-pub use revision::{AccessEdit, AttrsEdit, Expected, Revision};
+pub use listing::{ArrayListing, Page, SnapshotSummary, TreePage};
+pub use revision::{Edit, Expected, MovedBytes, Revision};
 pub use selection::Selection;
 pub use series::{ExtentRef, Garbage, HolderSet, Series, SeriesKey};
 pub use size::Size;

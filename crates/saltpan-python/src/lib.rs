@@ -7,6 +7,7 @@ mod allocator;
 mod call;
 mod catalog;
 mod connection;
+mod legacy;
 mod scope;
 mod subscript;
 mod transaction;
@@ -34,12 +35,15 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     transaction::RangeArg::prepare(module.py())?;
     module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<catalog::ArrayInfo>()?;
+    module.add_class::<catalog::GroupInfo>()?;
+    module.add_class::<catalog::Listing>()?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<scope::Scope>()?;
     module.add_class::<transaction::Transaction>()?;
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
+    module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;
     module.add_function(wrap_pyfunction!(system_call_advice, module)?)?;
     module.add_function(wrap_pyfunction!(subscript::view_at, module)?)?;
     module.add_function(wrap_pyfunction!(subscript::watch_subscripts, module)?)

@@ -1,0 +1,106 @@
+"""Keeping one user's arrays from stopping the backup of others."""
+
+import contextlib
+import errno
+import os
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
+from pathlib import Path
+
+from saltpan.array import Array
+from saltpan.errors import NotFound, PermissionDenied, RangeLost, Unavailable
+from saltpan.housekeeping._npy_files import NoFileError, Stored
+
+# Unwritten bytes cost their owner nothing, and cost a backup as much time as any others.
+_UNWRITTEN_BYTES = 16 << 30
+_UNWRITTEN_FOR_A_BYTE = 16
+_PAGE_BYTES = 4096
+_CHUNK_BYTES = 1 << 20
+_TRIES = 3
+
+Save = Callable[[Array, Path], Stored]
+
+
+def save_all(
+    arrays: Sequence[Array], save: Save, folder: Path, *, manifest_bytes: int, is_named: bool
+) -> tuple[dict[str, Stored], dict[str, str], RangeLost | None]:
+    """By name, where each array was saved and why the others were left out; and a loss.
+
+    That is given if one of the caller's own arrays, asked for by name, has lost bytes.
+    Arrays that were asked for by name, and have one owner, can hold up nobody else's.
+    """
+    infos = [each._describe() for each in arrays]
+    allowed_bytes = Counter(dict.fromkeys({each.owner for each in infos}, _UNWRITTEN_BYTES))
+    for info in infos:
+        allowed_bytes[info.owner] += info.written_bytes * _UNWRITTEN_FOR_A_BYTE
+    unwritten_bytes = [a.nbytes - it.written_bytes for a, it in zip(arrays, infos, strict=True)]
+    is_one_owners = is_named and len(allowed_bytes) == 1
+    needed = {os.geteuid(), *(allowed_bytes if is_one_owners else ())}
+    files, left_out, costs, own_loss = {}, {}, {}, None
+    for number in sorted(range(len(arrays)), key=unwritten_bytes.__getitem__):
+        info = infos[number]
+        allowed_bytes[info.owner] -= unwritten_bytes[number]
+        if allowed_bytes[info.owner] < 0 and info.owner not in needed:
+            left_out[info.name] = "it is vast, and hardly written; back it up by its own name"
+        elif info.owner not in needed:
+            most_bytes = arrays[number].nbytes if info.written_bytes or any(info.fill) else 0
+            costs[number] = (_PAGE_BYTES + most_bytes) / (info.written_bytes + 1)
+        else:
+            costs[number] = 0
+    # A file's header, a fill value and the zeros between scattered bytes take room on the disk, but
+    # no quota. Those that can take most for a byte come last, and get what the manifest leaves.
+    spare = folder / "spare"
+    if any(costs.values()):
+        _keep_room(spare, manifest_bytes)
+    for number in sorted(costs, key=costs.__getitem__):
+        info, file = infos[number], folder / f"{number}.npy"
+        is_needed = info.owner in needed
+        try:
+            with _if_there_is_room() if costs[number] else contextlib.nullcontext():
+                attempt = save if is_needed else partial(_through_outages, save)
+                files[info.name] = attempt(arrays[number], file)
+        except (NoFileError, NotFound, PermissionDenied, RangeLost, ValueError) as error:
+            if is_one_owners and not isinstance(error, NoFileError):
+                raise
+            if is_named and is_needed and isinstance(error, RangeLost):
+                own_loss = error
+            file.unlink(missing_ok=True)
+            left_out[info.name] = str(error)
+    spare.unlink(missing_ok=True)
+    if left_out and not files:
+        raise own_loss or OSError(f"nothing was backed up, because of {describe(left_out)}")
+    return files, left_out, own_loss
+
+
+def _through_outages(save: Save, array: Array, file: Path) -> Stored:
+    """Raises `NotFound` if it keeps failing in a pool that answers."""
+    for _ in range(_TRIES):
+        try:
+            return save(array, file)
+        except Unavailable as error:
+            why = str(error)
+        array.pool.list(array.name)  # This waits for the pool, and raises if it stays away.
+    raise NotFound(why)
+
+
+def _keep_room(spare: Path, size: int) -> None:
+    with open(spare, "wb") as file:
+        for start in range(0, size, _CHUNK_BYTES):
+            file.write(os.urandom(min(_CHUNK_BYTES, size - start)))  # A file system may compress.
+
+
+@contextlib.contextmanager
+def _if_there_is_room() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.EDQUOT, errno.ENOSPC):
+            raise
+        raise NoFileError("the disk has no room for it, with its unwritten part") from None
+
+
+def describe(left_out: Mapping[str, str]) -> str:
+    """The first few arrays that were left out, each with the reason."""
+    shown = [f"{name!r} ({why:.200})" for name, why in [*left_out.items()][:5]]
+    return ", ".join(shown) + f", and {len(left_out) - 5} more" * (len(left_out) > 5)
