@@ -16,7 +16,7 @@ from dataclasses import replace
 from random import Random
 
 import pytest
-from hypothesis import HealthCheck, Phase, given, note, settings
+from hypothesis import HealthCheck, Phase, example, given, note, settings
 from hypothesis import strategies as st
 
 import saltpan
@@ -26,12 +26,14 @@ from saltpan.housekeeping import _placement
 from trees.model import ALICE, BOB, CAROL, PROJECT, ROOT, STICKY, Node, Refusal, Tree, above, parent
 from trees.restores import Request, restored
 
-HISTORIES = int(os.environ.get("SALTPAN_HISTORIES", "10"))
+HISTORIES = int(os.environ.get("SALTPAN_HISTORIES", "5"))
+FIXED = 5
+"""These many more do not depend on Hypothesis's release, and reach every outcome of a restore."""
 STEPS = 50
 USERS = [ROOT, ALICE, BOB, CAROL]
 GROUP_MODES = [0o755, 0o775, 0o775, 0o777, 0o555, STICKY | 0o777]
 ARRAY_MODES = [0o644, 0o644, 0o664, 0o666, 0o600]
-SHARES = {"create": 7, "set_attrs": 4, "write": 3, "chmod": 2, "chown": 2, "move": 1, "delete": 2}
+SHARES = {"create": 7, "set_attrs": 4, "write": 5, "chmod": 2, "chown": 2, "move": 1, "delete": 2}
 SHARES |= {"snapshot": 2, "back_up": 2, "restore": 8}
 
 
@@ -222,10 +224,9 @@ class History:
     def restore(self):
         choice = self.random.choice
         kind, name, maker, saved, outer = choice(self.saves)
-        prefix, to = (
-            choice(["", *[self.some_name(saved)] * 2]),
-            choice([None] * 3 + [self.new_name()]),
-        )
+        variables = {at: None for at, it in saved.items() if not it.is_group and parent(at)}
+        prefix = choice(["", self.some_name(saved), self.some_name(variables or saved)])
+        to = choice([None] * 3 + [self.new_name()])
         users = [uid for uid in USERS if kind == "snapshot" or uid in (ROOT, maker)]
         users = [
             uid for uid in users if self.can_read(uid, saved) and self.can_read(uid, self.tree)
@@ -311,10 +312,10 @@ def test_random_histories_of_several_users_match_the_model(be, pool, public_dir,
         derandomize=True,
         database=None,
         deadline=None,
-        phases=[Phase.generate],
+        phases=[Phase.explicit, Phase.generate],
         suppress_health_check=[*HealthCheck],
     )
-    @given(st.integers(0, 2**32))
+    @given(st.integers(FIXED, 2**32))
     def run(seed):
         history = History(Random(f"{series} {seed}"), be, pool, public_dir, counts)
         try:
@@ -326,6 +327,8 @@ def test_random_histories_of_several_users_match_the_model(be, pool, public_dir,
         finally:
             history.clear()
 
+    for seed in range(FIXED):
+        run = example(seed)(run)
     run()
     print(*sorted(counts.items()), sep="\n")
     restores = ("restore-snapshot", "restore-backup", "swapped")
