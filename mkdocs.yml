@@ -57,6 +57,7 @@ nav:
       - docs/api.md
   - For operators:
       - docs/runbook.md
+      - docs/upgrading.md
       - docs/capacity.md
       - docs/security.md
   - Evidence:
@@ -66,7 +67,6 @@ nav:
       - docs/limits.md
       - docs/known-issues.md
       - docs/benchmarks.md
-      - docs/results-0.1.md
   - For developers:
       - docs/design.md
       - docs/architecture.md

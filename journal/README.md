@@ -52,6 +52,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [full-wire](full-wire.md) | Where does a stripe wait, and when does `auto` cache it? |
 | [shards-lost-before-the-commit](shards-lost-before-the-commit.md) | What if a holder loses a shard while its transaction is open? |
 | [format-2](format-2.md) | What becomes of a pool that 0.1 wrote? |
+| [upgrades](upgrades.md) | How does a pool change its format with no old rules kept, and no commit lost? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
 | [pco](pco.md) | Should a library replace our codec? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
@@ -100,6 +101,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [ordinary-programs](ordinary-programs.md) | Do programs that we did not write run unchanged, and how fast? |
 | [fancy-indexing](fancy-indexing.md) | How can points in no order cost less than a round trip each, and what does one cost? |
 | [fill-value](fill-value.md) | How does the map tell unwritten bytes from written zeros? |
+| [write-views-start-as-fill](write-views-start-as-fill.md) | How is what a program leaves untouched committed as the fill value, at any size? |
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |
 | [stand-ins-and-status](stand-ins-and-status.md) | How do `up` and `status` avoid hopeful answers? |
 | [slurm](slurm.md) | What did the Slurm files do under a real Slurm? |
@@ -130,6 +132,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 
 | Entry | The question |
 |---|---|
+| [results-0.1](results-0.1.md), [results-0.2](results-0.2.md), [changes-in-0.2](changes-in-0.2.md) | What did each release measure, and what changed between them? |
 | [campaign](campaign.md) | How does the main job get exact answers on any number of ranks? |
 | [baseline](baseline.md) | What did the first complete version take? |
 | [bottlenecks](bottlenecks.md) | What held the campaign back, and in which order did it fall? |
@@ -437,8 +440,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC3](bug-REC3-source-changes-during-import.md) | A source that changed during its import came in as zeros, or as a mixture |
 | [REC4](bug-REC4-copy-takes-the-original-over.md) | Restarting a copy of a pool took the original over |
 | [REC5](bug-REC5-descriptors-on-old-kernels.md) | Before Linux 5.9, a view read zeros once the program had closed its descriptors |
+| [REC6](bug-REC6-a-rebuild-beside-living-machines.md) | After a rebuild, two directories answered |
 | [REC7](bug-REC7-pools-of-format-3.md) | A pool of format 3 was refused |
 | [REC8](bug-REC8-a-node-joins-a-copy.md) | A node that a copy lacked joined the copy |
+| [REC9](bug-REC9-a-rebuild-revives-a-refused-commit.md) | A rebuild brought back a commit that had been refused |
 | [REC10](bug-REC10-a-copy-takes-the-only-seed.md) | A copy that named the original's only seed took that node |
 | [REC11](bug-REC11-a-clone-misses-its-original.md) | A clone did not find its original in a stopped pool |
 | [REC12](bug-REC12-a-copy-that-starts-at-once.md) | A node joined a copy that started as its own pool stopped |
@@ -545,6 +550,7 @@ The designs and checks that several of them share:
 - [Three suspicions about the client](client-loose-ends.md)
 - [Pages of a spill that are dropped with the library unaware](dropped-pages.md)
 - [Two histories of one directory](histories.md)
+- [A rebuild reports, and waits](rebuild-reports-and-waits.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)
 - [One change to a dataset is one commit](one-commit.md)

@@ -48,13 +48,15 @@ def test_any_mix_of_tiles_runs_and_steps_reads_back_at_every_version(pool, seed,
 
     array = pool.create("a", shape, "u2", fill_value=fill)
     expected, kept = np.full(shape, fill, "u2"), []
-    for _ in range(40):
+    for turn in range(40):
         index, kind = any_range(), dice.integers(4)
         if any(it.step == 3 for it in index):
             index = (slice(2, 4), slice(5, 9), *index[2:])
         if kind == 0:
-            with array.write(index):
-                expected[index] = 0
+            with array.write(index) as y:
+                expected[index] = fill
+                if turn % 2:
+                    y[...] = expected[index] = 0
         elif kind == 1:
             with array.update(index) as y:
                 y[..., ::31, :] += 1

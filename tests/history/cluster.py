@@ -86,6 +86,7 @@ class Cluster:
         self._configure(memory, layout, settings_of_nodes or {})
         init = [self.command, "init", "--config", self._config(0)]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+        self._is_new = True
 
     def _configure(self, memory: list[str], layout: str, of_nodes: dict[int, dict]) -> None:
         addresses = [f"{network.address(node)}:{network.PORT}" for node in self.nodes]
@@ -130,8 +131,12 @@ class Cluster:
         return self._processes[node].poll() if node in self._processes else None
 
     def start(self, *nodes: int) -> None:
+        """The founder's very first start is followed by `saltpan resume`, as the runbook says."""
         for node in nodes:
             self._processes[node] = self._spawn(node, self._config(node), f"node-{node}.log")
+        if self._is_new and 0 in nodes:
+            self._is_new = False
+            self.resume(0)
 
     def start_clone(self, node: int) -> subprocess.Popen:
         """Starts a second process with a node's id, on a copy of its flash and at another port."""
@@ -186,6 +191,28 @@ class Cluster:
             stderr=subprocess.STDOUT,
             text=True,
         )
+
+    def run(self, via: int, *args: object) -> tuple[int, str]:
+        """The exit status of `saltpan ARGS`, attached to a node, and all that it printed."""
+        wait_until(lambda: self._listens(via), 60)
+        with self.launch(via, *args) as command:
+            printed = command.communicate()[0]
+        return command.returncode, printed
+
+    def _listens(self, node: int) -> bool:
+        with socket.socket(socket.AF_UNIX) as probe:
+            return probe.connect_ex(str(self.socket(node))) == 0
+
+    def resume(self, via: int, *lost: int) -> None:
+        """Runs `saltpan resume`, again while the nodes that it needs may still be starting."""
+        arguments, printed = ["--lost", *lost] if lost else [], [""]
+
+        def has_resumed() -> bool:
+            code, printed[0] = self.run(via, "resume", *arguments)
+            return code == 0
+
+        if not wait_until(has_resumed, 30):
+            raise TroubleError(f"the pool does not resume without {lost}: {printed[0]}")
 
     def status(self, via: int) -> dict | None:
         printed = self.launch(via, "status", "--json").communicate()[0]

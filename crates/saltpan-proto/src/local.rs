@@ -20,11 +20,12 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::job::JobRecord;
+use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
-    Error, GroupInfo, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision, Selection,
-    SnapshotSummary, TreePage, TxnId, Version,
+    Doubt, Error, GroupInfo, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision,
+    Selection, SnapshotSummary, TreePage, TxnId, Version,
 };
 
 /// The version of this protocol.
@@ -186,7 +187,7 @@ pub enum Call {
     /// may be reused, which is how pressure slows a writer. Later loads and pins see the bytes.
     /// It may instead answer `Doomed`. Once a store of a writer has failed, all its later ones do.
     Store { range: RangeRef, packed: Vec<Range<u64>>, slot: u32 },
-    /// Writes zeros over all of a write-only range that has not been stored to. Answers `Done`.
+    /// Gives the fill value to all of a write-only range that has not been stored to. Answers `Done`.
     Clear { range: RangeRef },
     /// Answers `Committed`, once every store has been answered. The transaction stays readable.
     Commit { txn: Handle, within_ms: u64 },
@@ -248,6 +249,12 @@ pub enum Call {
     Purged { snapshot: String, after: String },
     /// Answers `Group`.
     Group { name: String },
+    /// See [`Query::Doubts`](crate::directory::Query::Doubts). Answers `Doubts`.
+    Doubts { after: u64 },
+    /// Lets a rebuild go on without these members. For operators. Answers `Accepted`, once it runs.
+    AcceptRebuild { destroyed: Vec<NodeId> },
+    /// Lets a directory that has stopped go on. For operators. Answers `Resumed`, once it runs.
+    Resume(Resume),
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -330,4 +337,7 @@ pub enum Reply {
     Accesses(Vec<Option<Access>>),
     Purged(Vec<String>),
     Group(GroupInfo),
+    Doubts(Vec<Doubt>),
+    Accepted(Accepted),
+    Resumed(Resumed),
 }

@@ -1,0 +1,58 @@
+//! What the operator says to a directory that has stopped.
+
+use saltpan_proto::recovery::{Accepted, Resume, Resumed};
+use saltpan_proto::{CatalogChange, NodeId, Outcome};
+use saltpan_runtime::fake::SeededRng;
+
+use crate::cluster::{Cluster, Node, operator};
+
+/// Declares lost those of the `faulty` nodes that the directory waits for. Each list is tried, since
+/// one that names a node that answers is refused.
+pub async fn resume_if_asked(cluster: &Cluster, rng: &SeededRng, faulty: &[usize]) {
+    let lists = std::iter::once(faulty).chain(faulty.chunks(1));
+    for lost in lists {
+        let lost = lost.iter().map(|&node| NodeId(node as u32));
+        if resume(cluster, rng, Resume::without(lost)).await {
+            return;
+        }
+    }
+}
+
+/// What `saltpan up` says. It moves only a directory of fewer than five voters.
+pub async fn resume_whole_pool(cluster: &Cluster, rng: &SeededRng) {
+    resume(cluster, rng, Resume::with_all_of(cluster.numbers().map(|it| NodeId(it as u32)))).await;
+}
+
+/// Lets a rebuild go on without these nodes.
+pub async fn accept_rebuild(cluster: &Cluster, rng: &SeededRng, destroyed: &[usize]) {
+    let destroyed = destroyed.iter().map(|&node| NodeId(node as u32)).collect();
+    let accept = async |node: Node| node.engine.accept_rebuild(&operator(), destroyed).await;
+    let accepted = cluster.on_any(rng, accept).await;
+    tracing::debug!(target: "sim", "`rebuild-directory --accept` gives {accepted:?}");
+    if let Some(Ok(Accepted::Rebuilt)) = accepted {
+        cluster.history().count("rebuilds by the operator's word", 1);
+    }
+}
+
+/// Keeps what a rebuild has left in doubt. Only the newest log is rebuilt, so none of it was refused.
+pub async fn keep_doubts(cluster: &Cluster, rng: &SeededRng) {
+    let doubts = cluster.on_any(rng, async |node| node.engine.doubts(0).await).await;
+    for doubt in doubts.into_iter().flatten().flatten() {
+        let change = CatalogChange::Settle { doubt: doubt.id, outcome: Outcome::Committed };
+        let keep = async |node: Node| node.engine.catalog(&operator(), change).await;
+        if cluster.on_any(rng, keep).await == Some(Ok(())) {
+            cluster.history().count("changes in doubt that were kept", 1);
+        }
+    }
+}
+
+/// Whether the directory runs afterwards.
+async fn resume(cluster: &Cluster, rng: &SeededRng, word: Resume) -> bool {
+    let resumed =
+        cluster.on_any(rng, async |node| node.engine.resume(&operator(), word).await).await;
+    tracing::debug!(target: "sim", "`resume` gives {resumed:?}");
+    if let Some(Ok(Resumed::From { .. })) = resumed {
+        cluster.history().count("restarts by the operator's word", 1);
+    }
+    matches!(resumed, Some(Ok(_)))
+}
