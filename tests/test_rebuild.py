@@ -83,15 +83,15 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
     pool = stand_ins.connect(leader)
     for name in ["written", "ocean/deleted", "ocean/stays", "described", "calm"]:
         pool.create(name, old.shape, "u1", dims=["x"])[:] = old
-    written, described = pool.open("written"), pool.open("described")
-    mode, batch = described.mode, pool.batch()
+    written, batch = pool.open("written"), pool.batch()
     batch.__enter__()
     with pool.transaction(written.write(np.s_[10:20]), batch=batch) as (view,):
         view[:] = 1
     changes = [
         lambda: pool.delete("ocean/deleted"),
         lambda: pool.create("made", 5, "u1"),
-        lambda: described.chmod(0o400),
+        # `attrs` would ask the directory first, which has stopped.
+        lambda: pool._change("SetAttrs", name="described", attrs='{"a": 1}', replacing=None),
     ]
     stand_ins.kill(*others)
     with ThreadPoolExecutor(len(changes)) as threads:
@@ -134,7 +134,7 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
     assert [pool.outcome(id) for id in ids] == ["refused", "refused", "committed", "refused"]
     for name in ["written", "ocean/deleted"]:
         assert np.array_equal(pool.open(name)[:], old)
-    assert (pool.open("described").mode, pool.open("made").shape) == (mode, (5,))
+    assert (dict(pool.open("described").attrs), pool.open("made").shape) == ({}, (5,))
     assert list(xr.open_dataset("ocean", engine="saltpan", pool=pool)) == ["deleted", "stays"]
     assert (pool.doubts(), pool.list_snapshots()) == ([], [])
     stand_ins.wait_for_health()

@@ -77,6 +77,7 @@ def test_disks_restored_to_before_the_pool_grew_destroy_nothing(first_nodes, hea
             cluster.stop()
             rebuild_as_the_runbook_says(cluster, sound)
             cluster.start(*cluster.nodes)
+            wait_until(lambda: cluster.run(7, "doubts", "keep", "--all")[0] == 0, "the rebuild", 15)
             read = read_once_available(cluster.dir, 7, "a", 15)
         assert np.array_equal(read, data)
 
