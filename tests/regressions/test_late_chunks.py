@@ -303,6 +303,16 @@ def test_a_chunk_that_differs_is_repeated_after_its_worker_has_died(stand_ins, p
     assert pool.open("d/v")[:].tolist() == [2]
 
 
+@pytest.mark.parametrize("kind", ["new", "append"])
+def test_a_delayed_write_leaves_the_results_of_a_computation_in_order(pool, kind):
+    """Dask 2026.11 reorders those of collections that have different optimizers."""
+    write_dataset(dataset([1.0]), "d", pool=pool)
+    how = {"mode": "w"} if kind == "new" else {"append_dim": "x"}
+    later = write_dataset(dataset(da.ones(2)), "d", compute=False, pool=pool, **how)
+    assert dask.compute(dask.delayed(int)(1), later, dask.delayed(int)(3)) == (1, None, 3)
+    assert dask.compute(later, dask.delayed(int)(2), later) == (None, 2, None)
+
+
 def test_a_delayed_write_gives_map_blocks_no_argument_that_dask_2025_1_cannot_take(
     pool, monkeypatch
 ):
@@ -319,10 +329,10 @@ def test_a_delayed_write_gives_map_blocks_no_argument_that_dask_2025_1_cannot_ta
     assert pool.open("d/v")[:].tolist() == [0, 1, 2, 3, 4]
 
 
-@pytest.mark.parametrize("calls", ["one call", "a call for each"])
+@pytest.mark.parametrize("calls", [["uvw"], ["uv", "wy", "ab"]], ids=["one call", "three"])
 def test_chunks_are_stored_as_they_come_when_variables_share_an_input(stand_ins, pool, calls):
     """By the time the last input is read, most of each variable must have been stored."""
-    names, count = ("u", "v", "w"), 100
+    names, count = "".join(calls), 100
 
     def read(block):
         hidden = [name for name in pool.list(".staging") if name.count("/") == 2]
@@ -330,9 +340,9 @@ def test_chunks_are_stored_as_they_come_when_variables_share_an_input(stand_ins,
         return block * (count - min(stored[: len(names)]))
 
     # Each chunk records the most chunks of a variable that were yet to be stored as it was read.
-    left = da.ones((count, 3), chunks=(1, 3)).map_blocks(read, meta=np.empty((0, 0)))
+    left = da.ones((count, len(names)), chunks=(1, -1)).map_blocks(read, meta=np.empty((0, 0)))
     whole = xr.Dataset({name: ("x", left[:, at]) for at, name in enumerate(names)})
-    parts = [whole] if calls == "one call" else [whole[[name]] for name in names]
+    parts = [whole[[*each]] for each in calls]
     later = [write_dataset(each, "d", mode="a", compute=False, pool=pool) for each in parts]
     for name in names:
         pool.open(f"d/{name}")[:] = -1

@@ -167,14 +167,12 @@ class _Stages:
         named = ((info, self._since(info.name)) for info in listed)
         return {it.id: (Array(self.pool, it), since) for it, since in named if since is not None}
 
-    def delete_older(self, than: int) -> bool:
-        """Says whether there were any."""
-        homes = (it.name for it in self.pool._connection().list_staged(self._start).groups)
-        older = [name for name in homes if (self._since(name) or than) < than]
-        for name in older:
-            with contextlib.suppress(NotFound, PermissionDenied):
-                self.pool.delete(name, recursive=True)
-        return bool(older)
+    def delete_older(self, than: int) -> None:
+        """Delete those of the attempts that began before a version."""
+        for home in self.pool._connection().list_staged(self._start).groups:
+            if (self._since(home.name) or than) < than:
+                with contextlib.suppress(NotFound, PermissionDenied):
+                    self.pool.delete(home.name, recursive=True)
 
     @property
     def _start(self) -> str:
@@ -214,7 +212,8 @@ class _Steps:
         # It depends on the first task too, so that Dask neither fuses that nor forgets its result.
         tasks: Any = {(last := f"commit-store-{token}"): (self.finish, first.key, keys)}
         graph = HighLevelGraph.from_collections(last, tasks, dependencies=[first, *stored])
-        return _OfArrays(last, graph)  # type: ignore[no-untyped-call]
+        # As one graph, so that variables share their inputs and the first task.
+        return Delayed(last, dict(dask.array.optimize(graph, [last])))  # type: ignore[no-untyped-call]
 
     def begin(self) -> _Attempt | None:
         """The first task. It gives nothing if the write has been made."""
@@ -259,13 +258,6 @@ class _Steps:
             self._check_labels(revision)
 
 
-class _OfArrays(Delayed):
-    """Its graph is optimized as an array's is, so that a chunk is stored where it is computed."""
-
-    __slots__ = ()
-    __dask_optimize__ = staticmethod(dask.array.optimize)
-
-
 def _store_chunk(
     stages: _Stages,
     receipt: Receipt,
@@ -287,8 +279,8 @@ def _store_chunk(
         try:
             _assign(hidden, index, raw)
         except NoSpace:
-            if not stages.delete_older(attempt.since):  # Computations that have failed left those.
-                raise
+            # Computations that have failed may have left their chunks.
+            stages.delete_older(attempt.since)
             _assign(hidden, index, raw)
     return hidden._id
 

@@ -9,7 +9,7 @@ from itertools import groupby, pairwise
 from typing import Any
 
 from dask.callbacks import Callback
-from dask.delayed import Delayed
+from dask.delayed import Delayed, optimize
 from dask.task_spec import Task, TaskRef
 
 from saltpan._dask import wait_for_submitted
@@ -91,9 +91,23 @@ class Turn:
         return Receipt(self._pool, f"{place.queue}-{place.number:09}")
 
 
-def _chain(graph: Any, _keys: Any, **_options: Any) -> Any:
-    _chain_in_place(tasks := dict(graph))
-    return tasks
+class _Chain:
+    """An optimizer that passes for that of any `dask.delayed`.
+
+    `dask.compute` groups its arguments by their optimizers, and some versions return the results in
+    the order of those groups. Behind another delayed call this one is not used, and `Turn.wait` or
+    `_CHAIN_AT_START` keeps the order.
+    """
+
+    def __call__(self, graph: Any, _keys: Any, **_options: Any) -> Any:
+        _chain_in_place(tasks := dict(graph))
+        return tasks
+
+    def __eq__(self, other: object) -> bool:
+        return other is optimize or isinstance(other, _Chain)
+
+    def __hash__(self) -> int:
+        return hash(optimize)
 
 
 def _chain_in_place(tasks: Any) -> None:
@@ -139,4 +153,4 @@ class _Append(Delayed):
     """Dask shows an optimizer all the tasks of one computation that have it."""
 
     __slots__ = ()
-    __dask_optimize__ = staticmethod(_chain)
+    __dask_optimize__ = staticmethod(_Chain())

@@ -73,7 +73,7 @@ class Writer:
             if stage and is_rewrite:
                 pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
                 stack.enter_context(stage.copying_in(pairs))
-            rest = None if compute else self._rest(new)
+            rest = None if compute or template else self._rest(new)
             appends = [] if is_rewrite else self._appends
             stack.enter_context(self._writing(revision, appends, extended, compute=compute))
             if stage and self._mode == "w-":
