@@ -117,6 +117,8 @@ def test_a_rebuilt_node_that_starts_last_undoes_nothing_that_was_saved_since(reb
         if rebuilt_starts == "first":
             cluster.start(chosen)
         cluster.start(*others)
+        if rebuilt_starts == "last":
+            cluster.resume(others[-1], chosen)
         saved = {"small": noise(2, 100), "large": noise(3, 8 * MIB), "new": noise(4, 8 * MIB)}
         for name, data in saved.items():
             once_available(lambda: store(cluster, others[-1], name, data))  # noqa: B023
@@ -172,6 +174,7 @@ def test_nothing_from_before_a_rebuild_is_deleted_for_a_while():
         time.sleep(3)
         cluster.stop()
         cluster.start(*cluster.nodes)  # Each compares its shards with the directory as it joins.
+        cluster.resume(0)
         wait_until(cluster.is_protected, "the pool to restart")
         assert used_bytes() >= 24 * MIB
 
@@ -179,6 +182,7 @@ def test_nothing_from_before_a_rebuild_is_deleted_for_a_while():
         for config in (cluster.dir / "conf").iterdir():
             config.write_text(config.read_text() + "rebuild_hold_s = 0\n")
         cluster.start(*cluster.nodes)
+        cluster.resume(0)
         wait_until(lambda: cluster.is_protected() and used_bytes() == 0, "the shards to go")
 
 

@@ -8,12 +8,13 @@ use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
+use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, GroupInfo, Index,
-    Intent, NodeId, Outcome, Page, Result, SnapshotSummary, TreePage, TxnId, User, Version,
+    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Doubt, Error, GroupInfo,
+    Index, Intent, NodeId, Outcome, Page, Result, SnapshotSummary, TreePage, TxnId, User, Version,
     check_name, check_name_length, check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
@@ -239,6 +240,11 @@ impl Engine {
         unpack!(self.0.ask(Query::Accesses(arrays)).await?, Answer::Accesses(it) => it)
     }
 
+    /// See [`Query::Doubts`].
+    pub async fn doubts(&self, after: u64) -> Result<Vec<Doubt>> {
+        unpack!(self.0.ask(Query::Doubts { after }).await?, Answer::Doubts(it) => it)
+    }
+
     /// See [`Query::Purged`].
     pub async fn purged(&self, snapshot: String, after: String) -> Result<Vec<String>> {
         check_name_length(&snapshot).and(check_name_length(&after))?;
@@ -387,6 +393,22 @@ impl Engine {
     /// Puts a draining or drained node back in service.
     pub async fn undrain(&self, user: &User, node: NodeId) -> Result<()> {
         self.change_drain(Command::Undrain { node, user: user.clone() }).await
+    }
+
+    /// Lets a rebuild go on without these members, and returns once a directory runs.
+    pub async fn accept_rebuild(&self, user: &User, destroyed: Vec<NodeId>) -> Result<Accepted> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may accept a rebuild".into()));
+        }
+        self.0.control.accept_rebuild(destroyed.into_iter().collect()).await
+    }
+
+    /// Lets a directory that has stopped go on, and returns once it runs.
+    pub async fn resume(&self, user: &User, word: Resume) -> Result<Resumed> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may resume the pool".into()));
+        }
+        self.0.control.resume(word).await
     }
 
     /// These commands have no id to ask about, but can be given twice.

@@ -1,15 +1,15 @@
 //! Two histories of one pool's directory: neither wins merely by being heard.
 
-use saltpan_consensus::{Freshness, inspect, rebuild};
-use saltpan_proto::directory::{Applied, Command, Query};
-use saltpan_proto::{Error, Outcome, TxnId};
+use saltpan_consensus::{Freshness, inspect};
+use saltpan_proto::directory::Query;
 use saltpan_runtime::fake::{DiskImage, World};
 use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
 use crate::harness::{Pool, address, for_seeds, seconds};
+use crate::rebuilds::order_rebuild;
 
-fn set_apart(pool: &Pool, some: &[usize]) {
+pub fn set_apart(pool: &Pool, some: &[usize]) {
     for &one in some {
         for other in pool.all_but(some) {
             pool.network.cut(&address(one), &address(other));
@@ -18,21 +18,16 @@ fn set_apart(pool: &Pool, some: &[usize]) {
 }
 
 /// With a ledger of their own, since they will run a second pool.
-fn start_apart(pool: &mut Pool, nodes: &[usize]) {
+pub fn start_apart(pool: &mut Pool, nodes: &[usize]) {
     set_apart(pool, nodes);
     let ledger = std::mem::take(&mut pool.ledger);
     nodes.iter().for_each(|&node| pool.start(node));
     pool.ledger = ledger;
 }
 
-fn files(pool: &Pool, node: usize, prefix: &str) -> Vec<String> {
+pub fn files(pool: &Pool, node: usize, prefix: &str) -> Vec<String> {
     let names = pool.nodes[node].disk.files().into_iter().map(|(name, _)| name);
     names.filter(|name| name.starts_with(prefix)).collect()
-}
-
-async fn order_rebuild(pool: &Pool, node: usize) {
-    pool.kill(node);
-    rebuild(pool.nodes[node].disk.mount(&pool.world.boot()), &pool.config(node)).await.unwrap();
 }
 
 /// Also after a restart out of everyone's reach. The others then have all that was acknowledged.
@@ -51,6 +46,7 @@ async fn assert_halt(pool: &mut Pool, nodes: &[usize]) {
         nodes.iter().for_each(|&node| pool.start(node));
     }
     nodes.iter().for_each(|&node| pool.kill(node));
+    pool.resume_if_asked(nodes).await;
     pool.await_health(seconds(15)).await;
 }
 
@@ -60,6 +56,7 @@ async fn grow(world: World, first: usize) -> (Pool, Vec<DiskImage>) {
     pool.cut_power(&pool.all());
     pool.seeds = first;
     pool.start_all((0..first).collect()).await;
+    pool.resume(&[]).await.unwrap();
     pool.await_health(seconds(10)).await;
     let images = pool.nodes[..first.min(2)].iter().map(|node| node.disk.copy()).collect();
     pool.start_all((first..8).collect()).await;
@@ -78,6 +75,8 @@ fn old_disks_that_cannot_know_of_the_growth_halt_when_they_meet_the_pool() {
         // Their term ends up the higher, and after a power cut their log the longer.
         for _ in 0..3 {
             start_apart(&mut pool, &restored);
+            // An operator who takes these for the whole pool.
+            pool.start_resume(0, &Vec::from_iter(restored.len()..first)).await;
             sleep(seconds(10)).await;
         }
         assert!(restored.iter().all(|node| pool.voters().contains(node)));
@@ -112,6 +111,8 @@ fn a_rebuild_on_a_node_that_was_cut_off_halts_when_it_meets_the_pool() {
         sleep(seconds(6)).await;
         order_rebuild(&pool, node).await;
         start_apart(&mut pool, &[node]);
+        // An operator who takes the others for destroyed.
+        pool.start_accept(node, &pool.all_but(&[node])).await;
         pool.await_that(seconds(15), "it leads", || {
             pool.agent(node).is_some_and(|agent| agent.control.role().leader)
         })
@@ -149,6 +150,7 @@ fn lost_voters_that_knew_more_follow_a_rebuild_and_keep_their_logs_aside() {
         pool.ledger.lock().newest.1 = None;
         order_rebuild(&pool, survivors[0]).await;
         pool.start_all(pool.all_but(&lost)).await;
+        pool.accept(&lost).await.unwrap();
         pool.await_health(seconds(20)).await;
         pool.start_all(lost.clone()).await;
         pool.await_health(seconds(15)).await;
@@ -182,6 +184,7 @@ async fn give_up_six(world: World) -> (Pool, Vec<usize>) {
     pool.cut_power(&pool.all());
     order_rebuild(&pool, leader).await;
     pool.start_all(pool.all_but(&lost)).await;
+    pool.accept(&lost).await.unwrap();
     pool.await_health(seconds(20)).await;
     (pool, lost)
 }
@@ -202,11 +205,10 @@ fn machines_that_were_given_up_and_have_no_directory_can_only_join() {
     });
 }
 
-/// `journal/histories.md` shows why they cannot know.
+/// The rebuilt node is one of their voters, and never answers as such again.
 #[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC6.
 fn machines_that_were_given_up_run_no_directory_out_of_reach_of_the_rebuilt_one() {
-    for_seeds(0..1, async |world| {
+    for_seeds(0..4, async |world| {
         let (mut pool, lost) = give_up_six(world).await;
         start_apart(&mut pool, &lost);
         sleep(seconds(15)).await;
@@ -220,6 +222,8 @@ fn when_two_pools_meet_one_halts_and_the_operator_can_still_choose_it() {
         let (mut pool, lost) = give_up_six(world).await;
         let rebuilt = pool.all_but(&lost);
         start_apart(&mut pool, &lost);
+        // A second operator, who takes the rebuilt nodes for lost.
+        pool.start_resume(lost[0], &rebuilt).await;
         sleep(seconds(15)).await;
         pool.network.heal();
         sleep(seconds(5)).await;
@@ -231,6 +235,7 @@ fn when_two_pools_meet_one_halts_and_the_operator_can_still_choose_it() {
             files(&pool, node, prefix).iter().for_each(|it| pool.nodes[node].disk.delete(it));
         }
         pool.start_all(pool.all()).await;
+        pool.resume_as_asked(&[]).await;
         pool.await_health(seconds(20)).await;
     });
 }
@@ -262,6 +267,9 @@ fn a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss() {
                 sleep(pool.rng.millis(0..500)).await;
                 continue;
             }
+            if !away.is_empty() || size < 5 {
+                pool.resume_if_asked(&away).await;
+            }
             pool.await_that(seconds(30), "a leader", || pool.leader().is_some()).await;
             sleep(pool.rng.millis(0..[10, 100, 3000][pool.rng.index(3)])).await;
         }
@@ -269,6 +277,9 @@ fn a_sound_pool_stays_one_through_many_restarts_that_some_nodes_miss() {
             pool.cut_power(&pool.all());
         }
         pool.start_all(pool.all_but(&pool.running())).await;
+        if size < 5 {
+            pool.resume_if_asked(&[]).await;
+        }
         pool.await_health(seconds(30)).await;
     });
 }
@@ -287,8 +298,10 @@ fn a_rebuild_is_carried_out_if_the_old_directory_waits_for_ever_for_a_voter_that
         sleep(seconds(10)).await;
         assert!(pool.why_stopped().await.is_some());
         pool.cut_power(&pool.all());
-        order_rebuild(&pool, survivors[pool.rng.index(3)]).await;
+        let node = survivors[pool.rng.index(3)];
+        order_rebuild(&pool, node).await;
         pool.start_all(pool.all_but(&lost)).await;
+        pool.accept_as_asked(node).await;
         pool.await_health(seconds(20)).await;
     });
 }
@@ -310,6 +323,7 @@ fn a_rebuild_is_not_carried_out_on_the_survivor_with_the_shorter_log() {
             pool.cut_power(&survivors);
             order_rebuild(&pool, node).await;
             pool.start_all(survivors.clone()).await;
+            pool.start_accept(node, &pool.all_but(&survivors)).await;
             sleep(seconds(8)).await;
         }
         pool.await_health(seconds(20)).await;
@@ -328,6 +342,7 @@ fn power_cuts_in_the_middle_of_a_rebuild_lose_nothing() {
         order_rebuild(&pool, node).await;
         for _ in 0..4 {
             pool.all_but(&lost).into_iter().for_each(|node| pool.start(node));
+            pool.start_accept(node, &lost).await;
             let started = pool.world.now();
             while files(&pool, node, "directory-replaced").is_empty() {
                 assert!(pool.world.now() < started + seconds(10));
@@ -337,6 +352,8 @@ fn power_cuts_in_the_middle_of_a_rebuild_lose_nothing() {
             pool.cut_power(&pool.all());
         }
         pool.start_all(pool.all_but(&lost)).await;
+        pool.start_accept(node, &lost).await;
+        pool.resume_if_asked(&[]).await;
         pool.await_health(seconds(20)).await;
         pool.start_all(lost).await;
         pool.await_health(seconds(20)).await;
@@ -353,9 +370,11 @@ fn a_rebuild_waits_for_room_to_set_the_log_aside() {
         order_rebuild(&pool, 0).await;
         pool.nodes[0].disk.set_full(true);
         pool.start(0);
+        pool.start_accept(0, &[1, 2, 3, 4]).await;
         sleep(seconds(15)).await;
         assert!(pool.voters().is_empty() && files(&pool, 0, "directory-replaced").is_empty());
         pool.nodes[0].disk.set_full(false);
+        pool.accept(&[1, 2, 3, 4]).await.unwrap();
         pool.await_health(seconds(20)).await;
         assert_eq!(files(&pool, 0, "directory-replaced").len(), 1);
     });
@@ -367,6 +386,7 @@ async fn grow_a_copy(world: World) -> (Pool, Pool) {
     pool.cut_power(&pool.all());
     for nodes in [0..5, 5..7] {
         pool.start_all(nodes.collect()).await;
+        pool.resume(&[]).await.unwrap();
         pool.await_health(seconds(10)).await;
     }
     sleep(seconds(1)).await;
@@ -408,30 +428,24 @@ fn the_new_nodes_of_a_copy_do_not_capture_an_original_that_has_not_run_since() {
     });
 }
 
-/// Its disk and its seeds are those of a pool of one, which must be able to restart.
+/// Their disks and their seeds are those of a small pool, so only an operator can tell.
 #[test]
-#[should_panic(expected = "failed on seeds")] // Known issue CON15.
-fn an_old_founder_that_is_its_own_seed_does_not_answer_before_the_pool_is_back() {
-    for_seeds(0..1, async |world| {
-        let (mut pool, images) = grow(world, 1).await;
+fn old_disks_that_are_their_own_seeds_do_not_answer_before_the_pool_is_back() {
+    for_seeds(0..8, async |world| {
+        let first = 1 + world.rng().index(3);
+        let (mut pool, images) = grow(world, first).await;
+        let restored = Vec::from_iter(0..images.len());
         pool.cut_power(&pool.all());
-        pool.nodes[0].disk.roll_back(&images[0]);
-        start_apart(&mut pool, &[0]);
+        restored.iter().for_each(|&node| pool.nodes[node].disk.roll_back(&images[node]));
+        start_apart(&mut pool, &restored);
+        // Nor on the word of `saltpan up`, which knows of the others.
+        pool.resume_whole(&pool.all()).await.unwrap_err();
         sleep(seconds(10)).await;
-        assert!(pool.why_stopped().await.is_some(), "it answers from the old directory");
-    });
-}
-
-/// All that it has and hears is as if it were the one survivor.
-#[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC6.
-fn a_node_that_is_rebuilt_while_it_is_cut_off_runs_no_directory() {
-    for_seeds(0..1, async |world| {
-        let mut pool = Pool::up(world, 5).await;
-        order_rebuild(&pool, 0).await;
-        start_apart(&mut pool, &[0]);
-        sleep(seconds(15)).await;
-        assert!(!pool.voters().contains(&0), "it runs a second directory");
+        let reasons = pool.why_stopped().await.expect("it answers from the old directory");
+        assert!(reasons.iter().all(|why| why.contains("are the whole pool")), "{reasons:#?}");
+        pool.network.heal();
+        pool.start_all(pool.all()).await;
+        pool.await_health(seconds(20)).await;
     });
 }
 
@@ -546,6 +560,7 @@ fn a_voter_does_not_join_a_copy_that_starts_in_two_steps() {
             }
             copy.start_all(others).await;
             if is_cut_off {
+                copy.resume_if_asked(&[node]).await;
                 copy.await_that(seconds(30), "the copy runs", || copy.voters().len() == 5).await;
                 pool.network.heal();
             }
@@ -591,6 +606,7 @@ fn a_copy_does_not_stand_in_for_the_nodes_that_the_original_lacks() {
         }
         copy.cut_power(&copy.all());
         pool.start_all(lacking).await;
+        pool.resume_if_asked(&[]).await;
         pool.await_health(seconds(20)).await;
     });
 }
@@ -708,6 +724,7 @@ fn a_copy_takes_nothing_from_the_nodes_that_it_lacks_and_the_original_starts_aga
         }
         copy.cut_power(&copy.all());
         pool.start_all(pool.all_but(&lacking)).await;
+        pool.resume_if_asked(&[]).await;
         pool.await_health(seconds(20)).await;
     });
 }
@@ -730,76 +747,5 @@ fn a_node_that_stays_follows_a_pool_that_has_moved_once_its_seeds_say_so() {
         pool.seeds = 1;
         pool.start(stays);
         pool.await_health(seconds(20)).await;
-    });
-}
-
-/// What `outcome` would say on this node. `None` if it says that it does not know.
-async fn outcome(pool: &Pool, node: usize, txn: TxnId) -> Option<Outcome> {
-    let ask = async move |it: Agent| it.control.submit(Command::Refuse { txn }, seconds(9)).await;
-    match pool.on(node, ask).await {
-        Ok(Ok(Applied::Outcome(outcome))) => Some(outcome),
-        Ok(Err(Error::NotFound(why))) if why.contains("rebuilt") => None,
-        other => panic!("no outcome: {other:?}"),
-    }
-}
-
-/// Makes a commit while one voter is cut off, there or elsewhere. The others say what became of it,
-/// and are lost. The directory is rebuilt on that voter, and says it again.
-async fn outcomes_across_a_rebuild(world: World, is_made_there: bool) -> [Option<Outcome>; 2] {
-    let mut pool = Pool::up(world, 5).await;
-    pool.ledger.lock().is_closed = true;
-    sleep(seconds(4)).await;
-    let leader = pool.leader().unwrap();
-    let other = pool.all_but(&[leader])[0];
-    let (survivor, lost) = if is_made_there { (leader, other) } else { (other, leader) };
-    set_apart(&pool, &[survivor]);
-    let txn = pool.agent(leader).unwrap().next_txn().unwrap();
-    assert_eq!(pool.write(leader, seconds(1)).await.is_err(), is_made_there);
-    let txn = TxnId { sequence: txn.sequence + 1, ..txn };
-    let before = outcome(&pool, lost, txn).await;
-    pool.cut_power(&pool.all());
-    order_rebuild(&pool, survivor).await;
-    start_apart(&mut pool, &[survivor]);
-    [before, outcome(&pool, survivor, txn).await]
-}
-
-/// `journal/histories.md` shows why the survivor cannot know.
-#[test]
-#[should_panic(expected = "failed on seeds")] // Known issue REC9.
-fn a_commit_that_was_refused_stays_refused_through_a_rebuild() {
-    for_seeds(0..1, async |world| {
-        let [before, after] = outcomes_across_a_rebuild(world, true).await;
-        assert_eq!(before, after);
-    });
-}
-
-#[test]
-fn a_commit_that_a_rebuild_gave_up_is_not_called_refused() {
-    for_seeds(0..1, async |world| {
-        let [before, after] = outcomes_across_a_rebuild(world, false).await;
-        assert_eq!([before, after], [Some(Outcome::Committed), None]);
-    });
-}
-
-#[test]
-fn a_rebuild_keeps_the_outcomes_that_the_survivor_knew() {
-    for_seeds(0..1, async |world| {
-        let mut pool = Pool::up(world, 5).await;
-        pool.ledger.lock().is_closed = true;
-        sleep(seconds(4)).await;
-        let (refused, of_ended_life) = (pool.agent(1).unwrap(), pool.agent(2).unwrap());
-        let [refused, of_ended_life] = [refused, of_ended_life].map(|it| it.next_txn().unwrap());
-        assert_eq!(outcome(&pool, 1, refused).await, Some(Outcome::Refused));
-        pool.write(1, seconds(1)).await.unwrap();
-        let committed = TxnId { sequence: refused.sequence + 1, ..refused };
-        pool.start(2);
-        pool.await_health(seconds(10)).await;
-        pool.cut_power(&pool.all());
-        order_rebuild(&pool, 0).await;
-        pool.start(0);
-        assert_eq!(outcome(&pool, 0, committed).await, Some(Outcome::Committed));
-        for txn in [refused, of_ended_life] {
-            assert_eq!(outcome(&pool, 0, txn).await, Some(Outcome::Refused));
-        }
     });
 }

@@ -33,6 +33,7 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Group { .. }
             | Call::Accesses { .. }
             | Call::Purged { .. }
+            | Call::Doubts { .. }
     )
 }
 
@@ -160,6 +161,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             engine.is_written(user, array, index).await.map(Reply::Written)
         }
         Call::Accesses { arrays } => engine.accesses(arrays).await.map(Reply::Accesses),
+        Call::Doubts { after } => engine.doubts(after).await.map(Reply::Doubts),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
@@ -167,6 +169,10 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         }
         Call::Drain { node } => engine.drain(user, node).await.map(|()| Reply::Done),
         Call::Undrain { node } => engine.undrain(user, node).await.map(|()| Reply::Done),
+        Call::AcceptRebuild { destroyed } => {
+            engine.accept_rebuild(user, destroyed).await.map(Reply::Accepted)
+        }
+        Call::Resume(word) => engine.resume(user, word).await.map(Reply::Resumed),
         _ => Err(Error::BadValue("Hello may be said only once".into())),
     }
 }

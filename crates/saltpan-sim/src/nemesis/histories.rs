@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use saltpan_consensus::{inspect, rebuild};
 use saltpan_runtime::fake::{DiskImage, SeededRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, address};
 use crate::history::Excuse;
+use crate::operator::accept_rebuild;
 
 pub struct Histories<'a> {
     pub cluster: &'a Arc<Cluster>,
@@ -107,7 +108,8 @@ impl Histories<'_> {
             late.extend(rng.percent(50).then_some(*other));
         }
         self.start_all_but(&late).await;
-        sleep(Duration::from_secs(6) + rng.millis(0..6000)).await;
+        let pause = Duration::from_secs(6) + rng.millis(0..6000);
+        let _ = join(timeout(pause, accept_rebuild(cluster, rng, &late)), sleep(pause)).await;
     }
 
     async fn order_rebuild(&self, node: usize) {

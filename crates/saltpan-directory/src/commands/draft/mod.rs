@@ -179,6 +179,7 @@ impl<'a> Draft<'a> {
     /// [`Tree::nearest`], for a name that is to be changed.
     fn reach<'n>(&self, name: &'n str) -> Result<(ArrayId, &'n str)> {
         self.budget.spend(self.user.gids.len() as u64 / 16)?;
+        self.directory.arrays.doubts.check_name(name)?;
         let (id, rest) = self.plan.tree.nearest(name);
         if let Some(stage) = self.plan.tree.stage_of(id).filter(|&it| it != id || !rest.is_empty())
         {
