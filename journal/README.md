@@ -394,7 +394,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DS123](bug-DS123-persist-lets-the-version-go.md) | A persisted dataset let its version go (partly open) |
 | [DS124](bug-DS124-only-variable-erases-attributes.md) | Restoring a group's only variable erased its newer attributes |
 | [DS125](bug-DS125-restore-before-the-snapshot-is-charged.md) | A restore was refused while its snapshot paid for only a part |
-| [DS126](bug-DS126-late-task-deletes.md) | A task that was given up still deleted, truncated and renamed (partly open) |
+| [DS126](bug-DS126-late-task-deletes.md) | A task that was given up still deleted, truncated and renamed ([closed since](late-tasks.md)) |
 | [DS127](bug-DS127-added-variable-lists-no-coordinates.md) | An added variable lost its `coordinates`, and a restore relabelled it |
 | [DS128](bug-DS128-restored-coordinate-hides-an-inherited-one.md) | A restored coordinate hid one that a newer variable inherited |
 | [DS129](bug-DS129-late-chunk-of-a-failed-write.md) | A late chunk of a delayed write that had failed overwrote later commits |
@@ -551,6 +551,7 @@ The designs and checks that several of them share:
 - [Pages of a spill that are dropped with the library unaware](dropped-pages.md)
 - [Two histories of one directory](histories.md)
 - [A rebuild reports, and waits](rebuild-reports-and-waits.md)
+- [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)
 - [One change to a dataset is one commit](one-commit.md)

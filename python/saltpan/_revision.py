@@ -185,7 +185,7 @@ class Revision:
                 trees |= {name for pair in edit["names"] for name in pair[: 1 + edit["replace"]]}
             elif kind.startswith("Set") and edit["name"] in ids:
                 entries.add(ids[edit["name"]])  # Writes to its bytes, or under it, do not matter.
-            elif not kind.startswith("Create"):
+            elif kind == "Delete" or kind.startswith("Set"):
                 trees.add(edit["name"])
         unchanged = [[name, since] for name in trees if not _is_hidden(name)]
         return self._fields | {
@@ -198,6 +198,8 @@ class Revision:
         for kind, edit in self._edits():
             if kind == "Rename":
                 yield from (name for pair in edit["names"] for name in pair)
+            elif kind == "MoveLast":
+                yield from edit["names"]
             else:
                 yield edit.get("spec", edit)["name"]
 
