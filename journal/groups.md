@@ -36,6 +36,9 @@ The patches of attribute text went, since only copied group attributes needed th
 
 `complete` had to guess which arrays were strangers'. Its place is taken by three versions in each group, which a change raises on its way to the root.
 
+**A mistake.** An entry's first allowance of work left out its texts. A revision of 15 MB ran out three times, and was logged four, which took a node from 32 MB to 233
+or more. With the texts counted, it rises by 113.
+
 ## Deleting
 
 Deleting every array in the entry would only have moved DS97's limit. A stage must also go at once: deleted in part, it could be published in part. So a deleted

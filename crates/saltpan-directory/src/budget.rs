@@ -7,7 +7,7 @@
 use std::cell::Cell;
 
 use saltpan_proto::directory::{Command, Maintenance, Stage};
-use saltpan_proto::{CatalogChange, Error, Result, Revision, Series, TOO_MANY_PIECES};
+use saltpan_proto::{CatalogChange, Edit, Error, Result, Revision, Series, TOO_MANY_PIECES};
 
 /// The most steps that one kind of work may take, and what to tell a caller who needs more.
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +77,29 @@ pub(crate) fn steps_to_revise(revision: &Revision) -> u64 {
         + (revision.expected.len() + 16 * revision.moved_bytes.len()) as u64 * NAME_STEPS / 4
 }
 
+/// To copy and compare so much text.
+pub(crate) fn steps_to_copy(text_bytes: usize) -> u64 {
+    text_bytes as u64 / 64
+}
+
+/// What most revisions of its size take. Each attempt is an entry of its own, so one with large texts
+/// would otherwise be in the voters' memory several times.
+fn steps_foreseen(revision: &Revision) -> u64 {
+    let steps = |edit: &Edit| match edit {
+        Edit::CreateArray { spec, .. } => CREATE_STEPS + steps_to_copy(spec.text_bytes()),
+        Edit::CreateGroup { attrs, layout, .. } => {
+            CREATE_STEPS + steps_to_copy(attrs.len() + layout.len())
+        }
+        Edit::SetAttrs { attrs: text, .. }
+        | Edit::SetLayout { layout: text, .. }
+        | Edit::SetStorage { storage: text, .. } => steps_to_copy(text.len()),
+        Edit::Delete { .. } => FREE_STEPS,
+        Edit::Rename { names, replace: true, .. } => names.len() as u64 * FREE_STEPS,
+        _ => 0,
+    };
+    2 * steps_to_revise(revision) + revision.edits.iter().map(steps).sum::<u64>()
+}
+
 /// The allowance with which a command is first logged: enough for most commands of its size.
 pub fn first_allowance(command: &Command) -> u64 {
     let record = |pieces: usize, series: &[Series]| {
@@ -105,14 +128,20 @@ pub fn first_allowance(command: &Command) -> u64 {
     };
     let revising = match command {
         Command::Catalog { change: CatalogChange::Revise { revision, .. }, .. } => {
-            steps_to_revise(revision)
+            steps_foreseen(revision)
+        }
+        Command::Catalog { change: CatalogChange::Create { spec, .. }, .. } => {
+            steps_to_copy(spec.text_bytes())
+        }
+        Command::Catalog { change: CatalogChange::SetAttrs { attrs, .. }, .. } => {
+            steps_to_copy(attrs.len())
         }
         Command::CommitRevised { revised, .. } | Command::PublishRevised { revised, .. } => {
-            steps_to_revise(&revised.revision)
+            steps_foreseen(&revised.revision)
         }
         _ => 0,
     };
-    (BASE_STEPS + steps + 2 * revising).min(PUBLISHING.steps)
+    (BASE_STEPS + steps + revising).min(PUBLISHING.steps)
 }
 
 /// The allowance for a command that has run out of `last`.

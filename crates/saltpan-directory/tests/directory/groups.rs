@@ -234,6 +234,24 @@ fn a_late_move_purge_or_deletion_of_a_snapshot_changes_nothing() {
 }
 
 #[test]
+fn a_revision_of_many_edits_or_large_texts_is_logged_once() {
+    let mut pool = Pool::new(3);
+    let (names, text) = (|| (0..15).map(|at| format!("d/{at}")), || " ".repeat(1 << 20));
+    let kinds: [&dyn Fn(String) -> Edit; 3] = [
+        &|name| Edit::CreateArray {
+            spec: ArraySpec { attrs: text(), ..spec(&name, &[1]) },
+            mode: None,
+        },
+        &|name| Edit::SetAttrs { name, attrs: text(), replacing: None },
+        &|name| delete(&name),
+    ];
+    for edit in kinds {
+        pool.catalog(1, Revision::of(names().map(edit)).into()).unwrap();
+        assert_eq!(pool.allowances.len(), 1);
+    }
+}
+
+#[test]
 fn groups_count_towards_their_owners_share() {
     let mut pool = Pool::new(3);
     limit_room(&mut pool, 16 << 20);

@@ -9,7 +9,7 @@ use saltpan_proto::{Access, ArrayId, Conflict, Edit, Error, Result, Revision, Us
 
 use crate::Directory;
 use crate::arrays::{Array, Metadata};
-use crate::budget::{NAME_STEPS, StepBudget};
+use crate::budget::{NAME_STEPS, StepBudget, steps_to_copy};
 use crate::footprint::{weight_of_array, weight_of_text};
 use crate::rules::names::{check_kind, missing, not_owned};
 use crate::rules::permissions::{Creator, check_builder, check_handover, check_mode, may_describe};
@@ -133,7 +133,7 @@ impl<'a> Draft<'a> {
         is_group: Option<bool>,
         text_bytes: usize,
     ) -> Result<&mut Metadata> {
-        self.budget.spend(text_bytes as u64 / 64)?;
+        self.budget.spend(steps_to_copy(text_bytes))?;
         let record = self.find(name)?;
         is_group.map_or(Ok(()), |is_group| check_kind(name, record, is_group))?;
         let (id, access) = (record.id, self.access(record.id));

@@ -4,7 +4,7 @@ use saltpan_proto::{Access, ArrayId, ArraySpec, Error, Result};
 
 use super::{Draft, taken};
 use crate::arrays::Array;
-use crate::budget::{CREATE_STEPS, FREE_STEPS, KEY_STEPS, VISIT_STEPS};
+use crate::budget::{CREATE_STEPS, FREE_STEPS, KEY_STEPS, VISIT_STEPS, steps_to_copy};
 use crate::rules::names::{kind, missing, not_owned};
 use crate::rules::permissions::{check_mode, may_remove, may_remove_any};
 use crate::tree::STAGING;
@@ -86,7 +86,7 @@ impl Draft<'_> {
 
     fn add(&mut self, record: Array, place: Place) -> Result<()> {
         let (id, steps) = (record.id, self.plan.tree.steps_to_reach(place.0));
-        let text_steps = (record.text_bytes() + self.user.gids.len()) as u64 / 64;
+        let text_steps = steps_to_copy(record.text_bytes() + self.user.gids.len());
         self.budget.spend(CREATE_STEPS + steps + text_steps)?;
         if self.record(id).is_some() || self.plan.tree.node(id).is_some() {
             return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
