@@ -65,6 +65,15 @@ One pure function, in `saltpan-legacy`, serves the catalog, snapshots and old ba
 
 ## Checks
 
-FIGURES
+**Against `1b35f8d7`'s readers.** Random histories of writes, deletes, moved variables, copied attributes and moved datasets ran under that commit, and each dataset and snapshot was read before and after.
+Short histories gave no difference in 786. Histories of 10 to 30 steps gave 9 in 725. Eight had one cause: I had ranked a subgroup's copies within the subgroup, and a reader of the whole dataset ranks them within that.
+One was the order of a subgroup that no array had a copy of. With both fixed, those 725 agree, and a new seed gave 3 in 348. In each of those, variables were copied into a subgroup of a prefix that no array names as its dataset.
+The old release then gave one answer for the prefix and another for the subgroup, and the converter takes the subgroup's. Ranking from the top-level name would close these, and open the commoner case of `alice/ocean`.
+
+**Under load.** Six writers committed tiles, appends and batches to six nodes of 0.2, which were stopped in random order, a quarter of them by SIGKILL. LOADFIGURE
+
+**The power cuts can fail.** Without the sync after a copy, the test does.
+
+**Size.** 20,000 arrays with 1 KB of attributes each, and three snapshots of them, make a checkpoint of 124 MB. Converting it took 4.5 s and 580 MiB, on four cores of a busy machine.
 
 The tests build 0.2 from the history, unoptimised: 60 s on a busy 32-core machine, and 270 s of processor time.

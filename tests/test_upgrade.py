@@ -76,11 +76,12 @@ def check_owners(old, plan):
 def check_restores(pool, restore, *, knows_depth):
     """DS99. `whole` was saved with its one variable, and of `part` only one variable was."""
     if knows_depth:
-        restore("whole"), restore("part")
+        restore("whole"), restore("part"), restore("part", prefix="part")
     else:
         for name, attributes in [("whole", "saved"), ("part", "present")]:
-            with pytest.raises(ValueError, match="--attributes saved"):
-                restore(name)
+            for prefix in ("", name):
+                with pytest.raises(ValueError, match="--attributes saved"):
+                    restore(name, prefix=prefix)
             assert run_of(pool, name) == "new"
             restore(name, attributes=attributes)
     assert (run_of(pool, "whole"), run_of(pool, "part")) == ("old", "new")
@@ -183,6 +184,33 @@ def test_it_refuses_a_node_that_has_no_current_checkpoint():
         assert "nothing to upgrade" in old.command("upgrade").stdout
         old.up()
         check_contents(old)
+
+
+def test_a_damaged_disk_comes_through_and_so_does_one_that_misses_the_upgrade():
+    with old_pool("817c83f-killed") as old:
+        old.start_and_stop()
+        for log in old.dir.glob("node-0/directory/directory-log-*"):
+            with log.open("r+b") as file:
+                file.seek(3 * 4096)
+                file.write(b"damage" * 1000)
+        old.under_0_2("checkpoint")
+        # The pool waits for every voter, so an empty disk stands in for the one that is away.
+        late, aside = old.dir / "node-1", old.dir.with_name("aside")
+        late.rename(aside)
+        old.command("upgrade")
+        old.up()
+        old.wait_for_health()
+        old.command("quota", BOB, "1GiB")
+        old.kill(*range(NODES))
+        shutil.rmtree(late)
+        aside.rename(late)
+        assert "saltpan upgrade" in old.refusal_of("up")
+        assert "upgraded 1 node" in old.command("upgrade").stdout
+        old.up()
+        old.wait_for_health()
+        old.kill(2, 3)
+        check_contents(old, 1)
+        assert BOB in quotas_of(old)
 
 
 def test_an_array_that_has_others_under_its_name_must_be_renamed_first():
