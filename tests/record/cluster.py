@@ -10,6 +10,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 from .client import COMMAND
@@ -200,6 +201,27 @@ class Cluster:
         with contextlib.suppress(subprocess.TimeoutExpired):
             command = [self.command, *map(str, words)]
             return subprocess.run(command, env=env, capture_output=True, text=True, timeout=timeout)
+
+    def resume(self, via, away=()):
+        """Runs the `resume` that status names, if it gives up only nodes that are `away`.
+
+        Returns whether the directory runs.
+        """
+        done = self.run(via, "status", "--json")
+        status = json.loads(done.stdout) if done and done.stdout.startswith("{") else None
+        asked = status and re.search(r"`saltpan (resume[^`]*)`", " ".join(status["problems"]))
+        if asked and {*map(int, asked[1].split()[2:])} <= {*away}:
+            done = self.run(via, *asked[1].split(), timeout=40)
+            return bool(done) and done.returncode == 0
+        return bool(status) and status["under_protected_bytes"] is not None
+
+    def await_resume(self, via):
+        """For a pool that is new, and so has one voter."""
+        deadline = now() + 60
+        while not self.resume(via):
+            if now() > deadline:
+                raise Trouble(67, "a new pool does not start on `saltpan resume`")
+            time.sleep(0.2)
 
     def status(self, via):
         done = self.run(via, "status", "--json")

@@ -8,6 +8,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use saltpan_proto::{NodeId, TxnId};
 
 use crate::catalog::CatalogCommand;
+use crate::doubts::DoubtsCommand;
 use crate::founding::RebuildArgs;
 use crate::job::JobArgs;
 use crate::key::KeyArgs;
@@ -154,10 +155,21 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Let a directory that has stopped go on. `saltpan status` says when it waits for this
+    Resume {
+        /// Go on without these voters, whose old logs never vote again
+        #[arg(long, value_name = "K", value_parser = node_id, num_args = 1.., value_delimiter = ',')]
+        lost: Vec<NodeId>,
+    },
     /// Convert a stopped pool of release 0.2. It may be cut off and repeated
     Upgrade(UpgradeArgs),
     /// The last resort when most voters are lost for good: go on from the best survivor
     RebuildDirectory(RebuildArgs),
+    /// List the changes that a rebuild has left in doubt, or keep or undo them
+    Doubts {
+        #[command(subcommand)]
+        command: Option<DoubtsCommand>,
+    },
 }
 
 /// Arguments that another program reads.

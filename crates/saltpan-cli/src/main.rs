@@ -5,6 +5,7 @@ mod args;
 mod catalog;
 mod delegate;
 mod doctor;
+mod doubts;
 mod drain;
 mod exit;
 mod founding;
@@ -14,6 +15,7 @@ mod locate;
 mod locks;
 mod package;
 mod preload;
+mod resume;
 mod standin;
 mod status;
 mod table;
@@ -49,6 +51,8 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),
+        Command::Resume { lost } => resume::run(&target, lost),
+        Command::Doubts { command } => doubts::run(&target, command),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
         Command::Upgrade(args) => upgrade::run(&target, &args),
         Command::Status { json } => status::print(&target, json),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use saltpan_proto::directory::{Member, Membership};
@@ -9,6 +10,8 @@ use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Caller, Host, Lane, Message, Network, Service, Shares, Unreachable};
 use tokio::sync::Notify;
 
+use crate::acceptance::Acceptance;
+use crate::consent::HeldConsent;
 use crate::histories::Histories;
 use crate::identity::{Claim, Sender, Sightings};
 use crate::inbox::Inbox;
@@ -39,10 +42,8 @@ pub(crate) struct ReplicaStatus {
     pub inbox: Option<Inbox>,
     pub log_state: LogState,
     pub activity: Activity,
-    /// See [`crate::wire::Report::is_uninterrupted`].
-    pub is_uninterrupted: bool,
-    /// See [`Report::was_alone`].
-    pub was_alone: bool,
+    /// See [`Report::last_change_unix_s`].
+    pub last_change_unix_s: Option<u64>,
     /// See [`Report::is_hung`].
     pub is_hung: bool,
     /// See [`Report::failed_log`].
@@ -73,6 +74,11 @@ pub(crate) struct Shared {
     pub history_changed: Notify,
     /// Until it has been carried out or dropped.
     pub rebuild_order: Mutex<Option<Order>>,
+    pub acceptance: Mutex<Acceptance>,
+    /// Locked after `view`, if both are.
+    pub consent: Mutex<HeldConsent>,
+    /// See [`Report::has_taken_part`].
+    pub has_taken_part: AtomicBool,
     claim: Mutex<Claim>,
     /// Another process has this node's id, and this one must stop.
     pub claim_lost: Notify,
@@ -110,6 +116,9 @@ impl Shared {
             histories: Mutex::new(histories),
             history_changed: Notify::new(),
             rebuild_order: Mutex::default(),
+            acceptance: Mutex::default(),
+            consent: Mutex::default(),
+            has_taken_part: AtomicBool::new(false),
             claim: Mutex::new(Claim::new(host.random())),
             claim_lost: Notify::new(),
             sightings: Mutex::default(),

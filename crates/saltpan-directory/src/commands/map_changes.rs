@@ -72,6 +72,7 @@ impl Directory {
         bytes: &Range<u64>,
         budget: &StepBudget,
     ) -> Result<()> {
+        self.arrays.check_not_in_doubt(source, Some(version))?;
         let ((source, epoch), target) =
             (self.at(source, version)?, self.names().owned(user, name)?);
         if let Some(stage) = self.arrays.tree.stage_of(target.id).and_then(|id| self.arrays.get(id))
