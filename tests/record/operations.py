@@ -58,6 +58,7 @@ class Operator(Nemesis):
         chosen = max((int(term), int(end), int(n)) for n, term, end, *_ in rows if term != "-")[2]
         self.log(rebuilt=chosen, text=cluster.rebuild(chosen, "--yes"), t=now())
         cluster.start(*(n for n in cluster.nodes if n != chosen))
+        cluster.resume(next(n for n in voters if n != chosen), [chosen])
         time.sleep(12)
         cluster.start(chosen)
         time.sleep(8)
@@ -148,7 +149,7 @@ class Operator(Nemesis):
         self.crew.alone("newcomer")
 
     def hung_voter(self):
-        """One voter is dead and another's disk hangs. A third restarts, and commits must resume."""
+        """One voter is dead and another's disk hangs. A third restarts. `resume` must be enough."""
         cluster = self.cluster
         via = self.aim("leader")
         dead, hung, restarted = self.draw.sample([n for n in self.voters() if n != via], 3)
@@ -163,6 +164,7 @@ class Operator(Nemesis):
             if now() > deadline:
                 text = f"no commit for 30 s after {self.harms}: {done and done.stderr[-300:]}"
                 return self.log(trouble=60, text=text, t=now())
+            cluster.resume(via, [dead, hung])
             time.sleep(0.5)
 
     def view_pause(self):
@@ -227,7 +229,7 @@ class Operator(Nemesis):
         )
 
     def move_some(self):
-        """Two nodes come back at new addresses, of which the running ones are not told."""
+        """Two nodes come back at new addresses, of which only the directory is told."""
         cluster = self.cluster
         if not cluster.has_net:
             return self.pair()
@@ -236,9 +238,16 @@ class Operator(Nemesis):
             cluster.move(n)
         cluster.set_seeds(cluster.nodes)
         self.hold()
+        moved = [each["node"] for each in self.harms]
+        via, deadline = next(n for n in cluster.nodes if n not in moved), now() + RECOVERY_S
+        for n in moved:
+            words = ("move-node", n, f"{cluster.address(n)}:7461")
+            while not (done := cluster.run(via, *words)) or done.returncode:
+                if now() > deadline:
+                    raise Trouble(67, f"{words} fails: {done and done.stderr[-300:]}")
 
     def move_all(self):
-        """After a power cut every machine has a new address, and the nodes know two of them."""
+        """After a power cut every machine has a new address, and two of those are the seeds."""
         cluster = self.cluster
         if not cluster.has_net:
             return self.power_cut()
@@ -246,6 +255,7 @@ class Operator(Nemesis):
         for n in cluster.nodes:
             cluster.move(n)
         cluster.set_seeds(self.draw.sample(cluster.nodes, 2))
+        cluster.renumber()
         cluster.start(*cluster.nodes)
         self.await_protection()
         cluster.set_seeds(cluster.nodes)

@@ -288,7 +288,7 @@ def test_an_array_that_is_purged_during_a_backup_stops_no_other(pool, be, tmp_pa
 
 
 @pytest.mark.parametrize(
-    "edit", ["none", "name", "place", "owner", "group", "new group", "file", "link"]
+    "edit", ["none", "name", "stage", "place", "owner", "group", "new group", "file", "link"]
 )
 def test_an_operator_restores_from_a_users_folder_only_what_is_that_users(pool, be, tmp_path, edit):
     pool.create("precious", 4, "u1", mode=0o600)[:] = 7
@@ -302,6 +302,7 @@ def test_an_operator_restores_from_a_users_folder_only_what_is_that_users(pool, 
     with editing_manifest(folder) as manifest:
         manifest["arrays"][0] |= {
             "name": {"name": "precious"},
+            "stage": {"name": ".staging/planted"},
             "place": {"name": "closed/new"},
             "owner": {"owner": OWNER},
             "group": {"group": PROJECT},
@@ -311,7 +312,7 @@ def test_an_operator_restores_from_a_users_folder_only_what_is_that_users(pool, 
         if edit == "new group":
             texts = {"attrs": "{}", "layout": "{}", "uncertain": False}
             manifest["groups"] = [manifest["arrays"][0] | texts | {"name": "new", "owner": 0}]
-    refused = pytest.raises((OSError, saltpan.PermissionDenied))
+    refused = pytest.raises(ValueError if edit == "stage" else (OSError, saltpan.PermissionDenied))
     with contextlib.nullcontext() if edit == "none" else refused:
         housekeeping.restore_backup(pool, folder, overwrite=True)
 
@@ -767,3 +768,53 @@ def test_a_user_restores_only_their_own_from_a_folder(be, pool):
         assert housekeeping.restore_snapshot(hers, "s", "all", to="e") == [f"e/{OWNER}"]
     with be(READER) as his, pytest.raises(saltpan.PermissionDenied, match="several users"):
         housekeeping.restore_snapshot(his, "s", "all", to="f")
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+def test_a_stranger_who_makes_a_lost_stage_again_steers_no_restore(
+    be, pool, tmp_path, monkeypatch, source
+):
+    with be(OWNER) as hers:
+        hers.create("d/v", 1, mode=0o600)[:] = 7
+    pool.create_snapshot("s")
+    housekeeping.back_up(pool, "", tmp_path / "b")
+    pool.open("d/v")[:], planted = 8, []
+
+    def lose_the_stage(nodes, copies):
+        [(_, copy)] = copies
+        pool.delete(home := "/".join(copy.name.split("/")[:2]), recursive=True)
+        with be(STRANGER) as theirs:
+            stack.enter_context(_locks.holding(theirs, theirs.create_group(home)._describe(), None))
+            planted.append(theirs.create(copy.name, 1))
+
+    monkeypatch.setattr(housekeeping._labels, "write_zeros", lose_the_stage)
+    calls = {
+        "snapshot": lambda: housekeeping.restore_snapshot(pool, "s"),
+        "backup": lambda: housekeeping.restore_backup(pool, tmp_path / "b", overwrite=True),
+    }
+    with contextlib.ExitStack() as stack:
+        with pytest.raises(saltpan.Error):
+            calls[source]()
+        assert (pool.open("d/v")[0], planted[0][0]) == (8, 0)
+
+
+@pytest.mark.parametrize(
+    ("module", "step", "error"),
+    [("_labels", "write_zeros", saltpan.AlreadyExists), ("_restore", "_commit", saltpan.Refused)],
+)
+def test_a_stranger_who_takes_the_new_name_meanwhile_gets_no_restore(
+    be, pool, monkeypatch, module, step, error
+):
+    pool.create("d/v", 1)
+    pool.create_snapshot("s")
+    real = getattr(module := getattr(housekeeping, module), step)
+
+    def take_the_name(*args):
+        with be(STRANGER) as theirs:
+            theirs.create_group("back", mode=0o777)
+        real(*args)
+
+    monkeypatch.setattr(module, step, take_the_name)
+    with pytest.raises(error, match="back"):
+        housekeeping.restore_snapshot(pool, "s", to="back")
+    assert pool.list() == ["d/v"]

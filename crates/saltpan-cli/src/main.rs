@@ -5,6 +5,7 @@ mod args;
 mod catalog;
 mod delegate;
 mod doctor;
+mod doubts;
 mod drain;
 mod exit;
 mod founding;
@@ -12,8 +13,10 @@ mod job;
 mod key;
 mod locate;
 mod locks;
+mod moving;
 mod package;
 mod preload;
+mod resume;
 mod standin;
 mod status;
 mod table;
@@ -49,6 +52,10 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),
+        Command::MoveNode { node, address } => moving::move_node(&target, node, &address),
+        Command::Renumber(args) => moving::renumber(&args),
+        Command::Resume { lost } => resume::run(&target, lost),
+        Command::Doubts { command } => doubts::run(&target, command),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
         Command::Upgrade(args) => upgrade::run(&target, &args),
         Command::Status { json } => status::print(&target, json),

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{BlockGrid, Call, Reply};
+use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
 
 use crate::catalog::apply_umask;
@@ -166,6 +167,21 @@ impl Pool {
     /// Puts a draining or drained node back in service.
     pub fn undrain(&self, node: NodeId) -> Result<()> {
         unpack!(self.call(Call::Undrain { node })?, Reply::Done => ())
+    }
+
+    /// Lets a rebuild go on without these members, and returns once a directory runs. For operators.
+    pub fn accept_rebuild(&self, destroyed: Vec<NodeId>) -> Result<Accepted> {
+        unpack!(self.call(Call::AcceptRebuild { destroyed })?, Reply::Accepted(it) => it)
+    }
+
+    /// Lets a directory that has stopped go on, and returns once it runs. For operators.
+    pub fn resume(&self, word: Resume) -> Result<Resumed> {
+        unpack!(self.call(Call::Resume(word))?, Reply::Resumed(resumed) => resumed)
+    }
+
+    /// Records a stopped node's new address. For operators.
+    pub fn move_node(&self, node: NodeId, address: &str) -> Result<()> {
+        unpack!(self.call(Call::MoveNode { node, address: address.into() })?, Reply::Done => ())
     }
 
     /// This connection's figures: the node's, such as hits by tier, and from its views `faults`,

@@ -7,12 +7,15 @@
 //!
 //! No node trusts its own disk after a restart. Its `supervisor` keeps it out of Raft until a live
 //! leader has admitted it, or a `recovery_poll` of the other nodes has shown how far its log may be
-//! behind. Nor does it trust that it is the only process with its id: see `identity` and `duplicates`.
-//! Nor that whoever has the pool's key has its history: see `lineage`, `rivals`, `moves` and `rebuild`.
+//! behind. That poll must hear every voter, or have the operator's `consent`, which `resume` hands
+//! out. Nor does it trust that it is the only process with its id: see `identity`, `misplaced` and
+//! `duplicates`. Nor that whoever has the pool's key has its history: see `lineage`, `rivals` and `rebuild`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod acceptance;
 mod client;
 mod config;
+mod consent;
 mod control;
 mod duplicates;
 mod histories;
@@ -21,7 +24,7 @@ pub mod implant;
 mod inbox;
 mod lineage;
 mod match_indexes;
-mod moves;
+mod misplaced;
 mod operator;
 mod pool_view;
 mod position;
@@ -29,7 +32,9 @@ mod promise;
 mod rebuild;
 mod reconfiguration;
 mod recovery_poll;
+mod renumbering;
 mod replica;
+mod resume;
 mod rivals;
 mod service;
 mod shared;
@@ -45,6 +50,7 @@ pub use control::Control;
 pub use identity::DuplicateNode;
 pub use operator::{Inspection, Rebuilt, found, inspect, rebuild};
 pub use position::Position;
+pub use renumbering::{AddressRecord, Addresses, address_record, renumber};
 pub use saltpan_runtime::on_behalf_of;
 pub use shared::Role;
 pub use store::frame::is_of_earlier_format;

@@ -1,18 +1,24 @@
 //! A rebuild is provisional. The operator's command only leaves an [`Order`] beside the log. At its
 //! next start the node polls the others, and carries the order out unless the old directory lives.
+//! While any member is silent it writes nothing, and waits for the operator's [`acceptance`].
+//!
+//! [`acceptance`]: crate::acceptance
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raft::prelude::{Entry, EntryType};
-use saltpan_directory::Directory;
-use saltpan_proto::directory::{Command, Maintenance};
+use saltpan_directory::{Directory, Replay};
+use saltpan_proto::directory::{Command, Membership, NodeState};
 use saltpan_proto::{Error, NodeId, PoolId, Result, Version, codec};
 use saltpan_runtime::Disk;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::acceptance::Acceptance;
+use crate::consent::Consent;
 use crate::lineage::{Branch, Cause};
+use crate::misplaced::explain_own;
 use crate::pool_view::PoolView;
 use crate::recovery_poll::RecoveryPoll;
 use crate::shared::Shared;
@@ -90,13 +96,17 @@ pub(crate) async fn settle(
     order: Order,
 ) -> Result<(), StoreError> {
     let (node, pool) = (shared.config.node, shared.config.pool);
-    let last = recover(disk, pool).await?.contents.map(|contents| contents.last());
+    let contents = recover(disk, pool).await?.contents;
     // Otherwise a start was cut short after it had written the new log, or the log has been lost.
-    if last == Some(order.last) {
-        match poll_for_objection(shared, order).await {
+    if let Some(contents) = contents.filter(|contents| contents.last() == order.last) {
+        let members = members_in(contents).map_err(std::io::Error::other)?;
+        let objection = poll_for_objection(shared, order, &members).await;
+        *shared.acceptance.lock() = Acceptance::default();
+        match objection {
             Some(why) => tracing::error!(%node, "the directory was NOT rebuilt: {why}"),
             None => write_new_epoch(shared, disk).await?,
         }
+        shared.replica.lock().problem = None;
     }
     let contents = recover(disk, pool).await?.contents;
     if let Some(contents) = contents.filter(|it| it.last().epoch() > order.last.epoch()) {
@@ -106,22 +116,51 @@ pub(crate) async fn settle(
     Ok(disk.sync().await?)
 }
 
-/// Other voters hold their recovery polls back meanwhile, so the last round is not out of date.
-async fn poll_for_objection(shared: &Shared, order: Order) -> Option<String> {
+/// The members that a log knows of. The node's view may lack them, if the log was put here by hand.
+fn members_in(contents: Contents) -> Result<Membership> {
+    let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
+    apply_all(&mut directory, &contents.entries);
+    Ok(directory.membership().clone())
+}
+
+/// Polls until there is an objection, or every member answers or has been named as destroyed. Other
+/// voters hold their recovery polls back meanwhile, so the last round is not out of date.
+async fn poll_for_objection(shared: &Shared, order: Order, logged: &Membership) -> Option<String> {
     shared.set_problem("the directory is about to be rebuilt, unless the old one answers".into());
-    let started = Instant::now();
+    let (node, started) = (shared.config.node, Instant::now());
     loop {
-        let is_last = started.elapsed() >= GRACE_PERIOD;
-        let reports: BTreeMap<_, _> = poll_all(shared, &shared.all_addresses()).await.reports;
+        let has_listened = started.elapsed() >= GRACE_PERIOD;
+        let mut addresses = shared.all_addresses();
+        let view = shared.view.lock().clone();
+        let unheard = logged.members.iter().filter(|it| view.address_on_record(*it.0).is_none());
+        addresses.extend(unheard.map(|(_, member)| member.address.clone()));
+        let reports = poll_all(shared, &addresses).await;
         if shared.histories.lock().hears_live_rival() || shared.is_halted() {
             return Some("another directory of this pool is running".into());
         }
+        // Nobody answers such a node, however many run.
+        if let Some(on_record) = shared.recorded_elsewhere() {
+            return Some(explain_own(&shared.config, &on_record));
+        }
         let poll = RecoveryPoll { view: &shared.view.lock().clone(), reports: &reports };
-        if is_last || poll.has_live_quorum() || poll.has_enough_logs() {
-            return order.objection(shared.config.node, &poll);
+        if has_listened || poll.has_live_quorum() || poll.has_enough_logs() {
+            if let Some(why) = order.objection(node, &poll) {
+                return Some(why);
+            }
+            let awaited = shared.acceptance.lock().review(node, missing(node, &poll, logged));
+            shared.set_problem(awaited?);
         }
         sleep(POLL_PAUSE).await;
     }
+}
+
+/// The other members that do not answer. One that is drained has no part in any directory.
+fn missing(node: NodeId, poll: &RecoveryPoll, logged: &Membership) -> BTreeSet<NodeId> {
+    let PoolView { membership, voter_set, .. } = poll.view;
+    let newest = if logged.changed > membership.changed { logged } else { membership };
+    let members = newest.members.iter().filter(|it| it.1.state != NodeState::Drained);
+    let all = members.map(|(&member, _)| member).chain(voter_set.all_voters());
+    all.filter(|member| *member != node && !poll.reports.contains_key(member)).collect()
 }
 
 async fn write_new_epoch(shared: &Shared, disk: &dyn Disk) -> Result<(), StoreError> {
@@ -131,7 +170,11 @@ async fn write_new_epoch(shared: &Shared, disk: &dyn Disk) -> Result<(), StoreEr
     let Some(contents) = recovered.contents.take() else { return Ok(()) };
     let PoolView { committed: seen, voter_set: VoterSet { mut lineage, .. }, .. } =
         shared.view.lock().clone();
-    let kept = kept_entries(&contents, seen);
+    let kept = if is_overtaken(&contents, seen) {
+        contents.committed_entries()
+    } else {
+        &contents.entries
+    };
     kept.iter().filter_map(voter_set_in).for_each(|it| lineage.learn(&it.lineage));
     lineage.push(Branch {
         after: seen.index.max(kept_index(&contents, seen)),
@@ -157,6 +200,8 @@ async fn announce(shared: &Shared, contents: &Contents) -> Result<(), StoreError
     shared.learn_voter_set(voter_set);
     // Or the recovery poll would wait for the lost nodes, which the old record has as running.
     shared.learn_membership(directory.membership());
+    // The order was the operator's word for this one start of a lone voter.
+    shared.consent.lock().give(Consent { lost: Default::default(), after: position.index });
     match watermark::flush(shared, *position).await {
         Reply::Saved { .. } => Ok(()),
         _ => Err(std::io::Error::other("the newest commit cannot be saved").into()),
@@ -173,42 +218,56 @@ pub(crate) fn new_epoch(
         Error::BadValue("this directory has been rebuilt too often; export to a new pool".into())
     })?;
     let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
-    let (committed, tail) =
-        kept_entries(contents, seen).split_at(contents.committed_entries().len());
-    apply_all(&mut directory, committed);
-    let certain = directory.freeze();
-    apply_all(&mut directory, tail);
-    // Every node must join again: what it holds, and what it has open, may be ahead of this log.
-    for (node, member) in directory.membership().members.clone() {
-        let expire =
-            Command::Maintenance(Maintenance::Expire { node, incarnation: member.incarnation });
-        let _ = directory.apply(Version(start.index), expire);
-        start.index += 1;
+    let (certain, tail) = split(contents, seen);
+    apply_all(&mut directory, certain);
+    let mut replay = Replay::new(directory);
+    for (version, command, steps) in commands_in(tail) {
+        // If a later leader replaced such an entry, it has also deleted the shards that it points at.
+        let moves_shards = matches!(command, Command::Relocate { .. } | Command::Remap(_));
+        if !(moves_shards && is_overtaken(contents, seen)) {
+            replay.apply(version, command, steps);
+        }
     }
-    directory.forget_uncertain_outcomes(&certain);
-    directory.advance(Version(start.index));
+    let directory = replay.finish(Version(start.index));
+    start.index = directory.version().0;
     Ok((start, directory))
 }
 
 fn apply_all(directory: &mut Directory, entries: &[Entry]) {
-    for entry in entries {
-        if entry.entry_type == EntryType::EntryNormal
-            && let Ok(Record::Command(command, steps)) = codec::decode(&entry.data)
-        {
-            let _ = directory.apply_within(Version(entry.index), command, steps);
-        }
+    for (version, command, steps) in commands_in(entries) {
+        let _ = directory.apply_within(version, command, steps);
     }
 }
 
-/// Entries that the survivor did not know to be committed may have been, so they are kept. But not
-/// if a later leader has committed: that may have replaced them, and told users that they were refused.
-fn kept_entries(contents: &Contents, seen: Position) -> &[Entry] {
-    if seen.term > contents.last().term { contents.committed_entries() } else { &contents.entries }
+fn commands_in(entries: &[Entry]) -> impl Iterator<Item = (Version, Command, u64)> {
+    let normal = entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal);
+    normal.filter_map(|entry| match codec::decode(&entry.data) {
+        Ok(Record::Command(command, steps)) => Some((Version(entry.index), command, steps)),
+        _ => None,
+    })
 }
 
-/// The last version that a rebuild keeps.
+/// The entries that are known to be committed, and those after them that may be.
+fn split(contents: &Contents, seen: Position) -> (&[Entry], &[Entry]) {
+    let (entries, committed) = (&contents.entries[..], contents.committed_entries().len());
+    // Up to any entry of `seen`'s term, this log is that leader's.
+    let is_vouched_for = |it: &Entry| it.term == seen.term && it.index <= seen.index;
+    let certain = entries.iter().rposition(is_vouched_for).map_or(0, |at| at + 1).max(committed);
+    // No entry of an earlier term is committed at `seen` or after it.
+    let is_possible = |it: &&Entry| it.term >= seen.term || it.index < seen.index;
+    let (certain, rest) = entries.split_at(certain);
+    (certain, &rest[..rest.iter().take_while(is_possible).count()])
+}
+
+/// Whether a later leader than any in this log has committed.
+fn is_overtaken(contents: &Contents, seen: Position) -> bool {
+    seen.term > contents.last().term
+}
+
+/// The last version that a rebuild keeps, if only in doubt.
 pub(crate) fn kept_index(contents: &Contents, seen: Position) -> u64 {
-    contents.snapshot.position.index + kept_entries(contents, seen).len() as u64
+    let (certain, tail) = split(contents, seen);
+    contents.snapshot.position.index + (certain.len() + tail.len()) as u64
 }
 
 #[cfg(test)]
@@ -216,11 +275,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_tail_that_a_later_leader_may_have_refused_is_not_kept() {
+    fn only_entries_that_may_or_may_not_be_committed_are_in_doubt() {
         let mut contents = Contents::empty();
         contents.entries.extend((1..=9).map(|index| Entry { term: 2, index, ..Entry::default() }));
         contents.hard_state.commit = 6;
-        let kept = |term| kept_index(&contents, Position { term, index: 8 });
-        assert_eq!((kept(2), kept(3)), (9, 6));
+        let lengths = |term, index| {
+            let (certain, tail) = split(&contents, Position { term, index });
+            (certain.len(), tail.len())
+        };
+        assert_eq!([lengths(1, 3), lengths(2, 8), lengths(2, 20)], [(6, 3), (8, 1), (9, 0)]);
+        assert_eq!([lengths(3, 7), lengths(3, 8), lengths(3, 20)], [(6, 0), (6, 1), (6, 3)]);
     }
 }

@@ -1,6 +1,6 @@
 //! The messages of `Service::Directory`, and the entries of the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,8 +12,10 @@ use saltpan_runtime::{Caller, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
-use crate::identity::{Rank, Sender};
+use crate::consent::Consent;
+use crate::identity::Sender;
 use crate::match_indexes::MatchIndexes;
+use crate::misplaced::Refusal;
 use crate::rivals::Standing;
 use crate::voter_set::VoterSet;
 
@@ -95,6 +97,10 @@ pub(crate) enum Call {
     },
     /// From the leader to a node that is down. It says nothing but the sender's standing.
     Announce,
+    /// From the node on which an operator has run `saltpan resume`.
+    Consent(Consent),
+    /// Likewise for `saltpan rebuild-directory --accept`, with the members that are destroyed.
+    AcceptRebuild(BTreeSet<NodeId>),
 }
 
 /// A command, encoded by its sender so that the leader decodes it only to apply it.
@@ -139,6 +145,8 @@ pub(crate) enum Reply {
     Declined {
         maybe_logged: bool,
     },
+    /// The caller is not at its address on record. Nothing else in the response is news.
+    Misplaced(Refusal),
 }
 
 /// The winner of the latest election that a node has heard of.
@@ -176,23 +184,20 @@ pub(crate) struct Admission {
     pub is_in_voter_set: bool,
     /// The node's log claims a commit that the directory does not have, so it cannot be built on.
     pub diverged: bool,
-    /// See [`Report::sightings`].
-    pub sightings: BTreeSet<String>,
 }
 
 /// What a node says about its part in the directory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub sender: Sender,
-    pub rank: Rank,
-    /// The addresses from which it has heard the asker's node id.
-    pub sightings: BTreeSet<String>,
+    /// See [`Claim::instance`](crate::identity::Claim::instance).
+    pub instance: u64,
     pub log_state: LogState,
     pub activity: Activity,
-    /// It has been neither stopped nor frozen since it last followed a leader, or led.
-    pub is_uninterrupted: bool,
-    /// Since then, there have been some seconds in which it heard no other voter.
-    pub was_alone: bool,
+    /// This process has run a replica, so it knows of all that its log has held since.
+    pub has_taken_part: bool,
+    /// The date of the last change in its log, if it knows one.
+    pub last_change_unix_s: Option<u64>,
     /// Its flash hangs, so a recovery poll counts it as silent. Its log would set a floor that
     /// nobody could reach, and yet may have the one copy of a commit.
     pub is_hung: bool,
@@ -203,8 +208,8 @@ pub(crate) struct Report {
     /// Why it cannot take part, for the operator.
     pub problem: Option<String>,
     pub membership: Option<Membership>,
-    /// The voters that it has heard at other addresses than those on record.
-    pub moved_voters: BTreeMap<NodeId, String>,
+    /// Where it calls the voters.
+    pub voter_addresses: BTreeSet<String>,
 }
 
 /// What a node's log amounts to. All zeros if it has none.

@@ -97,6 +97,11 @@ impl Directory {
         self.version
     }
 
+    /// The date of the last command, in seconds since 1970, if any has been dated.
+    pub fn last_change_unix_s(&self) -> Option<u64> {
+        Some(self.arrays.unix_s).filter(|&unix_s| unix_s > 0)
+    }
+
     /// Who is in the pool.
     pub fn membership(&self) -> &Membership {
         &self.nodes.membership
@@ -158,14 +163,6 @@ impl Directory {
             shortages: Vec::new(),
             unmet: None,
         })
-    }
-
-    /// For a rebuild: no longer says "refused" of what the lost voters may have committed after
-    /// `certain`, the last state of this directory that is known to have been committed.
-    pub fn forget_uncertain_outcomes(&mut self, certain: &Frozen) {
-        self.outcomes.forget_uncertain(&certain.0.outcomes);
-        // These will commit, whatever the lost voters did.
-        self.batches.being_published().for_each(|batch| self.outcomes.remember(batch));
     }
 
     /// Passes over log entries that hold no command.
@@ -299,6 +296,7 @@ impl Directory {
             Maintenance::Overtake { txn } => return self.overtake(txn, budget),
             Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),
             Maintenance::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
+            Maintenance::Move { node, address } => self.move_node(node, address),
             Maintenance::SetDate { unix_s } => self.arrays.unix_s = unix_s,
             Maintenance::DeleteAbandoned { stage } => self.delete_abandoned(stage),
             Maintenance::FreeDeleted => self.go_on_freeing(),

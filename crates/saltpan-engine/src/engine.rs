@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
-use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Query};
+use saltpan_proto::directory::{
+    Answer, Applied, Command, LockOwner, Maintenance, NodeState, Query,
+};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
+use saltpan_proto::recovery::{Accepted, Resume, Resumed, check_address};
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, GroupInfo, Index,
-    Intent, NodeId, Outcome, Page, Result, SnapshotSummary, TreePage, TxnId, User, Version,
+    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Doubt, Error, GroupInfo,
+    Index, Intent, NodeId, Outcome, Page, Result, SnapshotSummary, TreePage, TxnId, User, Version,
     check_name, check_name_length, check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
@@ -239,6 +242,11 @@ impl Engine {
         unpack!(self.0.ask(Query::Accesses(arrays)).await?, Answer::Accesses(it) => it)
     }
 
+    /// See [`Query::Doubts`].
+    pub async fn doubts(&self, after: u64) -> Result<Vec<Doubt>> {
+        unpack!(self.0.ask(Query::Doubts { after }).await?, Answer::Doubts(it) => it)
+    }
+
     /// See [`Query::Purged`].
     pub async fn purged(&self, snapshot: String, after: String) -> Result<Vec<String>> {
         check_name_length(&snapshot).and(check_name_length(&after))?;
@@ -381,16 +389,42 @@ impl Engine {
         if user.operator {
             drain_room::check(&self.0, node).await?;
         }
-        self.change_drain(Command::Drain { node, user: user.clone() }).await
+        self.change_member(Command::Drain { node, user: user.clone() }).await
     }
 
     /// Puts a draining or drained node back in service.
     pub async fn undrain(&self, user: &User, node: NodeId) -> Result<()> {
-        self.change_drain(Command::Undrain { node, user: user.clone() }).await
+        self.change_member(Command::Undrain { node, user: user.clone() }).await
+    }
+
+    /// Lets a rebuild go on without these members, and returns once a directory runs.
+    pub async fn accept_rebuild(&self, user: &User, destroyed: Vec<NodeId>) -> Result<Accepted> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may accept a rebuild".into()));
+        }
+        self.0.control.accept_rebuild(destroyed.into_iter().collect()).await
+    }
+
+    /// Lets a directory that has stopped go on, and returns once it runs.
+    pub async fn resume(&self, user: &User, word: Resume) -> Result<Resumed> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may resume the pool".into()));
+        }
+        self.0.control.resume(word).await
+    }
+
+    /// Records a stopped node's new address.
+    pub async fn move_node(&self, user: &User, node: NodeId, address: String) -> Result<()> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may move a node".into()));
+        }
+        check_address(&address)?;
+        self.0.control.check_move(node, &address, DIRECTORY_TIMEOUT).await?;
+        self.change_member(Command::Maintenance(Maintenance::Move { node, address })).await
     }
 
     /// These commands have no id to ask about, but can be given twice.
-    async fn change_drain(&self, command: Command) -> Result<()> {
+    async fn change_member(&self, command: Command) -> Result<()> {
         match self.0.control.submit(command, DIRECTORY_TIMEOUT).await {
             Ok(applied) => applied.map(drop),
             Err(silence) if silence.maybe_logged => Err(Error::Unavailable(format!(

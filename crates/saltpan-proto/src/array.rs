@@ -120,6 +120,11 @@ impl Fill {
         self.0.is_empty()
     }
 
+    /// The virtual series that reads as this value.
+    pub fn series(&self) -> crate::SeriesId {
+        if self.is_zeros() { crate::SeriesId::ZEROS } else { crate::SeriesId::FILL }
+    }
+
     /// The element's first bytes. The others are zeros.
     pub fn leading_bytes(&self) -> &[u8] {
         &self.0
@@ -324,6 +329,8 @@ pub enum CatalogChange {
     SetQuota { uid: u32, bytes: Option<u64> },
     /// Makes a revision, and with it a `Truncate` to these `lengths`, by the names before its edits.
     Revise { revision: Box<Revision>, lengths: Vec<(String, u64)> },
+    /// Keeps or undoes a [`Doubt`](crate::Doubt), which gives its transactions this outcome.
+    Settle { doubt: u64, outcome: crate::Outcome },
 }
 
 impl From<Revision> for CatalogChange {
@@ -366,7 +373,10 @@ impl CatalogChange {
     pub fn touches_many_arrays(&self) -> bool {
         matches!(
             self,
-            Self::Rename { .. } | Self::CreateSnapshot { .. } | Self::DeleteSnapshot { .. }
+            Self::Rename { .. }
+                | Self::CreateSnapshot { .. }
+                | Self::DeleteSnapshot { .. }
+                | Self::Settle { .. }
         )
     }
 
@@ -394,7 +404,7 @@ impl CatalogChange {
             | Self::SetAccess { name, .. }
             | Self::Purge { name, .. }
             | Self::DeleteSnapshot { name, .. } => check_name(name),
-            Self::SetQuota { .. } => Ok(()),
+            Self::SetQuota { .. } | Self::Settle { .. } => Ok(()),
         }
     }
 }

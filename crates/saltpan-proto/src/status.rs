@@ -58,6 +58,8 @@ pub struct NodeReport {
     pub ages_ms: Vec<(TxnId, u64)>,
     /// The shard bytes that it has written to flash for each payer, also before its last start.
     pub written_by: Vec<(Payer, u64)>,
+    /// The members that have lately called it from other addresses than those on record.
+    pub misplaced: Vec<(NodeId, String)>,
 }
 
 /// What a program has done on one connection, from its start.
@@ -104,6 +106,8 @@ pub struct DirectoryStatus {
     pub lost: Vec<(String, Range<u64>)>,
     /// The older versions that have lost bytes, and are still kept.
     pub lost_versions: Vec<LostVersion>,
+    /// How many changes a rebuild has left in doubt, which nobody has kept or undone yet.
+    pub doubts: u64,
     /// The shard bytes that the directory lists on each node. A drain counts this down.
     pub held_bytes: BTreeMap<NodeId, u64>,
     /// Who holds or waits for which range.

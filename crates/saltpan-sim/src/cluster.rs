@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use saltpan_consensus::Control;
 use saltpan_engine::Engine;
 use saltpan_flash::{ShardStore, StoreConfig};
+use saltpan_proto::recovery::Resume;
 use saltpan_proto::{ArrayId, NodeId, PoolId, TxnId, User};
 use saltpan_runtime::fake::{Conditions, FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
 use saltpan_runtime::{Host, Platform};
@@ -58,6 +59,8 @@ pub struct Cluster {
     /// The transaction that last began its end call.
     pub committing: watch::Sender<Option<TxnId>>,
     pub is_winding_down: AtomicBool,
+    /// The founder has yet to start, and to be told that it may.
+    is_new: AtomicBool,
 }
 
 struct Process {
@@ -78,6 +81,10 @@ pub struct Node {
 
 pub fn address(node: usize) -> String {
     format!("node-{node}:1")
+}
+
+pub fn clone_address(node: usize) -> String {
+    format!("clone-{node}:1")
 }
 
 pub fn operator() -> User {
@@ -102,6 +109,7 @@ impl Cluster {
             arrays: watch::Sender::new(None),
             committing: watch::Sender::new(None),
             is_winding_down: false.into(),
+            is_new: true.into(),
         };
         cluster.network.set_conditions(cluster.usual_conditions());
         Arc::new(cluster)
@@ -149,7 +157,7 @@ impl Cluster {
         disk.roll_back(&self.disks[number].copy());
         let clone = fake.clone();
         fake.host().spawn(async move {
-            let address = format!("clone-{number}:1");
+            let address = clone_address(number);
             let node = cluster.assemble(number, &fake, fake.host(), &disk, address).await;
             node.control.duplicate().await;
             tracing::info!(target: "sim", "the clone of node {number} gives way");
@@ -160,6 +168,10 @@ impl Cluster {
 
     async fn boot(self: Arc<Self>, number: usize, fake: FakeHost, host: Host) {
         let node = self.assemble(number, &fake, host, &self.disks[number], address(number)).await;
+        if number == 0 && self.is_new.swap(false, Relaxed) {
+            let founder = node.control.clone();
+            fake.host().spawn(async move { drop(founder.resume(Resume::default()).await) });
+        }
         if let Some(process) = &mut self.processes.lock()[number] {
             process.node = Some(node.clone());
         }

@@ -15,6 +15,7 @@ mod finale;
 mod health;
 mod history;
 mod nemesis;
+mod operator;
 mod program;
 mod report;
 mod revisions;
@@ -28,5 +29,6 @@ pub use report::{Promise, Report, Summary, Violation};
 pub use run::{run, run_with};
 pub use scenario::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
-    FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_REVISION_SEED,
+    FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_RESUME_SEED,
+    FIRST_REVISION_SEED,
 };

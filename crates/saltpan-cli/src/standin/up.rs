@@ -5,10 +5,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use saltpan_node::{Config, FlashDir};
+use saltpan_proto::recovery::Resume;
 use saltpan_proto::{NodeId, PoolId, Size};
 
+use super::launch::Started;
 use super::layout::{self, StandIns};
-use super::{cgroup, copies, launch, ports, process, ready};
+use super::{addresses, cgroup, copies, launch, ports, process, ready};
 use crate::words::node_id;
 
 const MAX_NODES: i64 = 1024;
@@ -56,8 +58,9 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
         None => StandIns::open(dir).and_then(|_| layout::own_dir(dir))?,
     };
     let mut locks = layout::lock(&dir)?;
+    let is_new = !StandIns::exists(&dir);
     let mut pool = match args.nodes {
-        Some(count) if !StandIns::exists(&dir) => {
+        Some(count) if is_new => {
             StandIns::found(&dir, grown(&dir, Vec::new(), count, &template)?, &mut locks)
                 .with_context(|| format!("cannot make a pool in {}", dir.display()))?
         }
@@ -65,9 +68,27 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
     };
     let no_copy = copies::exclude(&pool)?;
     let stopped = prepare(&mut pool, args)?;
-    let mut started = launch::start(&mut pool, &stopped)?;
+    let mut started = start(&mut pool, stopped)?;
     drop((locks, no_copy));
-    ready::wait(&pool, &mut started, args.node)
+    // A directory of fewer than five voters waits for this word. The layout lists the whole pool.
+    let nodes = pool.nodes.iter().map(|node| node.id);
+    let word = if is_new { Resume::default() } else { Resume::with_all_of(nodes) };
+    ready::wait(&pool, &mut started, args.node, &word)
+}
+
+/// Starts these nodes at addresses that are on record. A port may be taken at the last moment.
+fn start(pool: &mut StandIns, mut starting: Vec<NodeId>) -> Result<Vec<Started>> {
+    let mut started: Vec<Started> = Vec::new();
+    while !starting.is_empty() {
+        let stopped = addresses::record(pool, &starting)?;
+        started.retain(|node| !stopped.contains(&node.id));
+        starting.retain(|id| !stopped.contains(id) && started.iter().all(|node| node.id != *id));
+        starting.extend(stopped);
+        let more = launch::start(pool, &starting)?;
+        starting = more.iter().filter(|node| node.has_changed_port()).map(|node| node.id).collect();
+        started.extend(more);
+    }
+    Ok(started)
 }
 
 /// Writes the settings of the nodes that are to start, and says which they are.

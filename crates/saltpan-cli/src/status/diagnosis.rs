@@ -1,10 +1,10 @@
 //! What a report's metrics mean: the pool's health, its problems, and what to do about each. Pure.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::Size;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::share::Limit;
+use saltpan_proto::{NodeId, Size};
 
 use super::report::{Health, Node, Report};
 use crate::accounts::user_name;
@@ -14,6 +14,7 @@ impl Report {
     /// Fills in `health`, `problems` and `notes`.
     pub(super) fn diagnosed(mut self) -> Self {
         self.diagnose_directory();
+        self.diagnose_addresses();
         self.diagnose_nodes();
         let members = self.nodes.iter().filter(|node| node.state != NodeState::Drained).count();
         self.notes.extend(small_pool_cost(members));
@@ -52,15 +53,8 @@ impl Report {
     }
 
     fn diagnose_directory(&mut self) {
-        let Some(directory) = &self.directory else {
-            if self.nodes.iter().any(|node| node.answering) {
-                self.problems.push(
-                    "the range directory needs most of its voters: start the nodes that are down, or \
-                     if their disks are gone for good, run `saltpan rebuild-directory`".into(),
-                );
-            }
-            return;
-        };
+        // Otherwise the first problem is the nodes' own account of what it waits for.
+        let Some(directory) = &self.directory else { return };
         if directory.lost_bytes > 0 {
             let is_only_old = directory.lost.is_empty() && !directory.lost_versions.is_empty();
             let cure =
@@ -80,6 +74,13 @@ impl Report {
                  or delete the snapshots and end the programs",
                 first.array,
                 first.held_by.join(", ")
+            ));
+        }
+        if directory.doubts > 0 {
+            self.problems.push(format!(
+                "the rebuild left {} in doubt, whose arrays cannot be used: `saltpan doubts` lists \
+                 what their owners must keep or undo",
+                count(directory.doubts as usize, "change")
             ));
         }
         if let Some(repair) = self.repair {
@@ -103,6 +104,22 @@ impl Report {
                 self.voters_wanted()
             ));
         }
+    }
+
+    /// A caller whose node answers is a clone, and stops by itself.
+    fn diagnose_addresses(&mut self) {
+        let callers = BTreeSet::from_iter(self.nodes.iter().flat_map(|node| &node.misplaced));
+        let waits = |(id, address): &&(NodeId, String)| {
+            self.directory.is_some()
+                && self.node(*id).is_some_and(|node| !node.answering && node.address != *address)
+        };
+        let problems = Vec::from_iter(callers.into_iter().filter(waits).map(|(id, address)| {
+            format!(
+                "node {id} calls from {address}, which is not its address on record: if it has \
+                 moved there, run `saltpan move-node {id} {address}`; if that is a copy, stop it"
+            )
+        }));
+        self.problems.extend(problems);
     }
 
     fn diagnose_nodes(&mut self) {

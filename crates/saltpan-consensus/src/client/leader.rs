@@ -54,10 +54,7 @@ pub(crate) async fn call_leader_of_term(
     let mut maybe_logged = false;
     let reply = call_until_answered(shared, request, Route::AnyWay, hold, &mut maybe_logged);
     let reply = timeout(within, reply).await;
-    reply.map_err(|_| {
-        let rival = shared.histories.lock().problem();
-        NoAnswer { maybe_logged, why: rival.unwrap_or_else(|| shared.diagnosis.lock().clone()) }
-    })
+    reply.map_err(|_| NoAnswer { maybe_logged, why: shared.why_unanswered() })
 }
 
 /// Asks the leader whether this node is in the voter set, until it answers. An answer from behind

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_consensus::{Config, Control, Freshness};
-use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::directory::{Answer, Command, Maintenance, Query};
+use saltpan_proto::recovery::{Resume, Resumed};
 use saltpan_proto::{ArrayListing, NodeId, PoolId, VOTERS};
 use saltpan_runtime::fake::{FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 
 use crate::agent::Agent;
@@ -37,6 +38,16 @@ pub fn seconds(seconds: u64) -> Duration {
 
 pub fn address(node: usize) -> String {
     format!("node-{node}")
+}
+
+fn word(lost: &[usize]) -> Resume {
+    Resume::without(lost.iter().map(|&node| NodeId(node as u32)))
+}
+
+/// The voters of the `resume` that a message names, if it names one.
+fn lost_in(message: &str) -> Option<Vec<usize>> {
+    let (arguments, _) = message.split_once("`saltpan resume")?.1.split_once('`')?;
+    Some(arguments.split_whitespace().skip(1).map(|node| node.parse().unwrap()).collect())
 }
 
 pub struct Node {
@@ -89,6 +100,7 @@ impl Pool {
         let founder = &pool.nodes[0];
         saltpan_consensus::found(founder.disk.mount(&founder.host), &pool.config(0)).await.unwrap();
         pool.all().into_iter().for_each(|node| pool.start(node));
+        pool.start_resume(0, &[]).await;
         pool
     }
 
@@ -117,6 +129,41 @@ impl Pool {
             slow_to_join: Vec::new(),
             domains: self.domains,
         }
+    }
+
+    /// Runs `saltpan renumber` on these stopped nodes, with the present addresses of the `listed`.
+    pub async fn renumber(&self, nodes: &[usize], listed: &[usize]) {
+        let entry = |&node: &usize| (NodeId(node as u32), self.addresses[node].clone());
+        let addresses = listed.iter().map(entry).collect();
+        for &node in nodes {
+            let disk = self.nodes[node].disk.mount(&self.world.boot());
+            saltpan_consensus::renumber(disk, &self.config(node), &addresses).await.unwrap();
+        }
+    }
+
+    /// Runs `saltpan move-node` on `via`, with the node's present address.
+    pub async fn record_move(&self, via: usize, node: usize) -> Result<(), String> {
+        self.note(format_args!("move {node}"));
+        let (node, address) = (NodeId(node as u32), self.addresses[node].clone());
+        let record = async move |Agent { control, .. }: Agent| {
+            control.check_move(node, &address, seconds(5)).await.map_err(|it| it.to_string())?;
+            let command = Command::Maintenance(Maintenance::Move { node, address });
+            control.submit(command, seconds(5)).await.map(drop).map_err(|it| it.why)
+        };
+        self.on(via, record).await
+    }
+
+    /// Why a node cannot get the newest version.
+    pub async fn why_unanswered(&self, node: usize) -> String {
+        let ask =
+            async |it: Agent| it.control.ask(Query::Status, Freshness::Newest, seconds(1)).await;
+        self.on(node, ask).await.unwrap_err().to_string()
+    }
+
+    /// Whether the node finds, within five seconds, that it must stop for another process.
+    pub async fn gives_way(&self, node: usize) -> bool {
+        self.on(node, async |it: Agent| timeout(seconds(5), it.control.duplicate()).await.is_ok())
+            .await
     }
 
     /// Starts a node, killing it first if it runs.
@@ -222,6 +269,51 @@ impl Pool {
         self.on(node, async move |agent| agent.write(0, within).await).await
     }
 
+    /// Starts `saltpan resume --lost ...` on a node.
+    pub async fn start_resume(&self, node: usize, lost: &[usize]) {
+        let word = word(lost);
+        self.on(node, async |agent| agent.spawn_resume(word)).await;
+    }
+
+    /// Runs `saltpan resume --lost ...` on a node that is not among those.
+    pub async fn resume(&self, lost: &[usize]) -> Result<Resumed, String> {
+        self.note(format_args!("resume without {lost:?}"));
+        let node = self.running().into_iter().find(|node| !lost.contains(node)).unwrap();
+        self.give(node, word(lost)).await
+    }
+
+    /// Checks that the pool is stopped, and names `resume` with these voters. Then runs that.
+    pub async fn resume_as_asked(&self, lost: &[usize]) {
+        let reasons = self.why_stopped().await.expect("it went on without the operator");
+        let mut lost = lost.to_vec();
+        lost.sort_unstable();
+        assert!(reasons.iter().all(|why| lost_in(why).as_ref() == Some(&lost)), "{reasons:#?}");
+        assert_ne!(self.resume(&lost).await.unwrap(), Resumed::ByItself);
+    }
+
+    /// What `saltpan up` says once it has started these nodes, which are all that the pool has.
+    pub async fn resume_whole(&self, nodes: &[usize]) -> Result<Resumed, String> {
+        self.give(nodes[0], Resume::with_all_of(nodes.iter().map(|&it| NodeId(it as u32)))).await
+    }
+
+    async fn give(&self, node: usize, word: Resume) -> Result<Resumed, String> {
+        let resume = async |agent: Agent| agent.control.resume(word).await;
+        self.on(node, resume).await.map_err(|error| error.to_string())
+    }
+
+    /// Runs any `resume` that the pool names, until its directory answers. Only `away` may be lost.
+    pub async fn resume_if_asked(&self, away: &[usize]) {
+        let deadline = self.world.now() + seconds(30);
+        sleep(seconds(1) / 10).await;
+        while let Some(reasons) = self.why_stopped().await {
+            assert!(self.world.now() < deadline, "the pool stays stopped: {reasons:#?}");
+            let mut asked = reasons.iter().filter_map(|why| lost_in(why));
+            if let Some(lost) = asked.find(|lost| lost.iter().all(|node| away.contains(node))) {
+                let _ = self.resume(&lost).await;
+            }
+        }
+    }
+
     pub async fn await_that(&self, within: Duration, what: &str, holds: impl Fn() -> bool) {
         let deadline = self.world.now() + within;
         while !holds() {
@@ -259,6 +351,7 @@ impl Pool {
                 sleep(Duration::from_millis(50)).await;
             }
         }
+        self.settle_doubts(saltpan_proto::Outcome::Committed).await;
         self.check_ledger().await;
         self.await_that(deadline.saturating_sub(self.world.now()), "it stays whole", is_whole)
             .await;

@@ -1,5 +1,5 @@
 //! Tells nodes that are down that the pool runs. One that is back with an old or a rebuilt directory
-//! may otherwise never hear of it, and run a second pool.
+//! may otherwise never hear of it, and ask the operator to resume a second pool.
 
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::NodeState;
@@ -9,7 +9,6 @@ use crate::replica::context::Context;
 use crate::replica::state_machine::StateMachine;
 use crate::wire::Call;
 
-/// A node that starts almost alone listens for several such rounds.
 const ROUND_TICKS: u64 = 6;
 const NODES_PER_ROUND: usize = 32;
 
@@ -23,7 +22,8 @@ impl Announcer {
             return;
         }
         let members = state.directory.membership().members.range(self.0..);
-        let mut down = members.filter(|(_, member)| member.state == NodeState::Down);
+        let mut down = members
+            .filter(|(_, member)| member.state == NodeState::Down && !member.address.is_empty());
         for (_, member) in down.by_ref().take(NODES_PER_ROUND) {
             let request = cx.shared.request(Call::Announce);
             cx.shared.network.send(&member.address, Service::Directory, request);
