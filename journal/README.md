@@ -550,6 +550,7 @@ The designs and checks that several of them share:
 - [Three suspicions about the client](client-loose-ends.md)
 - [Pages of a spill that are dropped with the library unaware](dropped-pages.md)
 - [Two histories of one directory](histories.md)
+- [Consent and addresses: no second history answers](consent-and-addresses.md)
 - [A rebuild reports, and waits](rebuild-reports-and-waits.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
