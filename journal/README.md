@@ -98,6 +98,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [ordinary-programs](ordinary-programs.md) | Do programs that we did not write run unchanged, and how fast? |
 | [fancy-indexing](fancy-indexing.md) | How can points in no order cost less than a round trip each, and what does one cost? |
 | [fill-value](fill-value.md) | How does the map tell unwritten bytes from written zeros? |
+| [one-mapping](one-mapping.md) | How does a spill keep a program's protections and drops, whoever makes the call? |
 | [write-views-start-as-fill](write-views-start-as-fill.md) | How is what a program leaves untouched committed as the fill value, at any size? |
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |
 | [stand-ins-and-status](stand-ins-and-status.md) | How do `up` and `status` avoid hopeful answers? |
@@ -188,7 +189,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL46](bug-CL46-short-message-out-of-order.md) | A short message was mostly dropped by a datatype that transposes |
 | [CL47](bug-CL47-mprotect-opens-zeros.md) | With faults by signal, `mprotect` showed zeros and lost stores |
 | [CL48](bug-CL48-paths-and-small-results.md) | Paths and small results in spilled memory get EFAULT (partly fixed) |
-| [CL51](bug-CL51-mprotect-does-not-last.md) | With userfaultfd, `mprotect` on a spill succeeded and did not last (partly fixed) |
+| [CL51](bug-CL51-mprotect-does-not-last.md) | With userfaultfd, `mprotect` on a spill succeeded and did not last (closed by [one-mapping](one-mapping.md)) |
 | [CL52](bug-CL52-cancelled-in-a-large-write.md) | To cancel a thread in a large write aborted the program |
 | [CL53](bug-CL53-plain-memory-taken-for-a-span.md) | `mprotect` could take plain memory for a span |
 | [CL54](bug-CL54-wild-lists.md) | A wild pointer to a list got SIGSEGV, and not EFAULT |

@@ -150,6 +150,12 @@ def all_spilled(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.fixture
+def spills_by_signal(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The programs that the test starts may spill even if they take their faults by signal."""
+    monkeypatch.setenv("SALTPAN_SPILL", "always")
+
+
+@pytest.fixture
 def public_dir() -> Iterator[Path]:
     """A directory on disk that any user can write."""
     with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir="/var/tmp") as dir:

@@ -164,9 +164,9 @@ def test_a_tile_over_many_slabs_hides_them_with_the_fill_value(stand_ins, pool):
             y[300] = due[300, :32, :32] = 0
         assert_array_equal(array[:], due)
         pool.create_snapshot("overlaid", "a")
-    array[0, 0] = due[0, 0] = 1  # This merges the overlay.
-    assert_array_equal(array[:], due)
-    assert_array_equal(pool.open_snapshot("overlaid")["a"][1:], due[1:])
+    assert_array_equal(array[:], due)  # The last writer has merged the overlay.
+    assert array.written_bytes < array.nbytes * 0.8
+    assert_array_equal(pool.open_snapshot("overlaid")["a"][:], due)
 
 
 _SHAPE = (4, 3, 250_000)

@@ -122,6 +122,7 @@ def test_a_forked_childs_store_to_a_view_is_loud(stand_ins, pool, size):
 
 @MECHANISMS
 @pytest.mark.usefixtures("all_spilled")
+@pytest.mark.usefixtures("spills_by_signal")
 def test_forked_workers_read_views_and_spilled_arrays(stand_ins, pool, unprivileged, mechanism):
     pool.create("a", (100, MIB), "u1", mode=0o666)[:] = np.arange(100, dtype="u1")[:, None]
     code = """

@@ -48,7 +48,7 @@ class Crew:
         env |= {"RECORD_CHECK_BALLAST": str(self.args.ballast)}
         prefix = []
         if life % 4 == 3:  # Views without userfaultfd.
-            env |= {"SALTPAN_FAULTS": "signal"}
+            env |= {"SALTPAN_FAULTS": "signal", "SALTPAN_SPILL": "always"}
         if (role, number) == (
             "cutter",
             1,

@@ -102,6 +102,7 @@ _PATHS = r"""
 
 
 @pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.usefixtures("spills_by_signal")
 @pytest.mark.parametrize(
     "options",
     [[], ["-D_FORTIFY_SOURCE=2"], ["-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"]],
@@ -194,6 +195,7 @@ _RESULTS = r"""
 
 
 @pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.usefixtures("spills_by_signal")
 @pytest.mark.parametrize(
     "options",
     [[], ["-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"], ["-DLACKING", "-O2", "-rdynamic"]],
@@ -279,6 +281,7 @@ def test_a_call_with_a_wild_pointer_fails_with_efault(run_c, call):
 
 
 @pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.usefixtures("spills_by_signal")
 @pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "plain"])
 def test_lists_that_cannot_be_read_do_as_without_the_library(run_c, heap, faults):
     source = r"""

@@ -5,7 +5,6 @@ A case whose id is `control` differs from its neighbours only in the cause, and 
 
 import ctypes
 import os
-import resource
 import signal
 import subprocess
 import textwrap
@@ -225,6 +224,7 @@ RECORDS = r"""
 
 @pytest.mark.parametrize("faults", ["userfaultfd", "user", "signal"])
 @pytest.mark.parametrize("stride", [1, 1 << 14], ids=["blocks", "pieces"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_a_fork_may_wait_for_a_lock_under_which_spilled_memory_is_written(run_c, faults, stride):
     """The program's handlers are older than its connection, and a signal handler stores too."""
     source = r"""
@@ -600,6 +600,7 @@ def test_a_program_may_drop_pages_of_what_it_has_allocated(run_c, heap):
 
 
 @pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_dropped_pages_of_a_spill_read_as_zeros_and_the_others_are_kept(run_c, faults):
     source = r"""
         int main(void) {
@@ -626,12 +627,10 @@ def test_a_page_that_is_dropped_behind_the_librarys_back_is_no_hang(stand_ins, u
         print(array[40 << 20])
     """
     program = stand_ins.start(0, code, uid=unprivileged, preload=False)
-    program.wait(30)
-    assert program.stdout.read() == "0\n" or "saltpan exec" in program.stderr.read()
+    assert finish(program, 30) == "0"
 
 
 def test_a_block_that_is_dropped_behind_the_librarys_back_keeps_no_old_bytes(run_c):
-    """A whole block is shared memory, whose bytes outlast its pages."""
     source = r"""
         #include <sys/syscall.h>
         int main(void) {
@@ -647,11 +646,10 @@ def test_a_block_that_is_dropped_behind_the_librarys_back_keeps_no_old_bytes(run
 
 @pytest.mark.parametrize("mib", [8, 400], ids=["mapped", "evicted"])
 @pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_old_bytes_are_never_read_from_pages_that_were_dropped(
     stand_ins, unprivileged, monkeypatch, faults, mib
 ):
-    if tuple(map(int, os.uname().release.split(".")[:2])) < (5, 19):
-        pytest.skip("the kernel cannot watch shared memory")
     code = f"""
         import ctypes, os
         array = np.zeros(400 << 20, "u1")
@@ -662,40 +660,29 @@ def test_old_bytes_are_never_read_from_pages_that_were_dropped(
         os.write(1, b"%d\\n" % array[2 << 20])
     """
     monkeypatch.setenv("SALTPAN_FAULTS", faults)
-    program = stand_ins.start(0, code, uid=unprivileged, preload=False)
-    program.wait(60)
-    printed = program.stdout.read()
-    has_stopped = printed == "dropping\n" and "saltpan exec" in program.stderr.read()
-    assert has_stopped or printed == "dropping\n0\n"
+    assert finish(stand_ins.start(0, code, uid=unprivileged, preload=False)) == "dropping\n0"
 
 
-@pytest.mark.parametrize(
-    "faults", ["user", pytest.param("signal", marks=pytest.mark.open_bug("CL20"))]
-)
-def test_a_programs_own_system_call_instruction_leaves_no_old_bytes(run_c, faults):
-    if os.uname().machine != "x86_64" or tuple(map(int, os.uname().release.split(".")[:2])) < (
-        5,
-        19,
-    ):
-        pytest.skip("this is for x86-64, and a kernel that can watch shared memory")
+only_on_x86_64 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="it has x86-64 code")
+
+
+@only_on_x86_64
+@pytest.mark.parametrize(("faults", "due"), [("user", "zeros"), ("signal", "no memory")])
+def test_a_programs_own_system_call_instruction_leaves_no_old_bytes(run_c, faults, due):
     source = r"""
         #include <sys/syscall.h>
         int main(void) {
-            int status;
-            if (fork() == 0) {
-                connect_without_privilege();
-                char *buffer = aligned_alloc(4096, 4 << 20);
-                memset(buffer, 1, 4 << 20);
-                long result = SYS_madvise;
-                asm volatile("syscall" : "+a"(result) : "D"(buffer), "S"(4096L), "d"(MADV_DONTNEED)
-                             : "rcx", "r11", "memory");
-                _exit(*buffer != (result != 0));
-            }
-            wait(&status);
-            puts(status == 0 ? "right" : WTERMSIG(status) == SIGBUS ? "stopped" : "wrong");
+            connect_without_privilege();
+            char *buffer = aligned_alloc(4096, 4 << 20);
+            if (!buffer) return puts("no memory"), 0;
+            memset(buffer, 1, 4 << 20);
+            long result = SYS_madvise;
+            asm volatile("syscall" : "+a"(result) : "D"(buffer), "S"(4096L), "d"(MADV_DONTNEED)
+                         : "rcx", "r11", "memory");
+            puts(result || *buffer ? "old bytes" : "zeros");
         }
     """
-    assert run_c(source, SALTPAN_HEAP="0", SALTPAN_FAULTS=faults) in ("right", "stopped")
+    assert run_c(source, SALTPAN_HEAP="0", SALTPAN_FAULTS=faults) == due
 
 
 # Drops a page of a spill by the program's own instruction, once a part is written and forked.
@@ -728,8 +715,6 @@ OWN_DROP = r"""
         puts(status == 0 ? "right" : WTERMSIG(status) == SIGBUS ? "stopped" : "wrong");
     }
 """
-KERNEL = tuple(map(int, os.uname().release.split(".")[:2]))
-only_on_x86_64 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="it has x86-64 code")
 
 
 @only_on_x86_64
@@ -747,7 +732,7 @@ def test_a_drop_is_noticed_where_the_kernel_cannot_write_protect_shared_memory(r
     """
     env = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "user"}
     printed = run_c(OWN_DROP + source, mib, mib, 0, seconds=90, **env)
-    assert printed in ("dropping stopped", "dropping done stopped", "dropping done right")
+    assert printed == "dropping done right"
 
 
 @only_on_x86_64
@@ -775,101 +760,7 @@ def test_a_drop_is_noticed_where_userfaultfd_has_no_user_mode(run_c):
         #define connect_without_privilege connect_on_old_kernel
     """
     env = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "userfaultfd"}
-    assert run_c(source + OWN_DROP, 4, 4, 0, **env) == "dropping stopped"
-
-
-# The library is told that there is no limit. The kernel keeps to the real one.
-UNLIMITED_LOCKING = r"""
-    #include <sys/resource.h>
-    int getrlimit(__rlimit_resource_t kind, struct rlimit *limit) {
-        int result = prlimit(0, kind, NULL, limit);
-        if (kind == RLIMIT_MEMLOCK) limit->rlim_cur = RLIM_INFINITY;
-        return result;
-    }
-"""
-needs_locking = pytest.mark.skipif(
-    0 <= resource.getrlimit(resource.RLIMIT_MEMLOCK)[0] < 8 * MIB or KERNEL < (5, 18),
-    reason="less than 8 MiB may be locked, or the kernel is too old for spills to be",
-)
-
-
-@only_on_x86_64
-@needs_locking
-@pytest.mark.parametrize(
-    ("mib", "written_mib", "at", "outcome"),
-    [(4, 2, 0, "refused"), (4, 0, 3 * MIB, "refused"), (64, 64, -1, "nothing")],
-    ids=["mapped", "unmapped", "locking fails"],
-)
-def test_a_drop_is_refused_where_any_amount_of_memory_may_be_locked(
-    run_c, mib, written_mib, at, outcome
-):
-    env = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "signal"}
-    printed = run_c(OWN_DROP + UNLIMITED_LOCKING, mib, written_mib, at, **env)
-    assert printed == f"dropping {outcome} right"
-
-
-@needs_locking
-def test_a_locked_spill_is_evicted_and_comes_back(run_c):
-    """It is small enough to be locked throughout. The others, which push it out, are not."""
-    source = r"""
-        static long resident(void *start, long bytes) {
-            unsigned char states[bytes / 4096];
-            long pages = 0;
-            mincore(start, bytes, states);
-            for (long at = 0; at < sizeof states; at++) pages += states[at] & 1;
-            return pages;
-        }
-        static void push_out(void *start, long bytes) {
-            static char *volatile others[200];
-            int count = 0;
-            for (; resident(start, 1 << 20); count++) {
-                if (count == 200) puts("it stays"), exit(1);
-                others[count] = aligned_alloc(4096, bytes);
-                for (long at = 0; at < bytes; at += 4096) others[count][at] = 1;
-            }
-            while (count--) free(others[count]);
-        }
-        int main(void) {
-            long bytes = 3 << 20, count = bytes / sizeof(long), wrong = 0, unlocked = 0;
-            connect_without_privilege();
-            is_unlimited = 1;
-            long *small = aligned_alloc(4096, bytes);
-            is_unlimited = 0;
-            for (long turn = 0; turn < 3; turn++) {
-                for (long at = 0; at < count; at++) {
-                    wrong += turn && small[at] != at + turn - 1;
-                    small[at] = at + turn;
-                }
-                if (fork() == 0) _exit(small[count - 1] != count - 1 + turn);
-                int status;
-                wait(&status);
-                wrong += status != 0 || small[0] != turn;
-                if (turn < 2) push_out(small, bytes);
-                // This fails wherever a page is locked.
-                for (long at = 0; at < count; at += 512)
-                    unlocked += !msync(small + at, 4096, MS_INVALIDATE);
-            }
-            printf("%ld %ld\n", wrong, unlocked);
-        }
-    """
-    limit = UNLIMITED_LOCKING.replace("if (kind", "if (is_unlimited && kind")
-    env = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "signal"}
-    assert run_c("static volatile int is_unlimited;" + limit + source, seconds=90, **env) == "0 0"
-
-
-def test_a_spill_is_not_locked_where_unmapping_it_would_visit_every_page(run_c):
-    """As before Linux 5.18, which is known by the advice that it lacks."""
-    source = r"""
-        #include <sys/syscall.h>
-        int madvise(void *start, size_t bytes, int advice) {
-            return advice == 24 ? (errno = EINVAL, -1) : syscall(SYS_madvise, start, bytes, advice);
-        }
-        int main(void) {
-            connect_without_privilege();
-            printf("%d\n", msync(aligned_alloc(4096, 4 << 20), 4 << 20, MS_INVALIDATE));
-        }
-    """
-    assert run_c(UNLIMITED_LOCKING + source, SALTPAN_HEAP="0", SALTPAN_FAULTS="signal") == "0"
+    assert run_c(source + OWN_DROP, 4, 4, 0, **env) == "dropping done right"
 
 
 def test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym(run_c):
@@ -963,6 +854,7 @@ def test_a_thread_that_blocks_all_signals_may_use_a_view(run_c, pool, faults):
 
 
 @pytest.mark.parametrize("faults", ["signal", "user"], ids=["signal", "control"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_a_crash_reporter_may_be_installed_once_an_array_has_spilled(
     stand_ins, unprivileged, faults
 ):
@@ -980,6 +872,7 @@ def test_a_crash_reporter_may_be_installed_once_an_array_has_spilled(
 
 
 @pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_a_later_handler_gets_real_crashes_and_no_faults(stand_ins, unprivileged, preload):
     code = """
         import ctypes, faulthandler, signal, subprocess, threading
@@ -1065,6 +958,7 @@ def test_aio_reads_a_whole_file_into_what_malloc_gave(run_c, public_dir, heap):
 
 
 @pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_aio_into_what_malloc_gave_may_end_with_a_signal_that_is_blocked(run_c, faults):
     """No thread of the library's may take it in the program's place, and die of it."""
     source = r"""

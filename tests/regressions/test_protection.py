@@ -41,16 +41,19 @@ else:
         ("read", True, "signal"),
         ("write", True, "signal"),
         ("write", False, "signal"),
+        ("spill", True, "user"),
         pytest.param("write", True, "user", id="control"),
     ],
 )
 @pytest.mark.usefixtures("all_spilled")
+@pytest.mark.usefixtures("spills_by_signal")
 def test_mprotect_changes_no_value(stand_ins, unprivileged, monkeypatch, what, preload, faults):
     monkeypatch.setenv("SALTPAN_FAULTS", faults)
     assert stand_ins.start(0, _PROGRAM, what, uid=unprivileged, preload=preload).finish() == "0"
 
 
 @pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_mprotect_says_if_it_has_not_protected_a_spill(run_c, faults):
     source = r"""
         #include <sys/syscall.h>
@@ -63,12 +66,14 @@ def test_mprotect_says_if_it_has_not_protected_a_spill(run_c, faults):
         int main(void) {
             int (*calls[])(void *, size_t, int) = {mprotect, by_syscall, without_key};
             long bytes = 8 << 20, wrong = 0;
+            int refusal = strcmp(getenv("SALTPAN_FAULTS"), "signal") ? 0 : EACCES;
             connect_without_privilege();
             char *spill = aligned_alloc(4096, bytes), *plain = aligned_alloc(4096, 4096);
             for (int nth = 0; nth < 3; nth++) {
                 wrong += calls[nth](spill, bytes, PROT_READ | PROT_WRITE) != 0;
-                wrong += calls[nth](spill, bytes, PROT_READ) != -1 || errno != EACCES;
-                wrong += calls[nth](spill, 1, PROT_NONE) != -1 || errno != EACCES;
+                wrong += (calls[nth](spill, bytes, PROT_READ) ? errno : 0) != refusal;
+                wrong += (calls[nth](spill, 1, PROT_NONE) ? errno : 0) != refusal;
+                wrong += calls[nth](spill, bytes, PROT_READ | PROT_WRITE) != 0;
                 wrong += calls[nth](spill + 1, 1, PROT_READ) != -1 || errno != EINVAL;
                 wrong += calls[nth](plain, 4096, PROT_READ) != 0 || getcwd(plain, 4096);
                 wrong += calls[nth](plain, 4096, PROT_READ | PROT_WRITE) != 0 || !getcwd(plain, 4096);
@@ -81,6 +86,7 @@ def test_mprotect_says_if_it_has_not_protected_a_spill(run_c, faults):
 
 
 @pytest.mark.parametrize("written_mib", [0, 400], ids=["untouched", "evicted"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_mprotect_behind_the_librarys_back_opens_no_zeros(
     stand_ins, unprivileged, monkeypatch, written_mib
 ):
@@ -122,9 +128,9 @@ def test_a_spill_that_mprotect_has_made_read_only_reports_every_store(run_c, lib
             protect = dlsym(LIBRARY, "mprotect");
             char *spill = memset(aligned_alloc(4096, 400 << 20), 1, 400 << 20);
             sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = note, .sa_flags = SA_SIGINFO}, NULL);
-            int is_refused = protect(spill, 400 << 20, PROT_READ) != 0;
+            if (protect(spill, 400 << 20, PROT_READ)) return 1;
             for (long at = 0; at < 400; at++) ((volatile char *)spill)[at << 20] = 2;
-            printf("%d missed\n", is_refused ? 0 : 400 - reported);
+            printf("%d missed\n", 400 - reported);
         }
     """
     options = [f"-DLIBRARY={library}", "-ldl"]
@@ -171,130 +177,43 @@ def test_mprotect_says_if_it_has_not_protected_a_view_without_exec(run_c, pool, 
     assert run_c(WITHOUT_EXEC + source, options=options, SALTPAN_FAULTS="user") == ""
 
 
-# Protects a spill by a call that passes no wrapper, and counts the signals that it does not get.
-_UNSEEN = r"""
-    #include <dlfcn.h>
-    #include <linux/filter.h>
-    #include <linux/seccomp.h>
-    #include <sys/syscall.h>
-    #define QUERY 0xC0686611 /* PROCMAP_QUERY */
-    #define REGISTER 0xC020AA00 /* UFFDIO_REGISTER */
-    static int (*protect)(void *, size_t, int);
-    static volatile int reported;
-    static void note(int signal, siginfo_t *info, void *context) {
-        reported++;
-        protect((void *)((long)info->si_addr & -4096L), 4096, PROT_READ | PROT_WRITE);
-    }
-    /* As before Linux 6.11. */
-    static void forbid_queries(void) {
-        struct sock_filter rules[] = {
-            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_ioctl, 0, 3),
-            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 24), BPF_JUMP(BPF_JMP | BPF_JEQ, QUERY, 0, 1),
-            BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | ENOTTY), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
-        prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-        if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, rules})) exit(1);
-    }
-    /* One call of `protect` that is made on the pager's thread, and so at a known point of its work. */
-    enum moment { NEVER, PREPARING, ASKING, ANSWERED };
-    static _Atomic enum moment due;
-    static char *asked_about, *to_protect;
-    static void protect_at(enum moment moment, char *address, char *page) {
-        asked_about = address, to_protect = page, due = moment;
-    }
-    static void reach(enum moment moment) {
-        if (due == moment) protect(to_protect, 4096, PROT_READ), due = NEVER;
-    }
-    /* The library calls this in place of the C library's. */
-    int ioctl(int file, unsigned long request, unsigned long *words) {
-        int is_question = due && request == QUERY && words[2] == (long)asked_about;
-        if (request == REGISTER && words[2] & 1 /* For missing pages. */) reach(PREPARING);
-        if (is_question) reach(ASKING);
-        int result = syscall(SYS_ioctl, file, request, words);
-        if (is_question) reach(ANSWERED);
-        return result;
-    }
-    /* Makes a page read-only while the pager maps another spill, and so replaces nothing of this one. */
-    static void protect_meanwhile(char *page) {
-        volatile char *other = aligned_alloc(4096, 8 << 20);
-        protect_at(ASKING, other, page), *other = 1;
-        reach(ASKING); /* If the pager asks no questions. */
-        free(other);
-    }
-    static int missed(const char *use) {
-        connect_without_privilege();
-        protect = dlsym(RTLD_DEFAULT, "__mprotect"); /* This name has no wrapper. */
-        volatile char *spill = aligned_alloc(4096, 400 << 20);
-        sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = note, .sa_flags = SA_SIGINFO}, NULL);
-        int status;
-        switch (use[0]) {
-        case 't': /* It tracks its stores. */
-            memset(spill, 1, 400 << 20), protect(spill, 400 << 20, PROT_READ);
-            for (long at = 0; at < 400; at++) spill[at << 20] = 2;
-            return reported < 400;
-        case 'e': /* One read-only page is evicted. */
-            memset(spill, 1, 4 << 20), protect_meanwhile(spill + 8192);
-            memset(spill + (4 << 20), 1, 396 << 20), spill[8192] = 2;
-            return reported < 1;
-        case 'p': /* It becomes read-only while the pager prepares the mapping that evicts it, */
-        case 'b': /* or just before the pager asks for its rights, */
-        case 'a': /* or just after. */
-            memset(spill, 1, 1 << 20);
-            protect_at(use[0] == 'p' ? PREPARING : use[0] == 'b' ? ASKING : ANSWERED, spill, spill + 8192);
-            memset(spill + (1 << 20), 1, 399 << 20), spill[8192] = 2;
-            return reported < 1;
-        case 'g': /* A guard page lies in a block that is filled later. */
-            protect(spill + (9 << 20) - 4096, 4096, PROT_NONE);
-            memset(spill, 1, (9 << 20) - 4096), memset(spill + (9 << 20), 1, 391 << 20);
-            spill[(9 << 20) - 1] = 2;
-            return reported < 1;
-        case 'f': /* A child inherits a guard page. */
-            protect(spill + 8192, 4096, PROT_NONE);
-            if (fork() == 0) spill[8192] = 2, _exit(reported < 1);
-            return wait(&status) < 0 || status;
-        default: /* It takes no right away. */
-            protect(spill, 400 << 20, PROT_READ | PROT_WRITE), memset(spill, 1, 400 << 20);
-            return 0;
+@pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.parametrize("rights", ["PROT_READ", "PROT_NONE"])
+def test_mprotect_behind_the_librarys_back_leaves_a_views_values_right(run_c, pool, faults, rights):
+    """It need not last. Pages of a block and single pages are protected, evicted and touched again."""
+    source = r"""
+        #include <dlfcn.h>
+        static int (*protect)(void *, size_t, int);
+        static void allow(int signal, siginfo_t *info, void *context) {
+            protect((void *)((long)info->si_addr & -4096L), 4096, PROT_READ | PROT_WRITE);
         }
-    }
-    int main(int count, char **words) {
-        int status;
-        dup2(1, 2);
-        if (fork() == 0) {
-            if (!strcmp(words[2], "old")) forbid_queries();
-            _exit(missed(words[1]));
+        int main(void) {
+            saltpan_array *array;
+            saltpan_txn *txn;
+            volatile char *view;
+            long wrong = 0, lone = 399L << 20;
+            sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = allow, .sa_flags = SA_SIGINFO}, NULL);
+            connect_without_privilege();
+            protect = dlsym(RTLD_DEFAULT, "__mprotect"); /* This name has no wrapper. */
+            CHECK(saltpan_open(pool, "a", &array));
+            saltpan_range range = saltpan_update(array, 0, SALTPAN_END);
+            CHECK(saltpan_begin(pool, &range, 1, NULL, &txn));
+            CHECK(saltpan_view(txn, 0, &view, NULL));
+            view[lone] = 3, protect(view + lone, 4096, RIGHTS);
+            memset(view, 1, 2 << 20), protect(view + (1 << 20), 8192, RIGHTS);
+            view[1 << 20]++;
+            for (long at = 2 << 20; at < 390 << 20; at += 4096) wrong += view[at] != 0;
+            view[(1 << 20) + 4096]++, view[lone]++;
+            protect(view + lone, 4096, RIGHTS);
+            CHECK(saltpan_end(txn));
+            printf("%ld\n", wrong);
         }
-        wait(&status);
-        puts(status == 0 ? "right" : WTERMSIG(status) == SIGBUS ? "stopped" : "wrong");
-    }
-"""
-
-
-@pytest.mark.parametrize(
-    ("use", "faults", "kernel"),
-    [
-        ("tracking", "user", "new"),
-        ("evicted", "user", "new"),
-        ("guard", "user", "new"),
-        ("fork", "user", "new"),
-        ("tracking", "signal", "new"),
-        ("evicted", "signal", "new"),
-        ("preparing", "user", "new"),
-        ("before", "user", "new"),
-        ("before", "signal", "new"),
-        pytest.param("nothing", "user", "new", id="control"),
-        pytest.param("tracking", "user", "old", marks=pytest.mark.open_bug("CL51")),
-        pytest.param("guard", "signal", "new", marks=pytest.mark.open_bug("CL51")),
-        pytest.param("after", "user", "new", marks=pytest.mark.open_bug("CL51", strict=True)),
-        pytest.param("after", "signal", "new", marks=pytest.mark.open_bug("CL51", strict=True)),
-    ],
-)
-def test_mprotect_behind_the_librarys_back_lasts_or_stops_the_program(run_c, use, faults, kernel):
-    if tuple(map(int, platform.release().split(".")[:2])) < (6, 11):
-        pytest.skip("the kernel cannot be asked for the rights to an address")
-    settings = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": faults}
-    printed = run_c(_UNSEEN, use, kernel, seconds=60, options=["-ldl"], **settings)
-    has_stopped = "has used `mprotect`" in printed and printed.endswith("stopped")
-    assert printed == "right" or (has_stopped and use != "nothing"), printed
+    """
+    array = pool.create("a", 400 << 20, "u1", mode=0o666)
+    options = [f"-DRIGHTS={rights}", "-ldl"]
+    assert run_c(source, seconds=60, options=options, SALTPAN_FAULTS=faults) == "0"
+    assert array[1 << 20 : (1 << 20) + 8193 : 4096].tolist() == [2, 2, 1]
+    assert (array[399 << 20], array[: 3 << 20].sum()) == (4, (2 << 20) + 2)
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="it steps by the processor's trap flag")
@@ -360,7 +279,7 @@ def test_a_child_that_is_forked_while_a_spill_ends_takes_no_plain_memory_for_it(
             is_after = !strcmp(words[1], "after"), spill = malloc(8 << 20);
             sem_init(&held, 0, 0), sem_init(&forked, 0, 0);
             /* The third function of `Interface`. */
-            void **entry = (void **)dlsym(RTLD_DEFAULT, "saltpan_preload_5") + 2;
+            void **entry = (void **)dlsym(RTLD_DEFAULT, "saltpan_preload_6") + 2;
             mprotect((void *)((long)entry & -4096L), 4096, PROT_READ | PROT_WRITE);
             remove_span = *entry, *entry = hold;
             pthread_t thread;

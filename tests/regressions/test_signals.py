@@ -293,6 +293,7 @@ def test_a_handler_may_read_a_view_while_its_thread_is_in_malloc(run_c):
 
 
 @pytest.mark.parametrize("faults", ["userfaultfd", "user", "signal"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_a_handler_may_sweep_a_large_spill_while_malloc_is_locked(run_c, faults):
     """`malloc_stats` writes with the arena locked. The sweep is large enough to evict."""
     source = r"""

@@ -15,7 +15,7 @@ use std::sync::{Mutex, MutexGuard, Once, OnceLock, TryLockError};
 
 use crate::fd_table::{Entry, FdTable};
 use crate::fork_gate::{self, Gate, Passage};
-use crate::mapping::{self, Locking, Rights};
+use crate::mapping::{self, Rights};
 use crate::{Error, Result, background, deferral, interposer, lock, uncancelled};
 
 /// What a child must not have.
@@ -184,7 +184,7 @@ fn inherited_state() -> MutexGuard<'static, ForkState> {
     for (&start, &(end, in_child)) in &state.spans {
         if matches!(in_child, InChild::Forbidden) {
             // SAFETY: these addresses are a view's.
-            let _ = unsafe { mapping::forbid(start..end, Locking::Off) };
+            let _ = unsafe { mapping::forbid(start..end) };
         }
     }
     if fork_gate::is_overdue() {
@@ -210,7 +210,7 @@ fn start_child(Forking { passage, inheritances, turn, signals }: Forking) {
         let _ = unsafe {
             match in_child {
                 InChild::Forbidden => mapping::poison(start..end, Rights::ReadWrite)
-                    .or_else(|_| mapping::forbid(start..end, Locking::Off)),
+                    .or_else(|_| mapping::forbid(start..end)),
                 InChild::ReadOnly => mapping::protect(start..end, Rights::Read),
             }
         };

@@ -96,8 +96,8 @@ fn own_path() -> Option<PathBuf> {
     Some(OsStr::from_bytes(&line[line.iter().position(|&byte| byte == b'/')?..]).into())
 }
 
-pub(crate) fn add_span(addresses: Range<usize>) {
-    interface().inspect(|it| (it.add_span)(addresses.start, addresses.end));
+pub(crate) fn add_span(addresses: Range<usize>, keeps_rights: bool) {
+    interface().inspect(|it| (it.add_span)(addresses.start, addresses.end, keeps_rights));
 }
 
 pub(crate) fn remove_span(start: usize) {

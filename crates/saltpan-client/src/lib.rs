@@ -69,8 +69,8 @@ pub use saltpan_proto::{
 };
 pub use transaction::Transaction;
 pub use trap::{
-    SYSTEM_CALL_ADVICE, fault_mechanism, has_kernel_faults, has_paged_views, stdio_works,
-    system_calls_work,
+    SYSTEM_CALL_ADVICE, fault_mechanism, has_kernel_faults, has_ordinary_spills, has_paged_views,
+    stdio_works, system_calls_work,
 };
 pub use view::{PinnedSpan, View};
 

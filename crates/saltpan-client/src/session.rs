@@ -10,6 +10,7 @@ use crate::interrupt::WaitLimit;
 use crate::link::Link;
 use crate::memory::Memory;
 use crate::pager::{Paged, Pager, Stalls};
+use crate::trap::Inherited;
 use crate::view_spec::ViewSpec;
 use crate::wire::unexpected;
 use crate::{Error, PoolId, Result, lock, system_error, wire};
@@ -63,7 +64,7 @@ impl Session {
     }
 
     /// Has the pager serve a view: at new addresses, or at those of an inherited one.
-    pub(crate) fn page(&self, spec: ViewSpec, inherited: Option<usize>) -> Result<Paged> {
+    pub(crate) fn page(&self, spec: ViewSpec, inherited: Option<Inherited>) -> Result<Paged> {
         match &mut *lock(&self.pager) {
             Some(pager) => pager.open(spec, inherited),
             none => none.insert(Pager::start(&self.link, &self.stalls)?).open(spec, inherited),

@@ -32,6 +32,8 @@ pub(crate) struct Program {
     pub account: Arc<Account>,
     /// How much of its allowance it says that it holds in its own memory.
     pub private_slots: Arc<AtomicU32>,
+    /// How much of that was believed when it was last measured.
+    pub believed_private_slots: Arc<AtomicU32>,
     /// The private memory that it has been granted, in bytes.
     pub heap_claim: Counter,
 }
@@ -114,10 +116,14 @@ impl Programs {
     }
 
     /// What programs hold of their allowances in their own memory, where that is measured. None is
-    /// believed beyond its allowance.
+    /// believed to have grown beyond its allowance, but each needs time to shrink to a lower one.
     pub fn private_bytes(&self, is_measured: impl Fn(&Program) -> bool) -> u64 {
         let slots = |Registered { program, allowance, .. }: &Registered| {
-            program.private_slots.load(Ordering::Relaxed).min(allowance.borrow().slots)
+            let believed = &program.believed_private_slots;
+            let most = allowance.borrow().slots.max(believed.load(Ordering::Relaxed));
+            let slots = program.private_slots.load(Ordering::Relaxed).min(most);
+            believed.store(slots, Ordering::Relaxed);
+            slots
         };
         let register = self.register.lock();
         let measured = register

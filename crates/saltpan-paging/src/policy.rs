@@ -305,10 +305,11 @@ impl Policy {
     }
 
     /// The next batch to evict, of those that `may_go`, which is told whether its room is needed. The
-    /// batch is forgotten at once.
+    /// batch is forgotten at once, unless the caller cannot `take` it after all.
     pub fn poll_eviction(
         &mut self,
         may_go: impl Fn(ViewId, BatchId, bool) -> bool,
+        take: impl FnOnce(ViewId, BatchId) -> bool,
     ) -> Option<(ViewId, BatchId)> {
         let is_full = self.is_over_room();
         let may_go = |id, batch| may_go(id, batch, is_full);
@@ -321,6 +322,7 @@ impl Policy {
             self.full_at = Some(self.now);
             victim = self.views.oldest(|view| view.awaits_commit(), may_go).map(|(_, it)| it);
         }
+        let victim = victim.filter(|&(id, batch)| take(id, batch));
         victim.inspect(|&(id, batch)| self.views.get(id).held.evict(batch))
     }
 

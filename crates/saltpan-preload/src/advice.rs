@@ -11,6 +11,7 @@ use crate::{client, mpi, next, signals, spans};
 const PAGE: usize = PAGE_BYTES as usize;
 // From linux/mman.h.
 const MADV_DONTNEED_LOCKED: c_int = 24;
+const MADV_GUARD_INSTALL: c_int = 102;
 /// With this, `pkey_mprotect` is `mprotect`.
 const NO_KEY: c_int = -1;
 
@@ -49,16 +50,18 @@ unsafe fn follow(start: *mut c_void, len: usize, advice: c_int) -> Option<c_int>
         }
         // The kernel need never act on this.
         libc::MADV_FREE => Some(0),
-        // The first is not for private memory, and the second is not for mapped files.
-        libc::MADV_REMOVE | libc::MADV_WIPEONFORK => Some(fail(libc::EINVAL)),
+        // The first is not for private memory, and the second is not for mapped files. The third marks
+        // page tables, and its callers fall back on `mprotect`.
+        libc::MADV_REMOVE | libc::MADV_WIPEONFORK | MADV_GUARD_INSTALL => Some(fail(libc::EINVAL)),
         _ => None,
     }
 }
 
-/// Likewise for `mprotect`. The pager sets a span's rights as its pages come and go, so they stay as
+/// Likewise for `mprotect`. The pager sets a view's rights as its pages come and go, so they stay as
 /// they are. A program that asks for any but those of ordinary memory is told so.
 fn keep_rights(start: usize, len: usize, rights: c_int, key: c_int) -> Option<c_int> {
-    let is_ours = start.is_multiple_of(PAGE) && spans::overlap(&(start..start.saturating_add(len)));
+    let is_ours =
+        start.is_multiple_of(PAGE) && !spans::keep_rights(&(start..start.saturating_add(len)));
     let is_ordinary = rights == libc::PROT_READ | libc::PROT_WRITE && key == NO_KEY;
     is_ours.then(|| match is_ordinary && spans::contain(start as *const c_void, len) {
         true => 0,

@@ -34,7 +34,7 @@ mod writeback;
 use saltpan_proto::preload::{Client, Interface};
 
 /// What the client library looks up.
-#[unsafe(export_name = "saltpan_preload_5")]
+#[unsafe(export_name = "saltpan_preload_6")]
 pub static INTERFACE: Interface = Interface {
     connect,
     add_span,
@@ -55,10 +55,10 @@ extern "C" fn connect(client: Client) {
     mpi::rebind();
 }
 
-extern "C" fn add_span(start: usize, end: usize) {
+extern "C" fn add_span(start: usize, end: usize, keeps_rights: bool) {
     // A forked child adds its parent's views again, and must not wait for the loader's locks then.
     if !client::is_preloaded() && spans::starting_at(start).is_none() {
         mpi::rebind();
     }
-    spans::add(start, end);
+    spans::add(start, end, keeps_rights);
 }

@@ -4,8 +4,8 @@
 //! as empty, since nobody uses a span while it is added or removed.
 
 use std::ffi::c_void;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 /// Each is a mapping, and the kernel allows about this many. Only those in use take memory.
 const MAX_SPANS: usize = 1 << 16;
@@ -16,6 +16,8 @@ pub struct Span {
     end: AtomicUsize,
     /// How often it has been removed.
     removals: AtomicUsize,
+    /// The program's `mprotect` lasts there.
+    keeps_rights: AtomicBool,
 }
 
 static SPANS: [Span; MAX_SPANS] = [const { Span::free() }; MAX_SPANS];
@@ -28,7 +30,12 @@ static HIGHEST: AtomicUsize = AtomicUsize::new(0);
 
 impl Span {
     const fn free() -> Self {
-        Self { start: AtomicUsize::new(0), end: AtomicUsize::new(0), removals: AtomicUsize::new(0) }
+        Self {
+            start: AtomicUsize::new(0),
+            end: AtomicUsize::new(0),
+            removals: AtomicUsize::new(0),
+            keeps_rights: AtomicBool::new(false),
+        }
     }
 
     pub fn end(&self) -> usize {
@@ -50,7 +57,7 @@ fn used() -> &'static [Span] {
     &SPANS[..USED.load(SeqCst)]
 }
 
-pub extern "C" fn add(start: usize, end: usize) {
+pub fn add(start: usize, end: usize, keeps_rights: bool) {
     // A forked child takes its parent's views over where they are.
     if starting_at(start).is_some_and(|inherited| inherited.end() == end) {
         return;
@@ -60,6 +67,7 @@ pub extern "C" fn add(start: usize, end: usize) {
     HIGHEST.fetch_max(end, SeqCst);
     let claim = |span: &Span| span.start.compare_exchange(0, start, SeqCst, SeqCst).is_ok();
     if let Some(at) = SPANS.iter().position(claim) {
+        SPANS[at].keeps_rights.store(keeps_rights, SeqCst);
         SPANS[at].end.store(end, SeqCst);
         USED.fetch_max(at + 1, SeqCst);
     }
@@ -97,8 +105,17 @@ pub fn hold_buffer(start: *const c_void, len: usize) -> bool {
 
 /// Whether some of these addresses lie in a span.
 pub fn overlap(addresses: &std::ops::Range<usize>) -> bool {
-    let overlaps = |span: &Span| span.end_if(addresses.end, addresses.start + 1).is_some();
-    !addresses.is_empty() && used().iter().any(overlaps)
+    overlapping(addresses).next().is_some()
+}
+
+/// Whether the program's `mprotect` would last at all of these addresses.
+pub fn keep_rights(addresses: &std::ops::Range<usize>) -> bool {
+    overlapping(addresses).all(|span| span.keeps_rights.load(SeqCst))
+}
+
+fn overlapping(addresses: &std::ops::Range<usize>) -> impl Iterator<Item = &'static Span> {
+    let overlaps = |span: &&Span| span.end_if(addresses.end, addresses.start + 1).is_some();
+    (if addresses.is_empty() { &[] } else { used() }).iter().filter(overlaps)
 }
 
 /// The end of the span that this address lies in.

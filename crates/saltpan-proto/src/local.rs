@@ -261,8 +261,11 @@ pub enum Call {
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeapClaim {
-    /// All that it will hold that no file backs, once it has written what it has allocated.
+    /// All that it will hold that no file backs, once it has written what it has allocated, but for
+    /// what it has said is [`ToNode::Private`].
     pub private_bytes: u64,
+    /// How much of that it holds already.
+    pub resident_bytes: u64,
     /// The size of its views and spills, whose windows need memory too.
     pub view_bytes: u64,
     /// How many large allocations it has on the heap.
@@ -323,6 +326,7 @@ pub enum Reply {
         until: u64,
     },
     /// The claim is granted if it is within the limit. The process may then pass it by `spare_bytes`.
+    /// A limit of zero means that it fits, but that the memory was not free in time.
     HeapLimit {
         limit_bytes: u64,
         spare_bytes: u64,

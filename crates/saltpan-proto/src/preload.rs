@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_void};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
-pub const SYMBOL: &CStr = c"saltpan_preload_5";
+pub const SYMBOL: &CStr = c"saltpan_preload_6";
 
 /// Smaller allocations never spill, and are not counted one by one. A map of one degree is larger.
 pub const LARGE_BYTES: usize = 128 << 10;
@@ -45,8 +45,9 @@ pub struct Client {
 pub struct Interface {
     /// Says that the program has connected.
     pub connect: extern "C" fn(client: Client),
-    /// Notes that the kernel cannot reach these addresses, which start on a page.
-    pub add_span: extern "C" fn(start: usize, end: usize),
+    /// Notes that the kernel cannot reach these addresses, which start on a page. If the span
+    /// `keeps_rights`, the program's `mprotect` lasts there.
+    pub add_span: extern "C" fn(start: usize, end: usize, keeps_rights: bool),
     /// Forgets the span that starts here, before it is unmapped.
     pub remove_span: extern "C" fn(start: usize),
     /// Hands every large allocation to the client from now on.

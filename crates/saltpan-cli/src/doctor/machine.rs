@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::{Resource, getrlimit};
 
-use saltpan_client::{has_kernel_faults, preload};
+use saltpan_client::{has_kernel_faults, has_ordinary_spills, preload};
 
 use super::Finding::{self, Broken, Good, Warning};
 
@@ -28,9 +28,15 @@ pub fn kernel() -> Finding {
 
 pub fn userfaultfd() -> Finding {
     match saltpan_client::fault_mechanism() {
-        Ok("userfaultfd") => Good("flat views use it".into()),
+        Ok("userfaultfd") if has_ordinary_spills() => Good("flat views and spills use it".into()),
+        Ok("userfaultfd") => Warning(
+            "flat views use it, but allocations that do not fit fail instead of spilling; that needs \
+             /proc and write-protection, from Linux 5.7 on x86-64 and 6.10 on ARM"
+                .into(),
+        ),
         Ok(_) => Warning(
-            "flat views fall back on a SIGSEGV handler, which programs need `saltpan exec` to keep; \
+            "flat views fall back on a SIGSEGV handler, which programs need `saltpan exec` to keep, \
+             and allocations that do not fit fail instead of spilling; \
              allow the userfaultfd system call in the seccomp filter, or upgrade the kernel"
                 .into(),
         ),

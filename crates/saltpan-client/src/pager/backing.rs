@@ -22,7 +22,7 @@ use crate::memory::Slot;
 use crate::remote::RemoteRange;
 use crate::trap::Span;
 use crate::view_spec::{InitialBytes, ViewSpec};
-use crate::{Error, Hints, Opened, Result, background};
+use crate::{Error, Hints, Opened, Result, background, mapping, system_error};
 
 /// The offsets that a view's span covers: whole pages.
 pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
@@ -77,6 +77,8 @@ pub(super) struct Backing {
     /// The offsets whose writes had to be thrown away, for `store_failure`.
     discarded: RangeSet<u64>,
     store_failure: Option<Error>,
+    /// Why some of a spill could not be saved for the latest fork.
+    pub(super) read_failure: Option<Error>,
     /// What the node would not take.
     overflow: Overflow,
 }
@@ -102,6 +104,7 @@ impl Backing {
             stores_sent: 0,
             discarded,
             store_failure,
+            read_failure: None,
             overflow: Overflow::default(),
         }
     }
@@ -186,6 +189,19 @@ impl Backing {
     pub(super) fn grains_of(&self, offsets: &Range<u64>) -> Range<u64> {
         offsets.start - offsets.start % self.grain_bytes
             ..offsets.end.next_multiple_of(self.grain_bytes)
+    }
+
+    /// Copies a run that is installed, and says whether it could.
+    pub(super) fn read_in_place(&mut self, run: &Range<u64>, out: &mut [u8]) -> bool {
+        let start = self.addresses(run).start;
+        let Some(pages) = self.span.spill() else {
+            // SAFETY: the run's pages are present, and it is as long as `out`.
+            unsafe { out.as_mut_ptr().copy_from(mapping::pointer(start).cast(), out.len()) };
+            return true;
+        };
+        let read = pages.read_in_place(start, out);
+        let fail = |error| self.read_failure = Some(system_error("read its pinned pages", error));
+        read.map_err(fail).is_ok()
     }
 
     /// Sends the node some runs of a slot, as it counts them, unless there are none.
@@ -341,8 +357,9 @@ impl Backing {
         self.range.txn.fail(error);
     }
 
-    pub(super) fn store_failure(&self) -> Option<&Error> {
-        self.store_failure.as_ref()
+    /// Why the node may lack some of what was last saved.
+    pub(super) fn save_failure(&self) -> Option<&Error> {
+        self.store_failure.as_ref().or(self.read_failure.as_ref())
     }
 
     /// Fails if fetching some offsets would bring back bytes that the program has overwritten.
@@ -412,10 +429,10 @@ impl Backing {
 }
 
 /// A change to the page tables that fails leaves them in no known state.
-pub(super) fn must(changed: rustix::io::Result<()>) {
-    if let Err(error) = changed {
+pub(super) fn must<T>(changed: rustix::io::Result<T>) -> T {
+    changed.unwrap_or_else(|error| {
         background::die(&format!(
             "cannot map a view: {error}; check `sysctl vm.max_map_count` and `ulimit -v`"
-        ));
-    }
+        ))
+    })
 }

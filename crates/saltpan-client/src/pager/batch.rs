@@ -2,7 +2,7 @@
 //!
 //! A whole block is a slot of shared memory, mapped into the view. Pieces are copied into the
 //! program's own memory. They take no slot and no entry in the kernel's list of mappings, so there
-//! can be very many.
+//! can be very many. A spill's blocks are copied too, since its mapping is never replaced.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,9 +14,9 @@ use super::backing::{Backing, InSlot, must};
 use super::event::Event;
 use crate::changes::Baseline;
 use crate::memory::Slot;
-use crate::trap::Shown;
+use crate::trap::{Shown, SpillPages};
 use crate::wire::unexpected;
-use crate::{BLOCK_BYTES, Result, mapping};
+use crate::{BLOCK_BYTES, Result};
 
 pub(super) enum Contents {
     /// It has no memory yet.
@@ -34,8 +34,10 @@ pub(super) enum Contents {
     /// Those pieces that are not blank, end to end: in their call's slot, or kept for later.
     Gathered(Slot),
     Staged(Vec<u8>),
-    /// Pieces in the view, with what the node has for each if they can be written.
+    /// Pieces or a spill's block in the view, with what the node has for each if they can be written.
     Copied(Vec<Baseline>),
+    /// Likewise for a spill's pieces that have been taken out of it, and their bytes end to end.
+    Withdrawn(Vec<Baseline>, Vec<u8>),
 }
 
 pub(super) struct Batch {
@@ -71,6 +73,10 @@ impl Batch {
 
     pub(super) fn cache_slot(&self) -> Option<u32> {
         if let Contents::Cached(slot) = self.contents { Some(slot) } else { None }
+    }
+
+    pub(super) fn addresses(&self, backing: &Backing) -> Vec<Range<usize>> {
+        self.runs.iter().map(|run| backing.addresses(run)).collect()
     }
 
     /// The runs that the node has, as it counts them.
@@ -143,6 +149,14 @@ impl Batch {
     /// Copies its pieces into the view.
     pub(super) fn show_pieces(&mut self, backing: &Backing) {
         let mut contents = std::mem::replace(&mut self.contents, Contents::Blank);
+        if let Contents::Withdrawn(baselines, bytes) = contents {
+            let mut rest = &bytes[..];
+            for run in &self.runs {
+                must(backing.span.install(backing.addresses(run), rest.split_off(..len(run))));
+            }
+            self.contents = Contents::Copied(baselines);
+            return;
+        }
         let mut rest: &[u8] = match &mut contents {
             // SAFETY: the node has answered, so it has done with the slot, and no view maps it.
             Contents::Gathered(slot) => unsafe { slot.bytes() },
@@ -170,6 +184,62 @@ impl Batch {
             backing.is_writable().then(|| Baseline::of(pages))
         };
         self.contents = Contents::Copied(self.runs.iter().filter_map(install).collect());
+    }
+
+    /// Copies a spill's block into it, and gives its slot up.
+    pub(super) fn install_block(&mut self, backing: &Backing) {
+        let (run, in_slot) = (&self.runs[0], backing.in_slot(&self.runs[0]));
+        let baseline = match std::mem::replace(&mut self.contents, Contents::Blank) {
+            Contents::Own(slot, known) => {
+                // SAFETY: the node has done with the slot but for reading it, and no view maps it.
+                let bytes = unsafe { slot.shared_bytes() };
+                must(backing.span.install(backing.addresses(run), Some(&bytes[..len(run)])));
+                let baseline = known.unwrap_or_else(|| Baseline::of(&bytes[in_slot]));
+                Arc::into_inner(slot).into_iter().for_each(Slot::give_way_to_copy);
+                baseline
+            }
+            _ => {
+                must(backing.span.install(backing.addresses(run), None));
+                Baseline::Blank(backing.blank_from(run.start))
+            }
+        };
+        self.contents = Contents::Copied(vec![baseline]);
+    }
+
+    /// Takes it out of a spill, in which it has been sealed. It can be stored, or shown again.
+    pub(super) fn withdraw(&mut self, backing: &Backing, pages: &SpillPages) {
+        let Contents::Copied(mut baselines) =
+            std::mem::replace(&mut self.contents, Contents::Blank)
+        else {
+            unreachable!("all that a spill shows is copied")
+        };
+        let withdraw_to = |mut out: &mut [u8]| {
+            for part in self.addresses(backing) {
+                let out = out.split_off_mut(..part.len()).expect("it has room for the batch");
+                must(pages.withdraw(part, out));
+            }
+        };
+        self.contents = if self.is_block {
+            let mut slot = must_have(backing.link().memory.take_slot());
+            // SAFETY: no call or view has the slot yet.
+            unsafe { slot.visit(withdraw_to) };
+            Contents::Own(slot.into(), baselines.pop())
+        } else {
+            let mut bytes = vec![0; self.bytes() as usize];
+            withdraw_to(&mut bytes);
+            Contents::Withdrawn(baselines, bytes)
+        };
+        self.is_shown = false;
+    }
+
+    /// What it counts for in the program's own memory.
+    pub(super) fn private_bytes(&self) -> u64 {
+        match self.contents {
+            Contents::Copied(_) => self.bytes(),
+            Contents::Queued => 0,
+            _ if self.is_block => 0,
+            _ => self.bytes(),
+        }
     }
 
     /// Makes a block fit to be mapped. For one that will be written, that takes a pass over it.
@@ -229,7 +299,9 @@ impl Batch {
     pub(super) fn may_differ(&self) -> bool {
         match &self.contents {
             Contents::Own(_, baseline) => baseline.is_some(),
-            Contents::Copied(baselines) => !baselines.is_empty(),
+            Contents::Copied(baselines) | Contents::Withdrawn(baselines, _) => {
+                !baselines.is_empty()
+            }
             _ => false,
         }
     }
@@ -274,26 +346,32 @@ pub(super) fn store_pieces<'a>(
     batches: impl Iterator<Item = &'a mut Batch>,
     leisure: bool,
 ) {
-    let pieces = batches.filter_map(|batch| match &mut batch.contents {
-        Contents::Copied(baselines) => Some(batch.runs.iter().zip(baselines)),
-        _ => None,
+    let pieces = batches.filter_map(|batch| {
+        let (baselines, mut withdrawn) = match &mut batch.contents {
+            Contents::Copied(baselines) => (baselines, None),
+            Contents::Withdrawn(baselines, bytes) => (baselines, Some(&bytes[..])),
+            _ => return None,
+        };
+        Some(batch.runs.iter().zip(baselines).map(move |(piece, baseline)| {
+            (piece, baseline, withdrawn.as_mut().and_then(|rest| rest.split_off(..len(piece))))
+        }))
     });
     let mut pieces: Vec<_> = pieces.flatten().collect();
-    pieces.sort_unstable_by_key(|(piece, _)| piece.start);
+    pieces.sort_unstable_by_key(|(piece, ..)| piece.start);
     let mut pieces = pieces.into_iter().peekable();
     while pieces.peek().is_some() {
         let (mut slot, mut runs, mut filled) =
             (must_have(backing.link().memory.take_slot()), Runs::new(), 0);
-        while let Some((piece, baseline)) =
-            pieces.next_if(|(it, _)| filled + len(it) <= BLOCK_BYTES as usize)
+        while let Some((piece, baseline, withdrawn)) =
+            pieces.next_if(|(it, ..)| filled + len(it) <= BLOCK_BYTES as usize)
         {
-            // SAFETY: no call names the slot yet, and the piece's pages are present.
-            let staged = unsafe {
-                let staged = &mut slot.bytes()[filled..][..len(piece)];
-                let from = mapping::pointer(backing.addresses(piece).start);
-                std::ptr::copy_nonoverlapping(from.cast(), staged.as_mut_ptr(), len(piece));
-                staged
-            };
+            // SAFETY: no call names the slot yet.
+            let staged = unsafe { &mut slot.bytes()[filled..][..len(piece)] };
+            match withdrawn {
+                Some(bytes) => staged.copy_from_slice(bytes),
+                None if backing.read_in_place(piece, staged) => {}
+                None => continue,
+            }
             let (changes, mut kept) = (baseline.changes(staged, piece.start), 0);
             if !changes.is_empty() {
                 *baseline = Baseline::of(staged);

@@ -1,9 +1,9 @@
 //! Keeps a writable view still from its snapshot until the fork, so that the two are of one instant.
 //!
-//! Its blocks are hidden and its pieces write-protected, and the threads that touch them wait. Two
-//! things can get past that: pinned bytes, which the kernel must go on reaching, and threads that
-//! are let go because the fork itself waits for them. The snapshot is then good only if nothing has
-//! changed since, which is checked after the fork.
+//! Its blocks are hidden and its pieces write-protected, or a spill's withdrawn, and the threads that
+//! touch them wait. Three things can get past that: pinned bytes, which the kernel must go on reaching,
+//! a drop that is under way, and threads that are let go because the fork itself waits for them. The
+//! snapshot is then good only if nothing has changed since, which is checked after the fork.
 
 use std::sync::mpsc::SyncSender;
 use std::time::Instant;

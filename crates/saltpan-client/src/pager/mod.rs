@@ -27,13 +27,14 @@ use std::time::Duration;
 
 use saltpan_paging::Forecast;
 
+pub(crate) use self::allowance::private_bytes;
 use self::event::Event;
 pub(crate) use self::stalls::Stalls;
 use crate::descriptor::PrivateFd;
 use crate::link::Link;
 use crate::mapping::Rights;
 use crate::remote::Remote;
-use crate::trap::{Span, Trap};
+use crate::trap::{Heritage, Inherited, Protections, Span, SpillPages, Trap};
 use crate::view_spec::ViewSpec;
 use crate::{Result, TxnId};
 
@@ -72,12 +73,12 @@ impl Pager {
     }
 
     /// Reserves the addresses of a view that is not empty, and starts to serve it.
-    pub(crate) fn open(&self, spec: ViewSpec, inherited: Option<usize>) -> Result<Paged> {
+    pub(crate) fn open(&self, spec: ViewSpec, inherited: Option<Inherited>) -> Result<Paged> {
         let view = self.link.fresh_id();
         let pages = backing::pages_of(spec.range.grid);
         let rights = if spec.writable { Rights::ReadWrite } else { Rights::Read };
         let lead = (spec.range.grid.lead - pages.start) as usize;
-        let fenced = inherited.map(|address| address - lead);
+        let fenced = inherited.map(|it| Inherited { address: it.address - lead, ..it });
         let (is_temporary, bytes) = (spec.opened.is_none(), (pages.end - pages.start) as usize);
         let reserve = || {
             let faults = self.events.clone();
@@ -95,11 +96,13 @@ impl Pager {
         let address = span.addresses().start + lead;
         let origin = (spec.range.id, spec.range.position);
         let txn = Arc::downgrade(&spec.range.txn);
+        let spill = span.spill().map(|pages| (span.addresses(), Arc::clone(pages)));
         let _ = self.events.send(Event::Open { view, span, spec });
         Ok(Paged {
             address,
             origin,
             txn,
+            spill,
             view,
             events: self.events.clone(),
             pins: AtomicU64::new(0),
@@ -135,6 +138,7 @@ pub(crate) struct Paged {
     /// Its transaction, and its range there.
     pub(crate) origin: (TxnId, u32),
     txn: Weak<Remote>,
+    spill: Option<(Range<usize>, Arc<SpillPages>)>,
     view: u64,
     events: Sender<Event>,
     pins: AtomicU64,
@@ -144,6 +148,21 @@ impl Paged {
     /// Whether its node is there, and has taken all its stores.
     pub(crate) fn is_sound(&self) -> bool {
         self.txn.upgrade().is_some_and(|txn| txn.check().is_ok())
+    }
+
+    /// Whether it is one private mapping, which behaves as ordinary memory.
+    pub(crate) fn is_ordinary(&self) -> bool {
+        self.spill.is_some()
+    }
+
+    /// What a forked child needs of it beside its bytes, if it is ordinary.
+    pub(crate) fn heritage(&self, protections: &Protections) -> Option<Heritage> {
+        self.spill.as_ref().map(|(span, pages)| Heritage::of(span.clone(), pages, protections))
+    }
+
+    /// Whether that is still the same.
+    pub(crate) fn still_has(&self, heritage: &Heritage, protections: &Protections) -> bool {
+        self.spill.iter().all(|(_, pages)| heritage.is_current(pages, protections))
     }
 
     /// Asks for blocks to stay mapped until [`Self::unpin`], which must follow whatever the answer.

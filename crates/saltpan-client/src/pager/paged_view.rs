@@ -14,6 +14,7 @@ use super::batch::{self, Batch, Contents};
 use super::hold::Hold;
 use super::{PinUser, parallel};
 use crate::memory::Slot;
+use crate::trap::SpillPages;
 use crate::{BLOCK_BYTES, Result, mapping};
 
 /// What one page of page tables covers, two levels up. Replacing that much at once frees both.
@@ -24,7 +25,10 @@ const VAST_TABLE_SPAN_BYTES: usize = 1 << 39;
 /// may have three tables to itself.
 const VACATED_BLOCKS: usize = 2048;
 const VAST_VACATED_BLOCKS: usize = 8;
-/// How many blocks are worth a thread: to hash or clear, and to take out of the page tables.
+/// All of a spill's blocks leave them, and a program may have many spills.
+const VACATED_BLOCKS_OF_SPILL: usize = 64;
+/// How many blocks are worth a thread: to copy, to hash or clear, and to take out of the page tables.
+const COPIES_OF_THREAD: usize = 2;
 const SCANS_OF_THREAD: usize = 4;
 const UNMAPS_OF_THREAD: usize = 32;
 
@@ -35,6 +39,8 @@ pub(super) struct Usage {
     pub(super) pieces: u64,
     /// The blocks that are in the node's cache, or will be.
     pub(super) cached: u64,
+    /// The blocks that have been copied into a spill.
+    pub(super) installed: u64,
 }
 
 pub(super) struct PagedView {
@@ -81,6 +87,11 @@ impl PagedView {
     pub(super) fn bytes_to_commit(&self) -> u64 {
         let is_due = self.backing.is_writable() || self.has_ended && !self.savers.is_empty();
         if is_due && !self.backing.is_temporary() { self.backing.range.grid.len } else { 0 }
+    }
+
+    /// What it holds in the program's own memory.
+    pub(super) fn private_bytes(&self) -> u64 {
+        self.usage.pieces + self.usage.installed
     }
 
     pub(super) fn is_pinned(&self, batch: &Batch) -> bool {
@@ -136,6 +147,7 @@ impl PagedView {
                 batch.bytes();
         }
         self.usage.cached -= batch.cache_slot().map_or(0, |_| BLOCK_BYTES);
+        self.usage.installed -= if batch.is_block { batch.private_bytes() } else { 0 };
         self.ready.remove(&id);
         self.unsaved.remove(&(batch.runs[0].start, id));
         batch
@@ -153,18 +165,61 @@ impl PagedView {
         self.batches.extend(ids.into_iter().zip(batches));
     }
 
+    /// Makes those of some batches ready that a fork has withdrawn. The others stay so, which spares the
+    /// next fork that work.
+    pub(super) fn recall(&mut self, ids: &[BatchId]) {
+        let is_withdrawn = |it: &Batch| it.is_wanted && it.has_arrived() && !it.is_shown;
+        self.ready.extend(ids.iter().filter(|id| is_withdrawn(&self.batches[id])));
+    }
+
+    fn is_spill(&self) -> bool {
+        self.backing.span.spill().is_some()
+    }
+
+    /// Whether the program may be dropping some of a batch's pages just now.
+    pub(super) fn is_in_doubt(&self, batch: &Batch) -> bool {
+        let is_in_doubt = |pages: &SpillPages| {
+            batch.runs.iter().any(|run| pages.is_in_doubt(&self.backing.addresses(run)))
+        };
+        self.backing.span.spill().is_some_and(|pages| is_in_doubt(pages))
+    }
+
+    /// Says whether a batch can be [evicted](Self::evict) now. If so, it must be.
+    pub(super) fn seal(&self, batch: &Batch) -> bool {
+        let pages = self.backing.span.spill().filter(|_| batch.is_shown);
+        pages.is_none_or(|pages| must(pages.seal(&batch.addresses(&self.backing))))
+    }
+
+    /// Gives a spill zeros where the program has dropped pages of a batch that is shown.
+    pub(super) fn refill(&self, id: BatchId) {
+        if let Some(pages) = self.backing.span.spill() {
+            let parts = self.batches[&id].addresses(&self.backing);
+            parts.into_iter().for_each(|part| must(pages.refill(part)));
+        }
+    }
+
     /// Shows the program those of some batches that are ready.
     pub(super) fn show(&mut self, mut ids: Vec<BatchId>) {
         if self.is_held() {
             return;
         }
         ids.retain(|id| self.ready.remove(id));
-        self.bare.extend(ids.iter().filter(|id| self.batches[id].is_block));
+        let (blocks, is_spill) =
+            (ids.iter().filter(|id| self.batches[id].is_block), self.is_spill());
+        match is_spill {
+            true => self.usage.installed += blocks.count() as u64 * BLOCK_BYTES,
+            false => self.bare.extend(blocks),
+        }
         self.with_batches(ids, |backing, batches| {
             batches.iter_mut().for_each(|batch| batch.is_shown = true);
             let (mut blocks, pieces): (Vec<_>, Vec<_>) =
                 batches.iter_mut().partition(|it| it.is_block);
             pieces.into_iter().for_each(|batch| batch.show_pieces(backing));
+            if is_spill {
+                return parallel::for_each(&mut blocks, COPIES_OF_THREAD, |it| {
+                    it.install_block(backing)
+                });
+            }
             let scans = if backing.is_writable() { SCANS_OF_THREAD } else { usize::MAX / 2 };
             parallel::for_each(&mut blocks, scans, |block| block.prepare_block(backing));
             blocks.sort_unstable_by_key(|block| block.runs[0].start);
@@ -183,6 +238,11 @@ impl PagedView {
     /// Lets batches go that the policy has forgotten, and sends the node what has changed in them.
     pub(super) fn evict(&mut self, ids: &[BatchId], policy: &Policy) {
         let mut victims: Vec<_> = ids.iter().map(|&id| self.remove(id)).collect();
+        // Dropping or withdrawing pages leaves their page tables behind, which in a large view would add up.
+        let leaves_tables = |it: &&Batch| it.is_shown && !it.is_block || self.is_spill();
+        let vacated = victims.iter().filter(leaves_tables).flat_map(|it| &it.runs);
+        self.vacated.extend(Vec::from_iter(vacated.map(|run| run.start / BLOCK_BYTES)));
+        withdraw(&self.backing, &mut victims);
         let shown = |is_block: bool| {
             let shown = victims.iter().filter(|it| it.is_shown && it.is_block == is_block);
             let mut runs: Runs = shown.flat_map(|batch| batch.runs.iter().cloned()).collect();
@@ -205,9 +265,12 @@ impl PagedView {
         store_blocks(&mut self.backing, &mut victims, false);
         unpin_cached(self.backing.link(), victims.iter());
 
-        // Dropping a piece's pages leaves their page tables behind, which in a large view would add up.
-        self.vacated.extend(pieces.iter().map(|piece| piece.start / BLOCK_BYTES));
-        if self.vacated.len() > if self.is_vast() { VAST_VACATED_BLOCKS } else { VACATED_BLOCKS } {
+        let most_vacated = match (self.is_vast(), self.is_spill()) {
+            (true, _) => VAST_VACATED_BLOCKS,
+            (false, true) => VACATED_BLOCKS_OF_SPILL,
+            (false, false) => VACATED_BLOCKS,
+        };
+        if self.vacated.len() > most_vacated {
             let vacated =
                 std::mem::take(&mut self.vacated).into_iter().map(|it| self.backing.block(it));
             let is_empty = |block: &Range<u64>| {
@@ -221,7 +284,7 @@ impl PagedView {
     /// unmapping them, and many threads can do it at once. Each call interrupts every processor that
     /// runs the program.
     fn depopulate(&self, blocks: &[Range<u64>]) {
-        if blocks.len() < 2 * UNMAPS_OF_THREAD || self.backing.span.is_watched() {
+        if blocks.len() < 2 * UNMAPS_OF_THREAD || self.is_spill() {
             return;
         }
         let adjacent = blocks.chunk_by(|a, b| a.end == b.start);
@@ -304,7 +367,7 @@ impl PagedView {
             });
         }
         if self.unsaved.is_empty() && self.backing.stores() == 0 {
-            let outcome = self.backing.store_failure().cloned().map_or(Ok(()), Err);
+            let outcome = self.backing.save_failure().cloned().map_or(Ok(()), Err);
             self.savers.drain(..).for_each(|saved| drop(saved.try_send(outcome.clone())));
             if let Some(hold) = &mut self.hold {
                 hold.stores_at_snapshot.get_or_insert(self.backing.stores_sent);
@@ -320,8 +383,7 @@ impl PagedView {
 
     /// Stops the program's stores, if it can make any. See [`Hold`].
     pub(super) fn start_hold(&mut self, until: Instant) {
-        // The child's span will have all its rights.
-        self.backing.span.check_rights(self.backing.span.addresses());
+        self.backing.read_failure = None;
         if !self.backing.is_writable() {
             return;
         }
@@ -329,6 +391,11 @@ impl PagedView {
         let is_partial = for_kernel().next().is_some();
         let is_held = |it: &Batch| it.is_shown && !for_kernel().any(|(pin, _)| it.overlaps(pin));
         let held = self.batches.iter().filter(|(_, batch)| is_held(batch));
+        if self.is_spill() {
+            let is_whole = self.hold_spill(held.map(|(&id, _)| id).collect());
+            self.hold = Some(Hold { is_partial: is_partial || !is_whole, ..Hold::until(until) });
+            return;
+        }
         let (blocks, pieces): (Vec<_>, Vec<_>) = held.partition(|(_, batch)| batch.is_block);
         for addresses in self.addresses_of(pieces.iter().map(|it| it.1)) {
             must(self.backing.span.stop_stores(addresses));
@@ -342,6 +409,20 @@ impl PagedView {
         }
         self.bare.clear();
         self.hold = Some(Hold { is_partial, ..Hold::until(until) });
+    }
+
+    /// Withdraws some batches, and says whether that was all of them. The others are write-protected, but
+    /// a drop may yet change them.
+    fn hold_spill(&mut self, ids: Vec<BatchId>) -> bool {
+        let (sealed, in_doubt): (Vec<_>, Vec<_>) =
+            ids.into_iter().partition(|id| self.seal(&self.batches[id]));
+        for addresses in self.addresses_of(in_doubt.iter().map(|id| &self.batches[id])) {
+            must(self.backing.span.stop_stores(addresses));
+        }
+        let blocks = sealed.iter().filter(|id| self.batches[id].is_block).count();
+        self.usage.installed -= blocks as u64 * BLOCK_BYTES;
+        self.with_batches(sealed, |backing, batches| withdraw(backing, batches));
+        in_doubt.is_empty()
     }
 
     /// Lets the program store again, before the fork is over.
@@ -372,7 +453,7 @@ impl PagedView {
             return;
         };
         let is_unchanged = *stores_at_snapshot == Some(self.backing.stores_sent)
-            && self.backing.store_failure().is_none();
+            && self.backing.save_failure().is_none();
         if !is_unchanged || self.unsaved.is_empty() {
             let _ = answer.try_send(is_unchanged);
             self.end_hold();
@@ -384,9 +465,10 @@ impl PagedView {
         self.hold = None;
     }
 
-    /// The blocks are ready, so they are shown again like any others.
+    /// What was hidden or withdrawn is shown again like any other batch.
     fn allow_stores(&self) {
-        let pieces = self.batches.values().filter(|batch| batch.is_shown && !batch.is_block);
+        let is_copied = |batch: &&Batch| matches!(batch.contents, Contents::Copied(_));
+        let pieces = self.batches.values().filter(is_copied);
         if self.is_held() {
             for addresses in self.addresses_of(pieces) {
                 must(self.backing.span.allow_stores(addresses));
@@ -427,6 +509,15 @@ impl PagedView {
         drop(span);
         unpin_cached(&range.txn.link, self.batches.values());
     }
+}
+
+/// Takes the batches that are shown out of a spill, in which they have been sealed.
+fn withdraw(backing: &Backing, batches: &mut [Batch]) {
+    let Some(pages) = backing.span.spill() else { return };
+    let (mut blocks, pieces): (Vec<_>, Vec<_>) =
+        batches.iter_mut().filter(|it| it.is_shown).partition(|it| it.is_block);
+    pieces.into_iter().for_each(|batch| batch.withdraw(backing, pages));
+    parallel::for_each(&mut blocks, COPIES_OF_THREAD, |block| block.withdraw(backing, pages));
 }
 
 fn store_blocks(backing: &mut Backing, batches: &mut [Batch], is_writing: bool) {

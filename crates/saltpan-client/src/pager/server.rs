@@ -149,6 +149,7 @@ impl Server {
             }
             Event::Hold { view, limit, saved } => {
                 self.threads.forget_spurious();
+                self.allowance.before_freeing(&self.views, self.views[&view].usage.installed);
                 self.view(view).start_hold(running_time() + limit);
                 self.view(view).save(saved);
             }
@@ -188,6 +189,7 @@ impl Server {
     fn handle_close(&mut self, id: ViewId) {
         self.policy.handle_close(id);
         if let Some(view) = self.views.remove(&id) {
+            self.allowance.before_freeing(&self.views, 0);
             for (batch, bytes) in &mut self.loads {
                 *bytes += view.batches.get(batch).map_or(0, |batch| batch.bytes());
             }
@@ -207,7 +209,8 @@ impl Server {
         let held = self.policy.batches_in(id, offset..offset + 1).next();
         let shown = held.filter(|(_, batch)| view.batches[batch].is_shown && !view.is_held());
         let is_piece = shown.as_ref().is_some_and(|(_, batch)| !view.batches[batch].is_block);
-        if is_piece && !fault.may_be_forbidden() && mapping::is_missing(fault.address) {
+        let is_lost = is_piece && view.backing.span.spill().is_none() && !fault.may_be_forbidden();
+        if is_lost && mapping::is_missing(fault.address) {
             background::die(&format!(
                 "the program has dropped a page among {}; start it with `saltpan exec`, and call \
                  `madvise` through the C library",
@@ -330,6 +333,8 @@ impl Server {
             self.release_cache();
         }
         self.break_overdue_holds();
+        let spills = self.views.values().filter_map(|view| view.backing.span.spill());
+        let has_unsettled_drops = spills.filter(|pages| pages.settle()).count() > 0;
         self.wake();
         self.allowance.update(&mut self.policy, &self.views);
         let is_held_back = self.ask();
@@ -337,6 +342,9 @@ impl Server {
         self.load();
         self.wake();
         let has_more_to_show = self.show();
+        if self.views.values().any(|view| view.usage.installed > 0) {
+            self.allowance.update(&mut self.policy, &self.views);
+        }
         let (most_stores, most_calls) = (self.allowance.most_stores, self.allowance.most_calls);
         self.views.values_mut().for_each(|view| view.continue_saving(most_stores, most_calls));
         // What is evicted now may be granted room a moment later.
@@ -352,6 +360,7 @@ impl Server {
         }
         (is_held_back
             || is_in_doubt
+            || has_unsettled_drops
             || !self.waiters.is_empty() && self.loads.is_empty()
             || self.policy.is_over_room())
         .then_some(RECHECK)
@@ -442,6 +451,7 @@ impl Server {
         for waiter in std::mem::take(&mut self.waiters) {
             let (needed, is_all) = self.needs_of(&waiter);
             let view = self.view(waiter.view);
+            view.recall(&needed);
             view.show(needed.clone());
             if view.is_held()
                 || !(is_all && needed.iter().all(|batch| view.batches[batch].is_shown))
@@ -449,6 +459,7 @@ impl Server {
                 self.waiters.push(waiter);
                 continue;
             }
+            needed.into_iter().for_each(|batch| view.refill(batch));
             match waiter.who {
                 Who::Pin(_, done) => drop(done.try_send(Ok(()))),
                 Who::Thread(fault) => {
@@ -543,7 +554,8 @@ impl Server {
                 // When the node is gone or takes no more stores, what is here is all that there is.
                 let is_kept = (!is_needed && view.backing.is_cut_off())
                     || guarded.contains(&batch)
-                    || view.is_pinned(it);
+                    || view.is_pinned(it)
+                    || view.is_in_doubt(it);
                 if is_kept || matches!(it.contents, Contents::Loading) {
                     return false;
                 }
@@ -554,7 +566,8 @@ impl Server {
                 );
                 !backed_up.contains(&id) && (backed_up.is_empty() || !is_needed)
             };
-            if let Some((id, batch)) = self.policy.poll_eviction(may_go) {
+            let seal = |id, batch| self.views[&id].seal(&self.views[&id].batches[&batch]);
+            if let Some((id, batch)) = self.policy.poll_eviction(may_go, seal) {
                 let (own, it) = (victims.entry(id).or_default(), &self.views[&id].batches[&batch]);
                 own.0.push(batch);
                 own.1 += if it.may_differ() { it.bytes() } else { 0 };
@@ -567,6 +580,9 @@ impl Server {
             }
         }
         self.backed_up = backed_up.into_inner();
+        let batches = victims.iter().flat_map(|(id, (own, _))| own.iter().map(move |it| (id, it)));
+        let freed_bytes = batches.map(|(id, it)| self.views[id].batches[it].private_bytes()).sum();
+        self.allowance.before_freeing(&self.views, freed_bytes);
         for (id, (batches, _)) in &victims {
             self.views.get_mut(id).expect("it is open").evict(batches, &self.policy);
         }

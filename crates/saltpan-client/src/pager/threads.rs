@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use saltpan_paging::{BatchId, ViewId};
 use saltpan_proto::PAGE_BYTES;
 
+use crate::trap::threads::{self, Clock};
+
 /// A string move has two operands, and each may straddle two pages.
 pub(super) const PAGES_PER_INSTRUCTION: usize = 4;
 /// With this much processor time a thread is surely past the kernel's return from its fault.
@@ -111,12 +113,6 @@ fn has_run(id: u32, woken: Instant, before: Option<Duration>) -> bool {
     used >= SURELY_RAN || woken.elapsed() > if used.is_zero() { FORGOTTEN } else { SETTLED }
 }
 
-/// The processor time of one of this process's threads, unless it has ended.
 fn processor_time(id: u32) -> Option<Duration> {
-    // The kernel's name for a thread's clock, which `pthread_getcpuclockid` computes likewise.
-    let clock = (!(id as libc::clockid_t) << 3) | 6;
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the call writes one `timespec`.
-    let read = unsafe { libc::clock_gettime(clock, &mut time) } == 0;
-    read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+    threads::time(id, Clock::All)
 }

@@ -15,7 +15,7 @@ use super::heap::{self, Reservation};
 use crate::fork::{self, PerProcess};
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Link;
-use crate::{BLOCK_BYTES, Error, Pool, Result, lock, view};
+use crate::{BLOCK_BYTES, Error, Pool, Result, has_ordinary_spills, lock, view};
 
 /// A fixed limit on the process's private memory, in place of the node's word: a size, or `all`.
 // Unset by default: a fixed share is too small for one program and too large for four, and made
@@ -23,6 +23,10 @@ use crate::{BLOCK_BYTES, Error, Pool, Result, lock, view};
 // such as forked workers' copies, and `all` spills nothing; neither gain was measured. Set it if a
 // program is killed for memory, or must have ordinary memory. See journal/heap-claims.md.
 const LIMIT_VARIABLE: &str = "SALTPAN_HEAP";
+/// `always` has allocations spill even where [`has_ordinary_spills`] is false.
+// Unset by default: such a spill misses an `madvise` or `mprotect` that passes no wrapper, and so
+// keeps old bytes or loses a protection. See journal/one-mapping.md.
+const SPILL_VARIABLE: &str = "SALTPAN_SPILL";
 /// After this long the node is taken to be frozen, and its last word stands.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -30,6 +34,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 struct Settings {
     socket: PathBuf,
     fixed_limit_bytes: Option<usize>,
+    always_spills: bool,
     /// It was started inside a stand-in's cap.
     is_on_stand_in: bool,
 }
@@ -52,6 +57,8 @@ struct Claim {
     spare_bytes: usize,
     /// The most that the node would have granted, when it last answered.
     limit_bytes: usize,
+    /// The node said that its last claim does not fit, and was not merely away or slow to make room.
+    was_refused: bool,
     /// The most that it has needed since [`release_unused`] last ran.
     peak_bytes: usize,
     /// What may be allocated before it measures again. Freeing adds nothing, since the allocator
@@ -77,6 +84,14 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
             Some(size.parse::<Size>().map_err(bad)?.0 as usize)
         }
     };
+    let always_spills = match std::env::var(SPILL_VARIABLE).unwrap_or_default().as_str() {
+        "" => false,
+        "always" => true,
+        other => {
+            let problem = format!("{SPILL_VARIABLE} is {other:?}; set it to always, or unset it");
+            return Err(Error::BadValue(problem));
+        }
+    };
     let own_socket = std::env::var_os("SALTPAN_SOCKET").map(PathBuf::from);
     let is_on_stand_in = own_socket.is_some() && std::env::var_os("SALTPAN_NODE").is_some();
     // `saltpan exec` turned huge pages off, since they fill a small cap faster than its cache can
@@ -89,7 +104,8 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
     if is_own(pool) || !claim.pool.as_ref().is_some_and(is_own) {
         claim.lower(0);
         let socket = pool.socket().into();
-        let settings = Some(Arc::new(Settings { socket, fixed_limit_bytes, is_on_stand_in }));
+        let settings =
+            Some(Arc::new(Settings { socket, fixed_limit_bytes, always_spills, is_on_stand_in }));
         let limit_bytes = heap::committed_bytes() + pool.memory_bytes() as usize / 4;
         *claim = Claim { settings, pool: Some(pool.clone()), limit_bytes, ..Claim::default() };
         let _no_fork = fork::fork_state();
@@ -98,28 +114,40 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
     Ok(())
 }
 
-/// Makes room on the heap for `bytes`, or else returns the pool to spill to.
-pub(super) fn reserve(
-    bytes: usize,
-    may_spill: impl Fn() -> bool,
-) -> (Option<Reservation>, Option<Pool>) {
+/// Where an allocation goes.
+pub(super) enum Place {
+    /// Without a reservation, the program does what it would without saltpan.
+    Heap(Option<Reservation>),
+    Spill(Pool),
+    /// It does not fit, and this process cannot spill.
+    Nowhere,
+}
+
+/// Makes room on the heap for `bytes`, if it can.
+pub(super) fn reserve(bytes: usize, may_spill: impl Fn() -> bool) -> Place {
     // A thread that holds the loader's lock must not wait for one that is connecting.
     let mut claim = match claim().try_lock() {
         Ok(claim) => claim,
         Err(_) if may_spill() => lock(claim()),
-        Err(_) => return (None, None),
+        Err(_) => return Place::Heap(None),
     };
-    let Some(settings) = &claim.settings.clone() else { return (None, None) };
+    let Some(settings) = &claim.settings.clone() else { return Place::Heap(None) };
     if claim.spend(settings, bytes) {
-        (Some(Reservation::new(bytes)), None)
+        return Place::Heap(Some(Reservation::new(bytes)));
     } else if !may_spill() {
-        (None, None)
+        return Place::Heap(None);
     } else if claim.raise(settings, bytes)
         || (heap::trim() && (claim.spend(settings, bytes) || claim.raise(settings, bytes)))
     {
-        (Some(Reservation::new(bytes)), None)
-    } else {
-        (None, claim.connect(settings).cloned())
+        return Place::Heap(Some(Reservation::new(bytes)));
+    }
+    let Some(pool) = claim.connect(settings).cloned() else { return Place::Heap(None) };
+    let is_too_large = settings.fixed_limit_bytes.is_some() || claim.was_refused;
+    drop(claim);
+    match (settings.always_spills || has_ordinary_spills(), is_too_large) {
+        (true, _) => Place::Spill(pool),
+        (false, true) => Place::Nowhere,
+        (false, false) => Place::Heap(None),
     }
 }
 
@@ -157,11 +185,14 @@ impl Claim {
 
     /// Asks the node for `bytes` more than the process holds.
     fn raise(&mut self, settings: &Settings, bytes: usize) -> bool {
+        self.was_refused = false;
         let pool = self.connect(settings).filter(|_| settings.fixed_limit_bytes.is_none());
         let Some(session) = pool.and_then(|pool| pool.session().ok()) else { return false };
-        let needed = heap::committed_bytes().saturating_add(bytes);
+        let (resident_bytes, unwritten_bytes) = heap::measure();
+        let needed = (resident_bytes + unwritten_bytes).saturating_add(bytes);
         let call = Call::ClaimHeap(HeapClaim {
             private_bytes: needed as u64,
+            resident_bytes: resident_bytes as u64,
             view_bytes: view::paged_bytes(),
             allocations: heap::count() as u64,
             is_on_stand_in: settings.is_on_stand_in,
@@ -170,6 +201,7 @@ impl Claim {
         self.spare_bytes = 0;
         if let Ok(Reply::HeapLimit { limit_bytes, spare_bytes }) = answer {
             (self.limit_bytes, self.spare_bytes) = (limit_bytes as usize, spare_bytes as usize);
+            self.was_refused = (1..needed).contains(&self.limit_bytes);
         }
         self.link = Arc::downgrade(&session.link);
         session.link.on_tick.get_or_init(|| release_unused);

@@ -10,7 +10,7 @@ use std::sync::{Mutex, MutexGuard};
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::fork::PerProcess;
-use crate::{lock, mapping};
+use crate::{lock, mapping, pager};
 
 const PAGE: usize = PAGE_BYTES as usize;
 const BLOCK: usize = BLOCK_BYTES as usize;
@@ -91,19 +91,27 @@ pub(super) fn trim() -> bool {
 
 /// The private memory that the process will hold when it has written all its large allocations.
 pub(super) fn committed_bytes() -> usize {
+    let (resident_bytes, unwritten_bytes) = measure();
+    resident_bytes + unwritten_bytes
+}
+
+/// The part of that which it holds now, and the rest.
+pub(super) fn measure() -> (usize, usize) {
     let Heap { allocations, unfilled, reserved_bytes, measured, .. } = &mut *heap();
     let resident = resident_bytes();
     if measured.is_none_or(|(then, _)| then != resident) {
         let mut missing = 0;
         unfilled.retain(|address| {
-            let bytes = missing_bytes(pages(*address, allocations[address]));
+            let bytes =
+                mapping::missing_pages(pages(*address, allocations[address])).count() * PAGE;
             missing += bytes;
             bytes > 0
         });
         // Read again, so that a page that was written meanwhile is counted twice and not never.
         *measured = Some((if missing > 0 { resident_bytes() } else { resident }, missing));
     }
-    measured.map_or(0, |(resident, missing)| resident + missing) + *reserved_bytes
+    let (resident, missing) = measured.unwrap_or_default();
+    (resident, missing + *reserved_bytes)
 }
 
 /// The whole pages of an allocation.
@@ -111,21 +119,10 @@ pub(super) fn pages(address: usize, bytes: usize) -> Range<usize> {
     address.next_multiple_of(PAGE)..(address + bytes) / PAGE * PAGE
 }
 
-/// What the process holds that no file backs.
+/// What the process holds that no file backs, but for its pagers' part, which their allowances cover.
 fn resident_bytes() -> usize {
     let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
     let mut pages = statm.split(' ').skip(1).map(|count| count.parse::<usize>().unwrap_or(0));
     let (resident, shared) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
-    resident.saturating_sub(shared) * PAGE
-}
-
-fn missing_bytes(pages: Range<usize>) -> usize {
-    const STEP_PAGES: usize = 4096;
-    let missing_pages = |start: usize| {
-        let (mut states, bytes) = ([1u8; STEP_PAGES], (pages.end - start).min(STEP_PAGES * PAGE));
-        // SAFETY: there is a state for each page, and the call changes nothing else.
-        unsafe { libc::mincore(mapping::pointer(start), bytes, states.as_mut_ptr()) };
-        states[..bytes / PAGE].iter().filter(|&state| state & 1 == 0).count()
-    };
-    pages.clone().step_by(STEP_PAGES * PAGE).map(missing_pages).sum::<usize>() * PAGE
+    (resident.saturating_sub(shared) * PAGE).saturating_sub(pager::private_bytes())
 }

@@ -10,12 +10,14 @@ mod malloc;
 mod spills;
 
 use std::ffi::c_void;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use saltpan_proto::PAGE_BYTES;
 pub use saltpan_proto::preload::LARGE_BYTES;
+use saltpan_proto::{PAGE_BYTES, Size};
 
+use self::claim::Place;
 use crate::view::pins::{discard, pin, unpin};
-use crate::{Pool, Result, deferring_signals, fork, interposer, mapping, preload};
+use crate::{Pool, Result, background, deferring_signals, fork, interposer, mapping, preload};
 use saltpan_proto::preload::Client;
 
 type Address = *mut c_void;
@@ -32,7 +34,7 @@ pub fn start(pool: &Pool) -> Result<()> {
     Ok(())
 }
 
-/// A large allocation: from `on_heap`, or else a spill, which starts as zeros.
+/// A large allocation: from `on_heap`, or else a spill, which starts as zeros. Null if neither can be had.
 ///
 /// If it is to replace `old`, then `on_heap` resizes that if it is on the heap, and otherwise the
 /// caller copies and frees it. `may_spill` is asked only before the node is.
@@ -44,17 +46,21 @@ pub fn allocate(
 ) -> Address {
     let place = || {
         let growth = bytes.saturating_sub(heap::size_of(old).unwrap_or(0));
-        let (reservation, spill_to) = if heap::is_negligible(bytes) {
-            (None, None)
-        } else {
-            claim::reserve(growth, may_spill)
+        let place = match heap::is_negligible(bytes) {
+            true => Place::Heap(None),
+            false => claim::reserve(growth, may_spill),
         };
         // Room to grow costs a spill nothing, and each move copies all of it.
         let spill_bytes = if old.is_null() { bytes } else { bytes.saturating_mul(2) };
-        // With no node to spill to, the program does what it would without saltpan.
-        if let Some(address) = spill_to.and_then(|pool| spills::allocate(&pool, spill_bytes)) {
-            return mapping::pointer(address);
-        }
+        let reservation = match place {
+            Place::Heap(reservation) => reservation,
+            Place::Spill(pool) => match spills::allocate(&pool, spill_bytes) {
+                Some(address) => return mapping::pointer(address),
+                // With no node to spill to, the program does what it would without saltpan.
+                None => None,
+            },
+            Place::Nowhere => return refuse(bytes),
+        };
         let old_bytes = heap::remove(old);
         let new = on_heap();
         match old_bytes {
@@ -66,6 +72,20 @@ pub fn allocate(
         new
     };
     deferring_signals(|| preload::on_heap(place))
+}
+
+/// Fails an allocation, and says why the first time.
+fn refuse(bytes: usize) -> Address {
+    static HAS_TOLD: AtomicBool = AtomicBool::new(false);
+    if !HAS_TOLD.swap(true, Ordering::Relaxed) {
+        background::warn(&format!(
+            "an allocation of {} does not fit in memory, and cannot spill without userfaultfd and its \
+             write-protection (see `saltpan doctor`); if the program makes no `madvise` or `mprotect` \
+             call that bypasses the C library, set SALTPAN_SPILL=always",
+            Size(bytes as u64)
+        ));
+    }
+    std::ptr::null_mut()
 }
 
 /// The size of the spill that starts at an address.

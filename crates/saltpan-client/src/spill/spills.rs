@@ -11,7 +11,8 @@ use std::sync::Mutex;
 use rangemap::RangeSet;
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
-use crate::{Pool, View, fork, lock, mapping};
+use crate::mapping::Rights;
+use crate::{Pool, View, fork, has_ordinary_spills, lock, mapping};
 
 const MOST_UNSHARED: usize = 32;
 const SHARED_VIEW_BYTES: usize = 256 << 20;
@@ -42,13 +43,13 @@ fn with_spills<T>(work: impl FnOnce(&mut Spills) -> T) -> T {
 pub(super) fn allocate(pool: &Pool, bytes: usize) -> Option<usize> {
     let is_shared = bytes < BLOCK_BYTES as usize
         || bytes <= MOST_SHARING_BYTES && with_spills(|it| it.allocations.len()) >= MOST_UNSHARED;
+    let bytes = bytes.checked_next_multiple_of(PAGE_BYTES as usize)?;
     if !is_shared {
         let view = pool.spill(bytes as u64).ok()?;
         let address = addresses(&view).start;
         with_spills(|spills| spills.allocations.insert(address, (bytes, view)));
         return Some(address);
     }
-    let bytes = bytes.next_multiple_of(PAGE_BYTES as usize);
     let used = with_spills(|spills| spills.carve(bytes)).or_else(|| {
         let view = pool.spill(SHARED_VIEW_BYTES as u64).ok()?;
         let all = addresses(&view);
@@ -59,7 +60,13 @@ pub(super) fn allocate(pool: &Pool, bytes: usize) -> Option<usize> {
         })
     })?;
     // SAFETY: these addresses lie in the new allocation.
-    unsafe { mapping::pointer(used.start).write_bytes(0, used.len()) };
+    unsafe {
+        if has_ordinary_spills() {
+            // Their last owner may have left them protected, as it may a large block of the heap.
+            let _ = mapping::protect(used.clone(), Rights::ReadWrite);
+        }
+        mapping::pointer(used.start).write_bytes(0, used.len());
+    }
     Some(used.start)
 }
 

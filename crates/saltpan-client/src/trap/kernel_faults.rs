@@ -17,6 +17,7 @@ use rustix::io::Result;
 use rustix::mm::{self, UserfaultfdFlags};
 use saltpan_proto::PAGE_BYTES;
 
+use super::threads;
 use crate::background;
 
 const DEVICE: &str = "/dev/userfaultfd";
@@ -57,20 +58,9 @@ pub(super) fn open_descriptor(is_wanted: bool) -> Result<OwnedFd> {
     full.map_or_else(|| through_call(UserfaultfdFlags::from_bits_retain(USER_MODE_ONLY)), Ok)
 }
 
-pub(super) fn open_for_polling() -> Result<OwnedFd> {
-    let flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::NONBLOCK;
-    // SAFETY: the descriptor does nothing until addresses are registered with it.
-    let open = |flags| unsafe { mm::userfaultfd(flags) };
-    // That mode came with Linux 5.11.
-    open(flags | UserfaultfdFlags::from_bits_retain(USER_MODE_ONLY)).or_else(|_| open(flags))
-}
-
 /// Whether `/proc` shows this process's threads, by their own numbers, and where they wait.
 fn can_check() -> bool {
-    let (process, thread) = (std::process::id(), rustix::thread::gettid().as_raw_nonzero());
-    fs::read_link("/proc/thread-self")
-        .is_ok_and(|it| it.as_os_str() == &*format!("{process}/task/{thread}"))
-        && fs::exists("/proc/thread-self/wchan").unwrap_or(false)
+    threads::are_shown() && fs::exists("/proc/thread-self/wchan").unwrap_or(false)
 }
 
 /// Whether the descriptor that was opened last takes them.
@@ -93,10 +83,6 @@ pub(super) fn check(address: usize, thread: u32) {
     }
 }
 
-fn task_file(thread: u32, name: &str) -> String {
-    format!("/proc/{thread}/task/{thread}/{name}")
-}
-
 /// This is on the path of many faults, so the files stay open.
 fn sleeps_uninterruptibly(thread: u32) -> bool {
     thread_local! {
@@ -106,13 +92,11 @@ fn sleeps_uninterruptibly(thread: u32) -> bool {
     let is_in_state_d = |stat: &File| {
         let mut start = [0; 64];
         let len = stat.read_at(&mut start, 0).ok()?;
-        // The state follows the thread's name, which is in brackets.
-        let name_end = start[..len].iter().rposition(|&byte| byte == b')')?;
-        Some(start.get(name_end + 2) == Some(&b'D'))
+        Some(threads::state(&start[..len])? == b'D')
     };
     STATS.with_borrow_mut(|stats| {
         stats.get(&thread).and_then(is_in_state_d).unwrap_or_else(|| {
-            let Ok(stat) = File::open(task_file(thread, "stat")) else { return false };
+            let Ok(stat) = File::open(threads::file(thread, "stat")) else { return false };
             if stats.len() >= MAX_OPEN_STATS {
                 stats.clear();
             }
@@ -124,7 +108,7 @@ fn sleeps_uninterruptibly(thread: u32) -> bool {
 /// The thread may have been woken since its fault, and be waiting for a disk. So this looks closely,
 /// and believes only what it sees within one sleep.
 fn would_hold_page(thread: u32) -> bool {
-    let read = |name| fs::read_to_string(task_file(thread, name)).unwrap_or_default();
+    let read = |name| threads::read(thread, name);
     let sleep = || {
         let status = read("status");
         let lines =

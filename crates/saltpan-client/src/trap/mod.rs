@@ -1,13 +1,15 @@
 //! Catches the program's accesses to the parts of views that are not mapped.
 //!
-//! One listener thread serves the whole process. It only passes each fault on to the view's pager,
-//! and takes no lock that is held across a system call, so it is always there to listen.
+//! One listener thread serves the whole process's views, and another its spills. Each passes faults on
+//! to their pagers, and takes no lock whose holder could wait for it, so it is always there to listen.
 
-mod drops;
+mod grace;
+mod heritage;
 mod kernel_faults;
-mod protection;
 mod signal;
 mod span;
+mod spill_pages;
+pub(crate) mod threads;
 mod userfault;
 
 use std::collections::BTreeMap;
@@ -15,10 +17,11 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use self::drops::Drops;
+pub(crate) use self::heritage::{Heritage, Protections};
 use self::signal::Signals;
-pub(crate) use self::span::{Shown, Span};
-use self::userfault::Userfault;
+pub(crate) use self::span::{Inherited, Shown, Span};
+pub(crate) use self::spill_pages::SpillPages;
+use self::userfault::{Change, Userfault};
 use crate::descriptor::PrivateFd;
 use crate::fork::PerProcess;
 use crate::mapping::{Mapping, Rights};
@@ -69,7 +72,12 @@ impl Fault {
     }
 }
 
-type Route = Box<dyn Fn(Fault) + Send>;
+/// Where the events of a span go.
+struct Route {
+    end: usize,
+    faults: Box<dyn Fn(Fault) + Send>,
+    changes: Option<Arc<SpillPages>>,
+}
 
 enum Mechanism {
     Userfault(Userfault),
@@ -79,11 +87,10 @@ enum Mechanism {
 /// The process's one way of catching faults. It is never closed: views would then read as zeros.
 pub(crate) struct Trap {
     mechanism: Mechanism,
-    /// By the start of each span: its end, and where its faults go.
-    routes: Mutex<BTreeMap<usize, (usize, Route)>>,
-    /// Temporaries have a trap that has `drops`, since each of the library's own then takes longer.
-    of_temporaries: Option<&'static Trap>,
-    drops: Option<Drops>,
+    /// By the start of each span.
+    routes: Mutex<BTreeMap<usize, Route>>,
+    /// One that also hears of the program's drops, if the kernel has all that [`SpillPages`] needs.
+    of_spills: Option<&'static Trap>,
 }
 
 impl Trap {
@@ -95,16 +102,11 @@ impl Trap {
         CURRENT.get(is_usable, Self::start).clone()
     }
 
-    fn for_temporaries(&'static self) -> &'static Self {
-        self.of_temporaries.unwrap_or(self)
-    }
-
     /// What a thread needs to use it.
     pub(crate) fn descriptors(&self) -> Vec<&PrivateFd> {
         let Mechanism::Userfault(userfault) = &self.mechanism else { return Vec::new() };
-        let mut all = self.of_temporaries.map_or(Vec::new(), Self::descriptors);
+        let mut all = self.of_spills.map_or(Vec::new(), Self::descriptors);
         all.push(userfault.descriptor());
-        all.extend(self.drops.iter().map(|drops| drops.watcher.descriptor()));
         all
     }
 
@@ -140,39 +142,38 @@ impl Trap {
             }
         };
         let mechanism = mechanism.map_err(|error| system_error("catch page faults", error))?;
-        let of_temporaries = match mechanism {
-            Mechanism::Userfault(_) => Self::start_for_temporaries(),
+        let of_spills = match mechanism {
+            Mechanism::Userfault(_) => Self::start_for_spills(),
             Mechanism::Signal(_) => None,
         };
-        if !of_temporaries.and_then(|it| it.drops.as_ref()).is_some_and(Drops::sees_blocks) {
+        if of_spills.is_none() {
             interposer::wrap_advice();
         }
-        Self { mechanism, routes: Mutex::default(), of_temporaries, drops: None }.spawn()
+        Self { mechanism, routes: Mutex::default(), of_spills }.spawn()
     }
 
-    fn start_for_temporaries() -> Option<&'static Self> {
-        let drops = Some(Drops::new(Userfault::open_watcher().ok()?));
+    /// Write-protection and `MREMAP_DONTUNMAP` both came with Linux 5.7.
+    fn start_for_spills() -> Option<&'static Self> {
         let userfault = Userfault::open(kernel_faults::are_caught(), true).ok()?;
-        let mechanism = Mechanism::Userfault(userfault);
-        Self { mechanism, routes: Mutex::default(), of_temporaries: None, drops }.spawn().ok()
+        let page = Mapping::reserve(saltpan_proto::PAGE_BYTES as usize).ok()?;
+        // SAFETY: the page is this function's.
+        unsafe { crate::mapping::move_pages(page.addresses(), 0) }.ok()?;
+        let is_fit = userfault.write_protects && threads::are_shown();
+        let mechanism = is_fit.then_some(Mechanism::Userfault(userfault))?;
+        Self { mechanism, routes: Mutex::default(), of_spills: None }.spawn().ok()
     }
 
     fn spawn(self) -> Result<&'static Self> {
         let trap: &Self = Box::leak(Box::new(self));
         crate::descriptor::spawn_with("saltpan-faults", &trap.descriptors(), || trap.listen())?;
-        if let Some(drops) = &trap.drops {
-            crate::descriptor::spawn_with("saltpan-drops", &trap.descriptors(), || drops.watch())?;
-        }
         Ok(trap)
     }
 
     fn listen(&'static self) {
         loop {
             let heard = match &self.mechanism {
-                Mechanism::Userfault(userfault) => userfault.listen(
-                    |fault| self.route(fault),
-                    |dropped| self.drops.iter().for_each(|it| it.check(dropped.clone())),
-                ),
+                Mechanism::Userfault(userfault) => userfault
+                    .listen(|fault| self.route(fault), |change, at| self.record(change, at)),
                 Mechanism::Signal(signals) => {
                     signals.listen(|fault| self.route(fault));
                     Ok(())
@@ -187,8 +188,22 @@ impl Trap {
 
     fn route(&self, fault: Fault) {
         match lock(&self.routes).range(..=fault.address).next_back() {
-            Some((_, (end, route))) if fault.address < *end => route(fault),
+            Some((_, route)) if fault.address < route.end => (route.faults)(fault),
             _ => fault.pass_on(),
+        }
+    }
+
+    /// The kernel joins the mappings of neighbouring spills, so one change may concern several.
+    fn record(&self, change: Change, addresses: Range<usize>) {
+        let routes = lock(&self.routes);
+        let earlier = routes.range(..addresses.end).rev();
+        for (&start, route) in earlier.take_while(|(_, route)| route.end > addresses.start) {
+            let part = start.max(addresses.start)..route.end.min(addresses.end);
+            match (&route.changes, change) {
+                (Some(pages), Change::Drop) => pages.handle_drop(part),
+                (Some(pages), Change::Unmap) => pages.handle_unmap(part),
+                (None, _) => {}
+            }
         }
     }
 
@@ -200,10 +215,6 @@ impl Trap {
         }
         Ok(mapping)
     }
-
-    fn add_route(&self, addresses: Range<usize>, route: Route) {
-        lock(&self.routes).insert(addresses.start, (addresses.end, route));
-    }
 }
 
 /// The mechanism that flat views use in this process: `"userfaultfd"`, or else `"signal"`.
@@ -212,6 +223,11 @@ pub fn fault_mechanism() -> Result<&'static str> {
         Mechanism::Userfault(_) => "userfaultfd",
         Mechanism::Signal(_) => "signal",
     })
+}
+
+/// Whether this process's spills behave as ordinary memory under calls that pass no wrapper.
+pub fn has_ordinary_spills() -> bool {
+    Trap::get().is_ok_and(|trap| trap.of_spills.is_some())
 }
 
 /// Whether the kernel waits for a view's pages in this process's system calls.

@@ -5,14 +5,22 @@ use std::sync::Arc;
 
 use rustix::io::Result as SystemResult;
 
-use super::{Fault, Mechanism, Trap, protection};
+use super::userfault::ZEROS;
+use super::{Fault, Heritage, Mechanism, Route, SpillPages, Trap};
 use crate::descriptor::PrivateFd;
 use crate::fork::{self, InChild};
-use crate::mapping::{self, Locking, Mapping, Rights};
+use crate::mapping::{self, Mapping, Rights};
 use crate::{Error, Result, background, interposer, lock, system_error};
 
 /// Some addresses, and the file and offset that they show, unless that is zeros.
 pub(crate) type Shown<'a> = (Range<usize>, Option<(&'a PrivateFd, u64)>);
+
+/// Where a forked child finds a view of its parent's, whose addresses have been fenced off.
+#[derive(Clone, Copy)]
+pub(crate) struct Inherited<'a> {
+    pub(crate) address: usize,
+    pub(crate) heritage: Option<&'a Heritage>,
+}
 
 /// Reserved addresses. At every instant each of them either shows the right bytes or traps.
 pub(crate) struct Span {
@@ -21,22 +29,31 @@ pub(crate) struct Span {
     empty: Option<Arc<PrivateFd>>,
     mapping: Mapping,
     rights: Rights,
-    locking: Locking,
+    spill: Option<Arc<SpillPages>>,
 }
 
 impl Span {
-    /// Reserves whole pages, whose faults go to `route`. That must not block. In a forked child,
-    /// they may be the `fenced` addresses of a view of its parent's.
+    /// Reserves whole pages, whose faults go to `route`. That must not block.
     pub(crate) fn reserve(
         trap: &'static Trap,
         empty: Option<Arc<PrivateFd>>,
         is_temporary: bool,
         bytes: usize,
-        fenced: Option<usize>,
+        inherited: Option<Inherited<'_>>,
         rights: Rights,
         route: impl Fn(Fault) + Send + 'static,
     ) -> Result<Self> {
-        let trap = if is_temporary { trap.for_temporaries() } else { trap };
+        let (of_spills, heritage) =
+            (trap.of_spills.filter(|_| is_temporary), inherited.and_then(|it| it.heritage));
+        let spill = match (of_spills.map(|it| &it.mechanism), heritage) {
+            (Some(Mechanism::Userfault(userfault)), _) => {
+                let zeros = heritage.map(Heritage::zeros).unwrap_or_default();
+                Some(Arc::new(SpillPages::new(userfault, zeros)))
+            }
+            (_, Some(_)) => return Err(Error::Unavailable("it may not use userfaultfd".into())),
+            (_, None) => None,
+        };
+        let trap = of_spills.unwrap_or(trap);
         if !trap.is_open() || empty.as_ref().is_some_and(|it| it.get().is_err()) {
             let problem = "the program has closed the library's descriptors; begin again";
             return Err(Error::Unavailable(problem.into()));
@@ -44,22 +61,16 @@ impl Span {
         if let Mechanism::Signal(signals) = &trap.mechanism {
             signals.come_first().map_err(|error| system_error("catch page faults", error))?;
         }
-        let locking = match trap.mechanism {
-            // Nothing reports a drop of its pages, so the kernel is made to refuse one.
-            Mechanism::Signal(_) if is_temporary => Locking::if_harmless(),
-            _ => Locking::Off,
-        };
-        let mapping = match fenced {
+        let mapping = match inherited {
             // SAFETY: their old owner is the parent's, and is never dropped here.
-            Some(start) => unsafe {
-                mapping::forbid(start..start + bytes, Locking::Off)
-                    .map(|()| Mapping::adopt(start..start + bytes))
+            Some(Inherited { address: start, .. }) => unsafe {
+                mapping::forbid(start..start + bytes).map(|()| Mapping::adopt(start..start + bytes))
             },
-            None => Mapping::anonymous(bytes, Rights::None),
+            None => Mapping::reserve(bytes),
         };
         let mapping = mapping.and_then(|mapping| match &empty {
             // SAFETY: the addresses are the new mapping's.
-            Some(empty) => unsafe { cover(mapping.addresses(), empty, locking) }.map(|()| mapping),
+            Some(empty) => unsafe { cover(mapping.addresses(), empty) }.map(|()| mapping),
             None => Ok(mapping),
         });
         let mapping = mapping.and_then(|mapping| trap.arm(mapping, rights)).map_err(|error| {
@@ -68,10 +79,25 @@ impl Span {
                  about 90 TB in one piece, so drop views that are no longer needed, or open a part"
             ))
         })?;
-        fork::register_span(mapping.addresses(), InChild::Forbidden);
-        interposer::add_span(mapping.addresses());
-        trap.add_route(mapping.addresses(), Box::new(route));
-        Ok(Self { trap, empty, mapping, rights, locking })
+        let Range { start, end } = mapping.addresses();
+        fork::register_span(start..end, InChild::Forbidden);
+        interposer::add_span(start..end, spill.is_some());
+        let route = Route { end, faults: Box::new(route), changes: spill.clone() };
+        lock(&trap.routes).insert(start, route);
+        let span = Self { trap, empty, mapping, rights, spill };
+        // SAFETY: a heritage is of these addresses.
+        if let Some(Err(error)) = heritage.map(|it| unsafe { it.apply() }) {
+            background::die(&format!(
+                "cannot give a forked child its parent's protections: {error}"
+            ));
+        }
+        Ok(span)
+    }
+
+    /// Present if it is one private mapping for life. Parts of that are never [shown](Self::show), and
+    /// are withdrawn where others are [uninstalled](Self::uninstall).
+    pub(crate) fn spill(&self) -> Option<&Arc<SpillPages>> {
+        self.spill.as_ref()
     }
 
     pub(crate) fn addresses(&self) -> Range<usize> {
@@ -80,25 +106,6 @@ impl Span {
 
     pub(crate) fn is_writable(&self) -> bool {
         self.rights == Rights::ReadWrite
-    }
-
-    /// Stops the program if it has taken rights from a part, by a call that passed no wrapper. This
-    /// must come just before whatever would give them back, or needs them: a call in between is missed.
-    pub(crate) fn check_rights(&self, part: Range<usize>) {
-        let is_changed = |entry: protection::Entry| {
-            let lacks_writes = self.is_writable() && !entry.is_writable;
-            match self.trap.mechanism {
-                Mechanism::Userfault(_) => lacks_writes || !entry.is_readable,
-                // The pager itself takes all rights from absent parts, and stops stores to copies.
-                Mechanism::Signal(_) => lacks_writes && entry.is_readable && entry.has_file,
-            }
-        };
-        if protection::any(part, is_changed) {
-            background::die(
-                "the program has used `mprotect` on a view or a spilled array, where it cannot \
-                 last; protect only memory from `mmap`",
-            );
-        }
     }
 
     /// Shows parts of files, or zeros, at parts of the span that are in order.
@@ -112,39 +119,37 @@ impl Span {
         });
         for adjacent in parts.chunk_by(|(part, _), (next, _)| part.end == next.start) {
             let all = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
-            self.check_rights(all.clone());
             for (part, source) in adjacent {
                 let source =
                     source.map(|(file, at)| file.get().map(|file| (file, at))).transpose()?;
                 // SAFETY: the part is this span's.
-                unsafe {
-                    mapping::place(self.own(part.clone()), source, self.rights, self.locking)
-                }?;
+                unsafe { mapping::place(self.own(part.clone()), source, self.rights) }?;
             }
             mapping::hide_from_children(all.clone())?;
-            mapping::ignore_recency(all.clone());
-            self.trap.drops.iter().for_each(|drops| drops.watch_blocks(all.clone(), adjacent));
+            mapping::ignore_recency(all);
         }
         Ok(())
     }
 
     /// Makes a part trap again, and frees its page tables. When this returns, no thread can reach
-    /// what was there.
+    /// what was there. A spill's part must have been withdrawn.
     pub(crate) fn hide(&self, part: Range<usize>) -> SystemResult<()> {
         let part = self.own(part);
+        if let Some(spill) = &self.spill {
+            spill.free_tables(part);
+            return Ok(());
+        }
         match &self.empty {
             // A mapping made in place would read as zeros until it was registered. So it is made
             // and registered elsewhere, and moved here in one step.
             None => {
                 let armed = self.trap.arm(Mapping::apart(part.len())?, self.rights)?;
-                self.check_rights(part.clone());
                 // SAFETY: the part is this span's.
                 unsafe { armed.move_to(part.start) }?;
             }
             Some(empty) => {
-                self.check_rights(part.clone());
                 // SAFETY: the part is this span's.
-                unsafe { cover(part.clone(), empty, self.locking) }?;
+                unsafe { cover(part.clone(), empty) }?;
                 mapping::hide_from_children(part.clone())?;
             }
         }
@@ -160,11 +165,6 @@ impl Span {
         }
     }
 
-    /// Whether dropping the pages of a mapped block would stop the program.
-    pub(crate) fn is_watched(&self) -> bool {
-        self.trap.drops.is_some()
-    }
-
     /// Whether each installed part takes entries in the kernel's list of mappings.
     pub(crate) fn copies_take_mappings(&self) -> bool {
         matches!(self.trap.mechanism, Mechanism::Signal(_))
@@ -172,23 +172,24 @@ impl Span {
 
     /// Shows a private copy of some bytes, or zeros, in a part that traps.
     pub(crate) fn install(&self, part: Range<usize>, bytes: Option<&[u8]>) -> SystemResult<()> {
-        static ZEROS: [u8; 1 << 16] = [0; _];
         let part = self.own(part);
         assert!(bytes.is_none_or(|bytes| bytes.len() == part.len()), "the bytes fill the part");
+        if let Some(spill) = &self.spill {
+            return spill.install(part, bytes);
+        }
         match (&self.trap.mechanism, bytes) {
             (Mechanism::Userfault(userfault), Some(bytes)) => userfault.copy(part.start, bytes),
             (Mechanism::Userfault(userfault), None) => (part.clone().step_by(ZEROS.len()))
                 .try_for_each(|at| userfault.copy(at, &ZEROS[..ZEROS.len().min(part.end - at)])),
             (Mechanism::Signal(_), None) => self.show(vec![(part, None)]),
             (Mechanism::Signal(_), Some(bytes)) => {
-                let copy = Mapping::anonymous_with(part.len(), Rights::ReadWrite, self.locking)?;
+                let copy = Mapping::anonymous(part.len(), Rights::ReadWrite)?;
                 mapping::hide_from_children(copy.addresses())?;
                 // SAFETY: the copy is as long as the bytes and is nobody else's; the part is this span's.
                 unsafe {
                     let to = mapping::pointer(copy.addresses().start).cast();
                     std::ptr::copy_nonoverlapping(bytes.as_ptr(), to, bytes.len());
                     mapping::protect(copy.addresses(), self.rights)?;
-                    self.check_rights(part.clone());
                     copy.move_to(part.start)
                 }
             }
@@ -197,9 +198,15 @@ impl Span {
 
     /// Makes stores to an installed part trap, so that it can be saved and then uninstalled.
     pub(crate) fn stop_stores(&self, part: Range<usize>) -> SystemResult<()> {
-        self.check_rights(part.clone());
         match &self.trap.mechanism {
-            Mechanism::Userfault(userfault) => userfault.write_protect(self.own(part), true),
+            Mechanism::Userfault(userfault) => {
+                if self.spill.is_none() {
+                    // The program may have made it unreadable, by a call that passed no wrapper.
+                    // SAFETY: the part is this span's.
+                    unsafe { mapping::protect(self.own(part.clone()), self.rights) }?;
+                }
+                userfault.write_protect(self.own(part), true)
+            }
             // SAFETY: the part is this span's.
             Mechanism::Signal(_) => unsafe { mapping::protect(self.own(part), Rights::Read) },
         }
@@ -217,7 +224,6 @@ impl Span {
     /// Makes installed parts trap again. Their page tables stay.
     pub(crate) fn uninstall(&self, parts: &[Range<usize>]) -> SystemResult<()> {
         for part in parts.iter().map(|part| self.own(part.clone())) {
-            self.trap.drops.iter().for_each(|drops| drops.expect(part.clone()));
             // SAFETY: the part is this span's. Dropping fails if the program has locked its memory.
             if !self.copies_take_mappings() && unsafe { mapping::drop_pages(part.clone()) }.is_ok()
             {
@@ -231,6 +237,7 @@ impl Span {
 
     /// Makes every access to a part raise SIGBUS, as it does beyond the end of a file.
     pub(crate) fn poison(&self, part: Range<usize>) -> SystemResult<()> {
+        self.spill.iter().for_each(|spill| spill.expect_poison(part.clone()));
         // SAFETY: the part is this span's.
         unsafe { mapping::poison(self.own(part.clone()), self.rights) }?;
         mapping::hide_from_children(part)
@@ -265,11 +272,11 @@ impl Span {
 ///
 /// # Safety
 /// The caller must own the addresses.
-unsafe fn cover(part: Range<usize>, empty: &PrivateFd, locking: Locking) -> SystemResult<()> {
+unsafe fn cover(part: Range<usize>, empty: &PrivateFd) -> SystemResult<()> {
     // Where threads cannot have descriptors of their own, the program may have closed it.
     let source = empty.get().ok().map(|file| (file, part.start as u64));
     // SAFETY: the caller's promise.
-    unsafe { mapping::place(part, source, Rights::None, locking) }
+    unsafe { mapping::place(part, source, Rights::None) }
 }
 
 impl Drop for Span {
@@ -277,6 +284,10 @@ impl Drop for Span {
         let start = self.addresses().start;
         let route = lock(&self.trap.routes).remove(&start);
         drop(route);
+        // Or else its unmapping would be reported when another spill may have these addresses.
+        if let (Some(_), Mechanism::Userfault(userfault)) = (&self.spill, &self.trap.mechanism) {
+            let _ = userfault.unregister(self.addresses());
+        }
         // A child that is forked in between must not have a span at addresses that are free.
         interposer::remove_span(start);
         fork::release_span(start);

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 use std::time::Instant;
 
+use rustix::event::{PollFd, PollFlags};
 use rustix::io::{Errno, Result};
 use rustix::mm;
 use saltpan_proto::PAGE_BYTES;
@@ -16,6 +18,7 @@ use crate::mapping::{self, Mapping, Rights};
 const API: u64 = 0xAA;
 const FEATURE_EVENT_REMAP: u64 = 1 << 2;
 const FEATURE_EVENT_REMOVE: u64 = 1 << 3;
+const FEATURE_EVENT_UNMAP: u64 = 1 << 6;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_WRITE_PROTECT: u64 = 1;
 const FEATURE_EXACT_ADDRESS: u64 = 1 << 11;
@@ -26,61 +29,56 @@ const WRITE_PROTECT_ON: u64 = 1;
 const WRITE_PROTECT_DONT_WAKE: u64 = 1 << 1;
 const EVENT_PAGEFAULT: u8 = 0x12;
 const EVENT_REMOVE: u8 = 0x15;
+const EVENT_UNMAP: u8 = 0x16;
 const MESSAGE_BYTES: usize = 32;
 const IOCTL_API: libc::Ioctl = libc::_IOWR::<[u64; 3]>(API as u32, 0x3F);
 const IOCTL_REGISTER: libc::Ioctl = libc::_IOWR::<[u64; 4]>(API as u32, 0x00);
+const IOCTL_UNREGISTER: libc::Ioctl = libc::_IOR::<[u64; 2]>(API as u32, 0x01);
 const IOCTL_WAKE: libc::Ioctl = libc::_IOR::<[u64; 2]>(API as u32, 0x02);
 const IOCTL_COPY: libc::Ioctl = libc::_IOWR::<[u64; 5]>(API as u32, 0x03);
 const IOCTL_WRITE_PROTECT: libc::Ioctl = libc::_IOWR::<[u64; 3]>(API as u32, 0x06);
 const PAGE: usize = PAGE_BYTES as usize;
 
+pub(super) static ZEROS: [u8; 1 << 16] = [0; _];
+
 pub(super) struct Userfault {
     descriptor: PrivateFd,
     /// Whether the kernel can stop stores to pages that are present.
     pub(super) write_protects: bool,
+    /// If it reports [`Change`]s: the listener has this from reading one until it has been recorded.
+    recording: Option<RwLock<()>>,
+}
+
+/// What the program does to registered addresses.
+#[derive(Clone, Copy)]
+pub(super) enum Change {
+    /// `MADV_DONTNEED` or `MADV_FREE`, which goes ahead once this has been read.
+    Drop,
+    Unmap,
 }
 
 impl Userfault {
-    /// Asks for remap events because without them a mapping that is moved stops being caught.
-    pub(super) fn open(with_kernel_faults: bool, reports_drops: bool) -> Result<Self> {
+    /// Asks for remap events because without them a mapping that is moved stops being caught, and
+    /// leaves its page tables behind.
+    pub(super) fn open(with_kernel_faults: bool, reports_changes: bool) -> Result<Self> {
         let descriptor = PrivateFd::open(|| kernel_faults::open_descriptor(with_kernel_faults))?;
-        let drops = if reports_drops { FEATURE_EVENT_REMOVE } else { 0 };
-        Self::negotiate(descriptor, FEATURE_EVENT_REMAP | drops)
-    }
-
-    /// One whose only events are drops.
-    pub(super) fn open_watcher() -> Result<Self> {
-        Self::negotiate(PrivateFd::open(kernel_faults::open_for_polling)?, FEATURE_EVENT_REMOVE)
-    }
-
-    /// Has drops reported, and catches no access. For shared memory this needs Linux 5.19.
-    pub(super) fn watch(&self, addresses: Range<usize>) -> Result<()> {
-        let (start, bytes) = (addresses.start as u64, addresses.len() as u64);
-        self.control(IOCTL_REGISTER, &mut [start, bytes, MODE_WRITE_PROTECT, 0])
-    }
-
-    /// Likewise on any kernel, but an access to a page that the file lacks is an event too.
-    pub(super) fn watch_filled(&self, addresses: Range<usize>) -> Result<()> {
-        let (start, bytes) = (addresses.start as u64, addresses.len() as u64);
-        self.control(IOCTL_REGISTER, &mut [start, bytes, MODE_MISSING, 0])
-    }
-
-    /// Leaves the event unread, and so its thread waiting. Returns whether there is one.
-    pub(super) fn await_event(&self) -> bool {
-        let mut entry =
-            libc::pollfd { fd: self.descriptor.number(), events: libc::POLLIN, revents: 0 };
-        // SAFETY: the call writes to one entry.
-        while unsafe { libc::poll(&mut entry, 1, -1) } < 0 {
-            if std::io::Error::last_os_error().kind() != std::io::ErrorKind::Interrupted {
-                return false;
-            }
+        if !reports_changes {
+            return Self::negotiate(descriptor, FEATURE_EVENT_REMAP);
         }
-        entry.revents & libc::POLLIN != 0
+        rustix::io::ioctl_fionbio(descriptor.get()?, true)?;
+        let events = FEATURE_EVENT_REMAP | FEATURE_EVENT_REMOVE | FEATURE_EVENT_UNMAP;
+        Ok(Self { recording: Some(RwLock::default()), ..Self::negotiate(descriptor, events)? })
+    }
+
+    /// While the result lives, every change that has gone ahead has been recorded. Its holder must not
+    /// wait for the listener, as a move does, and a request that is repeated until it succeeds.
+    pub(super) fn pause_events(&self) -> Option<RwLockReadGuard<'_, ()>> {
+        self.recording.as_ref().map(|it| it.read().unwrap_or_else(PoisonError::into_inner))
     }
 
     /// Takes as many of the optional features as the kernel has.
     fn negotiate(descriptor: PrivateFd, events: u64) -> Result<Self> {
-        let userfault = Self { descriptor, write_protects: false };
+        let userfault = Self { descriptor, write_protects: false, recording: None };
         let ask = |optional: u64| {
             let mut api = [API, events | FEATURE_THREAD_ID | optional, 0];
             userfault.control(IOCTL_API, &mut api).map(|()| api[1] & optional)
@@ -111,16 +109,26 @@ impl Userfault {
         }
     }
 
+    /// Makes some addresses ordinary memory.
+    pub(super) fn unregister(&self, addresses: Range<usize>) -> Result<()> {
+        self.control(IOCTL_UNREGISTER, &mut [addresses.start as u64, addresses.len() as u64])
+    }
+
     /// Fills missing pages with a copy of some bytes, each page in one step. Wakes nobody.
     pub(super) fn copy(&self, start: usize, bytes: &[u8]) -> Result<()> {
         across_mappings(start..start + bytes.len(), |part| {
-            let from = bytes[part.start - start..].as_ptr().expose_provenance();
-            let mut words = [part.start as u64, from as u64, part.len() as u64, COPY_DONT_WAKE, 0];
-            match self.control(IOCTL_COPY, &mut words) {
-                Err(Errno::AGAIN) => Ok((words[4] as i64).max(0) as usize),
-                copied => copied.map(|()| part.len()),
-            }
+            self.try_copy(part.start, &bytes[part.start - start..part.end - start])
         })
+    }
+
+    /// Likewise, and says how far it got. That is nowhere while an event waits to be read.
+    pub(super) fn try_copy(&self, start: usize, bytes: &[u8]) -> Result<usize> {
+        let from = bytes.as_ptr().expose_provenance();
+        let mut words = [start as u64, from as u64, bytes.len() as u64, COPY_DONT_WAKE, 0];
+        match self.control(IOCTL_COPY, &mut words) {
+            Err(Errno::AGAIN) => Ok((words[4] as i64).max(0) as usize),
+            copied => copied.map(|()| bytes.len()),
+        }
     }
 
     /// Sets whether stores to some pages fault. When this returns, that holds for all threads.
@@ -141,25 +149,33 @@ impl Userfault {
         let _ = self.control(IOCTL_WAKE, &mut [page, PAGE_BYTES]);
     }
 
-    /// Waits for some faults. Reading a remap event is all that it needs.
+    /// Waits for some faults or changes. Reading a remap event is all that it needs.
     pub(super) fn listen(
         &'static self,
         mut caught: impl FnMut(Fault),
-        dropped: impl Fn(Range<usize>),
+        changed: impl Fn(Change, Range<usize>),
     ) -> Result<()> {
-        let mut messages = [0; 16 * MESSAGE_BYTES];
-        let bytes = rustix::io::read(self.descriptor.get()?, &mut messages)?;
-        for message in messages[..bytes].as_chunks::<MESSAGE_BYTES>().0 {
-            if message[0] == EVENT_PAGEFAULT {
-                let address = u64::from_ne_bytes(message.as_chunks().0[2]) as usize;
-                let thread = u32::from_ne_bytes(message.as_chunks().0[6]);
-                kernel_faults::check(address, thread);
-                let waker = Waker::Userfault(self);
-                caught(Fault { address, thread, since: Instant::now(), waker });
-            } else if message[0] == EVENT_REMOVE {
-                let word = |nth: usize| usize::from_ne_bytes(message.as_chunks().0[nth]);
-                dropped(word(1)..word(2));
+        let (descriptor, mut messages) = (self.descriptor.get()?, [0; 16 * MESSAGE_BYTES]);
+        if self.recording.is_some() {
+            rustix::event::poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], None)?;
+        }
+        let recording = self.recording.as_ref().map(RwLock::write);
+        let bytes = rustix::io::read(descriptor, &mut messages)?;
+        let messages = messages[..bytes].as_chunks::<MESSAGE_BYTES>().0;
+        for message in messages {
+            let word = |nth: usize| usize::from_ne_bytes(message.as_chunks().0[nth]);
+            match message[0] {
+                EVENT_REMOVE => changed(Change::Drop, word(1)..word(2)),
+                EVENT_UNMAP => changed(Change::Unmap, word(1)..word(2)),
+                _ => {}
             }
+        }
+        drop(recording);
+        for message in messages.iter().filter(|message| message[0] == EVENT_PAGEFAULT) {
+            let address = u64::from_ne_bytes(message.as_chunks().0[2]) as usize;
+            let thread = u32::from_ne_bytes(message.as_chunks().0[6]);
+            kernel_faults::check(address, thread);
+            caught(Fault { address, thread, since: Instant::now(), waker: Waker::Userfault(self) });
         }
         Ok(())
     }
@@ -181,7 +197,7 @@ impl Userfault {
 
 /// Repeats a request, which says how many bytes it got through, until it has done all. The kernel
 /// does less while a mapping is being moved, and takes one mapping at a time.
-fn across_mappings(
+pub(super) fn across_mappings(
     mut rest: Range<usize>,
     mut request: impl FnMut(Range<usize>) -> Result<usize>,
 ) -> Result<()> {

@@ -24,6 +24,7 @@ use crate::mapping::{self, Mapping};
 use crate::pager::Paged;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
+use crate::trap::{Heritage, Inherited, Protections};
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::{self, Greeted};
 use crate::{Error, Hints, Opened, Result, TxnId, background, lock, system_error};
@@ -68,6 +69,8 @@ struct Snapshots {
     connection: Greeted,
     /// They are all held. Each has its snapshot's id, or why it has none.
     views: Vec<(Arc<Shared>, Result<TxnId>)>,
+    /// For each view.
+    heritages: Vec<Option<Heritage>>,
     verdicts: Verdicts,
 }
 
@@ -107,8 +110,16 @@ impl Snapshots {
             true => Ok(ids),
             false => ids[0].clone().map(|_| ids),
         });
-        let ids = ids.inspect_err(|_| paged().for_each(|paged| drop(paged.release())))?;
-        Ok(Self { parent, connection, views: all.into_iter().zip(ids).collect(), verdicts })
+        let prepared = ids.and_then(|ids| {
+            let read = paged().any(Paged::is_ordinary).then(Protections::read).transpose();
+            let protections = read.map_err(|error| system_error("read its protections", error))?;
+            let heritages = paged().map(|it| it.heritage(protections.as_ref()?));
+            Ok((ids, heritages.collect()))
+        });
+        let (ids, heritages) =
+            prepared.inspect_err(|_| paged().for_each(|paged| drop(paged.release())))?;
+        let views = all.into_iter().zip(ids).collect();
+        Ok(Self { parent, connection, views, heritages, verdicts })
     }
 
     fn paged(&self) -> impl Iterator<Item = &Paged> {
@@ -142,9 +153,14 @@ impl Inheritance for Snapshots {
 
     fn after_fork(self: Box<Self>) {
         let mut wait_limit = WaitLimit::until(running_time() + FORK_LIMIT);
-        let answers: Vec<_> = self.paged().map(Paged::release).collect();
-        for (nth, is_unchanged) in answers.iter().enumerate() {
-            self.verdicts.give(nth, wait_limit.receive(is_unchanged) == Ok(true));
+        let now = self.heritages.iter().any(Option::is_some).then(Protections::read_rights);
+        let release = |(paged, heritage): (&Paged, &Option<Heritage>)| {
+            let is_current = |it| matches!(&now, Some(Ok(now)) if paged.still_has(it, now));
+            (heritage.iter().all(is_current), paged.release())
+        };
+        let answers: Vec<_> = self.paged().zip(&self.heritages).map(release).collect();
+        for (nth, (is_current, is_unchanged)) in answers.iter().enumerate() {
+            self.verdicts.give(nth, wait_limit.receive(is_unchanged) == Ok(true) && *is_current);
         }
     }
 
@@ -160,7 +176,7 @@ impl Inheritance for Snapshots {
                 let txn = Remote::with_handle(&session.link, handle_of(nth));
                 let id = id.clone()?;
                 self.verdicts.wait(nth, wait_limit)?;
-                reopen(view, session, txn, id)
+                reopen((view, self.heritages[nth].as_ref()), session, txn, id)
             });
             if let Err(error) = opened {
                 let of_array = |it: &Opened| format!("view of {:?}", it.array.spec.name);
@@ -198,8 +214,8 @@ impl Verdicts {
 
     fn wait(&self, nth: usize, mut wait_limit: WaitLimit) -> Result<()> {
         let remedy = "another thread changed it during the fork, and could not be made to wait, \
-            because that part was pinned or a library's fork handler waited for the thread; fork \
-            while no other thread stores to it";
+            because that part was pinned, or it used `mprotect` or `madvise`, or a library's fork \
+            handler waited for the thread; fork while no other thread changes it";
         loop {
             match self.all()[nth].load(Ordering::Acquire) {
                 Self::UNKNOWN => std::thread::sleep(wait_limit.next_sleep()?.min(VERDICT_POLL)),
@@ -210,7 +226,12 @@ impl Verdicts {
     }
 }
 
-fn reopen(view: &Arc<Shared>, session: Arc<Session>, txn: Arc<Remote>, id: TxnId) -> Result<()> {
+fn reopen(
+    (view, heritage): (&Arc<Shared>, Option<&Heritage>),
+    session: Arc<Session>,
+    txn: Arc<Remote>,
+    id: TxnId,
+) -> Result<()> {
     let spec = ViewSpec {
         range: RemoteRange { txn, id, position: 0, grid: view.grid },
         opened: view.opened.clone(),
@@ -220,7 +241,7 @@ fn reopen(view: &Arc<Shared>, session: Arc<Session>, txn: Arc<Remote>, id: TxnId
         hints: Hints::default(),
         bytes: None,
     };
-    let paged = session.page(spec, Some(view.address))?;
+    let paged = session.page(spec, Some(Inherited { address: view.address, heritage }))?;
     view.backing.replace_in_child((Backing::Paged(paged), session));
     add(view);
     Ok(())

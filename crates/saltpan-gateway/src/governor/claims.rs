@@ -4,9 +4,11 @@
 //! so that programs which allocate at the same moment are not all given the same room.
 
 use std::fs;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltpan_memory::{Usage, heap_room_bytes};
+use saltpan_proto::BLOCK_BYTES;
 use saltpan_proto::local::{HeapClaim, Reply};
 use tokio::sync::oneshot;
 
@@ -63,8 +65,10 @@ impl Claims {
     pub fn recent_unwritten_bytes(&mut self, now: Duration, programs: &Programs) -> u64 {
         let is_usable =
             |&(at, bytes): &(_, _)| now < at + MEASURE_EVERY && bytes < self.memory_bytes / 32;
-        let measure =
-            || (now, self.measured_among(&programs.list()).into_iter().map(unwritten_bytes).sum());
+        let measure = || {
+            let all = programs.list();
+            (now, self.measured_among(&all).into_iter().map(|it| unwritten_bytes(it, &all)).sum())
+        };
         let measured = self.measured.filter(is_usable).unwrap_or_else(measure);
         self.measured.insert(measured).1
     }
@@ -92,7 +96,7 @@ impl Claims {
         let room_in = |cap: u64, held: u64, sharing: &[&Program]| {
             let unwritten = |is_own: bool| -> u64 {
                 let chosen = sharing.iter().filter(|it| (it.uid == program.uid) == is_own);
-                chosen.map(|it| unwritten_bytes(it)).sum()
+                chosen.map(|it| unwritten_bytes(it, &programs)).sum()
             };
             let room =
                 heap_room_bytes(cap, held + unwritten(true), window_bytes, claim.allocations);
@@ -102,7 +106,8 @@ impl Claims {
         let own_limit = cgroup::tightest_limit(program.pid)
             .filter(|(_, limit)| !is_capped || *limit < self.memory_bytes);
 
-        let own_bytes = private_bytes(program.pid).unwrap_or(0);
+        // A spill's pages come and go between the two measurements. The difference is not room.
+        let own_bytes = heap_bytes(program, &programs).min(claim.resident_bytes);
         let mut room = if is_capped {
             let held = usage.used_bytes.saturating_sub(usage.cache_bytes + usage.workspace_bytes);
             room_in(self.memory_bytes, held, &self.measured_among(&programs))
@@ -117,10 +122,10 @@ impl Claims {
         {
             let inside: Vec<_> =
                 programs.iter().filter(|it| cgroup::contains_process(&dir, it.pid)).collect();
-            let held =
-                used.saturating_sub(inside.iter().map(|it| it.workspace.resident_bytes()).sum());
+            let window_bytes = |it: &&Program| it.workspace.resident_bytes() + copies_bytes(it);
+            let held = used.saturating_sub(inside.iter().map(window_bytes).sum());
             room = room.min(room_in(limit, held, &inside));
-            let held = held + inside.iter().copied().map(unwritten_bytes).sum::<u64>();
+            let held = held + inside.iter().map(|it| unwritten_bytes(it, &programs)).sum::<u64>();
             // The kernel charges their workspaces to that cgroup too.
             let growth =
                 Some(claim.private_bytes.saturating_sub(own_bytes)).filter(|&it| it <= room);
@@ -163,11 +168,21 @@ impl Claims {
 }
 
 /// What it has been granted and has not yet written.
-fn unwritten_bytes(program: &Program) -> u64 {
+fn unwritten_bytes(program: &Program, all: &[Program]) -> u64 {
     match program.heap_claim.get() {
         0 => 0,
-        claim => claim.saturating_sub(private_bytes(program.pid).unwrap_or(0)),
+        claim => claim.saturating_sub(heap_bytes(program, all)),
     }
+}
+
+/// Its process's private memory, less what that holds of the allowances of `all` its connections.
+fn heap_bytes(program: &Program, all: &[Program]) -> u64 {
+    let copies = all.iter().filter(|it| it.pid == program.pid).map(copies_bytes).sum();
+    private_bytes(program.pid).unwrap_or(0).saturating_sub(copies)
+}
+
+fn copies_bytes(program: &Program) -> u64 {
+    u64::from(program.believed_private_slots.load(Ordering::Relaxed)) * BLOCK_BYTES
 }
 
 /// The machine's memory, and how much of it is available.

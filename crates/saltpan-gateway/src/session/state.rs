@@ -73,6 +73,7 @@ impl Session {
             in_cgroup,
             workspace: workspace.clone(),
             private_slots: Arc::default(),
+            believed_private_slots: Arc::default(),
             heap_claim: Default::default(),
         };
         Ok(Self {

@@ -144,8 +144,13 @@ fn a_workspace_that_is_kept_after_hanging_up_has_no_pages() {
 #[test]
 fn a_claim_that_is_never_used_leaves_other_users_a_heap() {
     let claim = |program: &mut Program, private_bytes| {
-        let claim =
-            HeapClaim { private_bytes, view_bytes: 0, allocations: 0, is_on_stand_in: false };
+        let claim = HeapClaim {
+            private_bytes,
+            resident_bytes: private_bytes,
+            view_bytes: 0,
+            allocations: 0,
+            is_on_stand_in: false,
+        };
         match program.call(Call::ClaimHeap(claim)) {
             Ok(Reply::HeapLimit { limit_bytes, .. }) => limit_bytes,
             other => panic!("{other:?}"),

@@ -92,7 +92,9 @@ impl Pager {
         }
         let needed = self.policy.batches_in(id, offset..offset + 1).next().map(|(_, batch)| batch);
         loop {
-            if let Some((view, batch)) = self.policy.poll_eviction(|_, it, _| Some(it) != needed) {
+            if let Some((view, batch)) =
+                self.policy.poll_eviction(|_, it, _| Some(it) != needed, |_, _| true)
+            {
                 self.set_mapped(view, batch, false);
                 self.held_bytes -= self.batches.remove(&batch).map_or(0, |runs| bytes_of(&runs));
             } else if !(self.policy.is_over_room() && self.policy.handle_no_victim()) {
