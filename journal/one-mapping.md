@@ -84,6 +84,7 @@ The second userfaultfd that watched mapped blocks, the locking of spills, and th
 - The first tests tried to evict a block by sweeping another spill, and waited in vain: a sweep evicts its own trail. They now fill the node with small spills.
 - I first told the node of evictions afterwards. In between, the heap seemed smaller by what had gone, and each such moment granted it more for good: on a busy machine over 150 of 1,600 arrays of 1 MiB stayed on the heap, where about 105 should.
   Telling first left 120. The rest came from the program and the node each measuring the process, at different moments: with no room at all, the difference was still granted. A claim now carries the program's own figure.
+- The listener first waited with `poll`, which fails once a program has set `RLIMIT_NOFILE` to zero. An older test found that.
 
 ## What is left
 

@@ -1,11 +1,11 @@
 //! Page faults through userfaultfd, with only what an unprivileged user has on RHEL 9.
 
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 use std::time::Instant;
 
-use rustix::event::{PollFd, PollFlags};
+use rustix::event::{FdSetElement, fd_set_insert, fd_set_num_elements, select};
 use rustix::io::{Errno, Result};
 use rustix::mm;
 use saltpan_proto::PAGE_BYTES;
@@ -157,7 +157,7 @@ impl Userfault {
     ) -> Result<()> {
         let (descriptor, mut messages) = (self.descriptor.get()?, [0; 16 * MESSAGE_BYTES]);
         if self.recording.is_some() {
-            rustix::event::poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], None)?;
+            wait_until_readable(descriptor)?;
         }
         let recording = self.recording.as_ref().map(RwLock::write);
         let bytes = rustix::io::read(descriptor, &mut messages)?;
@@ -193,6 +193,15 @@ impl Userfault {
             _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
         }
     }
+}
+
+/// `poll` would fail in a program that has set its limit on descriptors to zero, as sandboxes do.
+fn wait_until_readable(descriptor: BorrowedFd<'_>) -> Result<()> {
+    let count = descriptor.as_raw_fd() + 1;
+    let mut set = vec![FdSetElement::default(); fd_set_num_elements(1, count)];
+    fd_set_insert(&mut set, descriptor.as_raw_fd());
+    // SAFETY: the set has room for its one descriptor, which is open.
+    unsafe { select(count, Some(&mut set), None, None, None) }.map(drop)
 }
 
 /// Repeats a request, which says how many bytes it got through, until it has done all. The kernel
