@@ -21,16 +21,17 @@ import pytest
 import xarray as xr
 
 import saltpan
-from saltpan import _staging, housekeeping
+from saltpan import _locks, _staging, housekeeping
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer import import_dataset, import_files
 from saltpan.xarray import write_dataset, write_datatree
 
 pytestmark = pytest.mark.timeout(600)
 
-CHANGES = ("create", "change", "move_arrays", "commit")
+CHANGES = ("create", "create_group", "change", "move", "commit")
 CALLS = (*CHANGES, "open", "list", "stamp", "open_snapshot", "batch", "begin", "read_into")
 CALLS += ("write_from", "list_staged", "wait_for_change", "is_written")
+CALLS += ("open_group", "list_tree", "version")
 
 
 def steps(start, stop, dims=("time", "x"), **attrs):
@@ -96,6 +97,7 @@ OPERATIONS = {
     "delayed region": Operation(
         writing(steps(7, 9).chunk(), region=REGION, compute=False), OLD, is_delayed=True
     ),
+    "delayed new": Operation(writing(MORE.chunk(), mode="w", compute=False), is_delayed=True),
     "delayed append": Operation(
         writing(steps(3, 5).chunk(), compute=False, **APPEND), OLD, is_delayed=True
     ),
@@ -150,7 +152,7 @@ class Intercepted:
 
     def __getattr__(self, name):
         member = getattr(self._target, name)
-        if name not in CALLS:
+        if name not in CALLS or not callable(member):
             return member
 
         def call(*args):
@@ -212,8 +214,11 @@ def state_of(pool, name):
         state[path.removeprefix(name)] = (
             values.tolist(),
             str(array.dtype),
-            array._describe().attrs.replace(f'"home": "{name}', "its own home"),
+            array.dims,
+            array._describe().attrs,
         )
+    for path, group in arrays.groups.items():
+        state[path.removeprefix(name)] = group.attrs, group.layout
     return json.dumps(state)
 
 
@@ -228,10 +233,10 @@ class Trial:
         if operation.old is not None:
             write_dataset(operation.old, self.name, pool=other)
         operation.prepare(other, self.name)
-        self.old = state_of(other, self.name)
         self._run = partial(operation.run, pool, self.name, files)
         if operation.is_delayed:
             self._run = partial(self._run().compute, scheduler="sync")
+        self.old = state_of(other, self.name)
 
     def meddle(self):
         self._seen.add(state_of(self._other, self.name))
@@ -289,8 +294,8 @@ def rehearse(operation, files, pool):
     """The calls that it makes, the place of the one that changes the dataset, and the result."""
 
     def note(name, call, _):
+        calls.append(name)  # Also one that raises, since a fault counts those too.
         result = call()
-        calls.append(name)
         if name in CHANGES:
             places.setdefault(state_of(other, trial.name), len(calls) - 1)
         return result
@@ -305,9 +310,9 @@ def rehearse(operation, files, pool):
 
 def clear_staging(pool):
     """Removing what an attempt has left would shift the next one's calls."""
-    for leftover in pool.list(STAGING_PREFIX):
+    for leftover in (*pool.list_groups(STAGING_PREFIX), *pool.list(STAGING_PREFIX)):
         with contextlib.suppress(saltpan.NotFound):
-            pool.delete(leftover)
+            pool.delete(leftover, recursive=True)
 
 
 @pytest.fixture(autouse=True)
@@ -368,7 +373,7 @@ def test_operations_are_one_commit_when_their_node_is_killed(start_pool, tmp_pat
         trial.check(new, is_done, error, other)
 
     def plan(operation):
-        """A lockfile that had to be made again adds calls, which the runs would never reach."""
+        """A stage that had to be made again adds calls, which the runs would never reach."""
         return min((rehearse(operation, files, other) for _ in range(2)), key=lambda it: it[1])
 
     plans = [(each, *plan(each)) for each in OPERATIONS.values()]
@@ -407,7 +412,7 @@ def test_operations_that_cross_need_no_locks_to_lose_nothing(stand_ins, pool, mo
             with contextlib.suppress(saltpan.NotFound, saltpan.Refused, saltpan.Unavailable):
                 return (append, append, add, note)[number % 4](pool, number)
 
-    monkeypatch.setattr(_staging, "_dataset_lock", lambda *_: contextlib.nullcontext())
+    monkeypatch.setattr(_locks, "_dataset_lock", lambda *_: contextlib.nullcontext())
     write_dataset(old, "d", pool=pool)
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(persist, numbers := range(4, 28)))

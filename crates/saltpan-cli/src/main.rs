@@ -5,6 +5,7 @@ mod args;
 mod catalog;
 mod delegate;
 mod doctor;
+mod doubts;
 mod drain;
 mod exit;
 mod founding;
@@ -20,6 +21,7 @@ mod status;
 mod table;
 mod target;
 mod top;
+mod upgrade;
 mod wear;
 mod words;
 
@@ -50,7 +52,9 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),
         Command::Resume { lost } => resume::run(&target, lost),
+        Command::Doubts { command } => doubts::run(&target, command),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
+        Command::Upgrade(args) => upgrade::run(&target, &args),
         Command::Status { json } => status::print(&target, json),
         Command::Ping => status::ping(&target),
         Command::Job(args) => job::run(&target, &args),

@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{LockOwner, SeenLength};
-use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, Tile, TxnId, User, Version};
+use saltpan_proto::{
+    ArrayId, Error, Incarnation, NodeId, Reason, Result, Tile, TxnId, User, Version,
+};
 use serde::{Deserialize, Serialize};
 
 /// Stands for the length of an array that a batch's parts have seen with several. It has not kept them all.
@@ -55,6 +57,8 @@ pub(crate) struct Staging {
     pub appends: bool,
     /// What publishing it adds to the target's stored bytes.
     pub growth_bytes: i128,
+    /// Whether it is a user's hidden array. See [`crate::commands::moved_bytes`].
+    pub is_lent: bool,
 }
 
 /// The bytes that a staging array has, as few tiles.
@@ -122,7 +126,7 @@ impl Batches {
                 "batch {id} belongs to user {}, and only they can add parts to it",
                 batch.user.uid
             ))),
-            None => Err(Error::NotFound(format!(
+            None => Err(Reason::NoBatch.error(format!(
                 "there is no open batch {id}: it has ended, its process has died, or the id is wrong"
             ))),
         }
@@ -142,6 +146,12 @@ impl Batches {
 
     pub fn being_published(&self) -> impl Iterator<Item = TxnId> {
         self.unfinished.iter().filter(|it| it.1 == Phase::Publishing).map(|it| it.2)
+    }
+
+    /// The arrays that those write, or move bytes out of.
+    pub fn arrays_being_published(&self) -> impl Iterator<Item = ArrayId> {
+        let batches = self.being_published().filter_map(|id| self.get(id));
+        batches.flat_map(|batch| &batch.staging).flat_map(|it| [it.target, it.id])
     }
 
     pub fn phase(&self, id: TxnId) -> Option<Phase> {

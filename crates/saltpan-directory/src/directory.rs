@@ -11,7 +11,6 @@ use crate::batches::Batches;
 use crate::budget::{LOCKING, PUBLISHING, StepBudget};
 use crate::catalog::Catalog;
 use crate::commands::outliner::Outliner;
-use crate::groups::{Groups, MemberChanges};
 use crate::locks::Locks;
 use crate::nodes::Nodes;
 use crate::outcomes::{Attempt, Outcomes};
@@ -37,16 +36,12 @@ pub struct Directory {
     pub(crate) outcomes: Outcomes,
     /// For each array, the last transaction that could not stage a record because of its overlay.
     pub(crate) merge_waiters: BTreeMap<ArrayId, TxnId>,
-    pub(crate) groups: Groups,
     /// For the staging arrays whose outlines are half made.
     pub(crate) outliners: BTreeMap<ArrayId, Outliner>,
     /// By snapshot, the names of the arrays that were purged from it.
     pub(crate) purged: BTreeMap<String, BTreeSet<String>>,
-    pub(crate) member_changes: MemberChanges,
     /// The hidden arrays of restores that a quota had no room for, each with its source.
     pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
-    /// By a named snapshot's version, how many parts the prefix had that it was taken of.
-    pub(crate) snapshot_depths: BTreeMap<Version, u32>,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -135,7 +130,7 @@ impl Directory {
     }
 
     pub(crate) fn losses(&self) -> Losses<'_> {
-        Losses { nodes: &self.nodes, series: &self.series }
+        Losses { nodes: &self.nodes, arrays: &self.arrays, series: &self.series }
     }
 
     pub(crate) fn verdicts(&self) -> Verdicts<'_> {
@@ -162,23 +157,12 @@ impl Directory {
             batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
             merge_waiters: self.merge_waiters.clone(),
-            groups: self.groups.clone(),
             outliners: self.outliners.clone(),
             purged: self.purged.clone(),
-            member_changes: self.member_changes.clone(),
             overdrawn: self.overdrawn.clone(),
-            snapshot_depths: self.snapshot_depths.clone(),
             shortages: Vec::new(),
             unmet: None,
         })
-    }
-
-    /// For a rebuild: no longer says "refused" of what the lost voters may have committed after
-    /// `certain`, the last state of this directory that is known to have been committed.
-    pub fn forget_uncertain_outcomes(&mut self, certain: &Frozen) {
-        self.outcomes.forget_uncertain(&certain.0.outcomes);
-        // These will commit, whatever the lost voters did.
-        self.batches.being_published().for_each(|batch| self.outcomes.remember(batch));
     }
 
     /// Passes over log entries that hold no command.
@@ -307,14 +291,14 @@ impl Directory {
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 let pins = pins.into_iter().collect();
-                let gone = self.arrays.collect(horizon, &pins, &mut self.series);
-                gone.into_iter().for_each(|id| self.forget_member_changes(id));
+                self.arrays.collect(horizon, &pins, &mut self.series);
             }
             Maintenance::Overtake { txn } => return self.overtake(txn, budget),
             Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),
             Maintenance::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
             Maintenance::SetDate { unix_s } => self.arrays.unix_s = unix_s,
-            Maintenance::DeleteAbandoned { lockfile } => self.delete_abandoned(&lockfile),
+            Maintenance::DeleteAbandoned { stage } => self.delete_abandoned(stage),
+            Maintenance::FreeDeleted => self.go_on_freeing(),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
             Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
             Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),

@@ -8,7 +8,7 @@ use saltpan_consensus::{Control, Freshness};
 use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Query};
 use saltpan_proto::recovery::Resume;
 use saltpan_proto::{
-    ArrayId, ArraySpec, CatalogChange, Error, Incarnation, NodeId, TxnId, User, Version,
+    ArrayId, ArraySpec, CatalogChange, Error, Incarnation, NodeId, Reason, TxnId, User, Version,
 };
 use saltpan_runtime::Host;
 use tokio::time::sleep;
@@ -117,15 +117,8 @@ impl Agent {
         let txn = self.next_txn().ok_or("the node has not joined")?;
         let number = self.ledger.lock().fresh_number();
         let name = format!("a{number}");
-        let spec = ArraySpec {
-            name: name.clone(),
-            shape: vec![1024],
-            dtype: "u1".into(),
-            item_bytes: 1,
-            scratch: false,
-            attrs: "x".repeat(padding_bytes),
-            fill: Default::default(),
-        };
+        let spec =
+            ArraySpec { attrs: "x".repeat(padding_bytes), ..ArraySpec::of_bytes(&name, &[1024]) };
         let change = CatalogChange::Create { spec, mode: 0o644 };
         let command = Command::Catalog { txn, user: operator(), change, fresh_id: ArrayId(number) };
         match self.control.submit(command, within).await {
@@ -184,6 +177,9 @@ impl Agent {
         match self.control.ask(Query::Array { name: name.clone() }, freshness, WITHIN).await {
             Ok(_) => self.ledger.lock().reads_checked += 1,
             Err(Error::Unavailable(_)) => {}
+            Err(error) if error.reason() == Some(Reason::InDoubt) => {
+                assert!(self.control.last_rebuild().is_some())
+            }
             Err(error) => panic!("node {}: {name} is missing at {freshness:?}: {error}", self.node),
         }
     }

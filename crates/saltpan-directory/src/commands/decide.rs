@@ -53,19 +53,16 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<Applied> {
         let names = match &change {
-            CatalogChange::Delete { name } | CatalogChange::Reflink { name, .. } => vec![name],
+            CatalogChange::Reflink { name, .. } => vec![name],
             CatalogChange::Truncate { lengths } | CatalogChange::Revise { lengths, .. } => {
                 lengths.iter().map(|(name, _)| name).collect()
             }
-            CatalogChange::Rename { replacing, .. } => replacing.iter().collect(),
             _ => Vec::new(),
         };
         let arrays = Vec::from_iter(names.into_iter().flat_map(|name| self.names().named(name)));
         let needs_merge = matches!(change, CatalogChange::Reflink { .. });
         let forgoes_release = self.arrays.kept_through.is_some() && self.follows_overdraft(&change);
-        if arrays.iter().any(|array| array.is_being_published())
-            || matches!(&change, CatalogChange::Revise { revision, .. } if self.must_await_batch(revision))
-        {
+        if arrays.iter().any(|array| array.is_being_published()) {
             return Ok(Applied::Busy);
         } else if let Some(array) = arrays.iter().find(|array| needs_merge && array.has_overlay()) {
             let (id, owner) = (array.id, array.access.owner);
@@ -86,14 +83,13 @@ impl Directory {
                 it.forgo_release();
             }
             it.change_catalog(user, change, fresh_id, budget)
-                .map(|()| Attempt::Published(Vec::new()))
         };
         let applied = self.decide(txn, |it| match it.deferring(attempt) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             attempt => it.awaiting_release(attempt),
         });
         match applied {
-            Ok(Applied::OverBudget) => return applied,
+            Ok(Applied::OverBudget | Applied::Busy) => return applied,
             Ok(Applied::Crowded) => return Ok(self.answer_to_wait()),
             _ => {}
         }
@@ -150,7 +146,8 @@ impl Directory {
                     txn.node
                 )))
             }),
-            TxnState::Unknown => Err(unknown(txn)),
+            // For one that is in doubt or was undone, its node must ask for the outcome.
+            TxnState::Unknown => self.forgotten_outcome(txn).and(Err(Error::OutcomeUnknown(txn))),
         };
         answer.map(Applied::Committed)
     }
@@ -177,7 +174,7 @@ impl Directory {
             TxnState::Undecided => Ok(Answer::Pending),
             TxnState::Committed => Ok(Answer::Outcome(Outcome::Committed)),
             TxnState::Refused => Ok(Answer::Outcome(Outcome::Refused)),
-            TxnState::Unknown => Err(unknown(txn)),
+            TxnState::Unknown => self.forgotten_outcome(txn).map(Answer::Outcome),
         }
     }
 
@@ -193,8 +190,12 @@ impl Directory {
             }
             TxnState::Committed => Ok(Applied::Outcome(Outcome::Committed)),
             TxnState::Refused => Ok(Applied::Outcome(Outcome::Refused)),
-            TxnState::Unknown => Err(unknown(txn)),
+            TxnState::Unknown => self.forgotten_outcome(txn).map(Applied::Outcome),
         }
+    }
+
+    fn forgotten_outcome(&self, txn: TxnId) -> Result<Outcome> {
+        self.arrays.doubts.outcome(txn).unwrap_or_else(|| Err(unknown(txn)))
     }
 }
 

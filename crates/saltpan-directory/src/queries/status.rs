@@ -21,7 +21,7 @@ impl Directory {
         let members = self.membership().members.keys();
         DirectoryStatus {
             version: self.version,
-            arrays: self.catalog.names.len() as u64,
+            arrays: self.arrays.tree.count_arrays(),
             map_entries: self.arrays.map_entries(),
             extents: self.series.extent_count(),
             stored_bytes: users.values().map(|user| user.stored_bytes).sum(),
@@ -30,6 +30,7 @@ impl Directory {
             lost_bytes,
             lost,
             lost_versions,
+            doubts: self.arrays.doubts.count(),
             held_bytes: members.map(|&node| (node, self.series.held_bytes(node))).collect(),
             locks: self.lock_page(LockCursor::default()).locks,
             old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),
@@ -91,7 +92,7 @@ impl Directory {
         let array = self.arrays.get(pin.array)?;
         let epoch = array.epoch(pin.version).filter(|epoch| epoch.until <= self.version)?;
         Some(OldVersion {
-            array: array.spec.name.clone(),
+            array: self.arrays.name(array.id),
             version: pin.version,
             held_by: held_by(),
             flash_bytes: array.map.retired.flash_bytes(epoch.from),

@@ -84,7 +84,8 @@ fn an_old_version_is_charged_to_whoever_keeps_it_and_not_to_its_owner() {
     pool.collect(&[]);
     assert!(!pool.status().users.contains_key(&1));
     for name in ["1", "2"] {
-        pool.catalog(7, CatalogChange::DeleteSnapshot { name: name.into() }).unwrap();
+        pool.catalog(7, CatalogChange::DeleteSnapshot { name: name.into(), unchanged_since: None })
+            .unwrap();
     }
     pool.collect(&[]);
     assert_eq!((pool.status().users[&7].directory_bytes, pool.directory.footprint_bytes()), (0, 0));
@@ -117,7 +118,8 @@ fn a_byte_that_keeps_a_whole_extent_costs_that_extent_and_only_its_owner_can_sha
     let commit = Command::Commit(pool.record(txn, array, 0, &extent));
     assert!(matches!(pool.apply(commit), Err(Error::NoSpace(_))));
 
-    pool.catalog(1, CatalogChange::DeleteSnapshot { name: "kept".into() }).unwrap();
+    pool.catalog(1, CatalogChange::DeleteSnapshot { name: "kept".into(), unchanged_since: None })
+        .unwrap();
     pool.collect(&[]);
     assert_eq!(pool.status().users[&1].old_version_bytes, 0);
 }
@@ -270,7 +272,8 @@ fn a_staged_entry_is_charged_for_the_copy_that_publishing_makes() {
 #[test]
 fn listings_come_in_bounded_pages_that_miss_nothing() {
     let mut pool = Pool::new(3);
-    let mut names: Vec<_> = (0..3000).map(|at| format!("a/{at}")).chain(["a".into()]).collect();
+    let mut names: Vec<_> =
+        (0..3000).map(|at| format!("a/{at}")).chain(["a/last".into()]).collect();
     for (at, name) in names.iter().enumerate() {
         pool.catalog(1, create(name, if at % 1000 == 0 { MIB } else { 0 })).unwrap();
     }
@@ -355,6 +358,7 @@ impl Restorer {
         pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(1200) }).expect("it may");
         let source = pool.create(spec("x", &[800]));
         pool.write(source, 0..800);
+        [".staging/r", ".staging/other"].into_iter().for_each(|name| _ = pool.create_group(name));
         pool.catalog(1, snapshot("s", "x")).expect("it fits");
         Self { version: pool.version(), pool, source }
     }
@@ -377,7 +381,7 @@ impl Restorer {
 }
 
 fn is_over_quota<T>(result: Result<T>) -> bool {
-    matches!(result, Err(Error::NoSpace(why)) if why.contains("their quota"))
+    matches!(result.map_err(Error::without_reason), Err(Error::NoSpace(why)) if why.contains("their quota"))
 }
 
 #[test]
@@ -424,6 +428,8 @@ fn only_a_snapshot_is_restored_over_a_quota_and_not_by_an_old_log() {
     let command = Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(0) };
     let next = Version(it.pool.version().0 + 1);
     it.pool.directory.clone().apply(next, command).0.unwrap();
-    it.pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
+    it.pool
+        .catalog(1, CatalogChange::DeleteSnapshot { name: "s".into(), unchanged_since: None })
+        .unwrap();
     assert!(is_over_quota(it.share(".staging/r/1")));
 }
