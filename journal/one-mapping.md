@@ -49,7 +49,7 @@ A fork withdraws a spill's blocks, and each comes back at its next fault. Puttin
 
 With faults by signal, the pager marks absent pages by their rights, and so overwrites the program's. A zero page with no rights in each absent page would show a drop in `pagemap`. I did not build that: it cannot
 close CL51, a bare `mprotect` would open those pages as zeros, and it costs the page tables that must be freed. So there an allocation that does not fit fails, with the remedy.
-If the node is merely away, or slow to make room, it goes on the heap as it would without saltpan. `SALTPAN_SPILL=always` serves a spill as a view, for programs that are known to make no such call.
+It first claims the room that the node keeps for views and later spills: without that, a test with 256 MiB failed for an array that did fit. If the node is merely away, or slow to make room, it goes on the heap as it would without saltpan. `SALTPAN_SPILL=always` serves a spill as a view, for programs that are known to make no such call.
 
 ## The node's account
 

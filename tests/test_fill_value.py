@@ -92,6 +92,7 @@ for (dtype, fill, value), row_bytes, index in itertools.product(kinds, [50_000, 
 
 
 @pytest.mark.parametrize("faults", ["user", "signal"])
+@pytest.mark.usefixtures("spills_by_signal")
 def test_a_model_that_writes_its_wet_cells_leaves_land_missing(
     stand_ins, unprivileged, monkeypatch, faults
 ):

@@ -509,6 +509,22 @@ def test_numpy_raises_for_a_temporary_that_cannot_spill(stand_ins, unprivileged,
     assert stand_ins.run(0, code, uid=unprivileged) == str(8 << 20)
 
 
+def test_a_program_that_cannot_spill_gets_the_room_that_is_kept_for_spills(start_pool, monkeypatch):
+    """One with dozens of arrays would otherwise have under 128 MiB."""
+    stand_ins = start_pool(1)
+    code = """
+        arrays = []
+        try:
+            while True:
+                arrays.append(np.ones(1 << 20, "u1"))
+        except MemoryError:
+            print(len(arrays))
+    """
+    monkeypatch.setenv("SALTPAN_FAULTS", "signal")
+    assert 140 < int(stand_ins.run(0, code)) < 256
+    assert stand_ins.total("oom_kills") == 0
+
+
 def test_a_bad_setting_is_turned_down(stand_ins, monkeypatch):
     monkeypatch.setenv("SALTPAN_SPILL", "yes")
     program = stand_ins.start(0, "")

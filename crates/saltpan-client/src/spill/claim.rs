@@ -142,13 +142,11 @@ pub(super) fn reserve(bytes: usize, may_spill: impl Fn() -> bool) -> Place {
         return Place::Heap(Some(Reservation::new(bytes)));
     }
     let Some(pool) = claim.connect(settings).cloned() else { return Place::Heap(None) };
-    let is_too_large = settings.fixed_limit_bytes.is_some() || claim.was_refused;
     drop(claim);
-    match (settings.always_spills || has_ordinary_spills(), is_too_large) {
-        (true, _) => Place::Spill(pool),
-        (false, true) => Place::Nowhere,
-        (false, false) => Place::Heap(None),
+    if settings.always_spills || has_ordinary_spills() {
+        return Place::Spill(pool);
     }
+    lock(self::claim()).insist(settings, bytes)
 }
 
 /// Whether the process has less room than this.
@@ -183,8 +181,28 @@ impl Claim {
         self.set_credit(needed, most, settings.fixed_limit_bytes.unwrap_or(self.limit_bytes))
     }
 
-    /// Asks the node for `bytes` more than the process holds.
+    /// Asks the node for `bytes` more than the process holds, if that leaves its views and spills room.
     fn raise(&mut self, settings: &Settings, bytes: usize) -> bool {
+        self.ask(settings, bytes, (view::paged_bytes(), heap::count() as u64))
+    }
+
+    /// For an allocation that cannot spill: it may take the room that would only have made those faster.
+    fn insist(&mut self, settings: &Settings, bytes: usize) -> Place {
+        if self.ask(settings, bytes, (0, 0)) {
+            Place::Heap(Some(Reservation::new(bytes)))
+        } else if self.was_refused || settings.fixed_limit_bytes.is_some() {
+            Place::Nowhere
+        } else {
+            Place::Heap(None)
+        }
+    }
+
+    fn ask(
+        &mut self,
+        settings: &Settings,
+        bytes: usize,
+        (view_bytes, allocations): (u64, u64),
+    ) -> bool {
         self.was_refused = false;
         let pool = self.connect(settings).filter(|_| settings.fixed_limit_bytes.is_none());
         let Some(session) = pool.and_then(|pool| pool.session().ok()) else { return false };
@@ -193,8 +211,8 @@ impl Claim {
         let call = Call::ClaimHeap(HeapClaim {
             private_bytes: needed as u64,
             resident_bytes: resident_bytes as u64,
-            view_bytes: view::paged_bytes(),
-            allocations: heap::count() as u64,
+            view_bytes,
+            allocations,
             is_on_stand_in: settings.is_on_stand_in,
         });
         let answer = session.link.call(call, WaitLimit::until(running_time() + ANSWER_TIMEOUT));
