@@ -53,7 +53,8 @@ pub fn counts(mut history: History) -> BTreeMap<String, u64> {
     history.counts
 }
 
-/// The name of the error's variant.
+/// The name of the error's kind.
 fn kind(error: &Error) -> String {
+    let error = error.clone().without_reason();
     format!("{error:?}").chars().take_while(|c| c.is_alphabetic()).collect()
 }
