@@ -271,7 +271,8 @@ class History:
                     self.counts["swapped", "success"] + 1,
                 )
         self.compare()
-        variables = [at for at in arrays if parent(at)]
+        # The root is not restored as a group, so its arrays keep the places that they have now.
+        variables = [at for at in arrays if parent(arrays[at]) or (to and to not in before)]
         then = {at: (parent(at), self.positions[name, saved[arrays[at]].id]) for at in variables}
         now = {at: (parent(at), self.positions[self.tree[at].id]) for at in variables}
         assert sorted(variables, key=then.get) == sorted(variables, key=now.get)

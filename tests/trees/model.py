@@ -124,11 +124,11 @@ class Tree(dict[str, Node]):
 
     def move(self, uid: int, source: str, target: str) -> None:
         node, home = self[source], self.nearest(target)
-        is_stuck = node.is_group and parent(source) != parent(target) and uid != node.owner
+        is_stuck = node.is_group and parent(source) != parent(target)
         refuse_if(
             AlreadyExists=target in self or not home.is_group,
             PermissionDenied=not (self.may_remove(uid, source) and home.lets(uid, 2))
-            or (is_stuck and not node.lets(uid, 2)),
+            or (is_stuck and not node.may_describe(uid)),
         )
         self.make_parents(uid, target)
         for name in self.under(source):

@@ -52,7 +52,7 @@ class Placement:
         self.carried: list[str] = []
         """Live arrays and trees that stay, and move into those."""
         self._least_weight = cache(self._find_least_weight)
-        tops = [name for name in wanted if parent_of(name) not in wanted]
+        tops = [it for home, names in self._children.items() if home not in wanted for it in names]
         moved = (it for it in wanted if parent_of(it) not in wanted or parent_of(it) in live.groups)
         self._is_vast = _weight(moved) > _MERGED_WEIGHT
         self._place(tops, is_reordered=False)
