@@ -50,5 +50,5 @@ refused on replay. From the first such collection on, users' commands are replay
 - A doubt is settled whole. If its first transactions were confirmed and its last refused, neither answer is right for all: the user undoes it, and runs the first again.
 - An undo takes one log entry, however large the arrays' maps are. It has not been timed on large ones.
 - The ids of the tail's transactions are kept for ever.
-- If a second rebuild finds a `keep` or an `undo` in its own tail, that decision stands, even if the lost voters refused it. Skipping it would drop the commits that followed it.
+- A `keep` or an `undo` in a second rebuild's tail is [in doubt itself](trial-of-the-pool.md).
 - An operator who names running machines as destroyed still starts a second history. Commits that only destroyed voters had are still missing, and a quiet log cannot show that.

@@ -44,7 +44,8 @@ pub fn run(target: &Target, command: Option<DoubtsCommand>) -> Result<()> {
 }
 
 fn settle(pool: &Pool, Chosen { ids, all }: Chosen, outcome: Outcome) -> Result<()> {
-    let ids = if all { pool.doubts()?.iter().map(|doubt| doubt.id).collect() } else { ids };
+    // The newest first, since a later rebuild's may build on an earlier one's.
+    let ids = if all { pool.doubts()?.iter().rev().map(|doubt| doubt.id).collect() } else { ids };
     let done = if outcome == Outcome::Committed { "kept" } else { "undone" };
     for doubt in ids {
         match pool.change(CatalogChange::Settle { doubt, outcome }) {

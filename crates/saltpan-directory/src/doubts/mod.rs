@@ -25,7 +25,7 @@ const PAGE_ITEMS: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Doubts {
     open: BTreeMap<u64, Record>,
-    /// The names of the open ones. None lies under another.
+    /// The names of the open ones. One lies under another only if that is of a later rebuild.
     names: BTreeMap<String, u64>,
     /// The snapshots that they made or deleted.
     snapshots: BTreeMap<String, u64>,
@@ -33,6 +33,9 @@ pub(crate) struct Doubts {
     transactions: BTreeMap<TxnId, u64>,
     settled: BTreeMap<u64, Outcome>,
     last_id: u64,
+    /// While a rebuild replays an entry, what a decision in it did. Such a one is not final.
+    #[serde(skip)]
+    replayed: Option<Vec<Other>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,23 @@ enum Other {
         uid: u32,
         old_bytes: Option<u64>,
     },
+    /// An earlier doubt was closed. What cannot be taken back of its decision waits until this is
+    /// kept. It has no outcome if it was closed by undoing [`Self::Reopened`].
+    Closed {
+        record: Record,
+        outcome: Option<Outcome>,
+    },
+    /// An earlier doubt is open again, since its decision was undone.
+    Reopened(u64),
+}
+
+/// These changes, and those of the doubts that they closed.
+fn with_inner(others: &[Other]) -> Vec<&Other> {
+    let inner = others.iter().flat_map(|other| match other {
+        Other::Closed { record, .. } => with_inner(&record.others),
+        _ => Vec::new(),
+    });
+    others.iter().chain(inner).collect()
 }
 
 impl Other {
@@ -69,7 +89,7 @@ impl Other {
         match self {
             Self::MadeSnapshot(name) => Some(name),
             Self::DeletedSnapshot { snapshot, .. } => Some(&snapshot.name),
-            Self::Purge { .. } | Self::Quota { .. } => None,
+            _ => None,
         }
     }
 
@@ -81,6 +101,15 @@ impl Other {
             }
             Self::Purge { name, .. } => format!("purged {name:?}"),
             Self::Quota { uid, .. } => format!("set the quota of user {uid}"),
+            Self::Closed { record, outcome } => {
+                let verb = match outcome {
+                    Some(Outcome::Committed) => "kept",
+                    Some(Outcome::Refused) => "undid",
+                    None => "closed",
+                };
+                format!("{verb} change {}", record.doubt.id)
+            }
+            Self::Reopened(id) => format!("put change {id} in doubt again"),
         }
     }
 }
@@ -138,6 +167,20 @@ impl Doubts {
         found.map_or_else(|| self.check_snapshot(Some(name)), |record| Err(record.error(name)))
     }
 
+    /// Fails while a doubt of a later rebuild depends on this one being as it is. Undoing that one
+    /// brings back all that is under its names, and so would bring back an undone change there.
+    fn check_turn(&self, record: &Record, outcome: Outcome) -> Result<()> {
+        let id = record.doubt.id;
+        let above = record.doubt.names.iter().filter_map(|name| self.at_or_above(name));
+        let above = above.map(|(_, it)| it).filter(|_| outcome == Outcome::Refused);
+        let reopening = self.open.range(id..).map(|(_, it)| it);
+        let reopening = reopening.filter(|it| it.reopened().any(|it| it == id));
+        above.chain(reopening).map(|it| it.doubt.id).find(|&it| it > id).map_or(Ok(()), |later| {
+            let message = format!("change {later} builds on change {id}; keep or undo that first");
+            Err(Reason::InDoubt.error_of(record.doubt.names.first().map_or("", |it| it), message))
+        })
+    }
+
     fn check_overlap(&self, name: &str, counts: impl Fn(&Record) -> bool) -> Result<()> {
         if self.names.is_empty() {
             return Ok(());
@@ -164,8 +207,7 @@ impl Doubts {
     fn insert(&mut self, record: Record) {
         let Doubt { id, ref names, ref transactions, .. } = record.doubt;
         self.names.extend(names.iter().map(|name| (name.clone(), id)));
-        self.snapshots
-            .extend(record.others.iter().filter_map(Other::snapshot).map(|it| (it.clone(), id)));
+        self.snapshots.extend(record.snapshots().map(|it| (it.clone(), id)));
         self.transactions.extend(transactions.iter().map(|&txn| (txn, id)));
         self.open.insert(id, record);
     }
@@ -173,16 +215,37 @@ impl Doubts {
     fn remove(&mut self, id: u64) -> Option<Record> {
         let record = self.open.remove(&id)?;
         record.doubt.names.iter().for_each(|name| _ = self.names.remove(name));
-        record
-            .others
-            .iter()
-            .filter_map(Other::snapshot)
-            .for_each(|it| _ = self.snapshots.remove(it));
+        record.snapshots().for_each(|it| _ = self.snapshots.remove(it));
+        // These have the same names, and it was listed in their place.
+        let reopened = BTreeSet::from_iter(record.reopened()).into_iter();
+        let reopened = Vec::from_iter(reopened.filter_map(|id| self.open.remove(&id)));
+        reopened.into_iter().for_each(|it| self.insert(it));
         Some(record)
     }
 }
 
 impl Record {
+    /// Those that it made or deleted.
+    fn snapshots(&self) -> impl Iterator<Item = &String> {
+        with_inner(&self.others).into_iter().filter_map(Other::snapshot)
+    }
+
+    /// The earlier doubts that it opened again.
+    fn reopened(&self) -> impl Iterator<Item = u64> {
+        with_inner(&self.others).into_iter().filter_map(|other| match other {
+            Other::Reopened(id) => Some(*id),
+            _ => None,
+        })
+    }
+
+    /// The snapshots that it deleted.
+    fn deleted(&self) -> impl Iterator<Item = &SnapshotInfo> {
+        self.others.iter().filter_map(|other| match other {
+            Other::DeletedSnapshot { snapshot, .. } => Some(snapshot),
+            _ => None,
+        })
+    }
+
     fn own_snapshots(&self) -> impl Iterator<Item = &String> {
         self.doubt.before.iter().chain(&self.doubt.after)
     }
@@ -210,7 +273,8 @@ impl Arrays {
         let Some((name, record)) = self.doubts.at_or_above(&name) else { return Ok(()) };
         let is_snapshot =
             self.get(id).zip(read_at).is_some_and(|(it, at)| it.snapshots.contains_key(&at));
-        let may_be_purged = record.others.iter().any(|it| matches!(it, Other::Purge { .. }));
+        let may_be_purged =
+            with_inner(&record.others).iter().any(|it| matches!(it, Other::Purge { .. }));
         if is_snapshot && !may_be_purged { Ok(()) } else { Err(record.error(name)) }
     }
 }
@@ -226,6 +290,26 @@ impl Directory {
         (self.nodes.room_bytes, self.nodes.flash_bytes) = (room_bytes, flash_bytes);
         self.nodes.membership.quotas = quotas;
         result
+    }
+
+    /// Opens a doubt, and keeps the versions that either decision needs.
+    fn open_doubt(&mut self, record: Record) {
+        let own = record.own_snapshots().filter_map(|it| self.catalog.snapshots.get(it).cloned());
+        Vec::from_iter(own).iter().for_each(|snapshot| self.keep_version_of(snapshot));
+        record.deleted().for_each(|snapshot| self.keep_version_of(snapshot));
+        self.arrays.doubts.insert(record);
+    }
+
+    /// What deleting a snapshot is about to do.
+    fn deletion_of(&self, name: &str) -> Option<Other> {
+        let snapshot = self.catalog.snapshots.get(name)?.clone();
+        let purged = self.purged.get(name).cloned().unwrap_or_default();
+        Some(Other::DeletedSnapshot { snapshot, purged })
+    }
+
+    /// What setting a user's quota is about to do.
+    fn quota_change_of(&self, uid: u32) -> Other {
+        Other::Quota { uid, old_bytes: self.membership().quotas.get(&uid).copied() }
     }
 
     /// Has a snapshot's arrays keep its version. Each one's owner pays, so no purge takes it away.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use saltpan_proto::directory::{Command, Maintenance};
 use saltpan_proto::{ArrayId, CatalogChange, Doubt, GroupInfo, SnapshotInfo, TxnId, Version};
 
-use super::{Other, Record, outermost_first};
+use super::{Other, Record, outermost_first, with_inner};
 use crate::Directory;
 use crate::arrays::Arrays;
 use crate::outcomes::{Outcomes, TxnState};
@@ -48,6 +48,7 @@ enum Subject {
     Name(String),
     Snapshot(String),
     Quota(u32),
+    Doubt(u64),
     /// For all the transactions that changed nothing that can be seen.
     Nothing,
 }
@@ -79,6 +80,7 @@ impl Replay {
         transactions.retain(|&txn| directory.outcomes.state(txn) != TxnState::Committed);
         let (other, tree) = (other_in(directory, &command), directory.arrays.tree.clone());
         directory.arrays.touched = Some(BTreeSet::new());
+        directory.arrays.doubts.replayed = Some(Vec::new());
         let mut trial = matches!(other, Some(Other::Purge { .. })).then(|| directory.clone());
         let target = trial.as_mut().unwrap_or(directory);
         let apply = |it: &mut Directory| it.apply_within(version, command, allowance);
@@ -98,6 +100,9 @@ impl Replay {
         if let Some(other) =
             other.filter(|_| own.is_some_and(|it| change.transactions.contains(&it)))
         {
+            change.note_other(directory, other);
+        }
+        for other in directory.arrays.doubts.replayed.take().unwrap_or_default() {
             change.note_other(directory, other);
         }
         if !change.transactions.is_empty() || !change.names.is_empty() {
@@ -156,18 +161,16 @@ impl Replay {
             owners.extend(side.arrays.iter().map(|it| it.access.owner));
             owners.extend(side.groups.iter().map(|it| it.access.owner));
         }
-        let sets_quota = others.iter().any(|it| matches!(it, Other::Quota { .. }));
-        let owner = owners.first().copied().filter(|_| owners.len() == 1 && !sets_quota);
+        let is_operators = others.iter().any(|other| match other {
+            Other::Closed { record, .. } => record.doubt.owner.is_none(),
+            other => matches!(other, Other::Quota { .. }),
+        });
+        let owner = owners.first().copied().filter(|_| owners.len() == 1 && !is_operators);
         let [before, after] = sides.map(|it| directory.add_side(it, owner.unwrap_or(0)));
-        for other in &others {
-            if let Other::DeletedSnapshot { snapshot, .. } = other {
-                directory.keep_version_of(snapshot);
-            }
-        }
         let (names, described) =
             (Vec::from_iter(names), others.iter().map(Other::describe).collect());
         let doubt = Doubt { id, owner, names, others: described, transactions, before, after };
-        directory.arrays.doubts.insert(Record { doubt, is_listed, others });
+        directory.open_doubt(Record { doubt, is_listed, others });
     }
 }
 
@@ -185,8 +188,7 @@ impl Directory {
             return None;
         }
         let (name, snapshot) = (snapshot.name.clone(), SnapshotInfo { owner, ..snapshot });
-        self.add_snapshot(snapshot.clone(), BTreeSet::new());
-        self.keep_version_of(&snapshot);
+        self.add_snapshot(snapshot, BTreeSet::new());
         Some(name)
     }
 }
@@ -218,13 +220,19 @@ impl Change {
                 self.owners.insert(user.uid);
                 self.names.insert(name.clone());
             }
-            Other::Quota { .. } => {}
+            Other::Closed { record, .. } => {
+                self.owners.extend(record.doubt.owner);
+                self.names.extend(record.doubt.names.iter().cloned());
+                self.is_listed |= record.is_listed;
+            }
+            Other::Quota { .. } | Other::Reopened(_) => {}
         }
         self.others.push(other);
     }
 
     fn subjects(&self) -> Vec<Subject> {
-        let others = self.others.iter().filter_map(|other| match other {
+        let others = with_inner(&self.others).into_iter().filter_map(|other| match other {
+            Other::Closed { record, .. } => Some(Subject::Doubt(record.doubt.id)),
             Other::Quota { uid, .. } => Some(Subject::Quota(*uid)),
             other => other.snapshot().cloned().map(Subject::Snapshot),
         });
@@ -260,16 +268,11 @@ fn other_in(directory: &Directory, command: &Command) -> Option<Other> {
     let Command::Catalog { user, change, .. } = command else { return None };
     Some(match change {
         CatalogChange::CreateSnapshot { name, .. } => Other::MadeSnapshot(name.clone()),
-        CatalogChange::DeleteSnapshot { name, .. } => Other::DeletedSnapshot {
-            snapshot: directory.catalog.snapshots.get(name)?.clone(),
-            purged: directory.purged.get(name).cloned().unwrap_or_default(),
-        },
+        CatalogChange::DeleteSnapshot { name, .. } => directory.deletion_of(name)?,
         CatalogChange::Purge { name, .. } => {
             Other::Purge { user: user.clone(), name: name.clone() }
         }
-        &CatalogChange::SetQuota { uid, .. } => {
-            Other::Quota { uid, old_bytes: directory.membership().quotas.get(&uid).copied() }
-        }
+        &CatalogChange::SetQuota { uid, .. } => directory.quota_change_of(uid),
         _ => return None,
     })
 }

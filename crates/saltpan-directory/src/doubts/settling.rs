@@ -7,7 +7,7 @@ use saltpan_proto::{
     SnapshotInfo, User, Version,
 };
 
-use super::Other;
+use super::{Other, Record};
 use crate::Directory;
 use crate::arrays::{Array, Metadata};
 use crate::budget::StepBudget;
@@ -36,6 +36,7 @@ impl Directory {
                 user.uid
             )));
         }
+        doubts.open.get(&id).map_or(Ok(()), |record| doubts.check_turn(record, outcome))?;
         let record = doubts.remove(id).ok_or_else(|| {
             Error::NotFound(format!("no change {id} is in doubt; `saltpan doubts` lists them"))
         })?;
@@ -45,36 +46,77 @@ impl Directory {
             self.arrays.doubts.insert(record);
             return Err(error);
         }
-        for name in record.own_snapshots() {
-            let _ = self.delete_snapshot(&operator(), name, None);
+        let own = record.own_snapshots().cloned().map(Other::MadeSnapshot);
+        let undone = record.others.iter().rev().filter(|_| outcome == Outcome::Refused).cloned();
+        let done = Vec::from_iter(own.chain(undone).filter_map(|it| self.undo_other(it)));
+        match &mut self.arrays.doubts.replayed {
+            Some(replayed) => {
+                replayed.push(Other::Closed { record, outcome: Some(outcome) });
+                replayed.extend(done);
+            }
+            None => self.make_final(record, outcome),
         }
+        Ok(())
+    }
+
+    /// The part of a decision that cannot be taken back.
+    fn make_final(&mut self, record: Record, outcome: Outcome) {
         if outcome == Outcome::Committed {
             // A repeat of one of them is told its version again, and where its rows went.
             record.doubt.transactions.iter().for_each(|&txn| self.outcomes.remember(txn));
+            record.others.into_iter().for_each(|it| self.keep_other(it));
         }
-        match outcome {
-            Outcome::Committed => record.others.into_iter().for_each(|it| self.keep_other(it)),
-            Outcome::Refused => record.others.into_iter().rev().for_each(|it| self.undo_other(it)),
-        }
-        self.arrays.doubts.settled.insert(id, outcome);
-        Ok(())
+        self.arrays.doubts.settled.insert(record.doubt.id, outcome);
     }
 
     fn keep_other(&mut self, other: Other) {
         match other {
+            Other::DeletedSnapshot { snapshot, .. } if self.is_back(&snapshot) => {}
             Other::DeletedSnapshot { snapshot, .. } => self.let_go_of(&snapshot),
             // It fails only if nothing is left to purge.
             Other::Purge { user, name } => _ = self.purge(&user, &name, None),
-            Other::MadeSnapshot(_) | Other::Quota { .. } => {}
+            Other::Closed { record, outcome: Some(outcome) } => self.make_final(record, outcome),
+            Other::MadeSnapshot(_)
+            | Other::Quota { .. }
+            | Other::Closed { .. }
+            | Other::Reopened(_) => {}
         }
     }
 
-    fn undo_other(&mut self, other: Other) {
+    /// Whether a later undo has brought a deleted snapshot back, or put its deletion in doubt again.
+    fn is_back(&self, deleted: &SnapshotInfo) -> bool {
+        let doubts = &self.arrays.doubts;
+        let in_doubt = doubts.open.values().flat_map(Record::deleted);
+        let mut all = self.catalog.snapshots.get(&deleted.name).into_iter().chain(in_doubt);
+        all.any(|it| it.name == deleted.name && it.version == deleted.version)
+    }
+
+    /// Returns what it did, which can be undone in turn.
+    fn undo_other(&mut self, other: Other) -> Option<Other> {
         match other {
-            Other::MadeSnapshot(name) => _ = self.delete_snapshot(&operator(), &name, None),
-            Other::DeletedSnapshot { snapshot, purged } => self.add_snapshot(snapshot, purged),
-            Other::Quota { uid, old_bytes } => self.set_quota(uid, old_bytes),
-            Other::Purge { .. } => {}
+            Other::MadeSnapshot(name) => {
+                let deletion = self.deletion_of(&name);
+                self.delete_snapshot(&operator(), &name, None).ok().and(deletion)
+            }
+            Other::DeletedSnapshot { snapshot, purged } => {
+                let name = snapshot.name.clone();
+                self.add_snapshot(snapshot, purged);
+                Some(Other::MadeSnapshot(name))
+            }
+            Other::Quota { uid, old_bytes } => {
+                let change = self.quota_change_of(uid);
+                self.set_quota(uid, old_bytes);
+                Some(change)
+            }
+            Other::Closed { record, .. } => {
+                let id = record.doubt.id;
+                self.open_doubt(record);
+                Some(Other::Reopened(id))
+            }
+            Other::Reopened(id) => {
+                self.arrays.doubts.remove(id).map(|record| Other::Closed { record, outcome: None })
+            }
+            Other::Purge { .. } => None,
         }
     }
 

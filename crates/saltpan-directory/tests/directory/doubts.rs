@@ -75,6 +75,26 @@ impl Pool {
         groups.chain(arrays).collect()
     }
 
+    fn snapshot_names(&self) -> Vec<String> {
+        let answer = self.directory.query(&Query::Snapshots { after: None });
+        let Ok(Answer::Snapshots(page)) = answer else { panic!("{answer:?}") };
+        page.items.into_iter().map(|it| it.name).collect()
+    }
+
+    /// The contents of the pool and of each snapshot.
+    fn with_snapshots(&self) -> BTreeMap<Option<String>, BTreeMap<String, String>> {
+        let all = self.snapshot_names().into_iter().map(Some).chain([None]);
+        all.map(|name| (name.clone(), self.contents(name.as_deref()))).collect()
+    }
+
+    /// The newest first, and also those that open again.
+    fn settle_all(&mut self, outcome: Outcome) {
+        while let Some(doubt) = self.doubts().pop() {
+            self.settle(0, doubt.id, outcome).expect("an operator may");
+            self.collect(&[]);
+        }
+    }
+
     fn snapshot(&mut self, name: &str, prefix: &str) -> Result<ArrayId> {
         self.catalog(1, CatalogChange::CreateSnapshot { name: name.into(), prefix: prefix.into() })
     }
@@ -250,6 +270,62 @@ fn a_commit_that_needed_the_room_of_a_collection_is_not_dropped() {
     assert_eq!(pool.status().stored_bytes, (100 << 20) + 8);
 }
 
+#[test]
+fn a_decision_in_the_tail_of_a_later_rebuild_is_in_doubt_itself() {
+    let both = [Outcome::Committed, Outcome::Refused];
+    for (decision, second) in both.into_iter().flat_map(|it| both.map(|other| (it, other))) {
+        let mut pool = Pool::new(3);
+        let array = pool.create(spec("a", &[8]));
+        pool.write(array, 0..8);
+        let (before, certain) = (pool.contents(None), pool.start_tail());
+        let txn = pool.write(array, 2..4).holders[0].expect("it was placed").placed_by;
+        let after = pool.contents(None);
+        pool.rebuild(certain);
+        let (first, certain) = (pool.doubts().remove(0), pool.start_tail());
+        pool.settle(1, first.id, decision).expect("it is the owner");
+        pool.write(pool.id_of("a").expect("it is settled"), 6..8);
+        let last = pool.contents(None);
+        pool.rebuild(certain);
+
+        assert!(is_in_doubt(pool.id_of("a")));
+        assert_eq!(pool.outcome(txn), Err(Error::OutcomeUnknown(txn)));
+        pool.settle(1, pool.doubts()[0].id, second).expect("it is the owner");
+        if second == Outcome::Committed {
+            assert_eq!((pool.outcome(txn), pool.contents(None)), (Ok(decision), last));
+            continue;
+        }
+        assert_eq!(pool.doubts(), std::slice::from_ref(&first));
+        assert_eq!(pool.outcome(txn), Err(Error::OutcomeUnknown(txn)));
+        let (other, contents) = match decision {
+            Outcome::Committed => (Outcome::Refused, before),
+            Outcome::Refused => (Outcome::Committed, after),
+        };
+        pool.collect(&[]);
+        pool.settle(1, first.id, other).expect("it is open again");
+        assert_eq!((pool.outcome(txn), pool.contents(None)), (Ok(other), contents));
+    }
+}
+
+#[test]
+fn undoing_a_later_change_to_a_group_does_not_bring_back_an_undone_write() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("g/a", &[8]));
+    pool.write(array, 0..8);
+    let (before, certain) = (pool.contents(None), pool.start_tail());
+    pool.write(array, 2..4);
+    pool.rebuild(certain);
+    let certain = pool.start_tail();
+    pool.edit(1, set_attrs("g", r#"{"n":1}"#)).expect("only its array is in doubt");
+    pool.rebuild(certain);
+
+    let [write, attrs] = [0, 1].map(|at| pool.doubts()[at].id);
+    let early = pool.settle(1, write, Outcome::Refused);
+    pool.settle(1, attrs, Outcome::Refused).expect("it is the owner");
+    pool.settle(1, write, Outcome::Refused).expect("it is the owner");
+    assert_eq!(pool.contents(None), before);
+    assert!(is_in_doubt(early));
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     Create(String),
@@ -259,6 +335,9 @@ enum Step {
     Edit(Edit),
     Snapshot(String),
     Collect,
+    DeleteSnapshot(String),
+    /// The doubt at this place in the list, counted round.
+    Settle(usize, Outcome),
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -273,6 +352,17 @@ fn step() -> impl Strategy<Value = Step> {
         2 => (name(), 0..9).prop_map(|(name, n)| Step::Edit(set_attrs(&name, &format!("{{\"n\":{n}}}")))),
         1 => name().prop_map(Step::Snapshot),
         2 => Just(Step::Collect),
+    ]
+}
+
+/// Also the steps that concern earlier doubts and snapshots.
+fn later_step() -> impl Strategy<Value = Step> {
+    let outcome = prop_oneof![Just(Outcome::Committed), Just(Outcome::Refused)];
+    prop_oneof![
+        6 => step(),
+        1 => "[abcd]".prop_map(Step::Snapshot),
+        1 => "[abcd]".prop_map(Step::DeleteSnapshot),
+        3 => (0..8usize, outcome).prop_map(|(at, outcome)| Step::Settle(at, outcome)),
     ]
 }
 
@@ -293,6 +383,12 @@ fn take(pool: &mut Pool, step: Step) -> Result<()> {
         Step::Edit(edit) => _ = pool.edit(1, edit)?,
         Step::Snapshot(prefix) => _ = pool.snapshot(&prefix.replace('/', "-"), &prefix)?,
         Step::Collect => pool.collect(&[]),
+        Step::DeleteSnapshot(name) => _ = pool.delete_snapshot(1, &name)?,
+        Step::Settle(at, outcome) => {
+            if let Some(doubt) = pool.doubts().iter().cycle().nth(at) {
+                pool.settle(0, doubt.id, outcome)?;
+            }
+        }
     }
     Ok(())
 }
@@ -331,17 +427,63 @@ proptest! {
         }
         pool.restore();
         prop_assert_eq!(pool.contents(None), expected);
-
-        let Ok(Answer::Snapshots(snapshots)) = pool.directory.query(&Query::Snapshots { after: None }) else { panic!() };
-        for snapshot in snapshots.items {
-            prop_assert!(!snapshot.name.starts_with("in-doubt"));
-            pool.contents(Some(&snapshot.name));
-            pool.delete_snapshot(1, &snapshot.name).expect("it is there");
-        }
-        ["a", "b", "c", "d"].into_iter().for_each(|name| _ = pool.edit(1, delete(name)));
-        pool.collect(&[]);
-        let status = pool.status();
-        prop_assert_eq!((status.arrays, status.extents, status.map_entries), (0, 0, 0));
-        prop_assert_eq!(pool.directory.footprint_bytes(), Pool::new(3).directory.footprint_bytes());
+        check_nothing_leaks(pool);
     }
+
+    #[test]
+    fn after_several_rebuilds_all_can_be_undone_or_kept_with_the_decisions_between(
+        start in prop::collection::vec(later_step(), 0..40),
+        tails in prop::collection::vec(prop::collection::vec(later_step(), 0..14), 2..5),
+        is_kept in any::<bool>(),
+    ) {
+        check_rebuilds(start, tails, if is_kept { Outcome::Committed } else { Outcome::Refused });
+    }
+}
+
+#[test]
+fn a_doubt_that_is_open_again_still_guards_its_snapshot() {
+    let (keep, undo) = (Step::Settle(1, Outcome::Committed), Step::Settle(0, Outcome::Refused));
+    let (create, write) = (Step::Create("a".into()), Step::Write("a".into(), 0));
+    let (make, delete) = (Step::Snapshot("a".into()), Step::DeleteSnapshot("a".into()));
+    // The snapshot comes back, goes and comes back again, and must keep its version.
+    let tails =
+        vec![vec![delete.clone()], vec![undo.clone()], vec![write, undo.clone(), undo.clone()]];
+    check_rebuilds(vec![create.clone(), make.clone()], tails, Outcome::Committed);
+    // The last deletion is refused, also when it is replayed.
+    let tails = vec![vec![make], vec![keep.clone()], vec![undo], vec![keep, delete]];
+    check_rebuilds(vec![create], tails, Outcome::Committed);
+}
+
+/// Rebuilds after each tail. Undoing all must then give the start, and keeping all must give what
+/// it would have given without the last rebuild.
+fn check_rebuilds(start: Vec<Step>, tails: Vec<Vec<Step>>, outcome: Outcome) {
+    let mut pool = Pool::new(3);
+    start.into_iter().for_each(|step| _ = take(&mut pool, step));
+    let mut expected = pool.with_snapshots();
+    for tail in tails {
+        let certain = pool.start_tail();
+        tail.into_iter().for_each(|step| _ = take(&mut pool, step));
+        if outcome == Outcome::Committed {
+            let mut trusting = pool.clone();
+            trusting.settle_all(outcome);
+            expected = trusting.with_snapshots();
+        }
+        pool.rebuild(certain);
+    }
+    pool.settle_all(outcome);
+    assert_eq!(pool.with_snapshots(), expected);
+    check_nothing_leaks(pool);
+}
+
+fn check_nothing_leaks(mut pool: Pool) {
+    for name in pool.snapshot_names() {
+        assert!(!name.starts_with("in-doubt"));
+        pool.contents(Some(&name));
+        pool.delete_snapshot(1, &name).expect("it is there");
+    }
+    ["a", "b", "c", "d"].into_iter().for_each(|name| _ = pool.edit(1, delete(name)));
+    pool.collect(&[]);
+    let status = pool.status();
+    assert_eq!((status.arrays, status.extents, status.map_entries), (0, 0, 0));
+    assert_eq!(pool.directory.footprint_bytes(), Pool::new(3).directory.footprint_bytes());
 }
