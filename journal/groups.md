@@ -84,3 +84,6 @@ Python decided by the wording of six errors. Giving every variant of `Error` a r
 `tree_model` in the directory's tests draws up to 80 steps by four users: revisions, snapshots and abandoned stages. Its model is a flat map of names that shares no
 code with the directory. After each step it compares success, every listing, ids, order and permissions, and checks five conditions on every node. At the end the
 snapshots must be unchanged, and the footprint zero. `groups.rs` has what is too large or too particular for it.
+
+2,000 histories pass. Of five bugs that were planted in the directory, its usual 256 histories caught four: no sticky rule, inheritance from a stranger's group, a version
+that was not raised, and a listing that missed a group's move. They missed a recursive deletion that checks only the first level, so that has a test of its own.

@@ -174,6 +174,24 @@ fn an_operator_whose_stage_is_gone_fills_none_that_a_stranger_has_made_in_its_na
 }
 
 #[test]
+fn another_users_group_deep_in_a_tree_keeps_it_from_being_deleted_replaced_or_hidden() {
+    for their_mode in [0o755, 0o1777] {
+        let mut pool = Pool::new(3);
+        ["mine/a/b", "new", ".staging/s"].into_iter().for_each(|it| _ = pool.create_group(it));
+        pool.edit(1, chmod("mine/a/b", 0o777)).unwrap();
+        pool.edit(2, Edit::create_group("mine/a/b/theirs", Some(their_mode))).unwrap();
+        pool.edit(2, Edit::CreateArray { spec: spec("mine/a/b/theirs/v", &[1]), mode: None })
+            .unwrap();
+        for edit in [delete("mine"), replace("new", "mine"), Edit::rename("mine", ".staging/s/old")]
+        {
+            assert!(matches!(pool.edit(1, edit), Err(Error::PermissionDenied(_))));
+        }
+        pool.edit(2, chmod("mine/a/b/theirs", 0o777)).unwrap();
+        pool.edit(1, delete("mine")).unwrap();
+    }
+}
+
+#[test]
 fn a_groups_lock_is_for_those_who_may_write_it_or_its_arrays_and_saves_nothing() {
     let mut pool = Pool::new(3);
     let (group, temp) = (pool.create_group("d"), pool.create(spec("d/temp", &[9])));
