@@ -70,7 +70,7 @@ Short histories gave no difference in 786. Histories of 10 to 30 steps gave 9 in
 One was the order of a subgroup that no array had a copy of. With both fixed, those 725 agree, and a new seed gave 3 in 348. In each of those, variables were copied into a subgroup of a prefix that no array names as its dataset.
 The old release then gave one answer for the prefix and another for the subgroup, and the converter takes the subgroup's. Ranking from the top-level name would close these, and open the commoner case of `alice/ocean`.
 
-**Under load.** Six writers committed tiles, appends and batches to six nodes of 0.2, which were stopped in random order, a quarter of them by SIGKILL. In 20 rounds, with 900 confirmed commits, none was lost or torn,
+**Under load.** Six writers committed tiles, appends and batches to six nodes of 0.2, which were stopped in random order, a quarter of them by SIGKILL. In 20 rounds, with 882 confirmed commits, none was lost or torn,
 and every outcome agreed with the data. Thirteen rounds converted machine by machine, and in eleven of those a voter needed the others' checkpoints: stop the programs first.
 
 **The power cuts can fail.** Without the sync after a copy, the test does.
