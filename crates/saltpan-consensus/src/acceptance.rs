@@ -1,25 +1,14 @@
-//! `saltpan rebuild-directory --accept`. A survivor cannot tell a member that was destroyed from one
+//! The operator's acceptance of a rebuild. A survivor cannot tell a member that was destroyed from one
 //! that it cannot reach, so a rebuild waits until the operator has named each silent one.
 //!
 //! Only the running process holds the operator's word, so no image of a disk does.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use saltpan_proto::directory::Query;
-use saltpan_proto::recovery::Accepted;
-use saltpan_proto::{Error, NodeId, Result};
-use saltpan_runtime::{Caller, Lane};
-use tokio::time::{Instant, sleep, timeout};
+use saltpan_proto::{Error, NodeId};
 
-use crate::client::call_leader;
-use crate::shared::Shared;
-use crate::supervisor::{GRACE_PERIOD, POLL_TIMEOUT, poll_all};
 use crate::voter_set::list;
-use crate::wire::{Call, Freshness, Reply};
-
-const REBUILT_WITHIN: Duration = Duration::from_secs(60);
-const PAUSE: Duration = Duration::from_millis(200);
+use crate::wire::Reply;
 
 /// What the rebuild on this node waits for.
 #[derive(Default)]
@@ -66,47 +55,6 @@ impl Acceptance {
             list(self.missing.iter().copied()),
             Vec::from_iter(self.missing.iter().map(NodeId::to_string)).join(" ")
         )
-    }
-}
-
-/// On the node that the operator asked. Returns once the directory answers, or the word is refused.
-pub(crate) async fn accept(shared: &Shared, destroyed: BTreeSet<NodeId>) -> Result<Accepted> {
-    let (caller, query, freshness) = (Caller::Pool, Query::Membership, Freshness::Newest);
-    let question = shared.request(Call::Ask { caller, query, freshness, hold_ms: 0 });
-    let epoch = || shared.view.lock().committed.epoch();
-    let (old_epoch, mut is_taken) = (epoch(), false);
-    let answer = tokio::select! {
-        biased;
-        answer = call_leader(shared, question, Duration::ZERO, REBUILT_WITHIN) => answer,
-        refusal = keep_offering(shared, destroyed, &mut is_taken) => return Err(refusal),
-    };
-    answer.map_err(|silence| Error::Unavailable(silence.why))?;
-    Ok(if is_taken && epoch() > old_epoch { Accepted::Rebuilt } else { Accepted::NotNeeded })
-}
-
-/// Repeats the word, since the node that is to be rebuilt may still be starting. Returns only to refuse.
-async fn keep_offering(shared: &Shared, destroyed: BTreeSet<NodeId>, is_taken: &mut bool) -> Error {
-    let (offer, started) = (Call::AcceptRebuild(destroyed), Instant::now());
-    let offer = shared.request(offer);
-    loop {
-        let reports = poll_all(shared, &shared.all_addresses()).await;
-        let rebuilding = Vec::from_iter(reports.into_values().filter(|it| it.is_rebuilding));
-        if rebuilding.is_empty() && !*is_taken && started.elapsed() >= GRACE_PERIOD {
-            return Error::Unavailable(
-                "no node that answers waits to rebuild the directory; see `saltpan status` on the \
-                 machine where the rebuild was ordered"
-                    .into(),
-            );
-        }
-        for report in rebuilding {
-            let call = shared.call(&report.sender.address, Lane::Control, offer.clone());
-            match timeout(POLL_TIMEOUT, call).await {
-                Ok(Ok(Reply::Received)) => *is_taken = true,
-                Ok(Ok(Reply::Applied(Err(refusal)))) => return refusal,
-                _ => {}
-            }
-        }
-        sleep(PAUSE).await;
     }
 }
 

@@ -14,13 +14,13 @@ use saltpan_proto::{Error, Incarnation, NodeId, Result, Version};
 use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::calls::POLL_TIMEOUT;
 use crate::client::{NoAnswer, Readers, call_leader, call_leader_of_term, discovery};
 use crate::shared::Shared;
 use crate::store::StoreError;
-use crate::supervisor::POLL_TIMEOUT;
 use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
 use crate::{
-    Config, DuplicateNode, Role, acceptance, duplicates, renumbering, resume, supervisor, watermark,
+    Config, DuplicateNode, Role, accept, duplicates, renumbering, resume, supervisor, watermark,
 };
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
@@ -68,9 +68,9 @@ impl Control {
         };
         // The voter set in its log may have an address that it left before it had joined.
         shared.view.lock().learn_address(shared.config.node, &shared.config.address);
-        supervisor::read_notes(&shared, &*disk).await;
+        let order = supervisor::read_notes(&shared, &*disk).await;
         network.serve(Service::Directory, shared.clone());
-        host.spawn(supervisor::supervise(shared.clone(), disk.clone(), opened));
+        host.spawn(supervisor::supervise(shared.clone(), disk.clone(), opened, order));
         if is_renumbered {
             host.spawn(supervisor::end_renumbering(shared.clone(), disk.clone()));
         }
@@ -164,7 +164,7 @@ impl Control {
     /// Lets a rebuild go on without these members, and returns once a directory runs. `BadValue`
     /// unless they are exactly the silent ones.
     pub async fn accept_rebuild(&self, destroyed: BTreeSet<NodeId>) -> Result<Accepted> {
-        acceptance::accept(&self.shared, destroyed).await
+        accept::accept(&self.shared, destroyed).await
     }
 
     /// Turns down a move of a node that is unknown or still runs, or to another node's address.

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::Config;
 use crate::pool_view::PoolView;
 use crate::rivals::{Ruling, Standing, explain, is_up, judge};
-use crate::shared::Shared;
 
 /// How long a renewed lease shows that the directory is live, and a message that a rival is there.
 const RECENT: Duration = Duration::from_secs(3);
@@ -48,6 +48,47 @@ impl Histories {
         self.halted.clone().or(rival.map(|(_, why)| why.clone()))
     }
 
+    /// What this node says of itself, but for whether it leads.
+    pub fn standing(&self, own: &Config, view: &PoolView) -> Standing {
+        Standing {
+            node: own.node,
+            address: own.address.clone(),
+            committed: view.committed,
+            lineage: view.voter_set.lineage.clone(),
+            voters: view.voter_set.voters.len(),
+            members_up: self.members_up,
+            is_live: is_recent(self.renewed_at) && self.halted.is_none(),
+            leads: false,
+        }
+    }
+
+    /// Judges the sender of a message, and brings the view in line with the ruling. What an accepted
+    /// sender knows is taken in if it `is_news`.
+    pub fn pass_gate(
+        &mut self,
+        own: &Config,
+        view: &mut PoolView,
+        other: &Standing,
+        is_news: impl FnOnce(&mut PoolView) -> bool,
+    ) -> Ruling {
+        let ruling = judge(view, &self.standing(own, view), other);
+        match ruling {
+            Ruling::Accept => {
+                if is_news(view) {
+                    view.voter_set.lineage.learn(&other.lineage);
+                    view.learn_commit(other.committed);
+                }
+                return ruling;
+            }
+            Ruling::Follow(shared_to) => {
+                view.change_history(shared_to, other.lineage.clone(), other.committed);
+            }
+            Ruling::Ignore | Ruling::AwaitLeader | Ruling::Halt => {}
+        }
+        self.note(ruling, other);
+        ruling
+    }
+
     fn note(&mut self, ruling: Ruling, other: &Standing) {
         let (now, why) = (Instant::now(), explain(ruling, other));
         let is_routine = matches!(ruling, Ruling::Ignore | Ruling::AwaitLeader);
@@ -67,75 +108,4 @@ impl Histories {
 
 pub(crate) fn is_recent(at: Option<Instant>) -> bool {
     at.is_some_and(|at| at.elapsed() < RECENT)
-}
-
-impl Shared {
-    pub fn is_halted(&self) -> bool {
-        self.histories.lock().halted.is_some()
-    }
-
-    pub fn standing(&self) -> Standing {
-        let leads = self.replica.lock().role.leader;
-        Standing { leads, ..self.standing_in(&self.view.lock()) }
-    }
-
-    fn standing_in(&self, view: &PoolView) -> Standing {
-        let histories = self.histories.lock();
-        Standing {
-            node: self.config.node,
-            address: self.config.address.clone(),
-            committed: view.committed,
-            lineage: view.voter_set.lineage.clone(),
-            voters: view.voter_set.voters.len(),
-            members_up: histories.members_up,
-            is_live: is_recent(histories.renewed_at) && histories.halted.is_none(),
-            leads: false,
-        }
-    }
-
-    /// Takes in the commit that comes with a message. False if the message must be dropped.
-    pub fn accept(&self, other: &Standing) -> bool {
-        self.pass_gate(other, |_| true)
-    }
-
-    /// Takes in a leader's announcement. It
-    /// is news only to a node whose directory is from before the pool grew.
-    pub fn handle_announcement(&self, other: &Standing) {
-        self.pass_gate(other, |view| {
-            let has_grown = (1..other.voters).contains(&view.voter_set.voters.len());
-            if has_grown && other.node != self.config.node {
-                view.learn_address(other.node, &other.address);
-            }
-            has_grown
-        });
-    }
-
-    fn pass_gate(&self, other: &Standing, is_news: impl FnOnce(&mut PoolView) -> bool) -> bool {
-        if self.is_halted() {
-            return false;
-        }
-        let mut view = self.view.lock();
-        let ruling = judge(&view, &self.standing_in(&view), other);
-        match ruling {
-            Ruling::Accept => {
-                if is_news(&mut view) {
-                    view.voter_set.lineage.learn(&other.lineage);
-                    view.learn_commit(other.committed);
-                }
-                return true;
-            }
-            Ruling::Follow(shared_to) => {
-                view.change_history(shared_to, other.lineage.clone(), other.committed);
-            }
-            Ruling::Ignore | Ruling::AwaitLeader | Ruling::Halt => {}
-        }
-        drop(view);
-        self.histories.lock().note(ruling, other);
-        if matches!(ruling, Ruling::Follow(_) | Ruling::Halt) {
-            *self.leader.lock() = None;
-            self.news.notify_one();
-            self.history_changed.notify_one();
-        }
-        matches!(ruling, Ruling::Follow(_))
-    }
 }

@@ -12,7 +12,9 @@
 //! `duplicates`. Nor that whoever has the pool's key has its history: see `lineage`, `rivals` and `rebuild`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod accept;
 mod acceptance;
+mod calls;
 mod client;
 mod config;
 mod consent;
@@ -49,8 +51,9 @@ pub use config::Config;
 pub use control::Control;
 pub use identity::DuplicateNode;
 pub use operator::{Inspection, Rebuilt, found, inspect, rebuild};
+pub use pool_view::Addresses;
 pub use position::Position;
-pub use renumbering::{AddressRecord, Addresses, address_record, renumber};
+pub use renumbering::{AddressRecord, address_record, renumber};
 pub use saltpan_runtime::on_behalf_of;
 pub use shared::Role;
 pub use store::frame::is_of_earlier_format;

@@ -1,6 +1,6 @@
 //! What a node has heard about the directory. All of it is committed in one history, so newer wins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Member, Membership};
@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Position;
 use crate::lineage::{History, Lineage};
-use crate::renumbering::Addresses;
 use crate::voter_set::VoterSet;
+
+/// Each node's `host:port`.
+pub type Addresses = BTreeMap<NodeId, String>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PoolView {

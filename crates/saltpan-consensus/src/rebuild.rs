@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::acceptance::Acceptance;
+use crate::calls::{GRACE_PERIOD, poll_all};
 use crate::consent::Consent;
 use crate::lineage::{Branch, Cause};
 use crate::misplaced::explain_own;
@@ -26,7 +27,6 @@ use crate::store::{
     Aside, Contents, RaftSnapshot, Store, StoreError, read_if_present, recover, set_aside,
     voter_set_in,
 };
-use crate::supervisor::{GRACE_PERIOD, poll_all};
 use crate::voter_set::VoterSet;
 use crate::wire::{Activity, Record, Reply, Report};
 use crate::{Position, watermark};

@@ -3,21 +3,18 @@
 //! `saltpan renumber` leaves the whole list beside each node's log. There it stands in for the
 //! record, until the directory has restarted and its first leader has logged the list.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use saltpan_proto::{NodeId, PoolId, Result, Version, codec};
+use saltpan_proto::{PoolId, Result, Version, codec};
 use saltpan_runtime::Disk;
 
+use crate::pool_view::Addresses;
 use crate::store::frame::{Kind, LogRecord};
 use crate::store::{StoreError, read_if_present};
 use crate::{Config, watermark};
 
 const FILE: &str = "directory-renumbered";
-
-/// Each node's `host:port`.
-pub type Addresses = BTreeMap<NodeId, String>;
 
 /// The addresses that one node's flash has.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -5,18 +5,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use saltpan_proto::directory::Query;
 use saltpan_proto::recovery::{Resume, Resumed};
 use saltpan_proto::{Error, NodeId, Result, Version};
-use saltpan_runtime::{Caller, Lane};
+use saltpan_runtime::Lane;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::client::call_leader;
+use crate::calls::{GRACE_PERIOD, POLL_TIMEOUT, poll_all};
+use crate::client::await_directory;
 use crate::consent::Consent;
 use crate::recovery_poll::{RecoveryPoll, Verdict, drop_failed_logs};
 use crate::shared::Shared;
-use crate::supervisor::{GRACE_PERIOD, POLL_TIMEOUT, poll_all};
-use crate::wire::{Call, Freshness, Report};
+use crate::wire::{Call, Report};
 
 const RESUMES_WITHIN: Duration = Duration::from_secs(30);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -24,15 +23,13 @@ const MAX_PAUSE: Duration = Duration::from_millis(500);
 
 /// Returns once the directory answers, or the word is refused.
 pub(crate) async fn resume(shared: &Shared, word: &Resume) -> Result<Resumed> {
-    let (caller, query, freshness) = (Caller::Pool, Query::Membership, Freshness::Newest);
-    let question = shared.request(Call::Ask { caller, query, freshness, hold_ms: 0 });
     let mut resumed = Resumed::ByItself;
     let answer = tokio::select! {
         biased;
-        answer = call_leader(shared, question, Duration::ZERO, RESUMES_WITHIN) => answer,
+        answer = await_directory(shared, RESUMES_WITHIN) => answer,
         refusal = keep_consenting(shared, word, &mut resumed) => return Err(refusal),
     };
-    answer.map(|_| resumed).map_err(|silence| Error::Unavailable(silence.why))
+    answer.map(|()| resumed)
 }
 
 /// Repeats the consent, since voters may still be starting. Returns only to refuse.

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use saltpan_proto::directory::{Member, Membership};
 use saltpan_proto::{NodeId, Version};
-use saltpan_runtime::{Caller, Host, Lane, Message, Network, Service, Shares, Unreachable};
+use saltpan_runtime::{Caller, Host, Network, Shares};
 use tokio::sync::Notify;
 
 use crate::acceptance::Acceptance;
@@ -17,10 +17,10 @@ use crate::identity::{Claim, Sender};
 use crate::inbox::Inbox;
 use crate::misplaced::{Misplaced, explain_caller, explain_own};
 use crate::pool_view::PoolView;
-use crate::rebuild::Order;
+use crate::rivals::{Ruling, Standing};
 use crate::store::HUNG_AFTER;
 use crate::voter_set::VoterSet;
-use crate::wire::{Activity, Call, Leader, LogState, Reply, Report, Request, Response};
+use crate::wire::{Activity, Leader, LogState};
 use crate::{Config, Position};
 
 /// The memory of the calls that one caller may have under way at a voter. More are declined.
@@ -42,11 +42,11 @@ pub(crate) struct ReplicaStatus {
     pub inbox: Option<Inbox>,
     pub log_state: LogState,
     pub activity: Activity,
-    /// See [`Report::last_change_unix_s`].
+    /// See [`crate::wire::Report::last_change_unix_s`].
     pub last_change_unix_s: Option<u64>,
-    /// See [`Report::is_hung`].
+    /// See [`crate::wire::Report::is_hung`].
     pub is_hung: bool,
-    /// See [`Report::failed_log`].
+    /// See [`crate::wire::Report::failed_log`].
     pub failed_log: Position,
     /// See [`crate::wire::Report::is_rebuilding`].
     pub is_rebuilding: bool,
@@ -72,12 +72,10 @@ pub(crate) struct Shared {
     pub histories: Mutex<Histories>,
     /// Wakes the supervisor: this node has halted, or gone over to another history.
     pub history_changed: Notify,
-    /// Until it has been carried out or dropped.
-    pub rebuild_order: Mutex<Option<Order>>,
     pub acceptance: Mutex<Acceptance>,
     /// Locked after `view`, if both are.
     pub consent: Mutex<HeldConsent>,
-    /// See [`Report::has_taken_part`].
+    /// See [`crate::wire::Report::has_taken_part`].
     pub has_taken_part: AtomicBool,
     claim: Mutex<Claim>,
     /// Another process has this node's id, and this one must stop.
@@ -114,7 +112,6 @@ impl Shared {
         Self {
             histories: Mutex::new(histories),
             history_changed: Notify::new(),
-            rebuild_order: Mutex::default(),
             acceptance: Mutex::default(),
             consent: Mutex::default(),
             has_taken_part: AtomicBool::new(false),
@@ -208,104 +205,46 @@ impl Shared {
         may_speak
     }
 
-    pub fn request(&self, call: Call) -> Message {
-        let voter_set_since = self.view.lock().voter_set.since;
-        Message::new(&Request { standing: self.standing(), voter_set_since, call })
+    pub fn is_halted(&self) -> bool {
+        self.histories.lock().halted.is_some()
     }
 
-    pub fn poll_request(&self, membership: Option<Version>) -> Message {
-        self.request(Call::Poll { sender: self.sender(), membership })
+    pub fn standing(&self) -> Standing {
+        let leads = self.replica.lock().role.leader;
+        let view = self.view.lock();
+        Standing { leads, ..self.histories.lock().standing(&self.config, &view) }
     }
 
-    /// Makes one call, and learns nothing from it.
-    pub async fn exchange(
-        &self,
-        to: &str,
-        lane: Lane,
-        request: Message,
-    ) -> Result<Response, Unreachable> {
-        if self.is_halted() || to.is_empty() {
-            return Err(Unreachable::NotSent);
+    /// Takes in the commit that comes with a message. False if the message must be dropped.
+    pub fn accept(&self, other: &Standing) -> bool {
+        self.pass_gate(other, |_| true)
+    }
+
+    /// Takes in a leader's announcement. It is news only to a node whose directory is from before
+    /// the pool grew.
+    pub fn handle_announcement(&self, other: &Standing) {
+        self.pass_gate(other, |view| {
+            let has_grown = (1..other.voters).contains(&view.voter_set.voters.len());
+            if has_grown && other.node != self.config.node {
+                view.learn_address(other.node, &other.address);
+            }
+            has_grown
+        });
+    }
+
+    fn pass_gate(&self, other: &Standing, is_news: impl FnOnce(&mut PoolView) -> bool) -> bool {
+        if self.is_halted() {
+            return false;
         }
-        let response = self.network.call(to, lane, Service::Directory, request).await?;
-        response.decode().map_err(|_| Unreachable::Lost)
-    }
-
-    /// Makes one call, and takes in the news that comes with its reply. A node of another history
-    /// counts as silent.
-    pub async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Reply, Unreachable> {
-        let response = self.exchange(to, lane, request).await?;
-        if let Reply::Misplaced(refusal) = response.reply {
-            let view = self.view.lock();
-            self.misplaced.lock().handle_refusal(&view, refusal);
-            return Err(Unreachable::NotSent);
+        let mut view = self.view.lock();
+        let ruling = self.histories.lock().pass_gate(&self.config, &mut view, other, is_news);
+        drop(view);
+        if matches!(ruling, Ruling::Follow(_) | Ruling::Halt) {
+            *self.leader.lock() = None;
+            self.news.notify_one();
+            self.history_changed.notify_one();
         }
-        self.take_response(to, response)
-    }
-
-    /// Passes another node's request on. A refusal of its address is no news of this node's.
-    pub async fn pass_on(&self, to: &str, request: Message) -> Result<Reply, Unreachable> {
-        match self.exchange(to, Lane::Control, request).await? {
-            Response { reply: Reply::Misplaced(_), .. } => Err(Unreachable::NotSent),
-            response => self.take_response(to, response),
-        }
-    }
-
-    fn take_response(&self, to: &str, response: Response) -> Result<Reply, Unreachable> {
-        self.relay_route.lock().take_if(|relay_route| relay_route.leader == to);
-        if !self.accept(&response.standing) {
-            return Err(Unreachable::Lost);
-        }
-        if let Some(voter_set) = &response.voter_set {
-            self.learn_voter_set(voter_set);
-        }
-        if let Some(leader) = response.leader {
-            self.learn_leader(leader);
-        }
-        Ok(response.reply)
-    }
-
-    /// Has the node at `via` pass a request on. It declines if it cannot reach `to` either.
-    pub async fn call_through(
-        &self,
-        via: &str,
-        to: &str,
-        request: &Message,
-    ) -> Result<Reply, Unreachable> {
-        let relay = Call::Relay { to: to.to_owned(), request: request.head.clone() };
-        self.call(via, Lane::Control, self.request(relay)).await
-    }
-
-    /// Whether the node at `to` answers a poll that `via` passes on.
-    pub async fn answers_through(&self, via: &str, to: &str) -> bool {
-        matches!(self.call_through(via, to, &self.poll_request(None)).await, Ok(Reply::Report(_)))
-    }
-
-    /// The voters that could pass a request on to `to`.
-    pub fn relays_to(&self, to: &str) -> BTreeSet<String> {
-        let mut voters = self.view.lock().voter_addresses();
-        voters.retain(|voter| voter != to && *voter != self.config.address);
-        voters
-    }
-
-    /// Asks a node for its report, and for its membership too if `with_membership`.
-    pub async fn poll(&self, to: &str, with_membership: bool) -> Result<Report, Unreachable> {
-        let membership = with_membership.then(|| self.view.lock().membership.changed);
-        self.ask_for_report(to, self.poll_request(membership)).await
-    }
-
-    pub async fn ask_for_report(&self, to: &str, request: Message) -> Result<Report, Unreachable> {
-        let Reply::Report(mut report) = self.call(to, Lane::Control, request).await? else {
-            return Err(Unreachable::Lost);
-        };
-        if let Some(membership) = report.membership.take() {
-            self.learn_membership(&membership);
-        }
-        // A process that only poses as its node says nothing about that node.
-        if !self.hear_from(&report.sender) {
-            return Err(Unreachable::Lost);
-        }
-        Ok(report)
+        matches!(ruling, Ruling::Accept | Ruling::Follow(_))
     }
 
     pub fn learn_voter_set(&self, voter_set: &VoterSet) {
@@ -344,7 +283,7 @@ impl Shared {
         view.addresses.values().chain(&self.config.seeds).cloned().collect()
     }
 
-    /// Waits for work on this node's log. If that takes too long, its flash [hangs](Report::is_hung).
+    /// Waits for work on this node's log. If that takes too long, its flash [hangs](crate::wire::Report::is_hung).
     pub async fn await_flash<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = std::pin::pin!(work);
         if let Ok(result) = tokio::time::timeout(HUNG_AFTER, &mut work).await {

@@ -1,19 +1,19 @@
 //! Decides when this node runs a replica: never before it has been admitted or has held a recovery poll,
 //! and not after it has been removed from the voter set.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::join_all;
 use raft::prelude::{Entry, EntryType};
 use saltpan_directory::Directory;
 use saltpan_proto::directory::{Command, Maintenance};
 use saltpan_proto::{NodeId, codec};
 use saltpan_runtime::Disk;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use crate::calls::{GRACE_PERIOD, poll_all};
 use crate::client::admission;
 use crate::promise::Promise;
 use crate::rebuild::{self, Order};
@@ -28,9 +28,6 @@ use crate::{Position, renumbering};
 
 const RETRY_FLASH_AFTER: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
-pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a recovery poll waits for voters that could elect a leader, or for nodes that are still starting.
-pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// While this file is there, the node takes no part in any directory.
 const HALTED_FILE: &str = "directory-halted";
 
@@ -81,8 +78,8 @@ fn note_failed_log(shared: &Shared, last: Position) {
     shared.replica.lock().failed_log = last;
 }
 
-/// Reads what an earlier run, or the operator, has left beside the log.
-pub(crate) async fn read_notes(shared: &Shared, disk: &dyn Disk) {
+/// Reads what an earlier run, or the operator, has left beside the log. Returns any order to rebuild.
+pub(crate) async fn read_notes(shared: &Shared, disk: &dyn Disk) -> Option<Order> {
     if disk.list().await.is_ok_and(|files| files.iter().any(|file| file == HALTED_FILE)) {
         shared.histories.lock().halted = Some(HALTED.into());
     }
@@ -91,7 +88,7 @@ pub(crate) async fn read_notes(shared: &Shared, disk: &dyn Disk) {
         None
     });
     shared.replica.lock().is_rebuilding = order.is_some();
-    *shared.rebuild_order.lock() = order;
+    order
 }
 
 /// Ends a renumbering once the directory's own record has taken over. The first leader logs the list
@@ -107,16 +104,17 @@ pub(crate) async fn end_renumbering(shared: Arc<Shared>, disk: Arc<dyn Disk>) {
     }
 }
 
-/// Runs for as long as the node does, starting from what [`open`] gave.
+/// Runs for as long as the node does, starting from what [`open`] and [`read_notes`] gave.
 pub(crate) async fn supervise(
     shared: Arc<Shared>,
     disk: Arc<dyn Disk>,
     mut opened: Result<Option<Opened>, StoreError>,
+    mut order: Option<Order>,
 ) {
     loop {
         let served = match opened {
             _ if shared.is_halted() => halt(&shared, &*disk).await,
-            Ok(opened) => serve_once(&shared, &*disk, opened).await,
+            Ok(opened) => serve_once(&shared, &*disk, opened, &mut order).await,
             Err(error) => Err(error),
         };
         if let Err(error) = served {
@@ -132,13 +130,13 @@ async fn serve_once(
     shared: &Arc<Shared>,
     disk: &dyn Disk,
     opened: Option<Opened>,
+    pending_order: &mut Option<Order>,
 ) -> Result<(), StoreError> {
-    let order = *shared.rebuild_order.lock();
-    if let Some(order) = order {
+    if let Some(order) = *pending_order {
         drop(opened);
         shared.replica.lock().is_rebuilding = true;
         rebuild::settle(shared, disk, order).await?;
-        *shared.rebuild_order.lock() = None;
+        *pending_order = None;
         shared.replica.lock().is_rebuilding = false;
         return Ok(());
     }
@@ -297,14 +295,4 @@ fn other_history(shared: &Shared, poll: &RecoveryPoll) -> Option<String> {
         let (node, _) = poll.reports.iter().find(|(_, report)| report.is_rebuilding)?;
         Some(format!("node {node} is finding out whether the directory must be rebuilt"))
     })
-}
-
-/// The reports of the nodes that answer one poll of each of these addresses.
-pub(crate) async fn poll_all(
-    shared: &Shared,
-    addresses: &BTreeSet<String>,
-) -> BTreeMap<NodeId, Report> {
-    let polls = addresses.iter().map(|address| timeout(POLL_TIMEOUT, shared.poll(address, true)));
-    let reports = join_all(polls).await.into_iter().flatten().flatten();
-    reports.filter(|report| !report.is_hung).map(|report| (report.sender.node, report)).collect()
 }

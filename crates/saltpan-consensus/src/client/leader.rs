@@ -3,13 +3,15 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use saltpan_runtime::{Lane, Message, Unreachable};
+use saltpan_proto::Error;
+use saltpan_proto::directory::Query;
+use saltpan_runtime::{Caller, Lane, Message, Unreachable};
 use tokio::time::{sleep, timeout};
 
 use super::discovery;
 use crate::Position;
 use crate::shared::Shared;
-use crate::wire::{Admission, Call, Leader, Reply};
+use crate::wire::{Admission, Call, Freshness, Leader, Reply};
 
 /// A leader that takes longer may be frozen. It is still waited for, unless another turns up.
 const SUSPECT_AFTER: Duration = Duration::from_millis(300);
@@ -55,6 +57,14 @@ pub(crate) async fn call_leader_of_term(
     let reply = call_until_answered(shared, request, Route::AnyWay, hold, &mut maybe_logged);
     let reply = timeout(within, reply).await;
     reply.map_err(|_| NoAnswer { maybe_logged, why: shared.why_unanswered() })
+}
+
+/// Returns once a leader with a quorum answers.
+pub(crate) async fn await_directory(shared: &Shared, within: Duration) -> Result<(), Error> {
+    let (caller, query, freshness) = (Caller::Pool, Query::Membership, Freshness::Newest);
+    let question = shared.request(Call::Ask { caller, query, freshness, hold_ms: 0 });
+    let answer = call_leader(shared, question, Duration::ZERO, within).await;
+    answer.map(drop).map_err(|silence| Error::Unavailable(silence.why))
 }
 
 /// Asks the leader whether this node is in the voter set, until it answers. An answer from behind

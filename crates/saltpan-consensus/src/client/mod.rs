@@ -5,5 +5,5 @@ mod leader;
 mod readers;
 
 pub use leader::NoAnswer;
-pub(crate) use leader::{admission, call_leader, call_leader_of_term};
+pub(crate) use leader::{admission, await_directory, call_leader, call_leader_of_term};
 pub(crate) use readers::Readers;

@@ -14,6 +14,9 @@ use super::secret::Secret;
 
 pub(crate) const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 pub(crate) const HEADER_BYTES: usize = 56;
+const SECRET_OFFSETS: [usize; 2] = [0, PAGE_BYTES];
+/// Where a file's first authenticated frame is.
+pub(super) const FRAMES_START: usize = SECRET_OFFSETS.len() * PAGE_BYTES;
 const MAGIC: u32 = u32::from_le_bytes(*b"SPDR");
 pub(super) const FORMAT: u16 = 5;
 const HEADER_LABEL: &[u8] = b"header";
@@ -121,6 +124,20 @@ impl LogRecord {
 pub fn is_of_earlier_format(start: Bytes) -> bool {
     let any_pool = PoolId(0);
     matches!(LogRecord::parse(&start, 0, any_pool), Err(StoreError::Format(..FORMAT)))
+}
+
+/// A file's first pages.
+pub(super) fn encode_secret(secret: &Secret, generation: u64, pool: PoolId) -> Vec<Bytes> {
+    let frame = LogRecord { kind: Kind::Secret, generation, payload: secret.bytes().clone() };
+    SECRET_OFFSETS.map(|offset| frame.encode(offset as u64, pool)).into()
+}
+
+/// The copies of its secret that are intact in a file.
+pub(super) fn parse_secrets(file: &Bytes, pool: PoolId) -> Result<Vec<Secret>, StoreError> {
+    let [first, second] = SECRET_OFFSETS.map(|offset| LogRecord::parse(file, offset, pool));
+    let copies = first?.into_iter().chain(second?).filter(|frame| frame.kind == Kind::Secret);
+    // Copied, or it would keep the whole file in memory.
+    Ok(copies.map(|frame| Secret::new(Bytes::copy_from_slice(&frame.payload))).collect())
 }
 
 fn tag(secret: Option<&Secret>, label: &[u8], bytes: &[u8]) -> u64 {

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use saltpan_proto::{PoolId, codec};
 use saltpan_runtime::Disk;
 
-use super::frame::{Kind, LogRecord, PAGE_BYTES};
-use super::secret::{FRAMES_START, Secret};
+use super::frame::{FRAMES_START, Kind, LogRecord, PAGE_BYTES};
+use super::secret::Secret;
 use super::{Contents, FILES, RaftSnapshot, SnapshotHead, StoreError, read_if_present, read_start};
 
 /// What the files hold.
@@ -73,7 +73,9 @@ pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, 
 async fn read_secrets(disk: &dyn Disk, pool: PoolId) -> Result<Vec<Secret>, StoreError> {
     let mut secrets = Vec::new();
     for name in FILES {
-        for secret in Secret::parse(&read_start(disk, name, FRAMES_START).await?, pool)? {
+        for secret in
+            super::frame::parse_secrets(&read_start(disk, name, FRAMES_START).await?, pool)?
+        {
             if !secrets.contains(&secret) {
                 secrets.push(secret);
             }

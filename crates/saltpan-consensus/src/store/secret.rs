@@ -9,15 +9,8 @@ use std::io;
 use bytes::Bytes;
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
-use saltpan_proto::PoolId;
-
-use super::StoreError;
-use super::frame::{Kind, LogRecord, PAGE_BYTES};
 
 const SECRET_BYTES: usize = 32;
-const OFFSETS: [usize; 2] = [0, PAGE_BYTES];
-/// Where a file's first authenticated frame is.
-pub(super) const FRAMES_START: usize = OFFSETS.len() * PAGE_BYTES;
 
 /// Printing it does not show the key.
 #[derive(Clone)]
@@ -34,7 +27,11 @@ impl Secret {
         Ok(Self::new(bytes.into()))
     }
 
-    fn new(bytes: Bytes) -> Self {
+    pub(super) fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub(super) fn new(bytes: Bytes) -> Self {
         Self { key: hmac::Key::new(hmac::HMAC_SHA256, &bytes), bytes }
     }
 
@@ -45,20 +42,6 @@ impl Secret {
         context.update(bytes);
         let tag = context.sign();
         u64::from_le_bytes(std::array::from_fn(|at| tag.as_ref()[at]))
-    }
-
-    /// A file's first pages.
-    pub(super) fn encode(&self, generation: u64, pool: PoolId) -> Vec<Bytes> {
-        let frame = LogRecord { kind: Kind::Secret, generation, payload: self.bytes.clone() };
-        OFFSETS.map(|offset| frame.encode(offset as u64, pool)).into()
-    }
-
-    /// The copies that are intact in a file.
-    pub(super) fn parse(file: &Bytes, pool: PoolId) -> Result<Vec<Self>, StoreError> {
-        let [first, second] = OFFSETS.map(|offset| LogRecord::parse(file, offset, pool));
-        let copies = first?.into_iter().chain(second?).filter(|frame| frame.kind == Kind::Secret);
-        // Copied, or it would keep the whole file in memory.
-        Ok(copies.map(|frame| Self::new(Bytes::copy_from_slice(&frame.payload))).collect())
     }
 }
 
