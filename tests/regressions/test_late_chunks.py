@@ -19,6 +19,7 @@ import xarray as xr
 
 import saltpan
 from regressions.test_datasets import two_workers
+from regressions.test_strangers import COLLEAGUE, OWNER, STRANGER, be  # noqa: F401
 from saltpan.pool import STAGING_PREFIX
 from saltpan.xarray import _chunks, _delayed, write_dataset
 from standins import wait_until
@@ -405,3 +406,35 @@ def test_a_write_outlives_a_worker_that_is_frozen_at_a_step(
             os.kill(int(pid), signal.SIGCONT)
         wait_until(ended.exists, "the frozen task to end")
     assert pool.open("d/v")[:].tolist() == [5] * 6
+
+
+@pytest.mark.parametrize("mode", [0o666, 0o644], ids=["open", "closed"])
+def test_a_users_delayed_write_is_private_and_needs_the_right_to_write(be, pool, monkeypatch, mode):  # noqa: F811
+    """An operator gives the variable away after the call. A stranger imitates its hidden names."""
+
+    def stop_once():
+        if not hidden:
+            hidden.extend(hidden_arrays(pool))
+            raise InterruptedError
+
+    delayed_write(pool, lambda block: block).compute(scheduler="sync")  # For its imports.
+    pool.delete("d", recursive=True)
+    hidden = []
+    before_the_last_task(monkeypatch, stop_once)
+    with be(OWNER) as own:
+        later = delayed_write(own, lambda block: block)
+        with pytest.raises(InterruptedError):
+            later.compute(scheduler="sync")
+    with be(STRANGER) as other:
+        with pytest.raises(saltpan.PermissionDenied):
+            other.open(hidden[0])[:]
+        other.create_group(home := hidden[0].rpartition("-")[0] + "-0", mode=0o777)
+        other.create(f"{home}/0", 2, mode=0o666)[:] = 9
+    pool.chown("d/v", COLLEAGUE), pool.chmod("d/v", mode)
+    is_open = mode == 0o666
+    with (
+        be(OWNER),
+        contextlib.nullcontext() if is_open else pytest.raises(saltpan.PermissionDenied),
+    ):
+        later.compute(scheduler="sync")
+    np.testing.assert_array_equal(pool.open("d/v")[:], [1 if is_open else np.nan] * 2)
