@@ -19,6 +19,7 @@ import xarray as xr
 
 import saltpan
 from regressions.test_datasets import two_workers
+from regressions.test_strangers import COLLEAGUE, OWNER, STRANGER, be  # noqa: F401
 from saltpan.pool import STAGING_PREFIX
 from saltpan.xarray import _chunks, _delayed, write_dataset
 from standins import wait_until
@@ -303,6 +304,16 @@ def test_a_chunk_that_differs_is_repeated_after_its_worker_has_died(stand_ins, p
     assert pool.open("d/v")[:].tolist() == [2]
 
 
+@pytest.mark.parametrize("kind", ["new", "append"])
+def test_a_delayed_write_leaves_the_results_of_a_computation_in_order(pool, kind):
+    """Dask 2026.11 reorders those of collections that have different optimizers."""
+    write_dataset(dataset([1.0]), "d", pool=pool)
+    how = {"mode": "w"} if kind == "new" else {"append_dim": "x"}
+    later = write_dataset(dataset(da.ones(2)), "d", compute=False, pool=pool, **how)
+    assert dask.compute(dask.delayed(int)(1), later, dask.delayed(int)(3)) == (1, None, 3)
+    assert dask.compute(later, dask.delayed(int)(2), later) == (None, 2, None)
+
+
 def test_a_delayed_write_gives_map_blocks_no_argument_that_dask_2025_1_cannot_take(
     pool, monkeypatch
 ):
@@ -319,10 +330,10 @@ def test_a_delayed_write_gives_map_blocks_no_argument_that_dask_2025_1_cannot_ta
     assert pool.open("d/v")[:].tolist() == [0, 1, 2, 3, 4]
 
 
-@pytest.mark.parametrize("calls", ["one call", "a call for each"])
+@pytest.mark.parametrize("calls", [["uvw"], ["uv", "wy", "ab"]], ids=["one call", "three"])
 def test_chunks_are_stored_as_they_come_when_variables_share_an_input(stand_ins, pool, calls):
     """By the time the last input is read, most of each variable must have been stored."""
-    names, count = ("u", "v", "w"), 100
+    names, count = "".join(calls), 100
 
     def read(block):
         hidden = [name for name in pool.list(".staging") if name.count("/") == 2]
@@ -330,9 +341,9 @@ def test_chunks_are_stored_as_they_come_when_variables_share_an_input(stand_ins,
         return block * (count - min(stored[: len(names)]))
 
     # Each chunk records the most chunks of a variable that were yet to be stored as it was read.
-    left = da.ones((count, 3), chunks=(1, 3)).map_blocks(read, meta=np.empty((0, 0)))
+    left = da.ones((count, len(names)), chunks=(1, -1)).map_blocks(read, meta=np.empty((0, 0)))
     whole = xr.Dataset({name: ("x", left[:, at]) for at, name in enumerate(names)})
-    parts = [whole] if calls == "one call" else [whole[[name]] for name in names]
+    parts = [whole[[*each]] for each in calls]
     later = [write_dataset(each, "d", mode="a", compute=False, pool=pool) for each in parts]
     for name in names:
         pool.open(f"d/{name}")[:] = -1
@@ -395,3 +406,35 @@ def test_a_write_outlives_a_worker_that_is_frozen_at_a_step(
             os.kill(int(pid), signal.SIGCONT)
         wait_until(ended.exists, "the frozen task to end")
     assert pool.open("d/v")[:].tolist() == [5] * 6
+
+
+@pytest.mark.parametrize("mode", [0o666, 0o644], ids=["open", "closed"])
+def test_a_users_delayed_write_is_private_and_needs_the_right_to_write(be, pool, monkeypatch, mode):  # noqa: F811
+    """An operator gives the variable away after the call. A stranger imitates its hidden names."""
+
+    def stop_once():
+        if not hidden:
+            hidden.extend(hidden_arrays(pool))
+            raise InterruptedError
+
+    delayed_write(pool, lambda block: block).compute(scheduler="sync")  # For its imports.
+    pool.delete("d", recursive=True)
+    hidden = []
+    before_the_last_task(monkeypatch, stop_once)
+    with be(OWNER) as own:
+        later = delayed_write(own, lambda block: block)
+        with pytest.raises(InterruptedError):
+            later.compute(scheduler="sync")
+    with be(STRANGER) as other:
+        with pytest.raises(saltpan.PermissionDenied):
+            other.open(hidden[0])[:]
+        other.create_group(home := hidden[0].rpartition("-")[0] + "-0", mode=0o777)
+        other.create(f"{home}/0", 2, mode=0o666)[:] = 9
+    pool.chown("d/v", COLLEAGUE), pool.chmod("d/v", mode)
+    is_open = mode == 0o666
+    with (
+        be(OWNER),
+        contextlib.nullcontext() if is_open else pytest.raises(saltpan.PermissionDenied),
+    ):
+        later.compute(scheduler="sync")
+    np.testing.assert_array_equal(pool.open("d/v")[:], [1 if is_open else np.nan] * 2)
