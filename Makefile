@@ -16,7 +16,7 @@ SUITES_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : 2)))
 DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
-LOWEST_TESTS := tests/test_xarray_dask.py tests/test_xarray_suite.py tests/test_read_back.py tests/regressions/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
+LOWEST_TESTS := tests/test_xarray_dask.py tests/test_xarray_suite.py tests/test_read_back.py tests/test_groups.py tests/regressions/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
 QUICK_RUST_TESTS := array budget cache directory eviction fake frames selection series store tile
 TIMED_TESTS := tests/test_costs.py tests/test_hostile.py
 # Only root can act as a second user. For anyone else those tests are counted as left out.
