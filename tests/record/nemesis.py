@@ -198,6 +198,7 @@ class Nemesis:
             ["forecaster"],
             ["sweeper"],
             ["housekeeper"],
+            ["gardener"],
             ["owner", "tiler"],
         ]
         roles = [each for each in roles if set(each) & set(self.crew.roles)] or [

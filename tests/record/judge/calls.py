@@ -25,7 +25,7 @@ class Judge(Errors):
             step()
         self.races(), self.ledger_refusals(), self.room()
         self.claims(), self.errors(), self.totals(), self.memory(), self.lookups()
-        self.lost_files()
+        self.lost_files(), self.trees()
 
     def permissions(self):
         chmods = collections.defaultdict(list)
@@ -349,7 +349,7 @@ class Judge(Errors):
                 )
         sets = [op for op in self.ops.values() if op["kind"] == "attr"]
         for op in (op for op in self.ops.values() if "values" in op):
-            for name in {each["name"] for each in sets}:
+            for name in {each["name"] for each in sets if each.get("of") == op.get("of")}:
                 newest = max(
                     (
                         e["op"]
@@ -361,7 +361,7 @@ class Judge(Errors):
                 value = op["values"].get(name, 0)
                 self.expect(
                     value >= newest,
-                    [28],
+                    [82, 28] if "of" in op else [28],
                     "an attribute went back",
                     op,
                     f"{name} should be {newest}",

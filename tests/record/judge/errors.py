@@ -5,8 +5,8 @@ import math
 import re
 
 from ..nemesis import Nemesis
-from .claims import Claims
 from .races import OUTGROWN, outgrowth
+from .trees import Trees
 
 # Who may get these errors whatever the faults. Those who ask for one catch it themselves.
 USERS_OF_DELETED_ARRAYS = ("lodger", "sweeper", "housekeeper", "corrector", "forecaster")
@@ -27,7 +27,7 @@ FULL = 0.55
 FULL_FOR_RUNS = 0.65
 
 
-class Errors(Claims):
+class Errors(Trees):
     def errors(self):
         slowed = (each["slowed"] for each in self.events["lull"])
         self.figures["nodes slowed by waiting for cores, times"] = max(slowed, default=0)

@@ -17,7 +17,7 @@ from .files import steps
 from .trials import Trials
 
 OWNER, STRANGER = 60006, 60007
-HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 6])
+HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 7])
 
 
 class Intruders(Trials):

@@ -9,6 +9,7 @@ import numpy as np
 from ..client import USERS, Client, Handle
 from ..log import Record, now
 from ..stamps import FAMILIES, TILED, ballast_row, index, random_box, span, whole
+from .groups import GARDEN, survey
 
 
 class Observers(Client):
@@ -65,6 +66,9 @@ class Observers(Client):
         self.audit("totals", lambda array: {"totals": array[:, 0].tolist()})
         is_intact = lambda a: all((a[n] == ballast_row(n)).all() for n in range(len(a)))
         self.audit("ballast", lambda array: {"intact": is_intact(array)})
+        for _ in range(3 * (GARDEN in self.pool(0).list_groups())):
+            with self.call("survey", node := self.any_node(), audit=GARDEN) as (_, note):
+                note(gardens=survey(self.pool(node), GARDEN))
         for label in self.pool(0).list_snapshots():
             for name in (*TILED, "shelf/a") if label.startswith("house-") else ():
                 plan = lambda: [
