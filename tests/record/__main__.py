@@ -6,6 +6,7 @@
 Every node is its own process, in its own network namespace (root, iproute2 and nftables; without
 them there are no partitions and no second user). Only the public Python API and the `saltpan`
 command are used. The exit status is 1 if a promise was broken, and 2 if the run proved nothing.
+In both cases the record and the logs are kept.
 The last line is a JSON summary; "checked" says how many observations bore on each promise.
 
 Each 8-byte element names the call that wrote it, its array and its place. Each commit has a range
@@ -31,8 +32,8 @@ from ..history.network import isolating_command
 from . import roles
 from .judge.report import report
 from .log import Record
-from .mishaps import Mishaps
 from .mutations import mutate
+from .resumption import Resumption
 from .run import record
 
 
@@ -49,14 +50,14 @@ def main():
     option("--seed", type=int, default=1)
     option("--seconds", type=float, default=120, help="of faults; the ending takes a minute more")
     option("--nodes", type=int, default=8)
-    option("--keep", action="store_true", help="keep the record and the logs")
+    option("--keep", action="store_true", help="keep the record and the logs of a clean run too")
     option("--dir", default="/var/tmp", help="where the pool's own directory is made")
     option(
         "--roles", help=f"only these clients, such as tiler,reader=6; of {', '.join(roles.ROLES)}"
     )
     option(
         "--faults",
-        help="none, or only these: " + ", ".join(dict.fromkeys(Mishaps.EPISODES + Mishaps.SINGLE)),
+        help="none, or only these: " + ", ".join(dict.fromkeys(Resumption.EPISODES + Resumption.SINGLE)),
     )
     option(
         "--first",
@@ -95,6 +96,7 @@ def main():
     dir = Path(tempfile.mkdtemp(prefix=f"record-{args.seed}-", dir=args.dir))
     dir.chmod(0o755)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    status = 2
     try:
         try:
             record(args, dir)
@@ -102,9 +104,9 @@ def main():
             for flash in dir.glob("node-*"):
                 shutil.rmtree(flash, ignore_errors=True)
         about = {"seed": args.seed, "nodes": args.nodes, "partitions": args.isolated}
-        return report(Record(dir), about | {"record": str(dir)} if args.keep else about, args.known)
+        return (status := report(Record(dir), about | {"record": str(dir)}, args.known))
     finally:
-        if not args.keep:
+        if status == 0 and not args.keep:
             shutil.rmtree(dir, ignore_errors=True)
 
 

@@ -106,7 +106,8 @@ class Client:
             is_odd = not isinstance(error, (self.sp.Error, Abort))
             text = traceback.format_exc()[-900:] if is_odd else str(error)[:300]
             # A conflict is both `Refused` and `Unavailable`, and is held to the rules for those.
-            result = "Refused" if isinstance(error, self.sp.Conflict) else type(error).__name__
+            is_conflict = isinstance(error, self.sp.errors.Conflict)
+            result = "Refused" if is_conflict else type(error).__name__
             note(t1=now(), result=result, error=text, reason=getattr(error, "reason", None))
             if kind in ("dataset", "restore"):
                 note(within=[each.name for each in traceback.extract_tb(error.__traceback__)][-7:])

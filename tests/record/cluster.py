@@ -195,12 +195,13 @@ class Cluster:
             self.processes.pop(n).wait()
             self.log(ended=n, t0=self.ending.pop(n), t1=now())
 
-    def run(self, via, *words, timeout=15):
+    def run(self, via, *words, timeout=15, user=None):
         env = {k: v for k, v in os.environ.items() if not k.startswith("SALTPAN_")}
         env["SALTPAN_SOCKET"] = f"{self.dir}/run/node-{via}.sock"
         with contextlib.suppress(subprocess.TimeoutExpired):
             command = [self.command, *map(str, words)]
-            return subprocess.run(command, env=env, capture_output=True, text=True, timeout=timeout)
+            options = {"env": env, "timeout": timeout, "user": user, "group": user}
+            return subprocess.run(command, capture_output=True, text=True, **options)
 
     def resume(self, via, away=()):
         """Runs the `resume` that status names, if it gives up only nodes that are `away`.

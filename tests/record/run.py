@@ -16,7 +16,8 @@ from pathlib import Path
 from .client import COMMAND
 from .cluster import Cluster, Trouble
 from .log import Log, now
-from .mishaps import Mishaps
+from .node_logs import note_leases
+from .resumption import Resumption
 from .roles import OTHER_USERS, ROLES
 
 HANG_S = 150
@@ -165,7 +166,7 @@ def record(args, dir):
         (dir / part).mkdir()
     log = Log(dir, "faults")
     cluster, crew = Cluster(args, dir, log), Crew(args, dir, log)
-    nemesis = Mishaps(cluster, crew, log, args)
+    nemesis = Resumption(cluster, crew, log, args)
     threading.Thread(target=watch_machine, args=(dir, log), daemon=True).start()
     try:
         shutil.copytree(dir / "node-0", dir / "node-0.first")
@@ -199,3 +200,4 @@ def record(args, dir):
     finally:
         crew.stop(0)
         cluster.kill(*cluster.processes)
+        note_leases(dir, log)

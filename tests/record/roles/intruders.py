@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from ..client import COMMAND
+from ..log import now
 from .files import steps
 from .trials import Trials
 
@@ -156,7 +157,10 @@ class Intruders(Trials):
                     door.settimeout(1)
                     with contextlib.suppress(OSError):
                         door.connect(self.setting(node, "socket"))
-                        door.sendall(greeting + self.garbage())
+                        door.sendall(greeting)
+                        if greeting and b"protocol" in door.recv(4096):
+                            self.log(trouble=0, text="HELLO has another protocol", t=now())
+                        door.sendall(self.garbage())
             txn.write_from(np.ones(1, "u1"))
         self.claim(op, [80], "garbage harmed another connection", array[:].tolist(), [1])
 
