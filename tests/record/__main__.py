@@ -57,7 +57,8 @@ def main():
     )
     option(
         "--faults",
-        help="none, or only these: " + ", ".join(dict.fromkeys(Resumption.EPISODES + Resumption.SINGLE)),
+        help="none, or only these: "
+        + ", ".join(dict.fromkeys(Resumption.EPISODES + Resumption.SINGLE)),
     )
     option(
         "--first",

@@ -3,6 +3,7 @@
 import collections
 import copy
 import json
+import signal
 
 import numpy as np
 
@@ -116,6 +117,25 @@ def mutate(original):
         record.events["episode"].append(episode | {"t0": -10, "t1": -9})
         op.update(t0=-10, t1=-9, result="Refused", error="its node lost its locks")
 
+    def step(record, way):
+        is_made = lambda op: op.get("result") == "ok" and op.get("became", 0) != op.get("was", 0)
+        return pick(record.ops.values(), lambda op: op.get("way") == way and is_made(op))
+
+    def undo(record, way):
+        op = step(record, way)
+        op["became"] = op["was"]
+
+    def old_tree(record):
+        audit = pick(record.ops.values(), lambda op: "gardens" in op and "audit" in op)
+        audit["gardens"] |= step(record, "move")["was"]
+
+    def die(record):
+        op = pick(record.ops.values(), lambda op: op.get("view") and op.get("result") == "ok")
+        op.update(t0=-10, t1=-9)
+        text = "cannot reach bytes 0..8: its version is gone"
+        death = {"died": op["life"], "role": op["role"], "code": -signal.SIGBUS, "t": -9}
+        record.events["died"].append(death | {"text": text})
+
     is_batch = lambda op: op["kind"] == "batch"
     is_outgrown = lambda op: OUTGROWN in op.get("error", "")
     ok_chmod = lambda op: op["kind"] == "chmod" and op["mode"] != 0o600
@@ -179,6 +199,11 @@ def mutate(original):
             r, 0.6, no_space="directory", stopped=0
         ),
         "another node's restart costs locks": lose_locks_in_restart,
+        "a group's attributes are lost": lambda r: undo(r, "attrs"),
+        "a tree was not restored": lambda r: undo(r, "restore"),
+        "a refused move is seen": lambda r: step(r, "move").update(result="Refused", error=""),
+        "a power cut brings back an old tree": old_tree,
+        "a SIGBUS without a release": die,
         "a truncation was not made": lambda r: [
             op.update(result="Unavailable")
             for op in r.ops.values()

@@ -47,7 +47,7 @@ class Resumption(Mishaps):
         cluster.start(*rest)
 
     def hidden_commit(self) -> None:
-        """Two voters are cut off, and the others stop. One returns with a disk from the cut's start.
+        """Two voters are cut off, and the others stop. One returns with its disk of that time.
 
         Those three agree with each other, and lack the commits that were made meanwhile.
         """

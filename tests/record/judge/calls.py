@@ -8,7 +8,7 @@ import signal
 import statistics
 
 from ..stamps import TILED
-from .errors import Errors
+from .deaths import ALLOWED, Deaths
 from .races import OUTGROWN, TWO_LENGTHS, outgrowth
 from .timeline import NOTHING_HAPPENED
 
@@ -16,7 +16,7 @@ BOUND_S = 10.5
 LOOKUPS_PER_NODE_S = 500_000 / 512
 
 
-class Judge(Errors):
+class Judge(Deaths):
     def __init__(self, record):
         super().__init__(record)
         for step in (self.fates, self.versions, self.catalog, self.sightings, self.contents):
@@ -228,31 +228,6 @@ class Judge(Errors):
         looks, is_own = self.looks(t0, t1), re.match(r"shelf/.$|\.staging/|[0-9a-f]+$", name)
         return any(each.get(name) == key or (is_own and key not in each.values()) for each in looks)
 
-    def has_lost_three(self, death):
-        """Whether over two nodes were out at that moment. These episodes mend them all at once."""
-        return any(
-            each["episode"] in ("three", "no-quorum")
-            and each["harms"][2]["t"] < death["t"] < each["mended"] + 2
-            for each in self.episodes
-        )
-
-    def may_die(self, death, views):
-        """Only the end of its own node, or bytes that are rightly lost, excuse a SIGBUS."""
-        words = "cannot reach" + "|a forked child will die" * (death["role"] == "forked child")
-        if death["code"] != -signal.SIGBUS or not re.search(words, death["text"]):
-            return False
-        spans = [(op["node"], op["t0"]) for op in views]
-        spans += [
-            (e["node"], e["t"]) for e in self.events["spills"] if e["spills"] == death["died"]
-        ]
-        if death["role"] == "scratcher" and re.search("cannot reach .*scratch", death["text"]):
-            return any(each["t0"] < death["t"] for each in self.episodes)
-        if spans and "are lost" in death["text"].splitlines()[-1] and self.has_lost_three(death):
-            return True
-        if spans and death["t"] > self.destroyed:
-            return True
-        return any(self.has_ended(node, t0, death["t"]) for node, t0 in spans)
-
     def time_death(self, death):
         """From the touch of a view, as far as that was noted."""
         touches = (each for each in self.events["touch"] if each["touch"] == death["died"])
@@ -296,13 +271,14 @@ class Judge(Errors):
                 if op["life"] == death["died"] and op.get("view") and op["t0"] < death["t"]
                 and op.get("dropped" if "lingers" in op else "t1", math.inf) > death["t"] - 1
             ]  # fmt: skip
-            self.figures["programs that died"] += 1
+            cause, facts = self.cause_of(death, views)
+            self.figures[f"programs that died: {cause}"] += 1
             self.expect(
-                self.may_die(death, views),
+                cause in ALLOWED,
                 [37, 36, 60],
-                f"a {death['role']} died with {death['code']}",
+                f"a {death['role']} died with {death['code']}: {cause}",
                 views[0] if views else None,
-                str(death),
+                f"{facts} {death}",
             )
         for each in self.events["trouble"]:
             self.expect(False, [each["trouble"]], "trouble", None, each["text"])
@@ -310,6 +286,9 @@ class Judge(Errors):
             self.checked.update([66] + [61, 71] * (each["episode"] != "destroy"))
             promises = {"wipe": 59, "old-disk": 59, "bad-bits": 59, "rot": 59, "read-errors": 68}
             self.checked.update(promises[h["kind"]] for h in each["harms"] if h["kind"] in promises)
+            named = {"move-some": 87, "move-all": 87, "clone": 87}
+            named |= {"stray-rebuild": 88, "late-rebuild": 88}
+            self.checked.update([named[each["episode"]]] if each["episode"] in named else [])
         self.checked.update(each["held"] for each in self.events["held"])
         self.checked[64] += len(self.events["drained"])
         self.checked[72] += sum(

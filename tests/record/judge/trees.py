@@ -41,7 +41,9 @@ class Trees(Claims):
         promises = PROMISES.get(op["way"], [81]) + [21] * (op["fate"] == "no")
         self.figures[f"tree steps with the fate {op['fate']}"] += 1
         text = lambda: difference(op["became"], due[0])
-        self.expect(op["became"] in due, promises, f"a wrong tree after {op['way']}", brief(op), text)
+        self.expect(
+            op["became"] in due, promises, f"a wrong tree after {op['way']}", brief(op), text
+        )
 
     def judge_survey(self, op: dict[str, Any], found: Tree, steps: list[dict[str, Any]]) -> None:
         """It shows the tree as it was at one moment of the call."""

@@ -99,7 +99,16 @@ class Neighbours(Client):
                 return
 
     def take_flash(self, node, _held):
-        self.pool(node).create(f"hog/{next(self.calls)}", (8, MIB), "u1")[:] = noise(8)
+        """Its call has many writes, so each is noted by itself."""
+        array, values = self.pool(node).create(f"hog/{next(self.calls)}", (8, MIB), "u1"), noise(8)
+        start, result = now(), "ok"
+        try:
+            array[:] = values
+        except self.sp.Error as error:
+            result = type(error).__name__
+            raise
+        finally:
+            self.log(took=array.name, role=self.role, node=node, t0=start, t1=now(), result=result)
 
     def take_directory(self, node, _held):
         self.pool(node).create(f"hog/{next(self.calls)}", 1, attrs={"text": "x" * 500_000})

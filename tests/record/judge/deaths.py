@@ -1,0 +1,85 @@
+"""Traces each SIGBUS to a cause in the record."""
+
+import math
+import re
+import signal
+from typing import Any
+
+from .errors import Errors
+
+Event = dict[str, Any]
+
+OWN_NODE = "its node had ended"
+SCRATCH = "scratch bytes were lost"
+OVER_TWO = "over two nodes were lost"
+RELEASED = "its silent node's bytes made room for a commit"
+ALLOWED = (OWN_NODE, SCRATCH, OVER_TWO, RELEASED)
+IN_VAIN = "its silent node's bytes were given up while a write did not fit (K20)"
+NEEDLESSLY = "its silent node's bytes were given up, and no write lacked room"
+UNKNOWN = "nothing in the record explains it"
+
+GONE = "its version is gone|out of touch"
+HEARD_FOR_S = 1.5  # A leader may act on a write that has just given up.
+# Calls that store bytes, but note no `effects`.
+STORING = ("store", "overflow", "bystand", "column", "total", "publish", "prime", "batch")
+
+
+class Deaths(Errors):
+    def cause_of(self, death: Event, views: list[Event]) -> tuple[str, str]:
+        """A cause, and the facts behind it."""
+        words = "cannot reach" + "|a forked child will die" * (death["role"] == "forked child")
+        if death["code"] != -signal.SIGBUS or not re.search(words, death["text"]):
+            return UNKNOWN, "it is no SIGBUS with a message"
+        last_words = death["text"].splitlines()[-1]
+        spans = [(op["node"], op["t0"]) for op in views]
+        spans += [
+            (e["node"], e["t"]) for e in self.events["spills"] if e["spills"] == death["died"]
+        ]
+        if death["role"] == "scratcher" and re.search("cannot reach .*scratch", death["text"]):
+            return SCRATCH if any(e["t0"] < death["t"] for e in self.episodes) else UNKNOWN, ""
+        if spans and "are lost" in last_words and self.has_lost_three(death):
+            return OVER_TWO, ""
+        if spans and death["t"] > self.destroyed:
+            return OVER_TWO, ""
+        if any(self.has_ended(node, t0, death["t"]) for node, t0 in spans):
+            return OWN_NODE, ""
+        for node, t0 in spans if re.search(GONE, last_words) else ():
+            for release in self.forced_releases(node, t0, death["t"]):
+                return self.need_for(release)
+        return UNKNOWN, f"its views' nodes and begins: {spans}"
+
+    def has_lost_three(self, death: Event) -> bool:
+        """Whether over two nodes were out at that moment. These episodes mend them all at once."""
+        return any(
+            each["episode"] in ("three", "no-quorum")
+            and each["harms"][2]["t"] < death["t"] < each["mended"] + 2
+            for each in self.episodes
+        )
+
+    def forced_releases(self, node: int, t0: float, t1: float) -> list[Event]:
+        """Those that a leader logged before the node itself had learnt that its lease was over."""
+
+        def is_forced(release: Event) -> bool:
+            ends = (e for e in self.events["expired"] if e["expired"] == node)
+            earlier = [e for e in ends if e["incarnation"] < release["lapsed_at"]]
+            return bool(earlier) and release["t"] < max(each["t"] for each in earlier)
+
+        own = (e for e in self.events["released"] if e["released"] == node and t0 < e["t"] < t1)
+        return sorted(filter(is_forced, own), key=lambda each: each["t"])
+
+    def need_for(self, release: Event) -> tuple[str, str]:
+        """The log does not say which write was waiting, so all that were open count."""
+        t = release["t"]
+        writes = [op for op in self.ops.values() if op.get("effects") or op["kind"] in STORING]
+        writes = [
+            {key: op.get(key) for key in ("op", "role", "node", "t0", "t1", "result")}
+            for op in writes + self.events["took"]
+            if op["node"] != release["released"]
+            and op["t0"] < t < op.get("t1", math.inf) + HEARD_FOR_S * (op.get("result") != "ok")
+        ]
+        results = {each["result"] for each in writes}
+        full = [each for each in ("flash", "directory") if self.was_full(each, t, t)]
+        facts = f"{release}; full: {full}; open writes: {writes[:8]}"
+        if "NoSpace" in results:
+            return IN_VAIN, facts
+        return RELEASED if full and "ok" in results else NEEDLESSLY, facts
