@@ -46,9 +46,10 @@ class Groups(Trials):
     def gardener(self) -> None:
         """Alone changes a tree. It notes what each step is to make of it, and looks afterwards."""
         self.top = top = f"{GARDEN}/{self.life}"
-        self.saved: dict[str, Tree] = {}
+        self.saved: dict[str, tuple[Tree, dict[str, int]]] = {}
+        self.last_modes: dict[int, int] = {}
         self.persist("make", lambda pool: pool.create_group(top, exist_ok=True))
-        tree = self.persist("survey", lambda pool: survey(pool, top))
+        tree = self.persist("survey", self.look)
         while self.running(0.1):
             with self.call("tend", node := self.any_node(), top=top, was=tree) as (op, note):
                 planned = copy.deepcopy(tree)
@@ -57,8 +58,18 @@ class Groups(Trials):
                 pool = self.pool(node)
                 self.ring(node)
                 action(pool)
-            tree = self.persist("survey", lambda pool: survey(pool, top))
+            tree = self.persist("survey", self.look)
             self.log(op=op["op"], became=tree, looked=now())
+
+    def look(self, pool: "Pool") -> Tree:
+        """Also notes, by id, the mode of each live group and the last mode of every array."""
+        with pool.snapshot(self.top) as fixed:
+            tree = describe(fixed)
+            self.ids = {name: each.__dask_tokenize__()[2] for name, each in fixed.items()}
+            self.last_modes |= {id: tree[name]["mode"] for name, id in self.ids.items()}
+            self.group_modes = {each.id: each.mode for each in fixed.groups.values()}
+            self.ids |= {name: each.id for name, each in fixed.groups.items()}
+        return tree
 
     def plan(self, tree: Tree, mark: int) -> Step:
         """Changes `tree` as the documents say that the step will."""
@@ -115,16 +126,21 @@ class Groups(Trials):
             del self.saved[old := next(iter(self.saved))]
             pool.delete_snapshot(old)
         pool.create_snapshot(label, self.top)
-        self.saved[label] = tree
+        self.saved[label] = tree, self.ids
 
     def restore(self, tree: Tree) -> Step:
-        """What exists keeps its permissions, what is newer stays, and no outer group changes."""
+        """What exists keeps its permissions, what is newer stays, and no outer group changes.
+
+        The rest gets its saved mode, less what has since been taken from the original.
+        """
         from saltpan.housekeeping import restore_snapshot
 
-        saved = self.saved[label := self.draw.choice([*self.saved])]
+        saved, ids = self.saved[label := self.draw.choice([*self.saved])]
         name = self.draw.choice([each for each in saved if parent(each) in (*tree, GARDEN)])
         for each, node in under(saved, name).items():
-            tree[each] = copy.deepcopy(node) | {"mode": tree.get(each, node)["mode"]}
+            left = (self.last_modes | self.group_modes).get(ids[each], node["mode"])
+            mode = tree[each]["mode"] if each in tree else node["mode"] & left
+            tree[each] = copy.deepcopy(node) | {"mode": mode}
         return "restore", lambda pool: restore_snapshot(pool, label, name)
 
     def surveyor(self) -> None:
