@@ -68,6 +68,7 @@ and a refusal one that the model gives. The same model wrote the code and the mo
 
 Its first version never reached a refusal for labels in 40 histories, which its own count of outcomes showed. Once each history began with a dataset, it found that the new code would not restore an old coordinate beside
 the present one. Five bugs that were planted afterwards, in swaps, order, labels, outer groups and a user's folder, were each caught by the 30 histories that CI runs.
-LONGRUN
+A longer run found that top-level arrays lost their order under `--to`, and that the security page let a stranger move a sticky group, which the directory rightly refuses.
+After those, 615 histories of 50 steps passed in six minutes. They had 3,654 restores that succeeded, 415 swapped groups, and 3,456 restores that were refused, 381 of them for labels.
 
 We also guessed that retrying a purged array in a backup would cost nothing, and dropped the test of the error's wording that had avoided it. Each try takes 8 s. The backup now asks the snapshot what was purged.
