@@ -86,4 +86,4 @@ code with the directory. After each step it compares success, every listing, ids
 snapshots must be unchanged, and the footprint zero. `groups.rs` has what is too large or too particular for it.
 
 2,000 histories pass. Of five bugs that were planted in the directory, its usual 256 histories caught four: no sticky rule, inheritance from a stranger's group, a version
-that was not raised, and a listing that missed a group's move. They missed a recursive deletion that checks only the first level, so that has a test of its own.
+that was not raised, and a listing that missed a group's move. A recursive deletion that checks only the first level got through one run and not a second, so it has a test of its own.
