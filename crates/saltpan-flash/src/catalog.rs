@@ -211,7 +211,7 @@ impl Catalog {
     pub fn lose_slab(&mut self, slab: SlabId, now: Duration) {
         self.slab(slab).is_lost = true;
         self.listed_in(slab).into_iter().for_each(|id| self.note_damage(id, now));
-        for slot in std::mem::take(&mut self.slab(slab).batch.cleared) {
+        for slot in std::mem::take(&mut self.slab(slab).work.cleared) {
             self.release(SlotId { slab, slot });
         }
     }
@@ -251,7 +251,7 @@ impl Catalog {
         self.hold(id);
         let slab = self.slab(id.slab);
         slab.table.set(id.slot, EMPTY);
-        if slab.is_lost { self.release(id) } else { slab.batch.cleared.push(id.slot) }
+        if slab.is_lost { self.release(id) } else { slab.work.cleared.push(id.slot) }
     }
 
     pub fn hold(&mut self, id: SlotId) {

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use crate::config::Durability;
 use crate::error::{Result, StoreError};
 use crate::shared::Shared;
-use crate::slab::{Batch, Class, Slab, SlabId, SlotId};
+use crate::slab::{Class, FlushWork, Slab, SlabId, SlotId};
 
 /// So few writes are done sooner one after another than by waking a thread for each.
 const MAX_WRITES_IN_TURN: usize = 2;
@@ -24,8 +24,8 @@ pub fn request(
     durability: Durability,
 ) -> impl Future<Output = Result<()>> + use<> {
     let (done, result) = oneshot::channel();
-    slab.batch.waiters.push(done);
-    slab.batch.wants_sync |= durability == Durability::Synced;
+    slab.work.waiters.push(done);
+    slab.work.wants_sync |= durability == Durability::Synced;
     if !std::mem::replace(&mut slab.is_flushing, true) {
         shared.host.spawn(run(shared.clone(), id));
     }
@@ -46,7 +46,7 @@ pub async fn flush_cleared_slots(shared: &Arc<Shared>, class: Class) {
 /// One flush.
 struct Flush {
     file: Arc<dyn File>,
-    batch: Batch,
+    work: FlushWork,
     table_pages: Vec<(u64, Bytes)>,
     is_linked: bool,
 }
@@ -55,7 +55,7 @@ async fn run(shared: Arc<Shared>, id: SlabId) {
     while let Some(mut flush) = next_flush(&shared, id) {
         let result = perform(&shared, &mut flush).await;
         finish(&shared, id, &flush, &result);
-        for waiter in flush.batch.waiters {
+        for waiter in flush.work.waiters {
             let _ = waiter.send(result.clone());
         }
     }
@@ -64,13 +64,13 @@ async fn run(shared: Arc<Shared>, id: SlabId) {
 fn next_flush(shared: &Shared, id: SlabId) -> Option<Flush> {
     let mut catalog = shared.catalog.lock();
     let slab = catalog.slab(id);
-    slab.is_flushing = !slab.batch.waiters.is_empty();
+    slab.is_flushing = !slab.work.waiters.is_empty();
     slab.is_flushing.then(|| {
-        let mut batch = std::mem::take(&mut slab.batch);
-        batch.wants_sync |= !batch.cleared.is_empty();
+        let mut work = std::mem::take(&mut slab.work);
+        work.wants_sync |= !work.cleared.is_empty();
         Flush {
             file: slab.file.clone(),
-            batch,
+            work,
             table_pages: slab.table.take_dirty(),
             is_linked: slab.is_linked,
         }
@@ -78,20 +78,20 @@ fn next_flush(shared: &Shared, id: SlabId) -> Option<Flush> {
 }
 
 async fn perform(shared: &Shared, flush: &mut Flush) -> Result<()> {
-    let mut writes = std::mem::take(&mut flush.batch.shards);
+    let mut writes = std::mem::take(&mut flush.work.shards);
     writes.extend(flush.table_pages.drain(..).map(|(offset, page)| (offset, vec![page])));
     let writes = merge_neighbours(writes);
-    if flush.batch.wants_sync && writes.len() <= MAX_WRITES_IN_TURN {
+    if flush.work.wants_sync && writes.len() <= MAX_WRITES_IN_TURN {
         flush.file.write_and_sync(writes).await?;
     } else {
         // All of them must end, even if one fails, before their pages may be given to anyone else.
         let writes = writes.into_iter().map(|(offset, parts)| flush.file.write_at(offset, parts));
         join_all(writes).await.into_iter().collect::<std::io::Result<()>>()?;
-        if flush.batch.wants_sync {
+        if flush.work.wants_sync {
             flush.file.sync().await?;
         }
     }
-    if flush.batch.wants_sync && !flush.is_linked {
+    if flush.work.wants_sync && !flush.is_linked {
         shared.disk.sync().await?;
     }
     Ok(())
@@ -123,11 +123,11 @@ fn finish(shared: &Shared, id: SlabId, flush: &Flush, result: &Result<()>) {
         // The kernel reports a failure once and then forgets it, so write the whole table again.
         slab.failed_flushes += 1;
         slab.table.mark_all_dirty();
-        slab.batch.cleared.extend(&flush.batch.cleared);
+        slab.work.cleared.extend(&flush.work.cleared);
         return;
     }
-    slab.is_linked |= flush.batch.wants_sync;
-    for &slot in &flush.batch.cleared {
+    slab.is_linked |= flush.work.wants_sync;
+    for &slot in &flush.work.cleared {
         catalog.release(SlotId { slab: id, slot });
     }
 }

@@ -71,7 +71,7 @@ pub struct SlotId {
 
 /// What a slab's next flush has to do, besides writing the table's dirty pages.
 #[derive(Default)]
-pub struct Batch {
+pub struct FlushWork {
     /// Small shards, each with its offset.
     pub shards: Vec<(u64, Vec<Bytes>)>,
     /// Slots that are held until the flush has been synced.
@@ -90,7 +90,7 @@ pub struct Slab {
     /// Pages found free at start-up, which may be either.
     pub inherited: FreeList,
     /// What the next flush will write.
-    pub batch: Batch,
+    pub work: FlushWork,
     pub is_flushing: bool,
     /// Whether the file's name is known to be durable.
     pub is_linked: bool,
@@ -108,7 +108,7 @@ impl Slab {
             warm: FreeList::default(),
             cold: FreeList::default(),
             inherited: FreeList::default(),
-            batch: Batch::default(),
+            work: FlushWork::default(),
             is_flushing: false,
             is_linked: false,
             failed_flushes: 0,

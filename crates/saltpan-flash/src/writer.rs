@@ -127,7 +127,7 @@ async fn write(
         slab.table.set(slot, record.encode(pool));
         if id.class == Class::Small {
             // It goes out beside its slot instead of before it.
-            slab.batch.shards.push((record.offset(), parts));
+            slab.work.shards.push((record.offset(), parts));
         }
         flusher::request(shared, id, slab, durability)
     };

@@ -21,6 +21,6 @@ mod views;
 pub use budget::{Budget, Room, Want};
 pub use forecast::Forecast;
 pub use policy::{Access, Policy};
-pub use residency::{BatchId, Runs};
+pub use residency::{PageSetId, Runs};
 pub use view::{Diagnosis, RESIDENT_BLOCKS, ViewId, ViewInfo, ViewKind};
 pub use views::Action;

@@ -9,7 +9,7 @@ use crate::credit::Credit;
 use crate::forecast::Forecast;
 use crate::nest::Heading;
 use crate::predictor::Predictor;
-use crate::residency::{Batch, BatchId, Runs, State};
+use crate::residency::{PageSet, PageSetId, Runs, State};
 use crate::stream::{Reach, Stream};
 use crate::view::{Diagnosis, RESIDENT_BLOCKS, View, ViewId, ViewInfo};
 use crate::views::{Action, Ground, Views};
@@ -30,14 +30,14 @@ pub struct Access {
 
 /// Decides what the views of one connection hold.
 ///
-/// After any `handle_*`, the caller drains [`Self::poll_action`] and [`Self::poll_eviction`]. Batches
+/// After any `handle_*`, the caller drains [`Self::poll_action`] and [`Self::poll_eviction`]. Page sets
 /// count from the moment that they are asked for, so it may have to evict before it can fetch.
 pub struct Policy {
     budget: Budget,
     room: Room,
     views: Views,
     predictor: Predictor,
-    /// Counts faults, and the last at which a batch had to make room.
+    /// Counts faults, and the last at which a page set had to make room.
     now: u64,
     full_at: Option<u64>,
     /// How far the last sweep went in the last view that was closed.
@@ -86,7 +86,7 @@ impl Policy {
         }
     }
 
-    /// Forgets a view and its batches.
+    /// Forgets a view and its page sets.
     pub fn handle_close(&mut self, id: ViewId) {
         self.predictor.forget(id);
         self.views.all.remove(&id);
@@ -102,9 +102,9 @@ impl Policy {
         self.views.get(id).forecast = forecast;
     }
 
-    /// Forgets a batch that could not be fetched, or has been lost.
-    pub fn handle_failure(&mut self, id: ViewId, batch: BatchId) {
-        self.views.get(id).held.remove(batch);
+    /// Forgets a page set that could not be fetched, or has been lost.
+    pub fn handle_failure(&mut self, id: ViewId, page_set: PageSetId) {
+        self.views.get(id).held.remove(page_set);
     }
 
     /// Takes in what views may hold from now on, and says what they could use.
@@ -128,10 +128,10 @@ impl Policy {
         let pages = self.views.all[&id].around(bytes, PAGE_BYTES);
         let given = self.views.give(id, vec![pages.clone()], Ground::Demand);
         self.views.pass(id, given);
-        for (run, batch) in self.batches_in(id, pages).collect::<Vec<_>>() {
-            if let Some(probe_bytes) = self.views.get(id).held.take_probe(batch) {
+        for (run, page_set) in self.page_sets_in(id, pages).collect::<Vec<_>>() {
+            if let Some(probe_bytes) = self.views.get(id).held.take_probe(page_set) {
                 self.earn(id, run, probe_bytes);
-                self.views.actions.push_back(Action::Show(id, batch));
+                self.views.actions.push_back(Action::Show(id, page_set));
             }
         }
     }
@@ -203,7 +203,7 @@ impl Policy {
         let block = self.views.all[&id].around(&access.bytes, BLOCK_BYTES);
         let takes_block = is_sweep
             && offset.abs_diff(stream.origin) >= BLOCK_BYTES / 2
-            && self.batches_in(id, block).next().is_none();
+            && self.page_sets_in(id, block).next().is_none();
         // A thread needs its window of each view, and some of the one before.
         let (threads, streams) = self.predictor.threads_and_views(&stream, self.now);
         let unsent_bytes = self.views.all[&id].unsent_share_bytes;
@@ -264,14 +264,14 @@ impl Policy {
     }
 
     /// Shows the program some runs for a fault, and takes those for used that have no probes.
-    fn give(&mut self, id: ViewId, offset: u64, runs: Runs, ground: Ground) -> Vec<BatchId> {
+    fn give(&mut self, id: ViewId, offset: u64, runs: Runs, ground: Ground) -> Vec<PageSetId> {
         let (is_lost, given) = (self.is_lost(id, offset), self.views.give(id, runs, ground));
         let view = self.views.get(id);
-        let batches = || given.iter().filter_map(|&batch| view.held.get(batch));
+        let page_sets = || given.iter().filter_map(|&page_set| view.held.get(page_set));
         let is_trusted =
-            |it: &&Batch| ground == Ground::Trusted || (ground == Ground::Probed && it.is_block);
-        let used: Runs = batches().filter(is_trusted).flat_map(|it| it.runs.clone()).collect();
-        view.refetched_bytes += if is_lost { batches().map(|it| it.bytes).sum() } else { 0 };
+            |it: &&PageSet| ground == Ground::Trusted || (ground == Ground::Probed && it.is_block);
+        let used: Runs = page_sets().filter(is_trusted).flat_map(|it| it.runs.clone()).collect();
+        view.refetched_bytes += if is_lost { page_sets().map(|it| it.bytes).sum() } else { 0 };
         used.into_iter().for_each(|run| self.earn(id, run.clone(), run.end - run.start));
         given
     }
@@ -286,9 +286,9 @@ impl Policy {
         lru_bytes.filter(|_| is_refault).inspect(|&bytes| self.views.get(id).limit_reuse(bytes));
     }
 
-    /// How many of some batches are probes that have not been used.
-    fn probes_in(&self, id: ViewId, batches: &[BatchId]) -> usize {
-        let held = batches.iter().filter_map(|&batch| self.views.all[&id].held.get(batch));
+    /// How many of some page sets are probes that have not been used.
+    fn probes_in(&self, id: ViewId, page_sets: &[PageSetId]) -> usize {
+        let held = page_sets.iter().filter_map(|&page_set| self.views.all[&id].held.get(page_set));
         held.filter(|it| it.probe_bytes.is_some()).count()
     }
 
@@ -304,15 +304,15 @@ impl Policy {
         self.views.actions.pop_front()
     }
 
-    /// The next batch to evict, of those that `may_go`, which is told whether its room is needed. The
-    /// batch is forgotten at once, unless the caller cannot `take` it after all.
+    /// The next page set to evict, of those that `may_go`, which is told whether its room is needed. The
+    /// page set is forgotten at once, unless the caller cannot `take` it after all.
     pub fn poll_eviction(
         &mut self,
-        may_go: impl Fn(ViewId, BatchId, bool) -> bool,
-        take: impl FnOnce(ViewId, BatchId) -> bool,
-    ) -> Option<(ViewId, BatchId)> {
+        may_go: impl Fn(ViewId, PageSetId, bool) -> bool,
+        take: impl FnOnce(ViewId, PageSetId) -> bool,
+    ) -> Option<(ViewId, PageSetId)> {
         let is_full = self.is_over_room();
-        let may_go = |id, batch| may_go(id, batch, is_full);
+        let may_go = |id, page_set| may_go(id, page_set, is_full);
         let lifetime = GUESS_TICKS.max(8 * self.predictor.active(self.now).count() as u64);
         let mut victim = self.views.surplus(self.now.saturating_sub(lifetime), may_go);
         if is_full {
@@ -322,11 +322,11 @@ impl Policy {
             self.full_at = Some(self.now);
             victim = self.views.oldest(|view| view.awaits_commit(), may_go).map(|(_, it)| it);
         }
-        let victim = victim.filter(|&(id, batch)| take(id, batch));
-        victim.inspect(|&(id, batch)| self.views.get(id).held.evict(batch))
+        let victim = victim.filter(|&(id, page_set)| take(id, page_set));
+        victim.inspect(|&(id, page_set)| self.views.get(id).held.evict(page_set))
     }
 
-    /// The last resort when nothing else can make room: lets the batches go that one thread is in.
+    /// The last resort when nothing else can make room: lets the page sets go that one thread is in.
     /// Says whether there were any.
     pub fn handle_no_victim(&mut self) -> bool {
         self.predictor
@@ -347,16 +347,16 @@ impl Policy {
         (room_bytes * 2 / 5 / self.predictor.most_window_bytes_of_thread()).max(1) as usize
     }
 
-    /// The runs that have any of some bytes of a view, with their batches.
-    pub fn batches_in(
+    /// The runs that have any of some bytes of a view, with their page sets.
+    pub fn page_sets_in(
         &self,
         id: ViewId,
         bytes: Range<u64>,
-    ) -> impl Iterator<Item = (Range<u64>, BatchId)> {
+    ) -> impl Iterator<Item = (Range<u64>, PageSetId)> {
         self.views.all[&id].held.overlapping(bytes)
     }
 
-    /// The offsets around some that are not held, out to the nearest batch on each side.
+    /// The offsets around some that are not held, out to the nearest page set on each side.
     pub fn gap_around(&self, id: ViewId, offsets: &Range<u64>) -> Range<u64> {
         let view = &self.views.all[&id];
         view.around(&view.held.gap_around(offsets, view.info.offsets.end), PAGE_BYTES)

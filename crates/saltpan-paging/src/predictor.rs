@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use saltpan_proto::{BLOCK_BYTES, FRAME_BYTES, PAGE_BYTES};
 
 use crate::nest::{Heading, LEAST_STRIDE, Nest};
-use crate::residency::BatchId;
+use crate::residency::PageSetId;
 use crate::stream::Stream;
 
 const MOST_STREAMS: usize = 192;
@@ -126,8 +126,8 @@ impl Predictor {
         grown.find(|stream| stream.nest.contains(&stream.nest.locate(offset)))
     }
 
-    /// Puts a stream first. Returns the batches of those that have stopped, each list with its view.
-    pub fn put(&mut self, stream: Option<Stream>, now: u64) -> Vec<(u64, Vec<BatchId>)> {
+    /// Puts a stream first. Returns the page sets of those that have stopped, each list with its view.
+    pub fn put(&mut self, stream: Option<Stream>, now: u64) -> Vec<(u64, Vec<PageSetId>)> {
         let mut oldest = stream.and_then(|stream| {
             let thread = stream.thread;
             self.0.push_front(stream);
@@ -142,14 +142,14 @@ impl Predictor {
             .collect()
     }
 
-    /// Takes the batches of the stream that has been still for longest, with their view.
-    pub fn take_oldest_current(&mut self) -> Option<(u64, Vec<BatchId>)> {
+    /// Takes the page sets of the stream that has been still for longest, with their view.
+    pub fn take_oldest_current(&mut self) -> Option<(u64, Vec<PageSetId>)> {
         let stream = self.0.iter_mut().rfind(|stream| !stream.current.is_empty())?;
         Some((stream.view, std::mem::take(&mut stream.current)))
     }
 
-    /// Ends a view's streams, and returns their batches.
-    pub fn forget(&mut self, view: u64) -> Vec<BatchId> {
+    /// Ends a view's streams, and returns their page sets.
+    pub fn forget(&mut self, view: u64) -> Vec<PageSetId> {
         let own = self.0.iter_mut().filter(|stream| stream.view == view);
         let current = own.flat_map(|stream| std::mem::take(&mut stream.current)).collect();
         self.0.retain(|stream| stream.view != view);

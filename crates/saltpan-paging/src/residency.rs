@@ -1,6 +1,6 @@
 //! Which pages of one view are held, and in which order they go.
 //!
-//! Pages come and go in *batches*: one whole block, or pieces of any blocks that fit in one call.
+//! Pages come and go in *page sets*: one whole block, or pieces of any blocks that fit in one call.
 //! Mapped pages give no faults, so their use cannot be seen, and they go first in, first out. What
 //! can be seen is a *refault*: a fault on a page that was evicted. The bytes evicted since then say
 //! how much more the view would have had to keep, as in Linux's detection of working sets.
@@ -11,8 +11,8 @@ use std::ops::Range;
 use rangemap::RangeMap;
 use saltpan_proto::BLOCK_BYTES;
 
-/// Numbers a connection's batches. Later ones are higher.
-pub type BatchId = u64;
+/// Numbers a connection's page sets. Later ones are higher.
+pub type PageSetId = u64;
 
 /// Whole pages, in order. Each run lies within one block.
 pub type Runs = Vec<Range<u64>>;
@@ -30,7 +30,7 @@ pub(crate) enum State {
     Passed(u64),
 }
 
-pub(crate) struct Batch {
+pub(crate) struct PageSet {
     pub runs: Runs,
     pub is_block: bool,
     pub state: State,
@@ -40,13 +40,13 @@ pub(crate) struct Batch {
     pub bytes: u64,
 }
 
-impl Batch {
+impl PageSet {
     pub fn piece_bytes(&self) -> u64 {
         if self.is_block { 0 } else { self.bytes }
     }
 }
 
-/// Bytes of all batches, and of those that are pieces.
+/// Bytes of all page sets, and of those that are pieces.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Distance {
     pub bytes: i64,
@@ -55,12 +55,12 @@ pub(crate) struct Distance {
 
 #[derive(Default)]
 pub(crate) struct Residency {
-    batches: BTreeMap<BatchId, Batch>,
-    /// By the start of each run: its end, and its batch.
-    index: BTreeMap<u64, (u64, BatchId)>,
-    pub guesses: BTreeMap<BatchId, u64>,
-    pub queue: BTreeMap<u64, BatchId>,
-    /// The memory of the batches in each state.
+    page_sets: BTreeMap<PageSetId, PageSet>,
+    /// By the start of each run: its end, and its page set.
+    index: BTreeMap<u64, (u64, PageSetId)>,
+    pub guesses: BTreeMap<PageSetId, u64>,
+    pub queue: BTreeMap<u64, PageSetId>,
+    /// The memory of the page sets in each state.
     pub guess_bytes: u64,
     pub current_bytes: u64,
     pub passed_bytes: u64,
@@ -79,16 +79,19 @@ impl Residency {
         self.index.len() as u64
     }
 
-    pub fn get(&self, id: BatchId) -> Option<&Batch> {
-        self.batches.get(&id)
+    pub fn get(&self, id: PageSetId) -> Option<&PageSet> {
+        self.page_sets.get(&id)
     }
 
-    pub fn take_probe(&mut self, id: BatchId) -> Option<u64> {
-        self.batches.get_mut(&id)?.probe_bytes.take()
+    pub fn take_probe(&mut self, id: PageSetId) -> Option<u64> {
+        self.page_sets.get_mut(&id)?.probe_bytes.take()
     }
 
     /// The held runs that have any of some offsets, last first.
-    pub fn overlapping(&self, offsets: Range<u64>) -> impl Iterator<Item = (Range<u64>, BatchId)> {
+    pub fn overlapping(
+        &self,
+        offsets: Range<u64>,
+    ) -> impl Iterator<Item = (Range<u64>, PageSetId)> {
         let earlier = self.index.range(..offsets.end).rev().map(|(&at, &(end, id))| (at..end, id));
         earlier.take_while(move |(run, _)| run.end > offsets.start)
     }
@@ -121,38 +124,38 @@ impl Residency {
         gaps
     }
 
-    pub fn insert(&mut self, id: BatchId, batch: Batch) {
-        self.index.extend(batch.runs.iter().map(|run| (run.start, (run.end, id))));
-        self.enlist(id, batch);
+    pub fn insert(&mut self, id: PageSetId, page_set: PageSet) {
+        self.index.extend(page_set.runs.iter().map(|run| (run.start, (run.end, id))));
+        self.enlist(id, page_set);
     }
 
-    pub fn set_state(&mut self, id: BatchId, state: State) {
-        if let Some(batch) = self.delist(id) {
-            self.enlist(id, Batch { state, ..batch });
+    pub fn set_state(&mut self, id: PageSetId, state: State) {
+        if let Some(page_set) = self.delist(id) {
+            self.enlist(id, PageSet { state, ..page_set });
         }
     }
 
-    pub fn remove(&mut self, id: BatchId) -> Option<Batch> {
-        let batch = self.delist(id)?;
-        batch.runs.iter().for_each(|run| _ = self.index.remove(&run.start));
-        Some(batch)
+    pub fn remove(&mut self, id: PageSetId) -> Option<PageSet> {
+        let page_set = self.delist(id)?;
+        page_set.runs.iter().for_each(|run| _ = self.index.remove(&run.start));
+        Some(page_set)
     }
 
-    /// Removes a batch, and remembers its pages if the program may have used them.
-    pub fn evict(&mut self, id: BatchId) {
+    /// Removes a page set, and remembers its pages if the program may have used them.
+    pub fn evict(&mut self, id: PageSetId) {
         let ghost = Distance {
             bytes: self.evicted.bytes - self.passed_bytes as i64,
             piece_bytes: self.evicted.piece_bytes - self.passed_piece_bytes as i64,
         };
         let was_shown =
-            |it: &Batch| !matches!(it.state, State::Guess(_)) && it.probe_bytes.is_none();
-        if let Some(batch) = self.remove(id).filter(was_shown) {
+            |it: &PageSet| !matches!(it.state, State::Guess(_)) && it.probe_bytes.is_none();
+        if let Some(page_set) = self.remove(id).filter(was_shown) {
             if self.ghosts[0].len() > MOST_GHOSTS {
                 self.ghosts[1] = std::mem::take(&mut self.ghosts[0]);
             }
-            batch.runs.iter().for_each(|run| self.ghosts[0].insert(run.clone(), ghost));
-            self.evicted.bytes += batch.bytes as i64;
-            self.evicted.piece_bytes += batch.piece_bytes() as i64;
+            page_set.runs.iter().for_each(|run| self.ghosts[0].insert(run.clone(), ghost));
+            self.evicted.bytes += page_set.bytes as i64;
+            self.evicted.piece_bytes += page_set.piece_bytes() as i64;
         }
     }
 
@@ -166,28 +169,28 @@ impl Residency {
         })
     }
 
-    fn enlist(&mut self, id: BatchId, batch: Batch) {
-        *self.bytes_in(batch.state) += batch.bytes;
-        match batch.state {
+    fn enlist(&mut self, id: PageSetId, page_set: PageSet) {
+        *self.bytes_in(page_set.state) += page_set.bytes;
+        match page_set.state {
             State::Guess(tick) => drop(self.guesses.insert(id, tick)),
             State::Passed(place) => {
                 self.queue.insert(place, id);
-                self.passed_piece_bytes += batch.piece_bytes();
+                self.passed_piece_bytes += page_set.piece_bytes();
             }
             State::Current => {}
         }
-        self.batches.insert(id, batch);
+        self.page_sets.insert(id, page_set);
     }
 
-    fn delist(&mut self, id: BatchId) -> Option<Batch> {
-        let batch = self.batches.remove(&id)?;
-        *self.bytes_in(batch.state) -= batch.bytes;
+    fn delist(&mut self, id: PageSetId) -> Option<PageSet> {
+        let page_set = self.page_sets.remove(&id)?;
+        *self.bytes_in(page_set.state) -= page_set.bytes;
         self.guesses.remove(&id);
-        if let State::Passed(place) = batch.state {
+        if let State::Passed(place) = page_set.state {
             self.queue.remove(&place);
-            self.passed_piece_bytes -= batch.piece_bytes();
+            self.passed_piece_bytes -= page_set.piece_bytes();
         }
-        Some(batch)
+        Some(page_set)
     }
 
     fn bytes_in(&mut self, state: State) -> &mut u64 {

@@ -10,7 +10,7 @@ use std::ops::Range;
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::nest::{Heading, Nest};
-use crate::residency::{BatchId, Runs};
+use crate::residency::{PageSetId, Runs};
 
 /// A stream of no more rows than this is a sweep, or the few sweeps of a stencil.
 pub(crate) const FEW_ROWS: u64 = 8;
@@ -47,8 +47,8 @@ pub(crate) struct Stream {
     /// How far it is expected to go at the heading's level, since the last stream went further. What it
     /// is given on that ground is not in its nest until it has been seen to pass it.
     pub expected: i64,
-    /// The batches that the thread is in.
-    pub current: Vec<BatchId>,
+    /// The page sets that the thread is in.
+    pub current: Vec<PageSetId>,
     /// How many of them were probes.
     pub probes: usize,
     /// The window and the read-ahead that it would have, in bytes, if memory were plentiful.

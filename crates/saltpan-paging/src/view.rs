@@ -12,7 +12,7 @@ use crate::budget::{Budget, MOST_DIRTY_BYTES};
 use crate::forecast::Forecast;
 use crate::nest::Nest;
 use crate::predictor::Strides;
-use crate::residency::{Batch, Residency};
+use crate::residency::{PageSet, Residency};
 use crate::stream::{FEW_ROWS, Stream};
 
 /// Views of up to this many blocks are resident from the start, and stay so while there is room.
@@ -142,7 +142,7 @@ impl View {
 
     /// In a vast view, a page here and there has three pages of page tables to itself. Few such are
     /// kept, unless the program comes back to them.
-    pub fn least_batch_bytes(&self) -> u64 {
+    pub fn least_page_set_bytes(&self) -> u64 {
         if self.bytes() > 1 << 40 { BLOCK_BYTES / 8 } else { 0 }
     }
 
@@ -229,7 +229,7 @@ impl View {
         if is_scattered && !self.has_ended {
             self.expect_reuse();
         }
-        self.keep_pieces(if self.least_batch_bytes() == 0 { PAGE_BYTES } else { 0 });
+        self.keep_pieces(if self.least_page_set_bytes() == 0 { PAGE_BYTES } else { 0 });
         if let Some(row) = self.whole_row_at(bytes.start) {
             return self.around(
                 &row,
@@ -264,15 +264,15 @@ impl View {
         Some(offset..offset + row)
     }
 
-    /// Takes in that a stream has grown at a level, and been given its current batches.
+    /// Takes in that a stream has grown at a level, and been given its current page sets.
     pub fn handle_advance(&mut self, stream: &Stream, level: usize) {
         self.strays = self.strays.saturating_sub(1);
         if let Some(extent) = stream.extent_to_remember(level) {
             self.strides.remember_extent(stream.nest.stride(level), extent);
         }
         if stream.nest.rows() > FEW_ROWS {
-            let given = stream.current.iter().filter_map(|&batch| self.held.get(batch));
-            self.keep_pieces(given.map(Batch::piece_bytes).sum());
+            let given = stream.current.iter().filter_map(|&page_set| self.held.get(page_set));
+            self.keep_pieces(given.map(PageSet::piece_bytes).sum());
         }
     }
 

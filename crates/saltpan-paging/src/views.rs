@@ -8,7 +8,7 @@ use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::budget::{Budget, Room};
 use crate::credit::Credit;
-use crate::residency::{Batch, BatchId, Runs, State};
+use crate::residency::{PageSet, PageSetId, Runs, State};
 use crate::view::{View, ViewId, ViewKind};
 
 /// A node's views keep at least this much between them, so that a loop over a dozen goes by whole blocks.
@@ -17,10 +17,10 @@ const LEAST_KEPT_UNSENT_BYTES: u64 = 32 * BLOCK_BYTES;
 /// What the pager is to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Get a batch, and keep it from the program.
-    Fetch(ViewId, BatchId, Runs),
-    /// Let the program have a batch, as soon as it has come.
-    Show(ViewId, BatchId),
+    /// Get a page set, and keep it from the program.
+    Fetch(ViewId, PageSetId, Runs),
+    /// Let the program have a page set, as soon as it has come.
+    Show(ViewId, PageSetId),
 }
 
 /// On what ground some runs are fetched.
@@ -38,7 +38,7 @@ pub(crate) struct Views {
     pub credit: Credit,
     pub all: BTreeMap<ViewId, View>,
     pub actions: VecDeque<Action>,
-    /// Numbers batches, and places in the queues.
+    /// Numbers page sets, and places in the queues.
     serial: u64,
 }
 
@@ -60,42 +60,49 @@ impl Views {
             || self.sum(|view| view.held.runs()) > room.runs
     }
 
-    /// Shows the program some runs, but for probes, and returns the batches that it did not have yet.
-    pub fn give(&mut self, id: ViewId, runs: Runs, ground: Ground) -> Vec<BatchId> {
+    /// Shows the program some runs, but for probes, and returns the page sets that it did not have yet.
+    pub fn give(&mut self, id: ViewId, runs: Runs, ground: Ground) -> Vec<PageSetId> {
         let (held, mut given) = (&mut self.get(id).held, Vec::new());
         for run in &runs {
-            while let Some((_, batch)) =
+            while let Some((_, page_set)) =
                 { held.overlapping(run.clone()).find(|(_, it)| held.guesses.contains_key(it)) }
             {
-                held.set_state(batch, State::Current);
-                given.push(batch);
+                held.set_state(page_set, State::Current);
+                given.push(page_set);
             }
         }
         given.extend(self.fetch(id, runs, State::Current, ground));
         let is_shown =
             |&&it: &&_| self.all[&id].held.get(it).is_some_and(|it| it.probe_bytes.is_none());
-        self.actions.extend(given.iter().filter(is_shown).map(|&batch| Action::Show(id, batch)));
+        self.actions
+            .extend(given.iter().filter(is_shown).map(|&page_set| Action::Show(id, page_set)));
         given
     }
 
     /// Asks for what is missing of some runs, in their order.
-    pub fn fetch(&mut self, id: ViewId, runs: Runs, state: State, ground: Ground) -> Vec<BatchId> {
+    pub fn fetch(
+        &mut self,
+        id: ViewId,
+        runs: Runs,
+        state: State,
+        ground: Ground,
+    ) -> Vec<PageSetId> {
         let (view, each_bytes) = (&self.all[&id], self.credit.probe_bytes());
         let is_block = |run: &Range<u64>| *run == view.around(run, BLOCK_BYTES);
-        let (mut batches, mut open) = (Vec::<Batch>::new(), usize::MAX);
+        let (mut page_sets, mut open) = (Vec::<PageSet>::new(), usize::MAX);
         let mut push = |run: Range<u64>, probe_bytes: Option<u64>| {
             let (bytes, is_block) = (run.end - run.start, is_block(&run));
             let is_piece = !is_block && probe_bytes.is_none();
-            let fits = |it: &&mut Batch| {
+            let fits = |it: &&mut PageSet| {
                 it.bytes + bytes <= BLOCK_BYTES && it.runs.len() < MAX_RUNS_OF_CALL
             };
-            if let Some(batch) = batches.get_mut(open).filter(|it| is_piece && fits(it)) {
-                batch.runs.push(run);
-                return batch.bytes += bytes;
+            if let Some(page_set) = page_sets.get_mut(open).filter(|it| is_piece && fits(it)) {
+                page_set.runs.push(run);
+                return page_set.bytes += bytes;
             }
-            open = if is_piece { batches.len() } else { open };
+            open = if is_piece { page_sets.len() } else { open };
             let bytes = if is_block { BLOCK_BYTES } else { bytes };
-            batches.push(Batch { runs: vec![run], bytes, is_block, state, probe_bytes });
+            page_sets.push(PageSet { runs: vec![run], bytes, is_block, state, probe_bytes });
         };
         let gaps = runs.iter().flat_map(|run| view.held.missing(view.around(run, PAGE_BYTES)));
         // In a view that takes only blocks, several runs may ask for the same one.
@@ -111,27 +118,27 @@ impl Views {
             }
             (!gap.is_empty()).then(|| push(gap, None));
         }
-        let add = |mut batch: Batch| {
-            self.credit.spend(if ground == Ground::Demand { 0 } else { batch.bytes });
+        let add = |mut page_set: PageSet| {
+            self.credit.spend(if ground == Ground::Demand { 0 } else { page_set.bytes });
             self.serial += 1;
-            batch.runs.sort_unstable_by_key(|run| run.start);
-            self.actions.push_back(Action::Fetch(id, self.serial, batch.runs.clone()));
+            page_set.runs.sort_unstable_by_key(|run| run.start);
+            self.actions.push_back(Action::Fetch(id, self.serial, page_set.runs.clone()));
             let (serial, view) = (self.serial, self.get(id));
-            batch.bytes = batch.bytes.max(view.least_batch_bytes());
-            view.held.insert(serial, batch);
+            page_set.bytes = page_set.bytes.max(view.least_page_set_bytes());
+            view.held.insert(serial, page_set);
             serial
         };
-        batches.into_iter().map(add).collect()
+        page_sets.into_iter().map(add).collect()
     }
 
-    /// Puts batches at the back of their view's queue for eviction. They go by offset, since only bytes
+    /// Puts page sets at the back of their view's queue for eviction. They go by offset, since only bytes
     /// that are stored in order share an entry of the map.
-    pub fn pass(&mut self, id: ViewId, mut batches: Vec<BatchId>) {
-        batches.sort_by_key(|&it| self.all[&id].held.get(it).map(|it| it.runs[0].start));
-        for batch in batches {
+    pub fn pass(&mut self, id: ViewId, mut page_sets: Vec<PageSetId>) {
+        page_sets.sort_by_key(|&it| self.all[&id].held.get(it).map(|it| it.runs[0].start));
+        for page_set in page_sets {
             self.serial += 1;
             let place = State::Passed(self.serial);
-            self.get(id).held.set_state(batch, place);
+            self.get(id).held.set_state(page_set, place);
         }
     }
 
@@ -187,56 +194,56 @@ impl Views {
         most
     }
 
-    /// A batch that is of no use, whatever the room: a guess from before a tick, or one that has left
+    /// A page set that is of no use, whatever the room: a guess from before a tick, or one that has left
     /// its view's trail.
     pub fn surplus(
         &self,
         guessed_before: u64,
-        may_go: impl Fn(ViewId, BatchId) -> bool,
-    ) -> Option<(ViewId, BatchId)> {
+        may_go: impl Fn(ViewId, PageSetId) -> bool,
+    ) -> Option<(ViewId, PageSetId)> {
         self.all.iter().find_map(|(&id, view)| {
             let is_wrong = |&(_, &tick): &(_, &u64)| tick < guessed_before || view.trail_bytes == 0;
-            let wrong = view.held.guesses.iter().take_while(is_wrong).map(|(batch, _)| batch);
+            let wrong = view.held.guesses.iter().take_while(is_wrong).map(|(page_set, _)| page_set);
             let is_too_long = view.held.passed_bytes > view.keep_bytes();
-            let mut batches = wrong.chain(view.held.queue.values().take_while(|_| is_too_long));
-            batches.find(|&&batch| may_go(id, batch)).map(|&batch| (id, batch))
+            let mut page_sets = wrong.chain(view.held.queue.values().take_while(|_| is_too_long));
+            page_sets.find(|&&page_set| may_go(id, page_set)).map(|&page_set| (id, page_set))
         })
     }
 
-    /// The batch of some views that the program passed first, with its place in the queues.
+    /// The page set of some views that the program passed first, with its place in the queues.
     pub fn oldest(
         &self,
         is_chosen: impl Fn(&View) -> bool,
-        may_go: impl Fn(ViewId, BatchId) -> bool,
-    ) -> Option<(u64, (ViewId, BatchId))> {
+        may_go: impl Fn(ViewId, PageSetId) -> bool,
+    ) -> Option<(u64, (ViewId, PageSetId))> {
         let oldest = |(&id, view): (&ViewId, &View)| {
-            let found = view.held.queue.iter().find(|&(_, &batch)| may_go(id, batch));
-            found.map(|(&place, &batch)| (place, (id, batch)))
+            let found = view.held.queue.iter().find(|&(_, &page_set)| may_go(id, page_set));
+            found.map(|(&place, &page_set)| (place, (id, page_set)))
         };
         self.all.iter().filter(|(_, view)| is_chosen(view)).filter_map(oldest).min()
     }
 
-    /// The batch that has to make room: the one that the program passed first, or else the last guess.
+    /// The page set that has to make room: the one that the program passed first, or else the last guess.
     pub fn victim(
         &mut self,
-        may_go: impl Fn(ViewId, BatchId) -> bool,
-    ) -> Option<(ViewId, BatchId)> {
-        while let Some((place, (id, batch))) = self.oldest(|_| true, &may_go) {
+        may_go: impl Fn(ViewId, PageSetId) -> bool,
+    ) -> Option<(ViewId, PageSetId)> {
+        while let Some((place, (id, page_set))) = self.oldest(|_| true, &may_go) {
             // Refaults earn credit only in a loop that does not fit. Then what was fetched twice gets
             // another round, three times in four, so that the loop keeps some of itself. Otherwise
             // the order is strict, which gets rid of every page that was fetched in vain.
             let held = &self.all[&id].held;
-            let is_reused = held.refault_distance(held.get(batch)?.runs[0].start).is_some();
+            let is_reused = held.refault_distance(held.get(page_set)?.runs[0].start).is_some();
             let is_lucky = place.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 62 != 0;
             if !(is_reused && is_lucky && self.credit.is_ample()) {
-                return Some((id, batch));
+                return Some((id, page_set));
             }
-            self.pass(id, vec![batch]);
+            self.pass(id, vec![page_set]);
         }
         let guesses = self
             .all
             .iter()
             .flat_map(|(&id, view)| view.held.guesses.keys().map(move |&it| (id, it)));
-        guesses.rev().find(|&(id, batch)| may_go(id, batch))
+        guesses.rev().find(|&(id, page_set)| may_go(id, page_set))
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use saltpan_paging::{BatchId, Forecast};
+use saltpan_paging::{Forecast, PageSetId};
 use saltpan_proto::local::{Handle, Reply};
 
 use super::PinUser;
@@ -28,7 +28,7 @@ pub(super) enum Event {
     },
     Loaded {
         view: u64,
-        batch: BatchId,
+        batch: PageSetId,
         reply: Result<Reply>,
         slot: Option<Slot>,
     },

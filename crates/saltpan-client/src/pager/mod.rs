@@ -6,8 +6,8 @@
 
 mod allowance;
 mod backing;
-mod batch;
 mod event;
+mod held_pages;
 mod hold;
 mod load_control;
 mod map_share;

@@ -6,11 +6,11 @@ use std::sync::mpsc::SyncSender;
 use std::time::Instant;
 
 use rangemap::RangeSet;
-use saltpan_paging::{BatchId, Policy, Runs};
+use saltpan_paging::{PageSetId, Policy, Runs};
 use saltpan_proto::local::{Reply, ToNode};
 
 use super::backing::{Backing, InSlot, must};
-use super::batch::{self, Batch, Contents};
+use super::held_pages::{self, Contents, HeldPages};
 use super::hold::Hold;
 use super::{PinUser, parallel};
 use crate::memory::Slot;
@@ -46,19 +46,19 @@ pub(super) struct Usage {
 pub(super) struct PagedView {
     // First, so that nothing is mapped any more when the slots are dropped.
     pub(super) backing: Backing,
-    pub(super) batches: BTreeMap<BatchId, Batch>,
+    pub(super) batches: BTreeMap<PageSetId, HeldPages>,
     pub(super) usage: Usage,
     /// The batches that are wanted and have come, but are not shown yet.
-    pub(super) ready: BTreeSet<BatchId>,
+    pub(super) ready: BTreeSet<PageSetId>,
     /// Blocks that were mapped and have no page-table entries yet.
-    bare: Vec<BatchId>,
+    bare: Vec<PageSetId>,
     /// Blocks that have lost pieces, and whose page tables may be empty.
     vacated: BTreeSet<u64>,
     /// The offsets that stay mapped, by the number of their pin.
     pub(super) pins: BTreeMap<u64, (Range<u64>, PinUser)>,
     /// The batches that a checkpoint or an end call has yet to look at, and who waits for that. They
     /// go by offset, since only bytes that are stored in order share an entry of the map.
-    unsaved: BTreeSet<(u64, BatchId)>,
+    unsaved: BTreeSet<(u64, PageSetId)>,
     savers: Vec<SyncSender<Result<()>>>,
     pub(super) hold: Option<Hold>,
     /// Its transaction has ended.
@@ -94,16 +94,16 @@ impl PagedView {
         self.usage.pieces + self.usage.installed
     }
 
-    pub(super) fn is_pinned(&self, batch: &Batch) -> bool {
+    pub(super) fn is_pinned(&self, batch: &HeldPages) -> bool {
         self.pins.values().any(|(pin, _)| batch.overlaps(pin))
     }
 
-    pub(super) fn add(&mut self, id: BatchId, runs: Runs) {
-        self.batches.insert(id, Batch::new(&self.backing, runs));
+    pub(super) fn add(&mut self, id: PageSetId, runs: Runs) {
+        self.batches.insert(id, HeldPages::new(&self.backing, runs));
     }
 
     /// Lets the program have a batch, once it has come.
-    pub(super) fn want(&mut self, id: BatchId) {
+    pub(super) fn want(&mut self, id: PageSetId) {
         if let Some(batch) = self.batches.get_mut(&id) {
             batch.is_wanted = true;
             self.ready.extend(batch.has_arrived().then_some(id));
@@ -111,7 +111,7 @@ impl PagedView {
     }
 
     /// Starts to get a queued batch. One that fails is forgotten.
-    pub(super) fn load(&mut self, id: BatchId, ahead: bool) -> Result<(), (Runs, crate::Error)> {
+    pub(super) fn load(&mut self, id: PageSetId, ahead: bool) -> Result<(), (Runs, crate::Error)> {
         let batch = self.batches.get_mut(&id).expect("it is queued");
         if let Err(error) = batch.load(&self.backing, id, ahead) {
             return Err((self.remove(id).runs, error));
@@ -125,7 +125,7 @@ impl PagedView {
     /// Takes in the answer to a load. A batch that has not come is forgotten.
     pub(super) fn handle_loaded(
         &mut self,
-        id: BatchId,
+        id: PageSetId,
         reply: Result<Reply>,
         slot: Option<Slot>,
     ) -> Result<(), (Runs, Option<crate::Error>)> {
@@ -140,7 +140,7 @@ impl PagedView {
         }
     }
 
-    fn remove(&mut self, id: BatchId) -> Batch {
+    fn remove(&mut self, id: PageSetId) -> HeldPages {
         let batch = self.batches.remove(&id).expect("it is held");
         if !matches!(batch.contents, Contents::Queued) {
             *if batch.is_block { &mut self.usage.blocks } else { &mut self.usage.pieces } -=
@@ -156,8 +156,8 @@ impl PagedView {
     /// Runs some work on some batches at once, while the backing is at hand.
     fn with_batches(
         &mut self,
-        ids: impl IntoIterator<Item = BatchId>,
-        work: impl FnOnce(&mut Backing, &mut [Batch]),
+        ids: impl IntoIterator<Item = PageSetId>,
+        work: impl FnOnce(&mut Backing, &mut [HeldPages]),
     ) {
         let taken = ids.into_iter().filter_map(|id| self.batches.remove_entry(&id));
         let (ids, mut batches): (Vec<_>, Vec<_>) = taken.unzip();
@@ -167,8 +167,8 @@ impl PagedView {
 
     /// Makes those of some batches ready that a fork has withdrawn. The others stay so, which spares the
     /// next fork that work.
-    pub(super) fn recall(&mut self, ids: &[BatchId]) {
-        let is_withdrawn = |it: &Batch| it.is_wanted && it.has_arrived() && !it.is_shown;
+    pub(super) fn recall(&mut self, ids: &[PageSetId]) {
+        let is_withdrawn = |it: &HeldPages| it.is_wanted && it.has_arrived() && !it.is_shown;
         self.ready.extend(ids.iter().filter(|id| is_withdrawn(&self.batches[id])));
     }
 
@@ -177,7 +177,7 @@ impl PagedView {
     }
 
     /// Whether the program may be dropping some of a batch's pages just now.
-    pub(super) fn is_in_doubt(&self, batch: &Batch) -> bool {
+    pub(super) fn is_in_doubt(&self, batch: &HeldPages) -> bool {
         let is_in_doubt = |pages: &SpillPages| {
             batch.runs.iter().any(|run| pages.is_in_doubt(&self.backing.addresses(run)))
         };
@@ -185,13 +185,13 @@ impl PagedView {
     }
 
     /// Says whether a batch can be [evicted](Self::evict) now. If so, it must be.
-    pub(super) fn seal(&self, batch: &Batch) -> bool {
+    pub(super) fn seal(&self, batch: &HeldPages) -> bool {
         let pages = self.backing.span.spill().filter(|_| batch.is_shown);
         pages.is_none_or(|pages| must(pages.seal(&batch.addresses(&self.backing))))
     }
 
     /// Gives a spill zeros where the program has dropped pages of a batch that is shown.
-    pub(super) fn refill(&self, id: BatchId) {
+    pub(super) fn refill(&self, id: PageSetId) {
         if let Some(pages) = self.backing.span.spill() {
             let parts = self.batches[&id].addresses(&self.backing);
             parts.into_iter().for_each(|part| must(pages.refill(part)));
@@ -199,7 +199,7 @@ impl PagedView {
     }
 
     /// Shows the program those of some batches that are ready.
-    pub(super) fn show(&mut self, mut ids: Vec<BatchId>) {
+    pub(super) fn show(&mut self, mut ids: Vec<PageSetId>) {
         if self.is_held() {
             return;
         }
@@ -236,10 +236,10 @@ impl PagedView {
     }
 
     /// Lets batches go that the policy has forgotten, and sends the node what has changed in them.
-    pub(super) fn evict(&mut self, ids: &[BatchId], policy: &Policy) {
+    pub(super) fn evict(&mut self, ids: &[PageSetId], policy: &Policy) {
         let mut victims: Vec<_> = ids.iter().map(|&id| self.remove(id)).collect();
         // Dropping or withdrawing pages leaves their page tables behind, which in a large view would add up.
-        let leaves_tables = |it: &&Batch| it.is_shown && !it.is_block || self.is_spill();
+        let leaves_tables = |it: &&HeldPages| it.is_shown && !it.is_block || self.is_spill();
         let vacated = victims.iter().filter(leaves_tables).flat_map(|it| &it.runs);
         self.vacated.extend(Vec::from_iter(vacated.map(|run| run.start / BLOCK_BYTES)));
         withdraw(&self.backing, &mut victims);
@@ -258,7 +258,7 @@ impl PagedView {
         for addresses in joined.iter().filter(|_| is_writable) {
             must(self.backing.span.stop_stores(addresses.clone()));
         }
-        batch::store_pieces(&mut self.backing, victims.iter_mut(), is_writable);
+        held_pages::store_pieces(&mut self.backing, victims.iter_mut(), is_writable);
         must(self.backing.span.uninstall(&joined));
         self.depopulate(&blocks);
         self.hide_around(blocks, policy);
@@ -362,7 +362,7 @@ impl PagedView {
                 next.push(id);
             }
             self.with_batches(next, |backing, batches| {
-                batch::store_pieces(backing, batches.iter_mut(), false);
+                held_pages::store_pieces(backing, batches.iter_mut(), false);
                 store_blocks(backing, batches, is_writing);
             });
         }
@@ -389,7 +389,8 @@ impl PagedView {
         }
         let for_kernel = || self.pins.values().filter(|(_, user)| *user == PinUser::Kernel);
         let is_partial = for_kernel().next().is_some();
-        let is_held = |it: &Batch| it.is_shown && !for_kernel().any(|(pin, _)| it.overlaps(pin));
+        let is_held =
+            |it: &HeldPages| it.is_shown && !for_kernel().any(|(pin, _)| it.overlaps(pin));
         let held = self.batches.iter().filter(|(_, batch)| is_held(batch));
         if self.is_spill() {
             let is_whole = self.hold_spill(held.map(|(&id, _)| id).collect());
@@ -413,7 +414,7 @@ impl PagedView {
 
     /// Withdraws some batches, and says whether that was all of them. The others are write-protected, but
     /// a drop may yet change them.
-    fn hold_spill(&mut self, ids: Vec<BatchId>) -> bool {
+    fn hold_spill(&mut self, ids: Vec<PageSetId>) -> bool {
         let (sealed, in_doubt): (Vec<_>, Vec<_>) =
             ids.into_iter().partition(|id| self.seal(&self.batches[id]));
         for addresses in self.addresses_of(in_doubt.iter().map(|id| &self.batches[id])) {
@@ -467,7 +468,7 @@ impl PagedView {
 
     /// What was hidden or withdrawn is shown again like any other batch.
     fn allow_stores(&self) {
-        let is_copied = |batch: &&Batch| matches!(batch.contents, Contents::Copied(_));
+        let is_copied = |batch: &&HeldPages| matches!(batch.contents, Contents::Copied(_));
         let pieces = self.batches.values().filter(is_copied);
         if self.is_held() {
             for addresses in self.addresses_of(pieces) {
@@ -477,13 +478,13 @@ impl PagedView {
     }
 
     /// The addresses of some batches, with neighbours joined.
-    fn addresses_of<'a>(&self, batches: impl Iterator<Item = &'a Batch>) -> Vec<Range<usize>> {
+    fn addresses_of<'a>(&self, batches: impl Iterator<Item = &'a HeldPages>) -> Vec<Range<usize>> {
         let runs: RangeSet<_> = batches.flat_map(|batch| batch.runs.iter().cloned()).collect();
         runs.iter().map(|run| self.backing.addresses(run)).collect()
     }
 
     /// For a node that is gone: copies the cached blocks that must stay, and returns the others.
-    pub(super) fn copy_cached(&mut self, is_resident: bool) -> Vec<BatchId> {
+    pub(super) fn copy_cached(&mut self, is_resident: bool) -> Vec<PageSetId> {
         let cached = self
             .batches
             .iter()
@@ -512,7 +513,7 @@ impl PagedView {
 }
 
 /// Takes the batches that are shown out of a spill, in which they have been sealed.
-fn withdraw(backing: &Backing, batches: &mut [Batch]) {
+fn withdraw(backing: &Backing, batches: &mut [HeldPages]) {
     let Some(pages) = backing.span.spill() else { return };
     let (mut blocks, pieces): (Vec<_>, Vec<_>) =
         batches.iter_mut().filter(|it| it.is_shown).partition(|it| it.is_block);
@@ -520,7 +521,7 @@ fn withdraw(backing: &Backing, batches: &mut [Batch]) {
     parallel::for_each(&mut blocks, COPIES_OF_THREAD, |block| block.withdraw(backing, pages));
 }
 
-fn store_blocks(backing: &mut Backing, batches: &mut [Batch], is_writing: bool) {
+fn store_blocks(backing: &mut Backing, batches: &mut [HeldPages], is_writing: bool) {
     let changed = batches.iter_mut().filter(|batch| batch.is_block && batch.may_differ());
     let mut blocks: Vec<_> = changed.map(|block| (block, Ok(None))).collect();
     blocks.sort_unstable_by_key(|(block, _)| block.runs[0].start);
@@ -536,12 +537,15 @@ fn store_blocks(backing: &mut Backing, batches: &mut [Batch], is_writing: bool) 
     }
 }
 
-fn unpin_cached<'a>(link: &crate::link::Link, batches: impl Iterator<Item = &'a Batch> + Clone) {
+fn unpin_cached<'a>(
+    link: &crate::link::Link,
+    batches: impl Iterator<Item = &'a HeldPages> + Clone,
+) {
     let cached = |is_shown| {
         batches
             .clone()
             .filter(|it| it.is_shown == is_shown)
-            .filter_map(Batch::cache_slot)
+            .filter_map(HeldPages::cache_slot)
             .collect::<Vec<_>>()
     };
     let (used, unused) = (cached(true), cached(false));

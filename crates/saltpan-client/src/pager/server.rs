@@ -7,15 +7,15 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
-use saltpan_paging::{Access, Action, BatchId, Policy, Runs, ViewId};
+use saltpan_paging::{Access, Action, PageSetId, Policy, Runs, ViewId};
 use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::local::{Handle, Reply, ToNode};
 
 use super::PinUser;
 use super::allowance::Allowance;
 use super::backing::Backing;
-use super::batch::Contents;
 use super::event::Event;
+use super::held_pages::Contents;
 use super::load_control::LoadControl;
 use super::paged_view::PagedView;
 use super::parallel;
@@ -45,9 +45,9 @@ pub(super) struct Server {
     allowance: Allowance,
     views: BTreeMap<ViewId, PagedView>,
     /// The batches that wait for memory or for their turn.
-    queue: VecDeque<(ViewId, BatchId)>,
+    queue: VecDeque<(ViewId, PageSetId)>,
     /// The loads under way, with the bytes that each takes beside its batch. A closed view's take all.
-    loads: BTreeMap<BatchId, u64>,
+    loads: BTreeMap<PageSetId, u64>,
     /// The views that have more to store than they may at once.
     backed_up: BTreeSet<ViewId>,
     /// In order of arrival.
@@ -267,7 +267,7 @@ impl Server {
     fn handle_loaded(
         &mut self,
         id: ViewId,
-        batch: BatchId,
+        batch: PageSetId,
         reply: Result<Reply>,
         slot: Option<Slot>,
     ) {
@@ -290,7 +290,7 @@ impl Server {
     /// pin with the error, and a thread with SIGBUS.
     fn handle_failure(
         &mut self,
-        (id, batch): (ViewId, BatchId),
+        (id, batch): (ViewId, PageSetId),
         runs: &Runs,
         error: Option<Error>,
     ) {
@@ -438,7 +438,7 @@ impl Server {
     }
 
     /// The batches that a waiter needs, and whether they are all that it needs.
-    fn needs_of(&self, waiter: &Waiter) -> (Vec<BatchId>, bool) {
+    fn needs_of(&self, waiter: &Waiter) -> (Vec<PageSetId>, bool) {
         let Range { start, end } = waiter.bytes;
         let held: Vec<_> = self.policy.batches_in(waiter.view, start..end).collect();
         let held_bytes: u64 =
@@ -541,7 +541,7 @@ impl Server {
         let guarded: BTreeSet<_> = pages
             .filter_map(|(view, at)| Some(self.policy.batches_in(view, at..at + 1).next()?.1))
             .collect();
-        let mut victims = BTreeMap::<ViewId, (Vec<BatchId>, u64)>::new();
+        let mut victims = BTreeMap::<ViewId, (Vec<PageSetId>, u64)>::new();
         let backed_up = RefCell::new(BTreeSet::new());
         loop {
             let may_go = |id, batch, is_needed: bool| {

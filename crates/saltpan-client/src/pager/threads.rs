@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use saltpan_paging::{BatchId, ViewId};
+use saltpan_paging::{PageSetId, ViewId};
 use saltpan_proto::PAGE_BYTES;
 
 use crate::trap::threads::{self, Clock};
@@ -28,7 +28,7 @@ type Place = (ViewId, u64);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct SpuriousFault {
     pub(super) address: usize,
-    pub(super) batch: BatchId,
+    pub(super) batch: PageSetId,
 }
 
 #[derive(Default)]

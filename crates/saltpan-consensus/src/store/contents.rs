@@ -38,7 +38,7 @@ pub(crate) struct HardState {
 
 /// One write to the log. Its entries replace any at or after the first of them.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Batch {
+pub(crate) struct LogWrite {
     hard_state: HardState,
     entries: Vec<StoredEntry>,
 }
@@ -51,7 +51,7 @@ struct StoredEntry {
     context: Bytes,
 }
 
-impl Batch {
+impl LogWrite {
     pub fn new<'a>(hard_state: HardState, entries: impl IntoIterator<Item = &'a Entry>) -> Self {
         let stored = |entry: &Entry| StoredEntry {
             position: position_of(entry),
@@ -123,19 +123,19 @@ impl Contents {
         History { lineage, committed: self.committed() }.is_forked_from(other)
     }
 
-    /// Adds a batch. Returns false, and changes nothing, if it cannot follow what is here.
-    pub fn replay(&mut self, batch: Batch) -> bool {
+    /// Adds a write. Returns false, and changes nothing, if it cannot follow what is here.
+    pub fn replay(&mut self, write: LogWrite) -> bool {
         let last = self.last().index;
-        let first = batch.entries.first().map_or(last + 1, |entry| entry.position.index);
+        let first = write.entries.first().map_or(last + 1, |entry| entry.position.index);
         let fits = (self.hard_state.commit + 1..=last + 1).contains(&first)
-            && batch.entries.iter().zip(first..).all(|(entry, at)| entry.position.index == at)
-            && (self.hard_state.commit..first + batch.entries.len() as u64)
-                .contains(&batch.hard_state.commit);
+            && write.entries.iter().zip(first..).all(|(entry, at)| entry.position.index == at)
+            && (self.hard_state.commit..first + write.entries.len() as u64)
+                .contains(&write.hard_state.commit);
         if !fits {
             return false;
         }
         self.entries.truncate((first - self.snapshot.position.index - 1) as usize);
-        self.entries.extend(batch.entries.into_iter().map(|stored| Entry {
+        self.entries.extend(write.entries.into_iter().map(|stored| Entry {
             term: stored.position.term,
             index: stored.position.index,
             entry_type: match stored.changes_voter_set {
@@ -146,7 +146,7 @@ impl Contents {
             context: stored.context,
             ..Entry::default()
         }));
-        self.hard_state = batch.hard_state;
+        self.hard_state = write.hard_state;
         true
     }
 }

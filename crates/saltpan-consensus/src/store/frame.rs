@@ -26,7 +26,7 @@ const PAYLOAD_LABEL: &[u8] = b"payload";
 pub(crate) enum Kind {
     SnapshotHead = 1,
     SnapshotPart = 2,
-    Batch = 3,
+    LogWrite = 3,
     Watermark = 4,
     Secret = 5,
     Renumbering = 6,
@@ -109,7 +109,7 @@ impl LogRecord {
         let kinds = [
             Kind::SnapshotHead,
             Kind::SnapshotPart,
-            Kind::Batch,
+            Kind::LogWrite,
             Kind::Watermark,
             Kind::Secret,
             Kind::Renumbering,

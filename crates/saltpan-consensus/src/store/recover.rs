@@ -1,8 +1,8 @@
 //! Reads a replica's files back, whatever has happened to them.
 //!
-//! A batch is written only after everything before it has been synced. So a bad frame with no batch
-//! after it may be a write that was torn and never acknowledged, while one with a batch after it is
-//! damage. Damage to the very last batch looks torn, and the recovery poll treats it as it does an old disk.
+//! A write is made only after everything before it has been synced. So a bad frame with no write
+//! after it may be one that was torn and never acknowledged, while a bad frame with a write after it is
+//! damage. Damage to the very last write looks torn, and the recovery poll treats it as it does an old disk.
 
 use bytes::Bytes;
 use saltpan_proto::{PoolId, codec};
@@ -24,7 +24,7 @@ pub(crate) struct Recovered {
     pub(super) secret: Option<Secret>,
 }
 
-/// Where a batch is, in the order of writing.
+/// Where a write is, in the order of writing.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
     generation: u64,
@@ -36,7 +36,7 @@ struct Place {
 struct Scan {
     contents: Option<Contents>,
     read_to: Place,
-    last_batch: Place,
+    last_write: Place,
 }
 
 /// Frames, each with its offset.
@@ -46,7 +46,7 @@ type Frames = Vec<(usize, LogRecord)>;
 pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, StoreError> {
     let secrets = read_secrets(disk, pool).await?;
     let mut recovered = Recovered { secret: secrets.first().cloned(), ..Recovered::default() };
-    let (mut read_to, mut last_batch) = (Place::default(), Place::default());
+    let (mut read_to, mut last_write) = (Place::default(), Place::default());
     for (file, name) in FILES.into_iter().enumerate() {
         let bytes = read_if_present(disk, name).await?;
         for secret in &secrets {
@@ -54,13 +54,13 @@ pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, 
             let generations = frames.iter().map(|(_, frame)| frame.generation);
             recovered.last_generation = generations.fold(recovered.last_generation, u64::max);
             let scan = scan(frames);
-            last_batch = last_batch.max(scan.last_batch);
+            last_write = last_write.max(scan.last_write);
             if scan.contents.is_some() && scan.read_to > read_to {
                 (recovered.contents, recovered.file, read_to) = (scan.contents, file, scan.read_to);
             }
         }
     }
-    if last_batch > read_to {
+    if last_write > read_to {
         tracing::warn!("this node's copy of the directory is damaged; it will be fetched again");
         if let Some(contents) = &mut recovered.contents {
             contents.hard_state.intact = false;
@@ -98,9 +98,9 @@ fn find_frames(file: &Bytes, pool: PoolId, secret: &Secret) -> Result<Frames, St
 
 fn scan(frames: Frames) -> Scan {
     let place = |offset, frame: &LogRecord| Place { generation: frame.generation, offset };
-    let batches = frames.iter().filter(|(_, frame)| frame.kind == Kind::Batch);
-    let last_batch = batches.map(|(offset, frame)| place(*offset, frame)).max().unwrap_or_default();
-    let mut scan = Scan { last_batch, ..Scan::default() };
+    let writes = frames.iter().filter(|(_, frame)| frame.kind == Kind::LogWrite);
+    let last_write = writes.map(|(offset, frame)| place(*offset, frame)).max().unwrap_or_default();
+    let mut scan = Scan { last_write, ..Scan::default() };
     let generation = frames.first().map_or(0, |(_, frame)| frame.generation);
     let mut next_offset = FRAMES_START;
     let mut unbroken = frames.into_iter().take_while(|(offset, frame)| {
@@ -111,13 +111,13 @@ fn scan(frames: Frames) -> Scan {
     let Some(snapshot) = read_snapshot(&mut unbroken) else { return scan };
     let mut contents = Contents::starting_at(snapshot);
     for (offset, frame) in unbroken {
-        let batch = codec::decode(&frame.payload).ok().filter(|_| frame.kind == Kind::Batch);
-        if !batch.is_some_and(|batch| contents.replay(batch)) {
+        let write = codec::decode(&frame.payload).ok().filter(|_| frame.kind == Kind::LogWrite);
+        if !write.is_some_and(|write| contents.replay(write)) {
             break;
         }
         scan.read_to = place(offset, &frame);
     }
-    // A generation counts from its first batch, which holds the entries that followed its snapshot.
+    // A generation counts from its first write, which holds the entries that followed its snapshot.
     scan.contents = (scan.read_to.offset > 0).then_some(contents);
     scan
 }

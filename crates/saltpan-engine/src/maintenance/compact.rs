@@ -214,14 +214,14 @@ async fn entries(
 }
 
 /// Runs that lie close together in one extent, to be fetched as one.
-struct Batch {
+struct MergedRead {
     location: Arc<Location>,
     span: Range<u64>,
     /// Where each starts in the span, its length, and where it goes in the output.
     runs: Vec<(u32, u32, usize)>,
 }
 
-impl Batch {
+impl MergedRead {
     /// A gap of under a page is fetched too. No shard is that short, so it hides no lost bytes.
     fn can_take(&self, location: &Location, source: &Range<u64>) -> bool {
         self.location.id() == location.id()
@@ -232,7 +232,7 @@ impl Batch {
 
 /// The runs of a strided write are far apart in the array, but side by side in their extent; what
 /// it leaves of the bytes under it is nearly so.
-fn batches(runs: &[Run]) -> Vec<Batch> {
+fn merged_reads(runs: &[Run]) -> Vec<MergedRead> {
     let (mut placed, mut next) = (Vec::new(), 0);
     for (bytes, location, offset) in runs {
         let len = bytes.end - bytes.start;
@@ -240,39 +240,39 @@ fn batches(runs: &[Run]) -> Vec<Batch> {
         next += len as usize;
     }
     placed.sort_by_key(|(location, source, _)| (location.id(), source.start));
-    let mut batches = Vec::<Batch>::new();
+    let mut reads = Vec::<MergedRead>::new();
     for (location, source, to) in placed {
         let len = (source.end - source.start) as u32;
-        match batches.last_mut() {
+        match reads.last_mut() {
             Some(last) if last.can_take(location, &source) => {
                 last.span.end = source.end;
                 last.runs.push(((source.start - last.span.start) as u32, len, to));
             }
-            _ => batches.push(Batch {
+            _ => reads.push(MergedRead {
                 location: location.clone(),
                 span: source,
                 runs: vec![(0, len, to)],
             }),
         }
     }
-    batches
+    reads
 }
 
 async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
-    let batches = batches(runs);
+    let reads = merged_reads(runs);
     // Made only as they are started: a fetch takes kilobytes, and a window may need 100,000.
-    let fetches = stream::iter(batches).map(|batch| async move {
+    let fetches = stream::iter(reads).map(|read| async move {
         let route = Route::direct(Urgency::Ahead);
-        (fetch_for(PATIENCE, node, &batch.location, batch.span.clone(), &route).await, batch)
+        (fetch_for(PATIENCE, node, &read.location, read.span.clone(), &route).await, read)
     });
     let mut fetches = fetches.buffered(FETCHED_AT_ONCE);
     let mut packed = Buffer::new(len as usize);
     packed.fill(0);
-    while let Some((fetched, batch)) = fetches.next().await {
+    while let Some((fetched, read)) = fetches.next().await {
         let fetched =
             fetched.and_then(|span| span.into_bytes().ok_or_else(FetchError::undecodable));
         let span = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
-        for &(from, len, to) in &batch.runs {
+        for &(from, len, to) in &read.runs {
             packed[to..][..len as usize].copy_from_slice(&span[from as usize..][..len as usize]);
         }
     }

@@ -1,6 +1,5 @@
 //! Extents as shards on nodes: choosing holders, sending, holding, and fetching back.
 
-mod batch;
 pub(crate) mod cache;
 pub(crate) mod cache_policy;
 mod coding;
@@ -11,6 +10,7 @@ mod extent_buffer;
 mod fetch;
 pub(crate) mod flash_shares;
 mod frame_index;
+mod read_queue;
 
 mod holder;
 pub(crate) mod inbox;
@@ -31,7 +31,6 @@ pub(crate) mod series_cache;
 mod stored;
 mod write_reserve;
 
-pub(crate) use batch::{Batch, Route};
 pub(crate) use compressor::Compressor;
 pub(crate) use discards::Discards;
 pub use encoded::Encoded;
@@ -43,6 +42,7 @@ pub use peer::Urgency;
 pub(crate) use placed::{Placed, has_lapsed, incarnations_of};
 pub(crate) use placement::Protection;
 pub(crate) use protect::{Contents, Protector, finish, planned_extent_bytes};
+pub(crate) use read_queue::{ReadQueue, Route};
 pub(crate) use reader::refresh;
 pub(crate) use room::{ShardUse, admit, check_room};
 pub(crate) use stored::Stored;

@@ -27,7 +27,7 @@ const QUANTUM: usize = 64;
 struct Pager {
     policy: Policy,
     room: Room,
-    batches: BTreeMap<BatchId, Runs>,
+    page_sets: BTreeMap<PageSetId, Runs>,
     /// For each array and page.
     is_mapped: Vec<Vec<bool>>,
     held_bytes: u64,
@@ -57,15 +57,15 @@ impl Pager {
             };
             policy.handle_open(id, info);
         }
-        let (batches, is_mapped) = (BTreeMap::new(), vec![vec![false; pages as usize]; 2]);
-        Self { policy, room, batches, is_mapped, held_bytes: 0, faults: 0, fetched_bytes: 0 }
+        let (page_sets, is_mapped) = (BTreeMap::new(), vec![vec![false; pages as usize]; 2]);
+        Self { policy, room, page_sets, is_mapped, held_bytes: 0, faults: 0, fetched_bytes: 0 }
     }
 
-    fn set_mapped(&mut self, view: ViewId, batch: BatchId, is_mapped: bool) {
-        for run in &self.batches[&batch] {
+    fn set_mapped(&mut self, view: ViewId, page_set: PageSetId, is_mapped: bool) {
+        for run in &self.page_sets[&page_set] {
             let pages = (run.start / PAGE_BYTES) as usize..(run.end / PAGE_BYTES) as usize;
             let pages = &mut self.is_mapped[view as usize][pages];
-            assert!(!(is_mapped && pages.contains(&true)), "a page is in two batches");
+            assert!(!(is_mapped && pages.contains(&true)), "a page is in two page_sets");
             pages.fill(is_mapped);
         }
     }
@@ -82,21 +82,23 @@ impl Pager {
         self.policy.handle_room(self.room);
         while let Some(action) = self.policy.poll_action() {
             match action {
-                Action::Show(view, batch) => self.set_mapped(view, batch, true),
-                Action::Fetch(_, batch, runs) => {
+                Action::Show(view, page_set) => self.set_mapped(view, page_set, true),
+                Action::Fetch(_, page_set, runs) => {
                     self.held_bytes += bytes_of(&runs);
                     self.fetched_bytes += bytes_of(&runs);
-                    self.batches.insert(batch, runs);
+                    self.page_sets.insert(page_set, runs);
                 }
             }
         }
-        let needed = self.policy.batches_in(id, offset..offset + 1).next().map(|(_, batch)| batch);
+        let needed =
+            self.policy.page_sets_in(id, offset..offset + 1).next().map(|(_, page_set)| page_set);
         loop {
-            if let Some((view, batch)) =
+            if let Some((view, page_set)) =
                 self.policy.poll_eviction(|_, it, _| Some(it) != needed, |_, _| true)
             {
-                self.set_mapped(view, batch, false);
-                self.held_bytes -= self.batches.remove(&batch).map_or(0, |runs| bytes_of(&runs));
+                self.set_mapped(view, page_set, false);
+                self.held_bytes -=
+                    self.page_sets.remove(&page_set).map_or(0, |runs| bytes_of(&runs));
             } else if !(self.policy.is_over_room() && self.policy.handle_no_victim()) {
                 break;
             }
@@ -204,7 +206,10 @@ fn a_view_that_takes_only_blocks_never_has_one_twice() {
             pager.access(0, array, offset);
         }
         assert!(
-            pager.batches.values().all(|runs| runs.len() == 1 && runs[0].start % BLOCK_BYTES == 0)
+            pager
+                .page_sets
+                .values()
+                .all(|runs| runs.len() == 1 && runs[0].start % BLOCK_BYTES == 0)
         );
     }
 }

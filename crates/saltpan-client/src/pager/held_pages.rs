@@ -1,4 +1,4 @@
-//! The memory behind a batch: fetching it, showing it to the program, and saving what was written.
+//! The memory behind a page set: fetching it, showing it to the program, and saving what was written.
 //!
 //! A whole block is a slot of shared memory, mapped into the view. Pieces are copied into the
 //! program's own memory. They take no slot and no entry in the kernel's list of mappings, so there
@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use saltpan_paging::{BatchId, Runs};
+use saltpan_paging::{PageSetId, Runs};
 use saltpan_proto::local::{Call, Reply};
 
 use super::backing::{Backing, InSlot, must};
@@ -40,7 +40,7 @@ pub(super) enum Contents {
     Withdrawn(Vec<Baseline>, Vec<u8>),
 }
 
-pub(super) struct Batch {
+pub(super) struct HeldPages {
     pub(super) runs: Runs,
     pub(super) is_block: bool,
     pub(super) contents: Contents,
@@ -53,7 +53,7 @@ fn len(run: &Range<u64>) -> usize {
     (run.end - run.start) as usize
 }
 
-impl Batch {
+impl HeldPages {
     pub(super) fn new(backing: &Backing, runs: Runs) -> Self {
         let is_block = runs[0] == backing.block(runs[0].start / BLOCK_BYTES);
         Self { runs, is_block, contents: Contents::Queued, is_wanted: false, is_shown: false }
@@ -89,7 +89,7 @@ impl Batch {
     }
 
     /// Asks the node for it, unless it is all blank. It is `ahead` if nobody waits for it yet.
-    pub(super) fn load(&mut self, backing: &Backing, batch: BatchId, ahead: bool) -> Result<()> {
+    pub(super) fn load(&mut self, backing: &Backing, batch: PageSetId, ahead: bool) -> Result<()> {
         self.runs.iter().try_for_each(|run| backing.check_kept(run))?;
         let (range, mut packed) = (backing.range.name(), self.remote_runs(backing));
         let (call, slot) = if packed.is_empty() {
@@ -343,7 +343,7 @@ impl Batch {
 /// may be writing them, so it is a copy that is compared, sent, and taken for the new baseline.
 pub(super) fn store_pieces<'a>(
     backing: &mut Backing,
-    batches: impl Iterator<Item = &'a mut Batch>,
+    batches: impl Iterator<Item = &'a mut HeldPages>,
     leisure: bool,
 ) {
     let pieces = batches.filter_map(|batch| {

@@ -1,7 +1,7 @@
 //! Sends the shard reads of one fetch together: one request for each holder.
 //!
 //! Reads are queued as the fetch asks for them, and sent whenever it has nothing more to ask. So
-//! the code that finds bytes, works round failures and decodes knows nothing of batches.
+//! the code that finds bytes, works round failures and decodes knows nothing of the queue.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -28,7 +28,7 @@ const MAX_REQUEST_BYTES: u64 = BLOCK_BYTES;
 /// How one reader's shard reads travel.
 pub(crate) struct Route<'a> {
     urgency: Urgency,
-    batch: Option<&'a Batch>,
+    reads: Option<&'a ReadQueue>,
     /// Whether they are of the wanted bytes themselves, as opposed to an index.
     is_data: bool,
     is_remote: AtomicBool,
@@ -37,7 +37,7 @@ pub(crate) struct Route<'a> {
 impl Route<'_> {
     /// Each read is sent at once, on its own.
     pub fn direct(urgency: Urgency) -> Self {
-        Self { urgency, batch: None, is_data: true, is_remote: false.into() }
+        Self { urgency, reads: None, is_data: true, is_remote: false.into() }
     }
 
     pub(super) fn for_index(&self) -> Self {
@@ -60,11 +60,11 @@ impl Route<'_> {
         has_room: bool,
     ) -> Result<Bytes, Failure> {
         self.is_remote.fetch_or(holder != node.config.node, Ordering::Relaxed);
-        let Some(batch) = self.batch else {
+        let Some(reads) = self.reads else {
             return peer::read(node, holder, name, bytes, self.urgency).await;
         };
         let (reply, replied) = oneshot::channel();
-        batch.queue.lock().push(Queued {
+        reads.queue.lock().push(Queued {
             holder,
             name,
             bytes,
@@ -100,19 +100,19 @@ struct Request {
     sharing: Option<Sharing>,
 }
 
-pub(crate) struct Batch {
+pub(crate) struct ReadQueue {
     urgency: Urgency,
     queue: Mutex<Vec<Queued>>,
 }
 
-impl Batch {
+impl ReadQueue {
     pub fn new(urgency: Urgency) -> Self {
         Self { urgency, queue: Mutex::default() }
     }
 
     /// Its reads are sent only while the fetch that uses it is in [`Self::run`].
     pub fn route(&self) -> Route<'_> {
-        Route { batch: Some(self), ..Route::direct(self.urgency) }
+        Route { reads: Some(self), ..Route::direct(self.urgency) }
     }
 
     /// Runs `fetch` to its end.
