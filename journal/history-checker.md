@@ -67,7 +67,7 @@ catches it in CI, as a `RangeLost` with no excuse.
    2 s of that, its writes were made to fail at once (but see 6).
 4. **So did a stranded reader** (`a5c21e6`). An `update` must read first, and a read keeps trying for a
    minute, since its failure kills a program with a view. CI showed it once. With
-   `--faults partial,stranded --workers 1 --seconds 200`, ring locks were held for as long as the cut lasted,
+   `--faults partial,one-voter --workers 1 --seconds 200`, ring locks were held for as long as the cut lasted,
    up to 15.0 s; after the fix, 7.1 s. Failing the read would have killed the program, and giving up the
    lease would have refused all the node's writers. So only that transaction gives up its locks, while its
    read goes on. My first version went by the peers that the node *suspects*; but a holder that lags by half

@@ -223,7 +223,7 @@ def partial(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     return cut(cluster, [node], draw.sample(others, draw.randrange(1, len(others))))
 
 
-def stranded(cluster: Cluster, node: int, draw: random.Random) -> Fault:
+def one_voter(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     """Reaches one voter: enough to keep its lease and its locks, but not to save anything."""
     status = cluster.status(node) or {"nodes": []}
     voters = [each["id"] for each in status["nodes"] if each["voter"] and each["id"] != node]
@@ -286,4 +286,4 @@ def _named(*faults) -> dict:
 
 OF_NODES = _named(kill, pause, wipe, rollback, clone, flip, full_disk, failing_disk, clock, drain)
 OF_DISKS = _named(lost_files, bad_reads, slow_disk)
-OF_NETWORK = _named(isolate, partial, stranded, deaf, mute, firewall, lossy)
+OF_NETWORK = _named(isolate, partial, one_voter, deaf, mute, firewall, lossy)

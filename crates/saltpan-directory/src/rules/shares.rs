@@ -342,11 +342,11 @@ impl Shares<'_> {
             || owners.into_iter().any(|owner| self.may_soon_pay_less(owner, budget))
     }
 
-    /// An old version strands dead bytes until it is collected, even if nobody keeps it.
+    /// An old version keeps dead bytes until it is collected, even if nobody keeps it.
     fn may_soon_pay_less(self, owner: u32, budget: &StepBudget) -> bool {
         let mut old = self.arrays.old().take_while(|_| budget.try_spend(1));
         self.quota(owner).is_some()
-            && self.series.dead_bytes_of(owner).stranded > 0
+            && self.series.dead_bytes_of(owner).immovable > 0
             && old.any(|it| it.access.owner == owner && it.next_death().is_some())
     }
 
@@ -666,7 +666,7 @@ impl Shares<'_> {
     fn paid_dead_bytes(self, uid: u32) -> u64 {
         let dead = self.series.dead_bytes_of(uid);
         let unpaid_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
-        dead.stranded + dead.movable.saturating_sub(unpaid_bytes.max(LEAST_UNPAID_DEAD_BYTES))
+        dead.immovable + dead.movable.saturating_sub(unpaid_bytes.max(LEAST_UNPAID_DEAD_BYTES))
     }
 
     /// How many entries lie wholly under some writes.

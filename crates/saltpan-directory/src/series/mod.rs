@@ -105,7 +105,7 @@ impl Indexes {
         if dead.total() > 0 {
             let sum = self.dead.entry(record.owner).or_default();
             let count = |sum: u64, bytes| if add { sum + bytes } else { sum - bytes };
-            sum.stranded = count(sum.stranded, dead.stranded);
+            sum.immovable = count(sum.immovable, dead.immovable);
             sum.movable = count(sum.movable, dead.movable);
             if sum.total() == 0 {
                 self.dead.remove(&record.owner);

@@ -19,14 +19,14 @@ const STEP_EXTENTS: u32 = 64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct DeadBytes {
     /// Compaction cannot move an old version, of which one byte may keep a whole extent.
-    pub stranded: u64,
+    pub immovable: u64,
     /// In series of which no old version is kept.
     pub movable: u64,
 }
 
 impl DeadBytes {
     pub fn total(self) -> u64 {
-        self.stranded + self.movable
+        self.immovable + self.movable
     }
 }
 
@@ -129,8 +129,8 @@ impl Record {
         let bytes = self.plain_bytes.saturating_sub(2 * kept_bytes);
         match kept_bytes {
             0 => DeadBytes::default(),
-            _ if kept_bytes == self.live_bytes => DeadBytes { stranded: 0, movable: bytes },
-            _ => DeadBytes { stranded: bytes, movable: 0 },
+            _ if kept_bytes == self.live_bytes => DeadBytes { immovable: 0, movable: bytes },
+            _ => DeadBytes { immovable: bytes, movable: 0 },
         }
     }
 

@@ -3,12 +3,12 @@
 
 mod budget;
 mod caching;
+mod cut_off;
 mod endings;
 mod model;
 mod pool;
 mod program;
 mod sessions;
-mod stranded;
 mod tiers;
 mod users;
 mod wires;

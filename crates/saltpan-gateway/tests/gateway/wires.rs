@@ -18,7 +18,7 @@ pub struct Meddling {
     pub remote_caches_are_unreachable: bool,
     pub remote_caches_flip_a_bit: bool,
     /// The node at this address reaches the directory, and nothing else.
-    pub stranded: Option<&'static str>,
+    pub cut_off: Option<&'static str>,
 }
 
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl Network for Plug {
         if service == Service::Cache && meddling.remote_caches_are_unreachable {
             return Err(Unreachable::Lost);
         }
-        let is_cut = meddling.stranded.is_some_and(|node| (node == to) != (node == self.address));
+        let is_cut = meddling.cut_off.is_some_and(|node| (node == to) != (node == self.address));
         if is_cut && service != Service::Directory {
             return Err(Unreachable::NotSent);
         }

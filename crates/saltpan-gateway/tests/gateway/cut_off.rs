@@ -13,7 +13,7 @@ use crate::wires::Meddling;
 fn a_writer_that_cannot_read_gives_up_its_locks_and_still_gets_the_right_bytes() {
     for behind_a_reader in [false, true] {
         let pool = Pool::start(5);
-        pool.meddle(Meddling { stranded: Some("node-0"), ..Meddling::default() });
+        pool.meddle(Meddling { cut_off: Some("node-0"), ..Meddling::default() });
         let mut other = pool.connect(1);
         let array = other.filled("a", 1);
         let mut stuck = pool.connect(0);
@@ -46,7 +46,7 @@ fn a_write_is_refused_only_after_its_own_wait_for_the_links_to_return() {
         program.send_store(range, 1, 0, 0);
         program.commit(range)
     };
-    pool.meddle(Meddling { stranded: Some("node-0"), ..Meddling::default() });
+    pool.meddle(Meddling { cut_off: Some("node-0"), ..Meddling::default() });
     assert!(matches!(write(), Err(Error::Refused(_))));
     std::thread::scope(|scope| {
         let next = scope.spawn(write);
