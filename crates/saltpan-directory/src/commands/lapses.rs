@@ -64,7 +64,9 @@ impl Directory {
         }
         self.unmet = Some(Unmet::default());
         let attempt = attempt(self);
-        let Some(unmet) = self.unmet.take().map(|it| it.needs().clone()) else {
+        // No release makes a quota larger, whatever other limits it would lift.
+        let unmet = self.unmet.take().filter(|it| !it.is_over_quota());
+        let Some(unmet) = unmet.map(|it| it.needs().clone()) else {
             self.shortages.clear();
             return attempt;
         };
@@ -94,12 +96,8 @@ impl Directory {
     /// Has an attempt that found no room wait, if it has noted shortages.
     /// The leader hears of them.
     pub(crate) fn awaiting_release(&mut self, attempt: Result<Attempt>) -> Result<Attempt> {
-        // No release makes a quota larger, whatever other limits it would lift.
-        let is_final = |why: &str| why.contains(Limit::Quota.describe());
-        match &attempt {
-            Err(Error::NoSpace(why)) if is_final(why) => self.shortages.clear(),
-            Ok(Attempt::Crowded) | Err(Error::NoSpace(_)) => {}
-            _ => self.shortages.clear(),
+        if !matches!(attempt, Ok(Attempt::Crowded) | Err(Error::NoSpace(_))) {
+            self.shortages.clear();
         }
         match attempt {
             Err(Error::NoSpace(_)) if !self.shortages.is_empty() => Ok(Attempt::Crowded),

@@ -4,6 +4,7 @@
 //! Operators are bound by the pool's room and by their quota, but have no share to keep to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
@@ -113,26 +114,34 @@ impl Need {
     }
 }
 
-/// The needs that checks have noted. It has a lock only because they do not otherwise change the directory.
+/// What checks have noted. It has interior mutability because they do not otherwise change the directory.
 #[derive(Debug, Default)]
-pub(crate) struct Unmet(Mutex<BTreeSet<Need>>);
+pub(crate) struct Unmet {
+    needs: Mutex<BTreeSet<Need>>,
+    is_over_quota: AtomicBool,
+}
 
 impl Unmet {
     pub fn needs(&self) -> MutexGuard<'_, BTreeSet<Need>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.needs.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether a quota has refused the attempt.
+    pub fn is_over_quota(&self) -> bool {
+        self.is_over_quota.load(Ordering::Relaxed)
     }
 }
 
 impl Clone for Unmet {
     fn clone(&self) -> Self {
-        Self(self.needs().clone().into())
+        Self { needs: self.needs().clone().into(), is_over_quota: self.is_over_quota().into() }
     }
 }
 
 impl PartialEq for Unmet {
     fn eq(&self, other: &Self) -> bool {
         let needs = self.needs().clone();
-        needs == *other.needs()
+        needs == *other.needs() && self.is_over_quota() == other.is_over_quota()
     }
 }
 
@@ -389,6 +398,9 @@ impl Shares<'_> {
         let used_bytes = self.quota_used_bytes(uid).saturating_sub(uncounted_bytes);
         match self.quota(uid) {
             Some(quota) if used_bytes.saturating_add(added_bytes) > quota => {
+                if let Some(unmet) = self.unmet {
+                    unmet.is_over_quota.store(true, Ordering::Relaxed);
+                }
                 Err(Error::NoSpace(format!(
                     "{}: it is {}, of which {} is used, and this adds {}",
                     Limit::Quota.reached_by(uid),
