@@ -7,7 +7,8 @@ use std::process::Command;
 use anyhow::{Result, bail};
 use saltpan_client::trust::is_installed_with;
 
-use crate::target::{Target, set_environment};
+use crate::preload::set_environment;
+use crate::target::Target;
 
 /// Becomes the Python package's command, under the interpreter that this binary was installed with.
 pub fn to_python(target: &Target, verb: &str, args: &[OsString]) -> Result<()> {

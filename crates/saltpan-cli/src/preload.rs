@@ -36,7 +36,7 @@ fn installed() -> Option<PathBuf> {
 pub fn exec(command: &[OsString], environment: &[(&str, OsString)]) -> Result<()> {
     let (program, args) = command.split_first().context("name a program to run")?;
     let mut command = Command::new(program);
-    crate::target::set_environment(command.args(args), environment);
+    set_environment(command.args(args), environment);
     if let Some(library) = library() {
         // The loader has no way to quote these.
         if library.to_string_lossy().contains([' ', ':']) {
@@ -53,4 +53,14 @@ pub fn exec(command: &[OsString], environment: &[(&str, OsString)]) -> Result<()
         command.envs(MPI_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     }
     bail!("cannot run {program:?}: {}; check its name and PATH", command.exec())
+}
+
+/// Gives a program these variables, and unsets those that are empty.
+pub fn set_environment(program: &mut Command, environment: &[(&str, OsString)]) {
+    for (name, value) in environment {
+        match value.is_empty() {
+            true => program.env_remove(name),
+            false => program.env(name, value),
+        };
+    }
 }

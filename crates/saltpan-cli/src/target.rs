@@ -59,16 +59,6 @@ impl Target {
     }
 }
 
-/// Gives a program these variables, and unsets those that are empty.
-pub fn set_environment(program: &mut std::process::Command, environment: &[(&str, OsString)]) {
-    for (name, value) in environment {
-        match value.is_empty() {
-            true => program.env_remove(name),
-            false => program.env(name, value),
-        };
-    }
-}
-
 /// The sockets worth trying, in order. `None` stands for the one that this program is attached to.
 pub fn sockets(stand_ins: Option<&StandIns>) -> Vec<Option<PathBuf>> {
     match stand_ins {

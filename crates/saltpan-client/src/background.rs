@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
-use crate::fork::PerProcess;
+use crate::per_process::PerProcess;
 use crate::{Result, system_error};
 
 const STACK_BYTES: usize = 2 << 20;

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use crate::fork;
+use crate::signals::is_handled;
 
 /// A call that goes on lets handlers run about this often, or else between its sleeps.
 const RUN_EVERY: Duration = Duration::from_millis(10);
@@ -50,15 +51,6 @@ pub(crate) fn taking_signals<T>(work: impl FnOnce() -> T) -> T {
 pub(crate) fn run_due_handlers() {
     if DEFERRED.get().is_some_and(|(_, since)| since.elapsed() >= RUN_EVERY) {
         taking_signals(|| ());
-    }
-}
-
-pub(crate) fn is_handled(signal: libc::c_int) -> bool {
-    // SAFETY: a zeroed action is valid, and the call only fills it in.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(signal, std::ptr::null(), &mut action);
-        ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction)
     }
 }
 

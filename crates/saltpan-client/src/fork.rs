@@ -7,16 +7,15 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::marker::PhantomData;
 use std::mem::ManuallyDrop;
 use std::ops::{Deref, DerefMut, Range};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock, TryLockError};
 
 use crate::fd_table::{Entry, FdTable};
 use crate::fork_gate::{self, Gate, Passage};
 use crate::mapping::{self, Rights};
-use crate::{Error, Result, background, deferral, interposer, lock, uncancelled};
+use crate::{background, interposer, lock, per_process, signals, uncancelled};
 
 /// What a child must not have.
 pub(crate) struct ForkState {
@@ -38,7 +37,6 @@ static WITHHELD: Mutex<ForkState> =
 /// A fork has this in place of the lock on `WITHHELD`.
 static TO_WITHHELD: Gate = Gate::new();
 static TURN: Gate = Gate::new();
-static GENERATION: AtomicU64 = AtomicU64::new(0);
 /// The preloaded library runs the handlers, as the process's oldest.
 static ARE_HANDLERS_OLDEST: AtomicBool = AtomicBool::new(false);
 
@@ -98,11 +96,6 @@ static ADD_HANDLERS_EARLY: extern "C" fn() = add_handlers;
 thread_local! {
     /// It has no destructor, which would run before the handlers of `atexit`, and those may fork.
     static FORKING: Cell<Option<ManuallyDrop<Forking>>> = const { Cell::new(None) };
-}
-
-/// How many forks lie between the first process that connected and this one.
-pub(crate) fn generation() -> u64 {
-    GENERATION.load(Ordering::Relaxed)
 }
 
 /// No fork happens while this is held. If an overdue one does, its child is stopped.
@@ -199,7 +192,7 @@ extern "C" fn in_child() {
 }
 
 fn start_child(Forking { passage, inheritances, turn, signals }: Forking) {
-    GENERATION.fetch_add(1, Ordering::Relaxed);
+    per_process::begin_generation();
     let mut fork_state = inherited_state();
     fork_gate::set_prepared(false);
     let kept: Vec<_> = inheritances.iter().map(|it| it.descriptor()).collect();
@@ -229,7 +222,7 @@ impl DeferredSignals {
         unsafe {
             let (mut handled, mut before) = (std::mem::zeroed(), std::mem::zeroed());
             for signal in (1..=libc::SIGRTMAX()).filter(|&signal| signal != libc::SIGSEGV) {
-                if deferral::is_handled(signal) {
+                if signals::is_handled(signal) {
                     libc::sigaddset(&mut handled, signal);
                 }
             }
@@ -254,64 +247,4 @@ pub(crate) fn register_span(span: Range<usize>, in_child: InChild) {
 /// To be called before the span is unmapped.
 pub(crate) fn release_span(start: usize) {
     fork_state().spans.remove(&start);
-}
-
-/// A static that each process makes for itself, without touching its parent's locks.
-pub(crate) struct PerProcess<T>(AtomicPtr<(u64, OnceLock<T>)>);
-
-impl<T: Send + Sync> PerProcess<T> {
-    pub(crate) const fn new() -> Self {
-        Self(AtomicPtr::new(std::ptr::null_mut()))
-    }
-
-    /// The value, made anew if it is the parent's or is no longer usable. Old ones are leaked.
-    pub(crate) fn get(&self, is_usable: impl Fn(&T) -> bool, make: impl FnOnce() -> T) -> &T {
-        loop {
-            let current = self.0.load(Ordering::Acquire);
-            // SAFETY: cells are leaked, so one that was published stays valid.
-            if let Some((made_in, value)) = unsafe { current.as_ref() }
-                && *made_in == generation()
-                && value.get().is_none_or(&is_usable)
-            {
-                return value.get_or_init(make);
-            }
-            let fresh = Box::into_raw(Box::new((generation(), OnceLock::new())));
-            let _ = self.0.compare_exchange(current, fresh, Ordering::AcqRel, Ordering::Acquire);
-        }
-    }
-}
-
-/// A value that only the process that made it may use or drop. In a child its locks may be held
-/// by threads that do not exist, so there it gives errors, and leaks.
-pub(crate) struct ProcessOwned<T>(AtomicPtr<(u64, T)>, PhantomData<T>);
-
-impl<T> ProcessOwned<T> {
-    pub(crate) fn new(value: T) -> Self {
-        Self(Box::into_raw(Box::new((generation(), value))).into(), PhantomData)
-    }
-
-    pub(crate) fn get(&self) -> Result<&T> {
-        // SAFETY: a value is freed only when `self` is dropped.
-        let (made_in, value) = unsafe { &*self.0.load(Ordering::Acquire) };
-        if *made_in == generation() {
-            return Ok(value);
-        }
-        Err(Error::Unavailable(
-            "this object belongs to the parent process; connect again after a fork".into(),
-        ))
-    }
-
-    /// Gives a child a value of its own. The parent's is leaked.
-    pub(crate) fn replace_in_child(&self, value: T) {
-        self.0.store(Box::into_raw(Box::new((generation(), value))), Ordering::Release);
-    }
-}
-
-impl<T> Drop for ProcessOwned<T> {
-    fn drop(&mut self) {
-        if self.get().is_ok() {
-            // SAFETY: it came from a box, and this is its last use.
-            drop(unsafe { Box::from_raw(*self.0.get_mut()) });
-        }
-    }
 }

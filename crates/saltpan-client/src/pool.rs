@@ -9,8 +9,8 @@ use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
 
 use crate::catalog::apply_umask;
-use crate::fork::ProcessOwned;
 use crate::interrupt::WaitLimit;
+use crate::per_process::ProcessOwned;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::wire::{unexpected, unpack};

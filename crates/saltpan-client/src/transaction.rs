@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use rangemap::RangeSet;
 use saltpan_proto::local::{BlockGrid, Call, Reply, ToNode};
 
-use crate::fork::ProcessOwned;
 use crate::interrupt::{WaitLimit, running_time};
+use crate::per_process::ProcessOwned;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::view::interleaved;

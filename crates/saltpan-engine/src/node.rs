@@ -13,7 +13,7 @@ use saltpan_consensus::{Control, Freshness};
 use saltpan_flash::{Durability, ShardStore, StoreError};
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Error, Result, SeriesId, ShardKey};
+use saltpan_proto::{Error, Result, SeriesId, ShardKey, TxnId};
 use saltpan_runtime::{Counter, Host, Network, Shares};
 use tokio::sync::Notify;
 
@@ -104,6 +104,11 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// An id for a transaction that will not commit.
+    pub fn read_only_id(&self) -> TxnId {
+        self.ids.next_read_only(self.config.node, self.lease.incarnation())
+    }
+
     pub fn new(
         host: Host,
         network: Arc<dyn Network>,

@@ -40,6 +40,7 @@ mod reader;
 mod reclaimer;
 mod record;
 mod recover;
+mod rewriter;
 mod shared;
 mod slab;
 mod store;

@@ -13,7 +13,7 @@ use crate::quarantine::{Backoff, Round};
 use crate::reader::Held;
 use crate::shared::Shared;
 use crate::slab::{SlabId, SlotId};
-use crate::{recover, writer};
+use crate::{recover, rewriter};
 
 const TICK: Duration = Duration::from_millis(500);
 const SLABS_AT_ONCE: usize = 4;
@@ -85,7 +85,7 @@ async fn recheck(shared: &Arc<Shared>, id: SlotId) -> Result<()> {
         return Ok(());
     };
     if shared.catalog.lock().slab(id.slab).is_lost {
-        writer::rewrite(shared, &held).await
+        rewriter::rewrite(shared, &held).await
     } else {
         held.verify().await
     }

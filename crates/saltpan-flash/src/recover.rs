@@ -16,10 +16,10 @@ use crate::error::{Result, StoreError};
 use crate::quarantine::{Backoff, Round};
 use crate::reader::{Held, RETRY_PAUSES, Stored};
 use crate::record::{self, EMPTY, Record, SLOT_BYTES, Slot};
+use crate::rewriter;
 use crate::shared::Shared;
 use crate::slab::{Slab, SlabId, SlotId, bytes_of};
 use crate::table::TABLE_BYTES;
-use crate::writer;
 
 const SLABS_AT_ONCE: usize = 4;
 /// After this long, a few bad pages of a table count as lost, so that the others' shards return.
@@ -273,7 +273,7 @@ async fn supersede(shared: &Arc<Shared>, twin: &mut SlotId) -> Result<()> {
             (_, Err(error)) => return Err(error),
         },
     };
-    writer::rewrite(shared, whole).await
+    rewriter::rewrite(shared, whole).await
 }
 
 async fn is_whole(file: &Arc<dyn File>, pool: PoolId, record: Record) -> Result<bool> {

@@ -12,9 +12,7 @@ use crate::checksum::{SUM_BYTES, Summer};
 use crate::config::Durability;
 use crate::error::{Result, StoreError};
 use crate::flusher;
-use crate::partial::PartialPut;
 use crate::quarantine::Backoff;
-use crate::reader::Held;
 use crate::record::Record;
 use crate::shared::Shared;
 use crate::slab::{Class, PAGES_PER_MIB, Slab, SlabId, SlotId, bytes_of};
@@ -24,7 +22,6 @@ use crate::table::TABLE_BYTES;
 const MAX_SHARDS: usize = 1 << 22;
 /// Left free in the file system for the directory's log, plus a hundredth of what the store holds.
 const MIN_SPARE_BYTES: u64 = 32 << 20;
-const REWRITE_STEP_BYTES: usize = 1 << 20;
 
 pub async fn put(
     shared: &Arc<Shared>,
@@ -42,23 +39,6 @@ pub async fn put(
     .await
 }
 
-/// Writes a listed shard to a new place. If it is deleted meanwhile, it stays deleted. A large one goes
-/// in parts, since a small node has no memory for all of it.
-pub async fn rewrite(shared: &Arc<Shared>, held: &Held<'_>) -> Result<()> {
-    let (key, len) = (held.key(), held.len());
-    if len <= REWRITE_STEP_BYTES {
-        let shard = held.read(0..len).await?;
-        admit(shared, key, len)?;
-        return store(shared, key, shard, Durability::Synced, |is_listed| is_listed).await;
-    }
-    let mut next = Some(PartialPut::start_rewrite(shared.clone(), key, len).await?);
-    while let Some(put) = next {
-        let start = put.written_bytes() as usize;
-        next = put.append(held.read(start..len.min(start + REWRITE_STEP_BYTES)).await?).await?;
-    }
-    Ok(())
-}
-
 /// Charges for a shard of `len` bytes, and says whether `key` is listed already.
 pub fn admit(shared: &Shared, key: ShardKey, len: usize) -> Result<bool> {
     let (mut catalog, pages) = (shared.catalog.lock(), Record::pages_for(len));
@@ -73,7 +53,7 @@ pub fn admit(shared: &Shared, key: ShardKey, len: usize) -> Result<bool> {
 }
 
 /// Writes an admitted shard, and lists it if it `is_wanted`, given whether its key is listed by then.
-async fn store(
+pub async fn store(
     shared: &Arc<Shared>,
     key: ShardKey,
     shard: Bytes,

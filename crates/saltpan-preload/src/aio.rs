@@ -10,10 +10,9 @@ use std::time::{Duration, Instant};
 
 use libc::{EINPROGRESS, LIO_NOP, LIO_NOWAIT, LIO_READ, LIO_WAIT, LIO_WRITE, timespec};
 
-use crate::bounce::PIECE_BYTES;
 use crate::next::{Next, interpose};
 use crate::spans;
-use crate::staging::Staging;
+use crate::staging::{PIECE_BYTES, Staging};
 use crate::support::{die, lock};
 
 /// In place of the scheduling policy, which the C library sets in every request that it is given.

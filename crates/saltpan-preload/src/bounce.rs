@@ -7,12 +7,10 @@ use std::ffi::{c_int, c_void};
 
 use libc::iovec;
 
-use crate::staging::Staging;
+use crate::staging::{PIECE_BYTES, Staging};
 use crate::support::socket_option;
 use crate::{client, spans};
 
-/// A multiple of what direct I/O needs.
-pub const PIECE_BYTES: usize = 1 << 20;
 /// More than the kernel can allocate for one.
 const MAX_DATAGRAM_BYTES: usize = 8 << 20;
 /// The most that the kernel moves in one call.

@@ -4,9 +4,11 @@ use std::ffi::c_int;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::bounce::PIECE_BYTES;
 use crate::support::{keeping_errno, uncancelled};
 use crate::{client, heap, writeback};
+
+/// A multiple of what direct I/O needs.
+pub const PIECE_BYTES: usize = 1 << 20;
 
 /// Smaller ones come from `malloc`, which reuses its pages.
 const MIN_MAPPED_BYTES: usize = 512 << 10;

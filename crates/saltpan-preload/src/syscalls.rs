@@ -5,6 +5,7 @@ use std::ffi::{c_int, c_uint, c_void};
 use libc::{iovec, mmsghdr, msghdr, off_t, sockaddr, socklen_t, timespec};
 
 use crate::next::interpose;
+use crate::staging::PIECE_BYTES;
 use crate::support::{keeping_errno, pthread_testcancel, socket_option, uncancelled};
 use crate::{bounce, spans, writeback};
 
@@ -82,7 +83,7 @@ unsafe fn write_at_once(
     // SAFETY: the caller's promise. The other calls only ask about the file, or move its position.
     unsafe {
         let mut status: libc::stat = std::mem::zeroed();
-        if total <= bounce::PIECE_BYTES
+        if total <= PIECE_BYTES
             || libc::fstat(file, &mut status) != 0
             || status.st_mode & libc::S_IFMT != libc::S_IFREG
         {
@@ -120,10 +121,10 @@ unsafe fn read_at_once(
     // SAFETY: the caller's promise. The other calls only ask about the file, or move its position.
     unsafe {
         let mut status: libc::stat = std::mem::zeroed();
-        let needs_pieces = total > bounce::PIECE_BYTES as off_t
+        let needs_pieces = total > PIECE_BYTES as off_t
             && libc::fstat(file, &mut status) == 0
             && status.st_mode & libc::S_IFMT == libc::S_IFREG
-            && status.st_size > bounce::PIECE_BYTES as off_t;
+            && status.st_size > PIECE_BYTES as off_t;
         // Its place in the file is taken first, in one step, and what is left over is given back. A
         // thread that was cancelled in between would skip bytes.
         pthread_testcancel();
@@ -163,7 +164,7 @@ pub unsafe fn write_whole_if(
     let write = writeback::as_it_goes(file, total, write);
     // SAFETY: the caller's promise.
     unsafe {
-        match total > bounce::PIECE_BYTES && is_needed() {
+        match total > PIECE_BYTES && is_needed() {
             true => bounce::write_whole(parts, write),
             false => bounce::write(parts, write),
         }

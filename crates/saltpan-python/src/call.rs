@@ -87,3 +87,8 @@ fn made<'py>(py: Python<'py>, message: &str, error: Error) -> PyResult<Bound<'py
         }
     }
 }
+
+/// For an argument that is not the JSON that it should be.
+pub fn bad_value(error: serde_json::Error) -> PyErr {
+    PyValueError::new_err(format!("bad argument: {error}"))
+}

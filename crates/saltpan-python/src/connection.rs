@@ -2,13 +2,12 @@
 
 use std::path::PathBuf;
 
-use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use saltpan_client::{BeginOptions, Pool, spill};
 use saltpan_proto::status::Counters;
 use saltpan_proto::{ArrayId, CatalogChange, NodeId, Outcome, Version};
 
-use crate::call::{self, waiting};
+use crate::call::{self, bad_value, waiting};
 use crate::catalog::{ArrayInfo, GroupInfo, Listing};
 use crate::transaction::{AxisArg, RangeArg, Transaction, index};
 
@@ -197,9 +196,4 @@ impl Connection {
         };
         waiting(py, begin).map(Transaction::new)
     }
-}
-
-/// For an argument that is not the JSON that it should be.
-pub fn bad_value(error: serde_json::Error) -> PyErr {
-    PyValueError::new_err(format!("bad argument: {error}"))
 }

@@ -6,9 +6,8 @@ use pyo3::prelude::*;
 use saltpan_proto::local::Hints;
 use saltpan_proto::{ArrayId, Axis, Declared, Index, Intent, Opened};
 
-use crate::call::{finishing, waiting};
+use crate::call::{bad_value, finishing, waiting};
 use crate::catalog::ArrayInfo;
-use crate::connection::bad_value;
 use crate::view::View;
 
 /// An integer, or a slice as `(start, stop, step)`.

@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::fork::PerProcess;
 use crate::lock;
 use crate::memory::Memory;
+use crate::per_process::PerProcess;
 
 /// One pager's part.
 pub(super) struct MapShare(Arc<Memory>);

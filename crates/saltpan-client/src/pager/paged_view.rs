@@ -274,7 +274,7 @@ impl PagedView {
             let vacated =
                 std::mem::take(&mut self.vacated).into_iter().map(|it| self.backing.block(it));
             let is_empty = |block: &Range<u64>| {
-                policy.batches_in(self.backing.view, block.clone()).next().is_none()
+                policy.page_sets_in(self.backing.view, block.clone()).next().is_none()
             };
             self.hide_around(vacated.filter(is_empty).collect(), policy);
         }

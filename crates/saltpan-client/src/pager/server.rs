@@ -206,7 +206,7 @@ impl Server {
     fn handle_fault(&mut self, id: ViewId, fault: Fault) {
         let Some(view) = self.views.get(&id) else { return fault.pass_on() };
         let offset = view.backing.offset_of(fault.address);
-        let held = self.policy.batches_in(id, offset..offset + 1).next();
+        let held = self.policy.page_sets_in(id, offset..offset + 1).next();
         let shown = held.filter(|(_, batch)| view.batches[batch].is_shown && !view.is_held());
         let is_piece = shown.as_ref().is_some_and(|(_, batch)| !view.batches[batch].is_block);
         let is_lost = is_piece && view.backing.span.spill().is_none() && !fault.may_be_forbidden();
@@ -440,7 +440,7 @@ impl Server {
     /// The batches that a waiter needs, and whether they are all that it needs.
     fn needs_of(&self, waiter: &Waiter) -> (Vec<PageSetId>, bool) {
         let Range { start, end } = waiter.bytes;
-        let held: Vec<_> = self.policy.batches_in(waiter.view, start..end).collect();
+        let held: Vec<_> = self.policy.page_sets_in(waiter.view, start..end).collect();
         let held_bytes: u64 =
             held.iter().map(|(run, _)| run.end.min(end) - run.start.max(start)).sum();
         (held.into_iter().map(|(_, batch)| batch).collect(), held_bytes == end - start)
@@ -539,7 +539,7 @@ impl Server {
         let pages =
             self.threads.guarded().into_iter().filter(|(view, _)| self.views.contains_key(view));
         let guarded: BTreeSet<_> = pages
-            .filter_map(|(view, at)| Some(self.policy.batches_in(view, at..at + 1).next()?.1))
+            .filter_map(|(view, at)| Some(self.policy.page_sets_in(view, at..at + 1).next()?.1))
             .collect();
         let mut victims = BTreeMap::<ViewId, (Vec<PageSetId>, u64)>::new();
         let backed_up = RefCell::new(BTreeSet::new());

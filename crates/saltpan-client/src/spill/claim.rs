@@ -12,9 +12,10 @@ use saltpan_proto::Size;
 use saltpan_proto::local::{Call, HeapClaim, Reply, ToNode};
 
 use super::heap::{self, Reservation};
-use crate::fork::{self, PerProcess};
+use crate::fork;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Link;
+use crate::per_process::PerProcess;
 use crate::{BLOCK_BYTES, Error, Pool, Result, has_ordinary_spills, lock, view};
 
 /// A fixed limit on the process's private memory, in place of the node's word: a size, or `all`.

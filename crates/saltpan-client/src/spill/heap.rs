@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
-use crate::fork::PerProcess;
+use crate::per_process::PerProcess;
 use crate::{lock, mapping, pager};
 
 const PAGE: usize = PAGE_BYTES as usize;

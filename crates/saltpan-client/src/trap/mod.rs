@@ -23,8 +23,8 @@ pub(crate) use self::span::{Inherited, Shown, Span};
 pub(crate) use self::spill_pages::SpillPages;
 use self::userfault::{Change, Userfault};
 use crate::descriptor::PrivateFd;
-use crate::fork::PerProcess;
 use crate::mapping::{Mapping, Rights};
+use crate::per_process::PerProcess;
 use crate::{Error, Result, background, interposer, lock, system_error};
 
 /// Picks the mechanism: `userfaultfd`; `user`, which is that without the kernel's own faults; or

@@ -13,7 +13,8 @@ use rustix::io::{Errno, Result};
 use rustix::thread::futex;
 
 use super::{Fault, Waker};
-use crate::{fork, interposer};
+use crate::interposer;
+use crate::per_process;
 
 // The states of a report. It is free unless its thread is asleep.
 const ASLEEP: u32 = 1;
@@ -76,7 +77,7 @@ impl Signals {
     pub(super) fn install() -> Result<Self> {
         REPORTS.store(std::ptr::null_mut(), Ordering::SeqCst);
         ALL_REPORTS.iter().for_each(|report| report.turn.store(0, Ordering::SeqCst));
-        GENERATION.store(fork::generation(), Ordering::SeqCst);
+        GENERATION.store(per_process::generation(), Ordering::SeqCst);
         interposer::keep_fault_handler();
         Self.come_first()?;
         Ok(Self)
@@ -157,7 +158,7 @@ extern "C" fn handle(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_
 
 /// Waits for the verdict on a fault, and says whether the access is to be tried again.
 fn report(address: usize) -> bool {
-    if GENERATION.load(Ordering::SeqCst) != fork::generation() {
+    if GENERATION.load(Ordering::SeqCst) != per_process::generation() {
         return false;
     }
     let thread = rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs();

@@ -17,11 +17,12 @@ use saltpan_proto::local::{Call, Handle};
 
 use super::{Backing, Shared};
 use crate::fd_table::Entry;
-use crate::fork::{self, Inheritance, Inheritances, PerProcess};
+use crate::fork::{self, Inheritance, Inheritances};
 use crate::fork_gate::HOLD_LIMIT;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::mapping::{self, Mapping};
 use crate::pager::Paged;
+use crate::per_process::PerProcess;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::trap::{Heritage, Inherited, Protections};

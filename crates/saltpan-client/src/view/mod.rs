@@ -16,9 +16,9 @@ use saltpan_proto::local::BlockGrid;
 
 pub(crate) use self::inherit::paged_bytes;
 use self::tiny::Tiny;
-use crate::fork::{self, ProcessOwned};
 use crate::interrupt::WaitLimit;
 use crate::pager::{Paged, PinUser};
+use crate::per_process::{self, ProcessOwned};
 use crate::remote::RemoteRange;
 use crate::session::Session;
 use crate::view_spec::{InitialBytes, ViewSpec};
@@ -45,7 +45,7 @@ struct Shared {
     /// The array and its bytes; nothing for a temporary.
     opened: Option<Opened>,
     writable: AtomicBool,
-    /// The process that opened it, as [`fork::generation`] counts them.
+    /// The process that opened it, as [`per_process::generation`] counts them.
     opened_in: u64,
     /// In this order, so that the view is closed before its connection.
     backing: ProcessOwned<(Backing, Arc<Session>)>,
@@ -88,7 +88,7 @@ impl View {
     /// One that is `on_demand` is served by faults like a large one, unless it is very short.
     pub(crate) fn open(session: &Arc<Session>, spec: ViewSpec, on_demand: bool) -> Result<Self> {
         let (grid, writable) = (spec.range.grid, AtomicBool::new(spec.writable));
-        let (opened, opened_in) = (spec.opened.clone(), fork::generation());
+        let (opened, opened_in) = (spec.opened.clone(), per_process::generation());
         let tiny_bytes = if on_demand { ALWAYS_TINY_BYTES } else { TINY_BYTES };
         let (address, backing) = if grid.len <= tiny_bytes {
             Tiny::load(spec).map(|tiny| (tiny.address(), Backing::Tiny(tiny)))?
@@ -141,7 +141,7 @@ impl View {
 
     /// Whether the program may store to it now.
     pub fn is_writable(&self) -> bool {
-        let is_own = self.0.opened.is_none() || self.0.opened_in == fork::generation();
+        let is_own = self.0.opened.is_none() || self.0.opened_in == per_process::generation();
         is_own && self.0.writable.load(Ordering::Relaxed)
     }
 
@@ -160,7 +160,7 @@ impl View {
         if let (Backing::Paged(paged), false) = (self.backing()?, bytes.is_empty()) {
             let block = |packed| self.0.grid.locate(packed).0;
             let (pin, answer) = paged.pin(block(bytes.start)..block(bytes.end - 1) + 1, user);
-            span.pin = Some((pin, fork::generation()));
+            span.pin = Some((pin, per_process::generation()));
             WaitLimit::interruptible(None).receive(&answer)??;
         }
         Ok(span)
@@ -281,7 +281,7 @@ impl PinnedSpan {
 impl Drop for PinnedSpan {
     fn drop(&mut self) {
         if let (Some((pin, pinned_in)), Ok(Backing::Paged(paged))) = (self.pin, self.view.backing())
-            && pinned_in == fork::generation()
+            && pinned_in == per_process::generation()
         {
             paged.unpin(pin);
         }

@@ -7,12 +7,12 @@ use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::{Access, ArrayId, ArraySpec, Grid, Piece, Source, Tile, User, Version};
 use serde::{Deserialize, Serialize};
 
-use super::map::{Edit, VersionedMap};
+use super::edit::Edit;
+use super::map::VersionedMap;
 use super::metadata::Metadata;
 use super::tiles::TileSegment;
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
-use crate::rules::names::kind;
 use crate::series::SeriesTable;
 use crate::usage::{Account, Cost, Payer};
 
@@ -458,4 +458,8 @@ impl Array {
         self.overlay.collect(passed, held, series, budget);
         budget.try_spend(self.steps_to_collect(held));
     }
+}
+
+pub(crate) fn kind(is_group: bool) -> &'static str {
+    if is_group { "group" } else { "array" }
 }

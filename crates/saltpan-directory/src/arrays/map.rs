@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use saltpan_proto::{ArrayId, Grid, Piece, Result, Selection, SeriesId, Source, Tile, Version};
+use saltpan_proto::{Grid, Piece, Result, Selection, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::changes::ChangeLog;
+use super::edit::Edit;
 use super::live::LiveMap;
 use super::retired::Retired;
 use super::segment::Segment;
@@ -40,27 +41,6 @@ pub(crate) struct VersionedMap {
     /// The memory of the series that `live` names. One that several arrays share counts for one of them.
     series_bytes: u64,
     changes: ChangeLog,
-}
-
-/// Who changes a map, and when.
-pub(crate) struct Edit<'a> {
-    pub array: ArrayId,
-    pub version: Version,
-    pub series: &'a mut SeriesTable,
-}
-
-impl<'a> Edit<'a> {
-    pub fn new(array: ArrayId, version: Version, series: &'a mut SeriesTable) -> Self {
-        Self { array, version, series }
-    }
-
-    fn refer(&mut self, reference: &Reference, span: &Range<u64>) -> u64 {
-        self.series.refer(reference, self.array, span, self.version)
-    }
-
-    fn retire(&mut self, id: SeriesId, len: u64) -> u64 {
-        self.series.retire(id, len, self.version)
-    }
 }
 
 impl VersionedMap {
@@ -425,6 +405,8 @@ impl VersionedMap {
 
 #[cfg(test)]
 mod tests {
+    use saltpan_proto::{ArrayId, SeriesId};
+
     use itertools::iproduct;
     use saltpan_proto::{ArraySpec, Axis, Index};
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 use saltpan_proto::{Grid, SeriesId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::map::Edit;
+use super::edit::Edit;
 use super::segment::{Segment, within};
 use super::tiles::TileSegment;
 use crate::budget::{RETIRE_STEPS, StepBudget};

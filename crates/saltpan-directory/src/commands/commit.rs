@@ -12,10 +12,10 @@ use crate::Directory;
 use crate::arrays::{Array, Edit, LiveMap, TileSegment};
 use crate::batches::SEVERAL_LENGTHS;
 use crate::budget::{PIECE_STEPS, StepBudget, TILE_STEPS, steps_to_list};
-use crate::commands::cuts::by_array;
 use crate::commands::overlays::Layers;
 use crate::outcomes::Attempt;
 use crate::rules::protection::NewSeries;
+use crate::rules::writes::by_array;
 use crate::series::malformed;
 
 impl Directory {

@@ -12,9 +12,9 @@ use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User, Version};
 use crate::Directory;
 use crate::arrays::Array;
 use crate::budget::{MERGE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
-use crate::commands::cuts::under_writes;
 use crate::footprint::weight_of;
 use crate::rules::permissions::check_builder;
+use crate::rules::writes::under_writes;
 use crate::series::Reference;
 
 impl Directory {

@@ -143,7 +143,7 @@ mod tests {
     use saltpan_proto::{ArraySpec, Axis, Index, SeriesId, Version, codec};
 
     use super::*;
-    use crate::commands::cuts::outline;
+    use crate::rules::writes::outline;
 
     const SHAPE: [u64; 3] = [6, 5, 4];
 

@@ -16,10 +16,11 @@ use saltpan_proto::{ArrayId, Grid, Piece, Result, SeriesId, Source, Tile, TxnId}
 use crate::Directory;
 use crate::arrays::{Array, Edit, Split};
 use crate::budget::{MERGE_STEPS, PUBLISHING, StepBudget};
-use crate::commands::cuts::{LayerOf, by_array, outline};
+use crate::commands::cuts::LayerOf;
 use crate::index::spans::length;
 use crate::outcomes::{Attempt, TxnState};
 use crate::rules::shares::Level;
+use crate::rules::writes::{by_array, outline};
 
 /// A write is overlaid if each box of its outline would cut this many entries.
 const MANY_CUTS: usize = 16;

@@ -17,9 +17,9 @@ use crate::Directory;
 use crate::arrays::{Array, Edit, Split};
 use crate::batches::{Outline, Phase, Staging};
 use crate::budget::{PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
-use crate::commands::cuts::{outline, steps_to_outline};
 use crate::commands::revisions::Checked;
 use crate::outcomes::Attempt;
+use crate::rules::writes::{outline, steps_to_outline};
 use crate::series::Reference;
 
 /// To take a piece out of a staging array, and to collect it there later.

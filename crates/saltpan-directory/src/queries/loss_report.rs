@@ -7,7 +7,6 @@ use saltpan_proto::directory::Pin;
 use saltpan_proto::status::LostVersion;
 use saltpan_proto::{Grid, Tile, Version};
 
-use super::status::MAX_LISTED;
 use crate::Directory;
 use crate::arrays::Array;
 use crate::budget::{ANSWERING, StepBudget};
@@ -15,6 +14,8 @@ use crate::index::spans::length;
 use crate::rules::losses::with_runs_of;
 use crate::usage::Account;
 
+/// Where the lists of a status are cut short.
+pub(crate) const MAX_LISTED: usize = 1000;
 /// How many of a version's keepers are named.
 const MAX_KEEPERS: usize = 16;
 

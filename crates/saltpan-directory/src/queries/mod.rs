@@ -2,9 +2,9 @@
 
 pub(crate) mod begin;
 mod listings;
-mod loss_report;
+pub(crate) mod loss_report;
 mod shown;
-pub(crate) mod status;
+mod status;
 
 use saltpan_proto::directory::{Answer, Query};
 use saltpan_proto::{ArrayId, Index, Result, SeriesId, TxnId, User, Version};

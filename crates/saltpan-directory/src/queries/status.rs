@@ -6,11 +6,9 @@ use std::collections::BTreeMap;
 use saltpan_proto::directory::Pin;
 use saltpan_proto::status::{DirectoryStatus, LockCursor, LockPage, LockStatus, OldVersion};
 
-use super::loss_report::LossReport;
+use super::loss_report::{LossReport, MAX_LISTED};
 use crate::Directory;
 
-/// Where the lists are cut short.
-pub(crate) const MAX_LISTED: usize = 1000;
 /// How many under-protected series are looked at for the names of their arrays.
 const MAX_SERIES_NAMED: usize = 32 << 10;
 

@@ -7,3 +7,4 @@ pub(crate) mod permissions;
 pub(crate) mod protection;
 pub(crate) mod shares;
 pub(crate) mod verdicts;
+pub(crate) mod writes;

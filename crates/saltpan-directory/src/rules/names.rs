@@ -5,7 +5,7 @@ use saltpan_proto::{
     check_name,
 };
 
-use crate::arrays::{Array, Arrays};
+use crate::arrays::{Array, Arrays, kind};
 use crate::catalog::Catalog;
 use crate::tree::{STAGING, Tree, Visit};
 
@@ -132,10 +132,6 @@ impl Named<'_> {
             name: self.visit.name,
         }
     }
-}
-
-pub(crate) fn kind(is_group: bool) -> &'static str {
-    if is_group { "group" } else { "array" }
 }
 
 pub(crate) fn check_kind(name: &str, record: &Array, is_group: bool) -> Result<()> {

@@ -15,10 +15,10 @@ use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
 use crate::arrays::{Array, Arrays, Epoch};
 use crate::budget::StepBudget;
 use crate::catalog::Catalog;
-use crate::commands::cuts::{by_array, under_writes};
 use crate::footprint::{ENTRY_BYTES, weight_of};
 use crate::index::spans::length;
 use crate::nodes::Nodes;
+use crate::rules::writes::{by_array, under_writes};
 use crate::series::SeriesTable;
 use crate::usage::{Account, Cost, LAPSES};
 

@@ -27,7 +27,7 @@ use self::lapses::Lapses;
 use self::leases::{Leases, Probed};
 use self::overtaking::Overtaking;
 use self::slow_disks::SlowDisks;
-use crate::queries::status::MAX_LISTED;
+use crate::queries::loss_report::MAX_LISTED;
 use crate::{Directory, Effects};
 
 /// The most that the scheduler's clock moves between two calls. After a longer gap it is the leader

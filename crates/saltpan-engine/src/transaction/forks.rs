@@ -90,7 +90,7 @@ pub(super) async fn preserve(
     }
     let mut copier = forks.copier.lock().await;
     let (copies, outgoing) = copier.get_or_insert_with(|| {
-        let id = super::begin::read_only_id(&txn.node);
+        let id = txn.node.read_only_id();
         let outgoing = Outgoing::new(txn.node.clone(), id, txn.outgoing.payer);
         outgoing.mark_unattended();
         (WriteSet::for_spill(&range.opened), outgoing)

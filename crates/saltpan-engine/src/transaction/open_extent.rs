@@ -22,7 +22,6 @@ use saltpan_proto::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::begin::read_only_id;
 use super::write_state::WriteState;
 use crate::budget::Reservation;
 use crate::calls::KEEP_TRYING_FOR;
@@ -250,7 +249,7 @@ impl OpenExtent {
                 placed => return placed,
             },
         }
-        self.spill(nowhere(), stored.bytes.clone(), read_only_id(node)).await
+        self.spill(nowhere(), stored.bytes.clone(), node.read_only_id()).await
     }
 
     async fn place(&self, placed: Placed, bytes: Bytes, shun: &[NodeId]) -> Result<Placed> {
@@ -463,7 +462,7 @@ async fn spill_when_there_is_room(weak: Weak<OpenExtent>) {
             Stage::Stranded { stored, .. } => stored.clone(),
             _ => return,
         };
-        let (node, id) = (&extent.txn.node, read_only_id(&extent.txn.node));
+        let (node, id) = (&extent.txn.node, extent.txn.node.read_only_id());
         // A user who is over their share must not keep the others from writing.
         let is_in_the_way = node.stranded.common_excess_bytes() > 0;
         let payer = if is_in_the_way { Payer::Operator } else { extent.txn.payer };

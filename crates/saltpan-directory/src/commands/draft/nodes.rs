@@ -4,8 +4,9 @@ use saltpan_proto::{Access, ArrayId, ArraySpec, Error, Result};
 
 use super::{Draft, taken};
 use crate::arrays::Array;
+use crate::arrays::kind;
 use crate::budget::{CREATE_STEPS, FREE_STEPS, KEY_STEPS, VISIT_STEPS, steps_to_copy};
-use crate::rules::names::{kind, missing, not_owned};
+use crate::rules::names::{missing, not_owned};
 use crate::rules::permissions::{check_mode, may_remove, may_remove_any};
 use crate::tree::STAGING;
 
