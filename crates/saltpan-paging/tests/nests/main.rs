@@ -65,7 +65,7 @@ impl Pager {
         for run in &self.page_sets[&page_set] {
             let pages = (run.start / PAGE_BYTES) as usize..(run.end / PAGE_BYTES) as usize;
             let pages = &mut self.is_mapped[view as usize][pages];
-            assert!(!(is_mapped && pages.contains(&true)), "a page is in two page_sets");
+            assert!(!(is_mapped && pages.contains(&true)), "a page is in two page sets");
             pages.fill(is_mapped);
         }
     }
