@@ -553,6 +553,7 @@ The designs and checks that several of them share:
 - [Two histories of one directory](histories.md)
 - [Consent and addresses: no second history answers](consent-and-addresses.md)
 - [A rebuild reports, and waits](rebuild-reports-and-waits.md)
+- [A trial of spills, the fill value and MPI's datatypes](trial-of-memory.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)

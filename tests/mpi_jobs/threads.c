@@ -345,6 +345,15 @@ static void receive_item_past_end(void) {
     MPI_Type_free(&column);
 }
 
+/* Its elements are too many for an `int` to count, so MPICH is given a copy with the same gaps. */
+static void receive_far_past_end(void) {
+    MPI_Datatype pair;
+    MPI_Type_vector(2, 1, 2, MPI_CHAR, &pair);
+    MPI_Type_commit(&pair);
+    MPI_Sendrecv("ab", 2, MPI_CHAR, 0, 0, x, 1 << 30, pair, 0, 0, SELF, MPI_STATUS_IGNORE);
+    MPI_Type_free(&pair);
+}
+
 int main(int count, char **arguments) {
     int level;
     saltpan_pool *pool;
@@ -370,6 +379,7 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "filler")) receive_filler(0);
     if (!strcmp(arguments[1], "truncated")) receive_filler(1);
     if (!strcmp(arguments[1], "first")) receive_item_past_end();
+    if (!strcmp(arguments[1], "far")) receive_far_past_end();
     printf("%ld wrong\n", (long)wrong);
     MPI_Type_free(&spaced);
     return MPI_Finalize();

@@ -58,6 +58,12 @@ def test_a_failed_receive_with_items_beyond_the_end_of_a_view_stops_the_program(
     assert status != 0 and "MPI gave no length" in printed
 
 
+@pytest.mark.parametrize("run_threads", [MPICH], ids=str, indirect=True)
+def test_a_count_past_the_end_stops_a_receive_that_keeps_its_gaps(run_threads):
+    status, printed = run_threads("far")
+    assert status != 0 and "runs past the end" in printed
+
+
 @pytest.mark.open_bug("CL49", raises=AssertionError)
 def test_the_first_item_of_a_receive_may_run_past_the_end(run_threads):
     assert run_threads("first") == (0, "0 wrong\n")

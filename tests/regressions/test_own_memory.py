@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import mmap
 import signal
 
 import pytest
@@ -226,6 +227,26 @@ def test_pages_that_are_wiped_on_fork_are_zeros_in_the_child(run):
     """)
 
 
+@pytest.mark.parametrize("left", ["wipe", "key"])
+def test_a_small_spill_has_nothing_that_its_last_owner_set(run, left):
+    source = r"""
+        static void check(void) { EXPECT(all_are(spill, MIB / 2, 7)); }
+        int main(int count, char **words) {
+            char *volatile all[40];
+            start(MIB), signal(SIGSEGV, SIG_DFL);
+            for (int n = 0; n < 40; n++) all[n] = aligned_alloc(4096, MIB / 2);
+            int key = words[1][0] == 'k' ? pkey_alloc(0, PKEY_DISABLE_ACCESS) : -1;
+            if (key > 0) { EXPECT(!pkey_mprotect(all[30], 4096, PROT_READ | PROT_WRITE, key)); }
+            else advise(all[30], MIB / 2, MADV_WIPEONFORK);
+            free(all[30]), spill = malloc(MIB / 2);
+            EXPECT(spill == all[30]);
+            memset(spill, 7, MIB / 2);
+            EXPECT(status_of_child(check) == 0);
+        }
+    """
+    run(source, left)
+
+
 def test_realloc_takes_the_dropped_pages_along(run):
     run(r"""
         int main(void) {
@@ -285,6 +306,55 @@ def test_a_child_inherits_a_pinned_block_that_has_a_guard_and_a_dropped_page(
             assert os.wait()[1] == 0
     """
     stand_ins.run(0, code, uid=unprivileged)
+
+
+# Guards that the kernel keeps in page tables, and does not report.
+
+
+def _has_guards() -> bool:
+    try:
+        mmap.mmap(-1, 4096, mmap.MAP_PRIVATE).madvise(102)
+    except OSError:
+        return False
+    return True
+
+
+_GUARDS = r"""
+    enum { GUARD_INSTALL = 102, GUARD_REMOVE };
+    static void guard_for_a_moment(volatile char *page) {
+        long refusal = bare(SYS_madvise, page, 4096, GUARD_INSTALL);
+        if (refusal == -EINVAL) memset(page, 0, 4096); /* Linux has them since 6.13. */
+        else advise(page, 4096, GUARD_REMOVE);
+    }
+"""
+
+
+def test_a_page_in_memory_is_zeros_once_its_guard_is_removed(run):
+    source = r"""
+        int main(void) {
+            start(8 * MIB), memset(spill, 1, 8 * MIB), alarm(30);
+            guard_for_a_moment(spill + 4096);
+            for (int turn = 0; turn < 2; turn++) {
+                EXPECT(spill[0] == 1 && all_are(spill + 4096, 4096, 0) && spill[8192] == 1);
+                evict(spill + 4096);
+            }
+        }
+    """
+    run(_GUARDS + source)
+
+
+@pytest.mark.open_bug("CL85", raises=AssertionError)
+@pytest.mark.skipif(not _has_guards(), reason="this kernel has no MADV_GUARD_INSTALL")
+def test_an_evicted_page_is_zeros_once_its_guard_is_removed(run):
+    source = r"""
+        int main(void) {
+            start(8 * MIB), memset(spill, 1, 8 * MIB), evict(spill + 4096);
+            guard_for_a_moment(spill + 4096);
+            EXPECT(spill[0] == 1 && spill[8192] == 1);
+            EXPECT(all_are(spill + 4096, 4096, 0));
+        }
+    """
+    run(_GUARDS + source)
 
 
 # Races.
@@ -530,3 +600,41 @@ def test_a_bad_setting_is_turned_down(stand_ins, monkeypatch):
     program = stand_ins.start(0, "")
     assert program.wait(60) == 1
     assert "set it to always" in program.stderr.read()
+
+
+# Everything at once.
+
+_ANY_CALLS = r"""
+    static unsigned char due[48 * MIB / 4096];
+    static long pages = 32 * MIB / 4096;
+    static void check(void) {
+        for (long nth = 0; nth < pages; nth++) EXPECT(spill[nth * 4096] == (char)due[nth] && spill[nth * 4096 + 4095] == (char)due[nth]);
+    }
+    int main(int count, char **words) {
+        int harmless[] = {MADV_RANDOM, MADV_SEQUENTIAL, MADV_WILLNEED, MADV_DOFORK, MADV_MERGEABLE, MADV_HUGEPAGE,
+            MADV_NOHUGEPAGE, MADV_DONTDUMP, MADV_COLD, MADV_PAGEOUT, 22, 23 /* MADV_POPULATE_* */, 25 /* MADV_COLLAPSE */};
+        start(pages * 4096), srand(atoi(words[1]));
+        for (int step = 1; step <= 300; step++) {
+            long first = rand() % pages, some = 1 + rand() % (rand() % 2 ? 3 : 1500), kind = rand() % 8;
+            if (some > pages - first) some = pages - first;
+            volatile char *at = spill + first * 4096;
+            if (kind == 0) advise(at, some * 4096, MADV_DONTNEED), memset(due + first, 0, some);
+            if (kind == 1) advise(at, some * 4096, MADV_FREE);
+            if (kind == 2 || kind == 3) bare(SYS_madvise, at, some * 4096, harmless[rand() % 13]);
+            if (kind == 4) protect(at, some * 4096, PROT_READ);
+            if (kind == 1 || kind > 4) {
+                protect(at, some * 4096, PROT_READ | PROT_WRITE);
+                memset(at, step, some * 4096), memset(due + first, step, some);
+            }
+            if (step % 70 == 0) evict(at);
+            if (step % 40 == 0) EXPECT(status_of_child(check) == 0);
+            if (step == 150) spill = realloc(spill, 48 * MIB), pages = sizeof due;
+            if (step % 100 == 0) check();
+        }
+        EXPECT(reported == 0);
+    }
+"""
+
+
+def test_no_advice_changes_what_a_spill_holds(run):
+    run(_ANY_CALLS, 1)

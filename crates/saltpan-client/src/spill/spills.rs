@@ -11,7 +11,6 @@ use std::sync::Mutex;
 use rangemap::RangeSet;
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
-use crate::mapping::Rights;
 use crate::{Pool, View, fork, has_ordinary_spills, lock, mapping};
 
 const MOST_UNSHARED: usize = 32;
@@ -62,8 +61,8 @@ pub(super) fn allocate(pool: &Pool, bytes: usize) -> Option<usize> {
     // SAFETY: these addresses lie in the new allocation.
     unsafe {
         if has_ordinary_spills() {
-            // Their last owner may have left them protected, as it may a large block of the heap.
-            let _ = mapping::protect(used.clone(), Rights::ReadWrite);
+            // What their last owner has set would have ended with a mapping of its own.
+            let _ = mapping::make_ordinary(used.clone());
         }
         mapping::pointer(used.start).write_bytes(0, used.len());
     }

@@ -44,8 +44,6 @@ struct State {
     in_doubt: RangeSet<usize>,
     /// Likewise, but those calls are over when the period is.
     settling: Option<(RangeSet<usize>, GracePeriod)>,
-    /// An installed page may be missing. Even one that came after a report may yet meet that call.
-    has_drops: bool,
     /// The library has put another mapping in their place.
     poisoned: RangeSet<usize>,
 }
@@ -63,7 +61,6 @@ impl SpillPages {
 
     pub(super) fn handle_drop(&self, part: Range<usize>) {
         let state = &mut *lock(&self.state);
-        state.has_drops = true;
         state.dropped.extend(state.installed.gaps(&part));
         for installed in state.installed.overlapping(&part) {
             state.in_doubt.insert(installed.start.max(part.start)..installed.end.min(part.end));
@@ -114,11 +111,9 @@ impl SpillPages {
         })
     }
 
-    /// Puts zeros in the place of the pages that the program has dropped from an installed part.
+    /// Puts zeros in the place of the pages that the program has dropped from an installed part. The
+    /// page tables tell which, since the kernel does not report those that a guard has replaced.
     pub(crate) fn refill(&self, part: Range<usize>) -> Result<()> {
-        if !lock(&self.state).has_drops {
-            return Ok(());
-        }
         mapping::missing_pages(part).try_for_each(|page| self.fill_if_missing(page).map(drop))
     }
 

@@ -83,11 +83,19 @@ impl Mirror {
         let bounds = hull(parts.iter().map(Part::bounds));
         let bytes = parts.iter().map(Part::bytes).sum::<usize>();
         let is_typed = matches!(buffer.shape, Shape::Typed { .. });
+        let is_only_received =
+            buffer.is_received && signature.has_length && !signature.is_replacing;
         let layout = if !is_typed && parts.iter().all(|it| !it.datatype.has_gaps(it.count)) {
             Layout::Dense
         } else if let Some(packing) = Packing::new(signature, buffer, &parts) {
             Layout::Packed(packing)
         } else {
+            if is_only_received && parts.iter().any(has_items_nowhere) {
+                die(
+                    "a receive's count runs past the end of a view or a spilled array, and its copy \
+                     must keep its gaps; give it a count that ends within the array",
+                );
+            }
             let shadow = stage_shadow(bounds.len(), bytes);
             Layout::Shadowed { shadow, start: bounds.start }
         };
@@ -107,8 +115,6 @@ impl Mirror {
         let is_due_later = buffer.is_received && outlives_call;
         let places = parts.iter().filter(|_| is_due_later).map(places).collect();
         let mut entries: Vec<_> = parts.into_iter().map(place).collect();
-        let is_only_received =
-            buffer.is_received && signature.has_length && !signature.is_replacing;
         let overrun = match (&mut entries[..], &layout) {
             ([entry], Layout::Packed(_)) if is_only_received => entry.split_at_end_of_view(),
             _ => None,
@@ -269,16 +275,32 @@ impl Mirror {
 impl Entry {
     /// Keeps the items that lie in the same view as the first, and returns the rest.
     fn split_at_end_of_view(&mut self) -> Option<Part> {
-        let Part { address, count, datatype, .. } = self.part;
-        let first = datatype.bounds(address, 1);
-        let room = spans::end_of(first.start)?.checked_sub(first.end)?;
-        let kept = room.checked_div(usize::try_from(datatype.extent).ok()?)? + 1;
-        let rest = count.checked_sub(kept).filter(|&rest| rest > 0)?;
-        self.part.count = kept;
+        let rest = beyond_view(&self.part)?;
+        self.part.count -= rest.count;
         self.in_image.end = self.in_image.start + self.part.bytes();
-        let address = address.wrapping_add(kept * datatype.extent as usize);
-        Some(Part { address, count: rest, ..self.part })
+        Some(rest)
     }
+}
+
+/// The items that do not lie in the same view as the first, if there are any.
+fn beyond_view(part: &Part) -> Option<Part> {
+    let &Part { address, count, datatype, .. } = part;
+    let first = datatype.bounds(address, 1);
+    let room = spans::end_of(first.start)?.checked_sub(first.end)?;
+    let kept = room.checked_div(usize::try_from(datatype.extent).ok()?)? + 1;
+    let rest = count.checked_sub(kept).filter(|&rest| rest > 0)?;
+    let address = address.wrapping_add(kept * datatype.extent as usize);
+    Some(Part { address, count: rest, ..*part })
+}
+
+/// Whether some of those start where nothing can be read. One item of each page is tried, and the last.
+fn has_items_nowhere(part: &Part) -> bool {
+    let Some(Part { address, count, datatype, .. }) = beyond_view(part) else { return false };
+    let (first, extent) = (datatype.bounds(address, 1).start, datatype.extent as usize);
+    (0..count).step_by((PAGE / extent).max(1)).chain([count - 1]).any(|nth| {
+        // SAFETY: only its length is used.
+        unsafe { readable(first.wrapping_add(nth * extent) as *const u8, 1) }.is_empty()
+    })
 }
 
 impl Reach {
