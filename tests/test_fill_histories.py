@@ -1,4 +1,4 @@
-"""Random histories of an array with a fill value, against NumPy. Every version must stay as it was."""
+"""Random histories of an array with a fill value, against NumPy."""
 
 import random
 
