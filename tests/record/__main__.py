@@ -64,7 +64,7 @@ def main():
         "--first",
         metavar="FAULT",
         help="one more fault, before the others and their time; "
-        "also batch-pause, worker-kill or old-release",
+        "also batch-pause, worker-kill, old-release or rebuild",
     )
     option(
         "--datasets",

@@ -123,7 +123,7 @@ class Client:
             try:
                 op["outcome"] = self.pool(self.any_node()).outcome(id)
                 return self.log(asked=op["op"], answer=op["outcome"], t=now())
-            except self.sp.Unavailable as error:
+            except (self.sp.Unavailable, self.sp.OutcomeUnknown) as error:  # Or it is in doubt.
                 text = str(error)
                 time.sleep(0.3)
             except self.sp.Error as error:

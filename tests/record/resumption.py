@@ -1,17 +1,19 @@
-"""Episodes in which the directory loses its quorum, and must wait for voters or for `resume`."""
+"""Episodes in which the directory loses its quorum, and must wait for voters or for an operator."""
 
 import os
 import shutil
 import subprocess
 import time
 
+from .cluster import Trouble
+from .log import now
 from .mishaps import Mishaps
 from .roles.intruders import STRANGER
 
 
 class Resumption(Mishaps):
     EPISODES = (*Mishaps.EPISODES, "stay-away", "hidden-commit")
-    BEYOND = (*Mishaps.BEYOND, "stay-away", "hidden-commit")
+    BEYOND = (*Mishaps.BEYOND, "stay-away", "hidden-commit", "rebuild")
 
     def expect_to_wait(self, via: int, why: str) -> None:
         has_resumed = self.within(8, lambda: self.commits(via))
@@ -69,3 +71,46 @@ class Resumption(Mishaps):
         cluster.start(old)
         self.expect_to_wait(behind[0], f"by {behind}, which were cut off, and {old}'s old disk")
         cluster.start(*ahead)
+
+    def rebuild(self) -> None:
+        """Three voters lose their logs, and the runbook's rebuild is carried out. For `--first`.
+
+        One dies a commit earlier, so a survivor has all that was confirmed, and nothing may be
+        lost. Nobody has refused what is in doubt, so all of it is kept.
+        """
+        cluster, leader = self.cluster, self.aim("leader")
+        time.sleep(self.draw.uniform(4, 10))
+        first = self.draw.choice([n for n in self.voters() if n != leader])
+        lost = [first, *self.draw.sample([n for n in self.voters() if n != first], 2)]
+        rest = [n for n in cluster.nodes if n not in lost]
+        self.harm("kill", first)
+        cluster.kill(first)
+        if not self.within(30, lambda: self.commits(leader)):
+            raise Trouble(60, f"no commit for 30 s without node {first}")
+        self.listen(list(self.crew.roles))
+        self.harm("kill", *rest, *lost[1:])
+        cluster.kill(*rest, *lost[1:])
+        for n in lost:
+            shutil.rmtree(cluster.dir / f"node-{n}" / "directory")
+        rows = [cluster.rebuild(n).splitlines()[1].split() for n in rest]
+        chosen = max((int(term), int(end), int(n)) for n, term, end, *_ in rows if term != "-")[2]
+        self.log(rebuilt=chosen, text=cluster.rebuild(chosen, "--yes"), t=now())
+        cluster.start(*rest)
+        has_resumed = self.within(8, lambda: self.commits(chosen))
+        self.expect(not has_resumed, 88, f"a rebuild went on although {lost} were not named")
+        start = now()
+        self.insist(88, chosen, "rebuild-directory", "--accept", *lost)
+        cluster.start(*lost)
+        time.sleep(8)
+        doubts = self.insist(89, chosen, "doubts")
+        self.insist(89, chosen, "doubts", "keep", "--all")
+        self.log(doubted=doubts, t0=start, t1=now())
+
+    def insist(self, promise: int, via: int, *words: object) -> str:
+        """Runs a command until it succeeds, and returns what it printed."""
+        deadline = now() + 60
+        while not (done := self.cluster.run(via, *words, timeout=40)) or done.returncode:
+            if now() > deadline:
+                raise Trouble(promise, f"{words} fails: {done and done.stderr[-300:]}")
+            time.sleep(0.5)
+        return done.stdout

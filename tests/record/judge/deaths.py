@@ -20,6 +20,7 @@ UNKNOWN = "nothing in the record explains it"
 
 GONE = "its version is gone|out of touch"
 HEARD_FOR_S = 1.5  # A leader may act on a write that has just given up.
+WAITS_S = 8  # For room, and then it is refused.
 # Calls that store bytes, but note no `effects`.
 STORING = ("store", "overflow", "bystand", "column", "total", "publish", "prime", "batch")
 
@@ -80,6 +81,7 @@ class Deaths(Errors):
         results = {each["result"] for each in writes}
         full = [each for each in ("flash", "directory") if self.was_full(each, t, t)]
         facts = f"{release}; full: {full}; open writes: {writes[:8]}"
-        if "NoSpace" in results:
+        is_late = lambda each: each["result"] == "Refused" and each["t1"] - each["t0"] > WAITS_S
+        if "NoSpace" in results or any(map(is_late, writes)):
             return IN_VAIN, facts
         return RELEASED if full and "ok" in results else NEEDLESSLY, facts

@@ -42,6 +42,10 @@ class Errors(Trees):
                     "a dataset's own batch was NotFound" if is_hidden else "missed what was there"
                 )
                 self.expect(self.may_be_missing(op), [24, 45], kind, op)
+            if result == "InDoubt":
+                spans = self.events["doubted"]
+                is_due = any(e["t0"] <= op["t1"] and op["t0"] <= e["t1"] for e in spans)
+                self.expect(is_due, [89], "InDoubt although nothing was in doubt", op)
             if result == "NoSpace" and op["role"] not in FILLERS and op["t1"] < self.destroyed:
                 is_full = self.was_full(op["error"], op["t0"], op["t1"])
                 self.expect(is_full, [69], "NoSpace in a pool with room", op)

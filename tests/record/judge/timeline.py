@@ -12,7 +12,7 @@ from ..stamps import unpack
 NEVER = 1 << 40
 SUB = 20  # Bits that order the parts of a batch within its version.
 NOTHING_HAPPENED = {"Refused", "NoSpace", "Unavailable", "Abort", "NotFound", "PermissionDenied"}
-NOTHING_HAPPENED |= {"Deadlock", "RangeLost", "AlreadyExists", "ValueError"}
+NOTHING_HAPPENED |= {"Deadlock", "RangeLost", "AlreadyExists", "ValueError", "InDoubt"}
 
 
 def close_gaps(ops):
@@ -82,6 +82,10 @@ class Timeline:
                 op["fate"] = "no"
             for each in answers[number]:
                 fate = {"committed": "yes", "refused": "no"}.get(each["answer"])
+                if each["answer"] == "NotFound" and any(
+                    op["t0"] < rebuild["t0"] < each["t"] for rebuild in self.events["doubted"]
+                ):
+                    fate = "no"  # A rebuild gave it up.
                 if fate is None:
                     is_fine = each["answer"] == "Unavailable" and self.excused(
                         None, each["t"] - 120, each["t"]
