@@ -19,11 +19,12 @@ while it was still paused. The program died half a minute or more later, often a
 | 11001 | 2 | The flash, 88% | A hog's assignment of 8 MiB raised `NoSpace` 0.4 s later. A view of 300 MiB under a quota of 16 was open too. | K20 |
 | 11004 | 3 | The flash | Some committed, and none raised `NoSpace`. | The documented release |
 | 11004 | 1 | The flash | A hog's write committed 0.15 s later, and a write through a view raised `NoSpace` 3 s later. | Either; reported as K20 |
+| 10500 | 2 | The flash | A write through a view had raised `NoSpace` 0.3 s before, and a hog's assignment was refused 7 s later. | K20 |
 
 None was a release in a pool with room, and no program died without a release, the end of its node, or more than two losses. So no new bug was found.
 
 The death of 10601 has the shape of 11003. It needs no full flash: the default roles' tiles take the directory to 74% on small nodes, and a commit that
-then waits for 2 s gets the release. The one of 10500 has the shape of 11001 and 11004, where both causes occur.
+then waits for 2 s gets the release. The other came again when seed 10500 was run with its own options, and was then K20.
 
 K20 may be wider than its row says. Only a copy of 16 MiB or more tells its node how much is to come ([K15](bug-K15-release-for-a-write-that-cannot-fit.md)), so a
 smaller one can get a release and fail all the same. The second release of 11001 fits that, but the log does not prove it.
@@ -39,7 +40,7 @@ smaller one can get a release and fail all the same. The second release of 11001
 
 At the end of a run, the nodes' logs give two kinds of event: a leader's release, and a node's learning that its lease is over. A release before the
 latter was forced; one after it is the routine one, when the node has reported its pins again. If any write that was open at a forced release raised
-`NoSpace`, the death is a violation that names K20. If the pool had room, or no write committed, it is one that says so. Each comes with those facts,
+`NoSpace` or ran out of time, the death is a violation that names K20. If the pool had room, or no write committed, it is one that says so. Each comes with those facts,
 and a run with a violation keeps its record and logs without being asked.
 
 **What is left.** The leader logs neither why it releases nor for whom. So the checker counts every open write: a doomed one beside the one that asked gives a false K20,

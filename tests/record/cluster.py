@@ -223,12 +223,12 @@ class Cluster:
             return bool(done) and done.returncode == 0
         return bool(status) and status["under_protected_bytes"] is not None
 
-    def await_resume(self, via):
-        """For a pool that is new, and so has one voter."""
+    def await_resume(self, via, away=()):
+        """For a pool that is new, and so has one voter, or that lacks those that are `away`."""
         deadline = now() + 60
-        while not self.resume(via):
+        while not self.resume(via, away):
             if now() > deadline:
-                raise Trouble(67, "a new pool does not start on `saltpan resume`")
+                raise Trouble(86, f"a pool without {[*away]} does not start on `saltpan resume`")
             time.sleep(0.2)
 
     def status(self, via):

@@ -58,7 +58,7 @@ class Operator(Nemesis):
         chosen = max((int(term), int(end), int(n)) for n, term, end, *_ in rows if term != "-")[2]
         self.log(rebuilt=chosen, text=cluster.rebuild(chosen, "--yes"), t=now())
         cluster.start(*(n for n in cluster.nodes if n != chosen))
-        cluster.resume(next(n for n in voters if n != chosen), [chosen])
+        cluster.await_resume(next(n for n in voters if n != chosen), [chosen])
         time.sleep(12)
         cluster.start(chosen)
         time.sleep(8)

@@ -1,6 +1,7 @@
 """Episodes in which the directory loses its quorum, and must wait for voters or for an operator."""
 
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -103,8 +104,22 @@ class Resumption(Mishaps):
         cluster.start(*lost)
         time.sleep(8)
         doubts = self.insist(89, chosen, "doubts")
+        for name in re.findall(r'changed "([^"]+)"', doubts):
+            self.expect_doubt(self.draw.choice(rest), name)
         self.insist(89, chosen, "doubts", "keep", "--all")
         self.log(doubted=doubts, t0=start, t1=now())
+
+    def expect_doubt(self, via: int, name: str) -> None:
+        import saltpan
+
+        end = "ok"
+        try:
+            saltpan.connect(self.cluster.dir, node=via).open(name)
+        except saltpan.Unavailable:
+            return
+        except saltpan.Error as error:
+            end = type(error).__name__
+        self.expect(end == "InDoubt", 89, f"opening {name}, which is in doubt, gave {end}")
 
     def insist(self, promise: int, via: int, *words: object) -> str:
         """Runs a command until it succeeds, and returns what it printed."""
