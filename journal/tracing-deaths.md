@@ -54,3 +54,5 @@ and a small one that commits in a full pool could hide a needless release. Loggi
   the node was stopped. A stopped `sleep` gets the same signal, and none under `setsid`.
 - The new model of trees expected a restored group to have its saved mode, as the guide said. Seeds 11010 and 11011 each found one that had less: it had been moved and closed since.
   The pool does that on purpose, since closing a thing closes its snapshots. The model now expects exactly that mode.
+- That model then failed once more, in seed 11050, and this time the pool was wrong. A group that was closed and *deleted* came back closed if it had not been collected yet,
+  and with its saved mode otherwise. The model was left as it is.
