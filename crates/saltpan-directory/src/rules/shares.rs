@@ -4,6 +4,7 @@
 //! Operators are bound by the pool's room and by their quota, but have no share to keep to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
@@ -14,10 +15,10 @@ use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
 use crate::arrays::{Array, Arrays, Epoch};
 use crate::budget::StepBudget;
 use crate::catalog::Catalog;
-use crate::commands::cuts::{by_array, under_writes};
 use crate::footprint::{ENTRY_BYTES, weight_of};
 use crate::index::spans::length;
 use crate::nodes::Nodes;
+use crate::rules::writes::{by_array, under_writes};
 use crate::series::SeriesTable;
 use crate::usage::{Account, Cost, LAPSES};
 
@@ -113,26 +114,34 @@ impl Need {
     }
 }
 
-/// The needs that checks have noted. It has a lock only because they do not otherwise change the directory.
+/// What checks have noted. It has interior mutability because they do not otherwise change the directory.
 #[derive(Debug, Default)]
-pub(crate) struct Unmet(Mutex<BTreeSet<Need>>);
+pub(crate) struct Unmet {
+    needs: Mutex<BTreeSet<Need>>,
+    is_over_quota: AtomicBool,
+}
 
 impl Unmet {
     pub fn needs(&self) -> MutexGuard<'_, BTreeSet<Need>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.needs.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether a quota has refused the attempt.
+    pub fn is_over_quota(&self) -> bool {
+        self.is_over_quota.load(Ordering::Relaxed)
     }
 }
 
 impl Clone for Unmet {
     fn clone(&self) -> Self {
-        Self(self.needs().clone().into())
+        Self { needs: self.needs().clone().into(), is_over_quota: self.is_over_quota().into() }
     }
 }
 
 impl PartialEq for Unmet {
     fn eq(&self, other: &Self) -> bool {
         let needs = self.needs().clone();
-        needs == *other.needs()
+        needs == *other.needs() && self.is_over_quota() == other.is_over_quota()
     }
 }
 
@@ -342,11 +351,11 @@ impl Shares<'_> {
             || owners.into_iter().any(|owner| self.may_soon_pay_less(owner, budget))
     }
 
-    /// An old version strands dead bytes until it is collected, even if nobody keeps it.
+    /// An old version keeps dead bytes until it is collected, even if nobody keeps it.
     fn may_soon_pay_less(self, owner: u32, budget: &StepBudget) -> bool {
         let mut old = self.arrays.old().take_while(|_| budget.try_spend(1));
         self.quota(owner).is_some()
-            && self.series.dead_bytes_of(owner).stranded > 0
+            && self.series.dead_bytes_of(owner).immovable > 0
             && old.any(|it| it.access.owner == owner && it.next_death().is_some())
     }
 
@@ -389,6 +398,9 @@ impl Shares<'_> {
         let used_bytes = self.quota_used_bytes(uid).saturating_sub(uncounted_bytes);
         match self.quota(uid) {
             Some(quota) if used_bytes.saturating_add(added_bytes) > quota => {
+                if let Some(unmet) = self.unmet {
+                    unmet.is_over_quota.store(true, Ordering::Relaxed);
+                }
                 Err(Error::NoSpace(format!(
                     "{}: it is {}, of which {} is used, and this adds {}",
                     Limit::Quota.reached_by(uid),
@@ -666,7 +678,7 @@ impl Shares<'_> {
     fn paid_dead_bytes(self, uid: u32) -> u64 {
         let dead = self.series.dead_bytes_of(uid);
         let unpaid_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
-        dead.stranded + dead.movable.saturating_sub(unpaid_bytes.max(LEAST_UNPAID_DEAD_BYTES))
+        dead.immovable + dead.movable.saturating_sub(unpaid_bytes.max(LEAST_UNPAID_DEAD_BYTES))
     }
 
     /// How many entries lie wholly under some writes.
