@@ -23,6 +23,7 @@ MPI may let go of it as soon as the bytes have moved, but a reference lasts unti
 - A send holds nothing, since it was packed at the start. Only receives and persistent calls hold.
 - Under MPICH 4.0, the 513th different type to be held stops the program with a message. That leaves about 270 handles for the program's other types.
   It can stop a program that would have been right, but which calls MPICH spoils is known only from experiments, so we do not guess.
+  That limit proved too loose, and [a second one](trial-of-memory.md#held-datatypes-tip-mpich-40-over-cl86) followed.
 
 ## Describing the copy
 

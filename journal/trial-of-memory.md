@@ -25,17 +25,28 @@ The kernel sends no event, and the page's entry in `pagemap` is 0 before and aft
 So a cure exists, but it breaks the memory cap for all large spills, and we chose the cap. The C library's call fails under `saltpan exec`. A guard that is still in place when
 the pager moves or fills its page ends the program.
 
-## Held datatypes can still tip MPICH 4.0 over
+## Held datatypes tip MPICH 4.0 over (CL86)
 
-saltpan holds at most 512 types, and MPICH's bug begins at about 780. A program with some 270 others alive can reach it only because of the holds. This was reasoned about, not run.
+saltpan held at most 512 types, and MPICH's bug begins at about 780. MPICH keeps a pending receive's type too, so the holds matter once the messages have arrived.
+On MPICH 4.0.2 each of these was right on ordinary memory. On a view, a later `MPI_Bsend` went wrong:
+
+| The program | Before | Now |
+|---|---|---|
+| keeps 600 types, then starts 500 receives with a type each | Wrong bytes, in silence | Stopped before the send |
+| has no other type, and starts 400 receives with a resized vector each, which takes two handles | MPICH's assertion failed | Stopped before the send |
+| starts 500 receives, then makes 600 types | Wrong bytes, in silence | Wrong bytes, then stopped at the wait |
+
+MPICH 4.0 numbers its handles and reuses free ones first, so a handle's number tells how many have been alive together, at least. From 750 on, only 32 types may be held.
+That is checked when a hold is made and when it ends. It narrows the fault and does not close it: the third row remains, and so do 32 holds or fewer beside some 750 other handles.
 
 | Option | Why not |
 |---|---|
-| A lower limit | Any limit leaves a count of the program's own types at which the holds matter, and it stops more programs that are right. |
-| Read the number of live types from each held handle's index | The program may make its other types after the last call that saltpan sees. |
-| Hold nothing, and rebuild the type from its constructors at the wait | It would work for the count, but saltpan would make datatypes again, which caused five bugs. |
+| A lower limit alone | Any limit leaves a count of the program's own types at which the holds matter, and it stops more programs that are right. |
+| No holds at all from 750 on | It would stop programs with a thousand types of their own and one pending receive, which are right today. |
+| Wrap the constructors of types | The library's scope is frozen, and an early lookup bypasses a wrapper. |
+| Hold nothing, and rebuild the type from its constructors at the wait | This would close it. But saltpan would make datatypes again, which caused five bugs, so it is no small change. |
 
-None is cheap, so nothing changed. `docs/mpi.md` says that a freed type counts until its receives are complete.
+**A wrong guess.** The first test left the receives unmatched, and failed on ordinary memory too.
 
 ## What held
 

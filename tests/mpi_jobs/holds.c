@@ -1,6 +1,9 @@
 /* The program frees each datatype while its call on a view is pending.
  *
- * usage: mpiexec -n 1 holds receives|persistent|sends HOW_MANY */
+ * usage: mpiexec -n 1 holds receives|arrived|nested|persistent|sends HOW_MANY [EARLIER LATER [plain]]
+ *
+ * With `arrived` each message comes at once, and with `nested` its type also takes two handles.
+ * The program keeps other types, which it makes before and after it starts its calls. */
 #include <mpi.h>
 #include <saltpan.h>
 #include <stdio.h>
@@ -24,9 +27,19 @@ static int wrong_in_a_buffered_send(void) {
     return memcmp(from, to, sizeof to) != 0;
 }
 
+static MPI_Datatype others[MOST];
+static int other_count;
+
+static void make_others(int count) {
+    for (; count--; other_count++)
+        MPI_Type_vector(2, 1, 9, MPI_INT, &others[other_count]), MPI_Type_commit(&others[other_count]);
+}
+
 int main(int argc, char **argv) {
     int many = atoi(argv[2]), sends = !strcmp(argv[1], "sends"), wrong = 0;
-    int is_persistent = !strcmp(argv[1], "persistent");
+    int is_persistent = !strcmp(argv[1], "persistent"), is_nested = !strcmp(argv[1], "nested");
+    int arrive = is_nested || !strcmp(argv[1], "arrived");
+    int earlier = argc > 4 ? atoi(argv[3]) : 0, later = argc > 4 ? atoi(argv[4]) : 0;
     saltpan_pool *pool;
     saltpan_array *array;
     saltpan_txn *txn;
@@ -38,12 +51,20 @@ int main(int argc, char **argv) {
     saltpan_range all = saltpan_write(array, 0, length);
     OK(saltpan_begin(pool, &all, 1, NULL, &txn));
     OK(saltpan_view(txn, 0, (void **)&x, NULL));
+    static double plain[MOST][8];
+    if (argc > 5) x = plain;
+    make_others(earlier);
     /* Twice, so that holds which are not released add up. Neighbours differ in their strides. */
     for (int round = 1; round <= 2; round++) {
         memset(x, 0, MOST * sizeof *x);
         for (int i = 0; i < many; i++) {
             MPI_Datatype type;
-            MPI_Type_vector(2, 1, 2 + i % 5, MPI_DOUBLE, &type), MPI_Type_commit(&type);
+            MPI_Type_vector(2, 1, 2 + i % 5, MPI_DOUBLE, &type);
+            if (is_nested) {
+                MPI_Datatype inner = type;
+                MPI_Type_create_resized(inner, 0, sizeof *x, &type), MPI_Type_free(&inner);
+            }
+            MPI_Type_commit(&type);
             if (sends) {
                 MPI_Request receive;
                 x[i][0] = round, x[i][2 + i % 5] = i + 1;
@@ -54,16 +75,19 @@ int main(int argc, char **argv) {
             } else if (is_persistent) MPI_Recv_init(x[i], 1, type, 0, i, SELF, &requests[i]);
             else MPI_Irecv(x[i], 1, type, 0, i, SELF, &requests[i]);
             MPI_Type_free(&type);
+            if (arrive) MPI_Send((double[]){round, i + 1}, 2, MPI_DOUBLE, 0, i, SELF);
         }
         if (is_persistent) MPI_Startall(many, requests);
-        wrong += wrong_in_a_buffered_send();
-        for (int i = 0; !sends && i < many; i++)
+        if (round == 2) make_others(later);
+        if (wrong_in_a_buffered_send()) wrong++, puts("packed short"), fflush(stdout);
+        for (int i = 0; !sends && !arrive && i < many; i++)
             MPI_Send((double[]){round, i + 1}, 2, MPI_DOUBLE, 0, i, SELF);
         MPI_Waitall(many, requests, MPI_STATUSES_IGNORE);
         for (int i = 0; is_persistent && i < many; i++) MPI_Request_free(&requests[i]);
         for (int i = 0; i < many; i++)
             for (int j = 0; j < 8; j++) wrong += x[i][j] != (j == 0 ? round : j == 2 + i % 5 ? i + 1 : 0);
     }
+    while (other_count) MPI_Type_free(&others[--other_count]);
     MPI_Buffer_detach(&(void *){NULL}, &(int){0});
     OK(saltpan_end(txn));
     printf(wrong ? "%d wrong\n" : "all right\n", wrong);

@@ -346,6 +346,22 @@ def test_too_many_held_datatypes_stop_only_a_program_of_mpich_4(run_c, library):
     assert ("different datatypes" if library is DEBIAN_MPICH else "all right") in printed, printed
 
 
+@pytest.mark.parametrize("case", ["arrived 500 600 0", "nested 500 0 0", "arrived 500 0 600"])
+def test_holds_that_take_mpich_4_near_its_last_good_handle_stop_the_program(run_c, pool, case):
+    """On ordinary memory it lets go of each type as the message arrives."""
+    assert run_c(DEBIAN_MPICH, "holds", *case.split(), "plain", ranks=1) == "all right\n"
+    pool.delete("a")
+    assert "different datatypes" in run_c(DEBIAN_MPICH, "holds", *case.split(), ranks=1)
+
+
+@pytest.mark.open_bug("CL86", raises=AssertionError)
+@pytest.mark.parametrize("memory", [[], ["plain"]], ids=["view", "control"])
+def test_types_that_are_made_beside_held_ones_are_packed_whole(run_c, memory):
+    printed = run_c(DEBIAN_MPICH, "holds", "arrived", 500, 0, 600, *memory, ranks=1)
+    assert "packed short" not in printed
+    assert printed == "all right\n" or "different datatypes" in printed, printed
+
+
 _MEMORIES = ["view", pytest.param("plain", id="control")]
 
 

@@ -13,6 +13,10 @@ use crate::support::{die, lock};
 /// A held type keeps its handle although the program has freed it and MPI has finished with it. So
 /// under MPICH 4.0, only this many different ones are held, and the other handles are the program's.
 const MAX_HELD_TYPES: usize = 512;
+/// A type may take several handles, and the program may have hundreds of its own. So once this many
+/// have been in use together, only a few are held.
+const CROWDED_HANDLES: usize = 750;
+const MAX_HELD_TYPES_IF_CROWDED: usize = 32;
 
 /// How many holds each type has, under MPICH 4.0.
 static HELD: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
@@ -32,13 +36,7 @@ impl Hold {
         if is_mpich_4_0() {
             let mut all = lock(&HELD);
             *all.entry(held.0).or_default() += 1;
-            if all.len() > MAX_HELD_TYPES {
-                die(&format!(
-                    "pending calls on views have over {MAX_HELD_TYPES} different datatypes, and \
-                     MPICH 4.0 sends wrong bytes once about 780 are alive; reuse datatypes, \
-                     complete calls sooner, or use MPICH 5 or Open MPI"
-                ));
-            }
+            check_room(all.len(), handles_up_to(held.0).max(handles_up_to(wrapper.0)));
         }
         Some(Self(held))
     }
@@ -51,10 +49,39 @@ impl Hold {
 impl Drop for Hold {
     fn drop(&mut self) {
         let mut all = lock(&HELD);
+        // The program may have made other types since the last hold.
+        if all.len() > MAX_HELD_TYPES_IF_CROWDED {
+            check_room(all.len(), handles_up_to(OwnType::contiguous(1, self.handle()).0));
+        }
         match all.get_mut(&self.handle()) {
             Some(holds @ 2..) => *holds -= 1,
             _ => _ = all.remove(&self.handle()),
         }
+    }
+}
+
+/// Stops the program if it holds too many types, given how many handles have been in use together.
+fn check_room(held_types: usize, handles: usize) {
+    let most = if handles < CROWDED_HANDLES { MAX_HELD_TYPES } else { MAX_HELD_TYPES_IF_CROWDED };
+    if held_types > most {
+        die(&format!(
+            "pending calls on views have over {most} different datatypes, and MPICH 4.0 sends wrong \
+             bytes once about 780 are alive, with their parts and the program's others; reuse \
+             datatypes, complete calls sooner, or use MPICH 5 or Open MPI"
+        ));
+    }
+}
+
+/// How many handles of derived types MPICH 4.0 has had in use together, at least, to give out this
+/// one. It reuses free ones first. After a few static ones, they are numbered within blocks.
+fn handles_up_to(handle: usize) -> usize {
+    const STATIC_HANDLES: usize = 8;
+    const HANDLES_IN_BLOCK: usize = 1024;
+    const KIND_IN_BLOCK: usize = 3;
+    let (kind, block, index) = ((handle >> 30) & 3, (handle >> 12) & 0x3FFF, handle & 0xFFF);
+    match kind {
+        KIND_IN_BLOCK => STATIC_HANDLES + block * HANDLES_IN_BLOCK + index + 1,
+        _ => 1,
     }
 }
 
