@@ -64,7 +64,13 @@ def like(pool: Client, models: Sequence[_native.ArrayInfo]) -> dict[str, int | N
 
 
 def passes_on_its_access(group: _native.GroupInfo, arrays: Sequence[_native.ArrayInfo]) -> bool:
-    """Whether a group is shared, and none of these arrays has been closed or shared otherwise."""
+    """Whether a group is shared, and none of these arrays has been closed or shared otherwise.
+
+    It passes nothing on to the world against the umask. The caller's own arrays may.
+    """
+    is_withheld = group.mode & READ & ~_native.default_mode()
+    if is_withheld and any(each.owner == os.geteuid() for each in arrays):
+        return False
 
     def follows(array: _native.ArrayInfo) -> bool:
         is_public = array.mode & READ and not array.mode >> 3 & WRITE

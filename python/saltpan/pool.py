@@ -110,7 +110,8 @@ class Pool(Client):
             attrs: Its first attributes.
             dims: The names of its axes, for xarray and for export.
             mode: Who may read and write it. The default is 0o666 less the umask, as for a file,
-                and no more than its group's. In a shared group it is that group's.
+                and no more than its group's. In a shared group it is that group's, but a umask
+                that keeps others from reading still does.
         """
         check_names_no_axes(attrs or {}, {})
         given = {"fill_value": fill_value, "attrs": attrs, "dims": dims}

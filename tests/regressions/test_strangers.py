@@ -424,6 +424,28 @@ def test_a_colleagues_variable_is_shared_like_the_dataset_whatever_their_umask(
         assert (pool.open("d/salt").group, pool.open("d/salt").mode) == (PROJECT, 0o660)
 
 
+@pytest.mark.parametrize("first", [0o002, 0o000])
+@pytest.mark.parametrize("umask", [0o007, 0o077])
+def test_a_group_made_under_an_open_umask_opens_nothing_private_to_the_world(be, first, umask):
+    with be(OWNER, first) as pool:
+        pool.create("work/notes", 1)
+    with be(OWNER, umask) as pool:
+        pool.create("work/secret", 1)[:] = 7
+        write_dataset(OCEAN, "work/run", pool=pool)
+    with be(STRANGER) as pool:
+        for name in ("work/secret", "work/run/temp"):
+            with pytest.raises(saltpan.PermissionDenied):
+                pool.open(name)[:]
+
+
+def test_an_owner_with_a_private_umask_locks_no_reader_out_of_a_public_dataset(be):
+    share(be)
+    with be(OWNER, 0o077) as pool:
+        write_dataset(OCEAN.rename(temp="salt"), "d", mode="a", pool=pool)
+    with be(READER) as pool:
+        assert opened(pool).salt.values.tolist() == [20, 15]
+
+
 def test_one_users_attributes_leave_room_for_the_snapshot_of_a_backup(start_pool, second_user):
     """A snapshot has a copy of them, and the user's share is more than half of the room."""
     stand_ins = start_pool(1)

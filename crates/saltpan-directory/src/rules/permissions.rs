@@ -60,6 +60,9 @@ impl Creator<'_> {
     ///
     /// Anyone can take a free name, and make it a group that all may write. So another user's group
     /// opens a child only to a Unix group that its creator is in, unless it is an operator's.
+    ///
+    /// A umask of 002 makes every group a shared one, although nobody chose that. So no group opens a
+    /// child to the world against a umask that keeps others from reading.
     pub fn new_child(self, parent: Access, is_operators: bool, is_group: bool) -> Access {
         let Self { user, umask } = self;
         let all = if is_group { 0o777 } else { 0o666 };
@@ -72,7 +75,7 @@ impl Creator<'_> {
         let mut granted = if joins { parent.mode } else { as_others(parent.mode) };
         if parent.mode & 0o022 == 0 {
             granted &= usual;
-        } else if !is_own && !is_operators {
+        } else if self.is_private() || !(is_own || is_operators) {
             granted &= usual | if joins && parent.mode & 0o020 != 0 { 0o070 } else { 0 };
         }
         let group = if joins { parent.group } else { primary };
@@ -97,7 +100,11 @@ impl Creator<'_> {
 
     /// An operator whose umask keeps others from reading gives nothing away.
     fn acts_for_others(self) -> bool {
-        self.user.operator && self.umask & 0o004 == 0
+        self.user.operator && !self.is_private()
+    }
+
+    fn is_private(self) -> bool {
+        self.umask & 0o004 != 0
     }
 }
 

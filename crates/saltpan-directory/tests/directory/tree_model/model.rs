@@ -212,6 +212,7 @@ impl Change<'_> {
         let [_, of_group, of_others] = digits(parent.mode).map(|it| it & most);
         let is_member = parent.owner == *uid || gids.contains(&parent.group) || self.gives_away();
         let is_trusted = parent.owner == *uid || (parent.owner == 0 && self.before.knows_operator);
+        let is_trusted = is_trusted && usual_others & 4 != 0;
         let (is_shared, anyone) = ((of_group | of_others) & 2 != 0, of_group & of_others);
         let (group, bits) = match (is_member, is_shared) {
             _ if parent.mode >= 0o1000 => (gids[0], [usual_group, usual_others]),
