@@ -65,3 +65,11 @@ def test_a_failed_condition_says_which_and_of_what(pool):
     assert isinstance(error, saltpan.Refused)
     assert isinstance(error, saltpan.Unavailable)
     assert pool.list() == ["ocean/temp"]
+
+
+def test_closing_a_group_says_that_its_arrays_stay_readable(stand_ins, pool):
+    pool.create("run/temp", 1, mode=0o644)
+    assert not stand_ins.command("chmod", "775", "run").stderr
+    assert "chmod -R" in stand_ins.command("chmod", "700", "run").stderr
+    assert not stand_ins.command("chmod", "-R", "700", "run").stderr
+    assert not stand_ins.command("chmod", "700", "run").stderr

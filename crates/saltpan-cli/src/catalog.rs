@@ -152,7 +152,11 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
         CatalogCommand::Quota { .. } => return list_quotas(&pool),
         CatalogCommand::Rm { recursive, names } => return delete(&pool, &names, recursive),
         CatalogCommand::Chmod { recursive, mode, names } => {
-            revisions(&resolve(&pool, &names, recursive)?, |it| {
+            let found = resolve(&pool, &names, recursive)?;
+            if !recursive {
+                mention_open_arrays(&pool, &found, mode)?;
+            }
+            revisions(&found, |it| {
                 let mode = if recursive && !it.is_group { mode & 0o666 } else { mode };
                 Edit::SetAccess {
                     name: it.name.clone(),
@@ -231,6 +235,23 @@ fn revisions(found: &[Found], edit: impl Fn(&Found) -> Edit) -> Vec<CatalogChang
         Revision { expected, ..Revision::of(some.iter().map(&edit)) }.into()
     };
     found.chunks(NAMES_PER_CHANGE).map(revise).collect()
+}
+
+/// A folder that is closed hides its files, so users expect that of a group.
+fn mention_open_arrays(pool: &Pool, found: &[Found], mode: u16) -> Result<()> {
+    let closed = 0o044 & !mode;
+    let named = BTreeSet::from_iter(found.iter().map(|it| it.id));
+    for group in found.iter().filter(|it| it.is_group && closed != 0) {
+        let arrays = pool.list_tree(&group.name, false)?.arrays;
+        let is_open = |it: &&ArrayInfo| it.access.mode & closed != 0 && !named.contains(&it.id);
+        if let Some(open) = arrays.iter().find(is_open) {
+            eprintln!(
+                "Arrays such as {:?} stay readable: a group's mode does not guard their values. To close them too, use `saltpan chmod -R`.",
+                open.spec.name
+            );
+        }
+    }
+    Ok(())
 }
 
 fn delete(pool: &Pool, names: &[String], recursive: bool) -> Result<()> {
