@@ -77,6 +77,10 @@ TIMES_AS_TEXT = {
     "iso": lambda day: f"2001-01-{day:02}T06:00:00.5+01:00",
     "unpadded": lambda day: f"2001/1/{day} 6:00",
     "compact": lambda day: f"200101{day:02}060000",
+    "dotted": lambda day: f"2001.01.{day:02} 06.00.00",
+    "dashed": lambda day: f"2001-01-{day:02}_06-00-00",
+    "named month": lambda day: f"{day}-JAN-2001 06:00",
+    "nanoseconds": lambda day: f"2001-01-01T06:00:00.{day:09}",
     "datetime64": lambda day: np.datetime64(f"2001-01-{day:02}", "s" if day < 10 else "ms"),
 }
 
@@ -200,3 +204,44 @@ def test_a_subgroup_is_exported_with_the_coordinates_that_it_inherits(pool, tmp_
     export_dataset(pool, name, tmp_path / "deep.nc")
     expected = deep.assign_coords(x=[10, 20, 30])
     xr.testing.assert_identical(xr.load_dataset(tmp_path / "deep.nc"), expected)
+
+
+def nested(path):
+    """Each group's `v` lies along an `x`, which in `own` is not the root's."""
+    with netCDF4.Dataset(path, "w") as file:
+        file.createDimension("x", 3)
+        file.createVariable("x", "f8", ("x",))[:] = [1, 2, 3]
+        file.createVariable("lat", "f8", ("x",))[:] = [7, 8, 9]
+        file.createGroup("grid").createVariable("lon", "f8", ("x",))[:] = [4, 5, 6]
+        file.createGroup("own").createDimension("x", 3)
+        file["own"].createVariable("v", "f4", ("x",))[:] = 1
+        for group, listed in {"up": "../grid/lon ../lat", "top": "/grid/lon lat"}.items():
+            file.createGroup(group).createVariable("v", "f4", ("x",)).coordinates = listed
+    return path
+
+
+@pytest.mark.parametrize("snapshot", [None, "kept"])
+@pytest.mark.parametrize("name", ["own", "own/v"])
+def test_a_groups_own_dimension_gets_no_labels_of_an_outer_one(pool, tmp_path, name, snapshot):
+    import_dataset(pool, nested(tmp_path / "in.nc"), "runs/a")
+    pool.create_snapshot("kept", "runs")
+    names = export_dataset(pool, f"runs/a/{name}", tmp_path / "out.nc", snapshot=snapshot)
+    assert names == ["runs/a/own/v"]
+
+
+@pytest.mark.parametrize("name", ["up", "up/v", "top", "top/v"])
+def test_coordinates_that_are_named_by_their_paths_are_exported(pool, tmp_path, name):
+    import_dataset(pool, nested(tmp_path / "in.nc"), "runs/a")
+    export_dataset(pool, f"runs/a/{name}", tmp_path / "out.nc")
+    labels = xr.load_dataset(tmp_path / "out.nc").v.coords
+    expected = {"x": [1, 2, 3], "lon": [4, 5, 6], "lat": [7, 8, 9]}
+    assert {at: each.values.tolist() for at, each in labels.items()} == expected
+    export_dataset(pool, "runs/a", tmp_path / "all.nc")
+    with netCDF4.Dataset(tmp_path / "all.nc") as file:
+        assert file["top/v"].coordinates == "/grid/lon lat"
+
+
+def test_bounds_in_weeks_are_not_joined_as_if_they_were_in_days(pool, tmp_path):
+    files = [january(tmp_path, year, "weeks", 1 / 7) for year in (2000, 2001)]
+    with pytest.raises(ValueError, match="weeks"):
+        import_files(pool, files, "run", along="time")

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from typing import Any
 
 _DURATION = re.compile(
-    r"(nanosecond|microsecond|millisecond|msec|second|sec|minute|min|hour|hr|day|month|year)s?"
+    r"(nanosecond|microsecond|millisecond|msec|second|sec|minute|min|hour|hr|day|week|month|year)s?"
     r"|common_years?|ms|[shd]",
     re.IGNORECASE,
 )

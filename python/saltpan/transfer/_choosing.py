@@ -6,13 +6,15 @@ dataset without them.
 
 import contextlib
 import os
+import posixpath
+import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from typing import Any
 
 from saltpan import _access, _dataset, _encoding
-from saltpan._dataset import Dataset, GroupMetadata, lineage
+from saltpan._dataset import Dataset, GroupMetadata, Variable, lineage
 from saltpan._native import ArrayInfo, GroupInfo
 from saltpan.errors import NotFound, Unavailable
 from saltpan.pool import Pool
@@ -27,6 +29,7 @@ _ATTEMPTS = 5
 
 _Nodes = tuple[Sequence[ArrayInfo], Sequence[GroupInfo]]
 """At least those that are under a name."""
+_Find = Callable[[str], ArrayInfo | None]
 
 
 @contextlib.contextmanager
@@ -42,7 +45,7 @@ def chosen(pool: Pool, name: str, snapshot: str | None) -> Iterator[Dataset]:
         while (above := root.rpartition("/")[0]) in fixed.groups.keys() - folders:
             root = above
         nodes = [*infos.values()], [*fixed.groups.values()]
-        outer = _needed(name, root, lambda _: nodes, infos.get)
+        outer = _needed(name, root, lambda _: nodes, infos.get, fixed.groups.get)
     with fixed:
         dataset = _dataset.read(fixed, name)
         fixed._warn_of_purged(name)
@@ -57,6 +60,11 @@ def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[str]]:
             return pool._connection().open(at)
         return None
 
+    def find_group(at: str) -> GroupInfo | None:
+        with contextlib.suppress(NotFound):
+            return pool._connection().open_group(at)
+        return None
+
     def listed(at: str) -> _Nodes:
         listing = pool._tree(at)
         return listing.arrays, listing.groups
@@ -65,7 +73,7 @@ def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[str]]:
         return info.name in outer or _is_under(info, name)
 
     def needed() -> list[str]:
-        return _needed(name, _dataset.root_of(pool, name), listed, cache(find))
+        return _needed(name, _dataset.root_of(pool, name), listed, cache(find), cache(find_group))
 
     for _ in range(_ATTEMPTS):
         outer = needed()
@@ -91,11 +99,22 @@ def _needed(
     name: str,
     root: str,
     listed: Callable[[str], _Nodes],
-    find: Callable[[str], ArrayInfo | None],
+    find: _Find,
+    find_group: Callable[[str], GroupInfo | None],
 ) -> list[str]:
     """The arrays outside `name`, and inside `root`, to which those inside refer."""
     if root == name:
         return []
+
+    @cache
+    def declared(at: str) -> set[str]:
+        return {*GroupMetadata.of(group).dims} if (group := find_group(at)) else set()
+
+    def is_hidden(other: ArrayInfo, user: ArrayInfo) -> bool:
+        """Whether a group between them has a dimension of its own, under the name of one of its."""
+        between = {*lineage(user.name)[:-1]} - {*lineage(other.name)}
+        return any(dim in declared(at) for at in between for dim in other.dims or ())
+
     inside = {each.name: each for each in listed(name)[0] if _is_under(each, name)}
     found, waiting, unlisted = dict(inside), [*inside.values()], set[str]()
     if name in inside:
@@ -109,7 +128,9 @@ def _needed(
         named = _words(_encoding.decode_attrs(user.attrs), _NAMING_OTHERS)
         for word in (*(user.dims or ()), *named, *sorted(unlisted if user.name == name else ())):
             other = _nearest(word, user, root, lambda at: inside.get(at) or find(at))
-            if other and other.name not in found and (word in named or _labels(other, user)):
+            if other is None or other.name in found:
+                continue
+            if word in named or (_labels(other, user) and not is_hidden(other, user)):
                 found[other.name] = other
                 waiting.append(other)
     return sorted(found.keys() - inside.keys())
@@ -126,15 +147,38 @@ def _words(attrs: Mapping[str, Any], keys: Sequence[str]) -> list[str]:
     ]
 
 
-def _nearest(
-    word: str, user: ArrayInfo, root: str, find: Callable[[str], ArrayInfo | None]
-) -> ArrayInfo | None:
-    """As netCDF looks: in the variable's own group, and then outwards."""
-    for group in reversed(lineage(user.name)[root.count("/") : -1]):
+def _nearest(word: str, user: ArrayInfo, root: str, find: _Find) -> ArrayInfo | None:
+    """As netCDF looks: in the variable's own group, and then outwards.
+
+    A word may be a path, like `../lat`. One like `/grid/lat` starts at the outermost group with it.
+    """
+    groups = lineage(user.name)[root.count("/") : -1]
+    for group in groups if word.startswith("/") else reversed(groups):
+        at = posixpath.normpath(f"{group}/{word}")
         with contextlib.suppress(ValueError):  # No array can have such a name.
-            if other := find(f"{group}/{word}"):
+            if at.startswith(f"{groups[0]}/") and (other := find(at)):
                 return other
     return None
+
+
+def _with_new_paths(variable: Variable, fixed: Snapshot, paths: Mapping[str, str]) -> Variable:
+    """Its attributes name each array by the place that `paths` gives that in the export."""
+    user = variable.data._describe()
+
+    def find(at: str) -> ArrayInfo | None:
+        return fixed[at]._describe() if at in paths else None
+
+    def new_path(found: re.Match[str]) -> str:
+        if (other := _nearest(word := found[0], user, "", find)) is None:
+            return word
+        path = paths[other.name]
+        if posixpath.normpath(posixpath.join(variable.group, word)).lstrip("/") == path:
+            return word
+        return f"/{path}" if variable.group else path
+
+    texts = {key: it for key in _NAMING_OTHERS if isinstance(it := variable.attrs.get(key), str)}
+    changed = {key: re.sub(r"[^\s:]*/[^\s:]*", new_path, text) for key, text in texts.items()}
+    return replace(variable, attrs=variable.attrs | changed)
 
 
 def _labels(other: ArrayInfo, user: ArrayInfo) -> bool:
@@ -155,6 +199,8 @@ def _with_outer(dataset: Dataset, fixed: Snapshot, name: str, outer: Sequence[st
             f"a coordinate that {name!r} inherits has the name of something else that it needs; "
             "export the group above it"
         )
+    places = {each.data.name: each.path for each in variables}
+    variables = [_with_new_paths(it, fixed, places) if outer else it for it in variables]
     above = [fixed.groups[at] for at in lineage(name)[:-1] if at in fixed.groups]
     own = dataset.groups[""]
     if name in fixed and above and not _is_folder(above[-1]):

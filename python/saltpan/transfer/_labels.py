@@ -4,6 +4,7 @@ import re
 import warnings
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from fractions import Fraction
 from functools import cached_property
 from itertools import pairwise
 from typing import Any, NamedTuple
@@ -14,18 +15,29 @@ from numpy.typing import NDArray
 from saltpan._dataset import Variable
 from saltpan.transfer._coding import Coding
 
-_CLOCK = r"(?:[ T_]*(\d\d?)[:.]?(\d\d)?[:.]?(\d\d(?:\.\d+)?)?)? *(?:Z|UTC|([+-]\d\d):?(\d\d)?)?"
-_DATES = (
-    re.compile(rf"(-?\d{{3,}})[-/](\d\d?)(?:[-/](\d\d?))?{_CLOCK}"),
-    re.compile(rf"(\d{{4}})(\d\d)(\d\d){_CLOCK}"),
+_MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
+_CLOCK = (
+    r"(?:[ T_:]*(?P<hour>\d\d?)(?:[:.]|-(?=\d\d-))?(?P<minute>\d\d)?"
+    r"(?:[:.]|(?<=-\d\d)-)?(?P<second>\d\d(?:\.\d+)?)?)?"
+    r" *(?:Z|UTC|(?P<zone>[+-]\d\d):?(?P<zone_minute>\d\d)?)?"
 )
+_DATES = [
+    re.compile(date + _CLOCK, re.IGNORECASE)
+    for date in (
+        r"(?P<year>-?\d{3,})[-/](?P<month>\d\d?)(?:[-/](?P<day>\d\d?))?",
+        r"(?P<year>\d{4})\.(?P<month>\d\d)\.(?P<day>\d\d)",
+        r"(?P<year>\d{4})(?P<month>\d\d)(?P<day>\d\d)",
+        rf"(?P<day>\d\d?)[- ]?(?P<month>{'|'.join(_MONTHS)})[- ]?(?P<year>\d{{4}})",
+    )
+]
+"""Forms in which the day cannot be taken for the month."""
 
 
 class _Text(NamedTuple):
     """Dates sort by time, and after any other text."""
 
     is_date: bool
-    key: float | str
+    key: Fraction | str
 
 
 @dataclass(frozen=True)
@@ -146,10 +158,11 @@ def _decoded(text: str | bytes) -> str:
 def _text_label(text: str) -> _Text | None:
     """Text names no calendar, so every month gets 31 days. That keeps the order of any dates."""
     if found := next(filter(None, (each.fullmatch(text) for each in _DATES)), None):
-        year, month, day, hour, minute, second, zone, zone_minute = found.groups()
-        if 1 <= int(month) <= 12 and 1 <= int(day or 1) <= 31:
-            days = (int(year) * 12 + int(month)) * 31 + int(day or 1)
-            ahead = int(zone) * 60 + int(zone[0] + (zone_minute or "0")) if zone else 0
-            minutes = (days * 24 + int(hour or 0)) * 60 + int(minute or 0) - ahead
-            return _Text(True, minutes * 60 + float(second or 0))
+        parts, name, day = found.groupdict("0"), found["month"].lower(), int(found["day"] or 1)
+        month = _MONTHS.index(name) + 1 if name in _MONTHS else int(name)
+        if 1 <= month <= 12 and 1 <= day <= 31:
+            days = (int(parts["year"]) * 12 + month) * 31 + day
+            ahead = int(parts["zone"]) * 60 + int(parts["zone"][0] + parts["zone_minute"])
+            minutes = (days * 24 + int(parts["hour"])) * 60 + int(parts["minute"]) - ahead
+            return _Text(True, minutes * 60 + Fraction(parts["second"]))
     return _Text(False, text) if text else None
