@@ -125,6 +125,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
 | [snapshots-and-names](snapshots-and-names.md) | How did a snapshot show a state that never existed? |
 | [trials-of-0.2](trials-of-0.2.md) | What did fresh testers find, and which rules were wrong? |
+| [trial-of-groups](trial-of-groups.md) | Could a fresh tester make groups, restores, delayed writes or exports lose, mislabel or leak data? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
 | [last-reading](last-reading.md) | What did one more reading and trial find, after every checker had passed? |
 | [less-source](less-source.md) | What can be removed, and what makes CI slow? |

@@ -301,3 +301,20 @@ def test_an_old_coordinate_can_be_restored_beside_the_present_one(pool):
     pool.open("d/time")[:] = [2050, 2051]
     housekeeping.restore_snapshot(pool, "s", "d/time", to="d/old_time")
     assert opened(pool).old_time.to_series().to_dict() == {2050: 2000, 2051: 2001}
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("part", ["d/a", "d/deep"])
+def test_a_restore_says_which_labels_were_not_saved(pool, tmp_path, part, source):
+    values = xr.Dataset({"a": ("time", [1.0, 2])})
+    write_dataset(values.assign_coords(time=[10, 20]), "d", pool=pool)
+    write_dataset(values, "d/deep", pool=pool)
+    pool.create_snapshot("s", part)
+    housekeeping.back_up(pool, part, tmp_path / "backup")
+    restores = {
+        "snapshot": lambda: housekeeping.restore_snapshot(pool, "s", part),
+        "backup": lambda: housekeeping.restore_backup(pool, tmp_path / "backup", overwrite=True),
+    }
+    pool.open("d/time")[:] = [30, 40]
+    with pytest.warns(UserWarning, match="'d/time' was not saved"):
+        restores[source]()

@@ -123,6 +123,8 @@ class Relabelling:
         self._after = _Tree({**live.arrays, **copies}, {**groups, **live.groups})
         self._labels = _Labels(self._after, self._listed_by)
         self._compared: dict[tuple[str, str], bool] = {}
+        self.unchecked: set[str] = set()
+        """The live labels of restored variables, in groups that were not saved with them."""
 
     def check(self) -> list[_native.ArrayInfo]:
         """Raise if any variable would be read at other labels than its values belong to.
@@ -153,7 +155,11 @@ class Relabelling:
     def _check_restored(self, name: str, label: str) -> None:
         saved = self._restored[name]
         then, now = self._then.find(label, saved.name), self._after.find(label, name)
-        if then is None or then == saved.name or now is None or now in self._restored:
+        if now is None or now in self._restored:
+            return
+        if then is None and name == saved.name and parent_of(now) not in self._source.groups:
+            self.unchecked.add(now)
+        if then is None or then == saved.name:
             return
         if self._differs(self._source.arrays[then], now):
             raise ValueError(
