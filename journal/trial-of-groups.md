@@ -13,6 +13,7 @@ Comparing the two releases' output found more than reading did.
 | Coordinates named `../lat` or `/grid/lon` were left out of a partial export. | Paths were taken for names. | They are followed, and the attribute gives their new place. |
 | Repeats of `01-JAN-2001`, `2001.01.01` and `2001-01-01_06-00-00` were joined. Steps a microsecond apart were refused as repeats. | Three forms were unknown, and the key was a float. | The forms are read, and the key is exact. |
 | Bounds in `weeks` were shifted as if they were days. | The unit was unknown. | The join is refused. |
+| A deleted group came back from a snapshot with its last mode if it was restored at once, and with its saved one later. The record's checker found this. | The directory answered for it until it was collected. | It never answers for a deleted group, so the saved mode comes back. |
 | A dataset cannot move under its own name, and an emptied group blocks a move. 0.2 allowed both. | Groups are objects. | Upgrade steps. |
 
 ## What is still wrong

@@ -872,3 +872,13 @@ def test_a_backup_of_ones_own_lost_array_raises_range_lost_beside_a_strangers(
     with pytest.raises(saltpan.RangeLost, match="days/u") as raised:
         housekeeping.back_up(stand_ins.connect(voters[2]), "days", tmp_path / "saved")
     assert raised.value.array == "days/u"
+
+
+def test_a_deleted_group_gets_its_saved_mode_however_soon_it_is_restored(pool):
+    pool.create_group("d/inner", mode=0o755)
+    pool.create("d/inner/a", 1, mode=0o644)
+    pool.create_snapshot("s", "d")
+    pool.chmod("d/inner", 0o700), pool.chmod("d/inner/a", 0o600)
+    pool.delete("d", recursive=True)
+    housekeeping.restore_snapshot(pool, "s")
+    assert (pool.open_group("d/inner").mode, pool.open("d/inner/a").mode) == (0o755, 0o600)

@@ -70,9 +70,12 @@ impl Directory {
             Query::Bloated { user, coding } => {
                 Answer::Bloated(self.bloat(*coding).map_or(0, |it| it.left_for(user)))
             }
-            Query::Accesses(ids) => Answer::Accesses(
-                ids.iter().map(|&id| self.arrays.get(id).map(|it| it.access)).collect(),
-            ),
+            Query::Accesses(ids) => {
+                // A deleted group's record lasts only until the next collection.
+                let kept = |id| self.arrays.get(id).filter(|it| !it.is_group);
+                let access = |&id| Some(self.arrays.existing(id).ok().or_else(|| kept(id))?.access);
+                Answer::Accesses(ids.iter().map(access).collect())
+            }
             Query::Purged { snapshot, after } => Answer::Purged(self.purged_from(snapshot, after)?),
             Query::Landed { txn, arrays, since } => {
                 Answer::Landed(self.landed(*txn, arrays, *since))

@@ -60,7 +60,7 @@ pub enum Query {
     /// Zero unless an array that `user` may write is to be rewritten because flash is short. The figure
     /// changes as that gets on.
     Bloated { user: User, coding: Coding },
-    /// The permissions that these arrays or groups have now, or had when they were deleted, if any version is kept.
+    /// The permissions that these arrays or groups have now. A deleted array has its last ones, if any version is kept.
     Accesses(Vec<ArrayId>),
     /// The next few names of arrays that were purged from a snapshot, scratch arrays apart. None at the end.
     Purged { snapshot: String, after: String },
