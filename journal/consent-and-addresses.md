@@ -58,6 +58,12 @@ A renumbered voter resumes only if every voter that answers has the same address
 - A node believed any refusal of its address from a node that knew as much as itself. One listed node that had not been renumbered then made every other call itself misplaced, and hid the real advice. It now believes only one that knows more.
 - A node with a live lease was never taken for misplaced. A leader that wakes after being replaced renews its own lease for a moment, so that only delayed its exit.
 
+## The simulation
+
+Seeds from 50,000,000 also declare one or two nodes lost after a power cut, and bring them back: `cargo run --release -p saltpan-sim -- 50000000 20000`.
+A seed costs about 1.8 CPU-s. Of the first 360 from 50,001,000, seven ended with a pool of under five nodes waiting for `resume` (50,001,070 is one). The simulated operator
+spoke only between episodes, and those runs restart every node inside one. It now gives the word of `up` at each start in such a pool.
+
 ## Costs, and what remains
 
 - An operator is needed whenever three voters are down at once and one stays away. A restart counts, so a pool of five with two dead nodes needs the word at each restart of a third.

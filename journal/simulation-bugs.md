@@ -147,3 +147,5 @@ still backing off from their file, or reading its table page by page. See [disk-
 ## Before the simulation: the shard store
 
 Its own property test lost an acknowledged shard on the first run. See [extent-store.md](extent-store.md).
+
+Seeds 50,001,070, 50,001,171 and 50,001,213 found no bug of the pool, but [a gap in the simulated operator](consent-and-addresses.md#the-simulation).

@@ -11,7 +11,7 @@ use saltpan_consensus::Control;
 use saltpan_engine::Engine;
 use saltpan_flash::{ShardStore, StoreConfig};
 use saltpan_proto::recovery::Resume;
-use saltpan_proto::{ArrayId, NodeId, PoolId, TxnId, User};
+use saltpan_proto::{ArrayId, NodeId, PoolId, TxnId, User, VOTERS};
 use saltpan_runtime::fake::{Conditions, FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
 use saltpan_runtime::{Host, Platform};
 use tokio::sync::watch;
@@ -171,6 +171,12 @@ impl Cluster {
         if number == 0 && self.is_new.swap(false, Relaxed) {
             let founder = node.control.clone();
             fake.host().spawn(async move { drop(founder.resume(Resume::default()).await) });
+        }
+        if self.scenario.nodes < VOTERS {
+            // As `saltpan up` does whenever it starts a node. So small a pool waits for this word.
+            let word = Resume::with_all_of(self.numbers().map(|it| NodeId(it as u32)));
+            let control = node.control.clone();
+            fake.host().spawn(async move { while control.resume(word.clone()).await.is_err() {} });
         }
         if let Some(process) = &mut self.processes.lock()[number] {
             process.node = Some(node.clone());
