@@ -33,8 +33,22 @@ const HAND_OVER_TICKS: u64 = 10;
 /// If all are equally slow, a new leader is no cure. So a node that has never seen a quick round
 /// in this leadership gives way only this often.
 const RESPITE_TICKS: u64 = 600;
-const SLOW_LINK: &str = "its messages are slow";
-const SLOW_FLASH: &str = "its flash is slower than the other voters'";
+
+/// Why a leader should give way.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Complaint {
+    SlowLink,
+    SlowFlash,
+}
+
+impl Complaint {
+    fn describe(self) -> &'static str {
+        match self {
+            Self::SlowLink => "its messages are slow",
+            Self::SlowFlash => "its flash is slower than the other voters'",
+        }
+    }
+}
 
 /// Adds up short delays by the leader's flash. It applies nothing before its own sync, so a job that
 /// makes many changes in a row pays for each.
@@ -118,17 +132,17 @@ impl SlowLeaderDetector {
         }
     }
 
-    fn complaint(&mut self, now: u64, committed: u64, persisted: u64) -> Option<&'static str> {
+    fn complaint(&mut self, now: u64, committed: u64, persisted: u64) -> Option<Complaint> {
         let awaited = self.awaited.filter(|&(index, _)| index > persisted);
         self.awaited = awaited.or((committed > persisted).then_some((committed, now)));
         let is_late = self.awaited.is_some_and(|(_, since)| now - since > LATE_FLASH_TICKS);
         self.lateness_ticks =
             self.lateness_ticks.saturating_add_signed(if is_late { 1 } else { -1 });
         if self.lateness_ticks > MAX_LATENESS_TICKS || self.flash_lag.total > MAX_TOTAL_LAG {
-            return Some(SLOW_FLASH);
+            return Some(Complaint::SlowFlash);
         }
         let slow_since = self.slow_since.or(self.round_began);
-        slow_since.filter(|since| now - since > MAX_SLOW_LINK_TICKS).map(|_| SLOW_LINK)
+        slow_since.filter(|since| now - since > MAX_SLOW_LINK_TICKS).map(|_| Complaint::SlowLink)
     }
 
     /// Hands the lead over if this node is slow.
@@ -155,15 +169,15 @@ impl SlowLeaderDetector {
         let complaint = self.complaint(now, raft.committed(), raft.persisted());
         let is_rested = hand_over.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS);
         let is_fitful = faltered > VOTERS / 2 || self.recent_slow_ticks(now) > MAX_SLOW_LINK_TICKS;
-        let complaint = complaint.or((is_rested && is_fitful).then_some(SLOW_LINK));
+        let complaint = complaint.or((is_rested && is_fitful).then_some(Complaint::SlowLink));
         if let Some(why) = complaint.filter(|_| self.has_been_quick || is_rested)
             && let successors = raft.successors(voter_set)
             && let Some(&successor) = successors.last()
         {
-            tracing::warn!(node = %cx.node(), "the leader gives way, because {why}");
+            tracing::warn!(node = %cx.node(), "the leader gives way, because {}", why.describe());
             (self.giving_way_since, hand_over.gave_way_at) = (Some(now), Some(now));
             raft.raw.transfer_leader(raft_id(successor));
-            if why == SLOW_LINK {
+            if why == Complaint::SlowLink {
                 hand_over.start(raft, successors);
             }
         }
