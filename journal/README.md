@@ -125,6 +125,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
 | [snapshots-and-names](snapshots-and-names.md) | How did a snapshot show a state that never existed? |
 | [trials-of-0.2](trials-of-0.2.md) | What did fresh testers find, and which rules were wrong? |
+| [trial-of-groups](trial-of-groups.md) | Could a fresh tester make groups, restores, delayed writes or exports lose, mislabel or leak data? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
 | [last-reading](last-reading.md) | What did one more reading and trial find, after every checker had passed? |
 | [less-source](less-source.md) | What can be removed, and what makes CI slow? |
@@ -554,6 +555,7 @@ The designs and checks that several of them share:
 - [Two histories of one directory](histories.md)
 - [Consent and addresses: no second history answers](consent-and-addresses.md)
 - [A rebuild reports, and waits](rebuild-reports-and-waits.md)
+- [A trial of spills, the fill value and MPI's datatypes](trial-of-memory.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)
