@@ -118,12 +118,14 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [simulation](simulation.md) | How does a whole pool run in one thread, from a seed? |
 | [simulation-bugs](simulation-bugs.md) | What did that find? |
 | [model-checking](model-checking.md) | Does every order of a commit, a repair and two losses keep the promises? |
+| [tracing-deaths](tracing-deaths.md) | Why did programs die of SIGBUS after a pause, and how does the record checker tell? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
 | [checking-crossing-writes](checking-crossing-writes.md) | Do overlays, assignments, truncation and restoring keep the promises while nodes fail? |
 | [checking-0.2](checking-0.2.md) | What did the hours of faults and 50,000 new seeds find in the finished code? |
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
 | [snapshots-and-names](snapshots-and-names.md) | How did a snapshot show a state that never existed? |
 | [trials-of-0.2](trials-of-0.2.md) | What did fresh testers find, and which rules were wrong? |
+| [trial-of-groups](trial-of-groups.md) | Could a fresh tester make groups, restores, delayed writes or exports lose, mislabel or leak data? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
 | [last-reading](last-reading.md) | What did one more reading and trial find, after every checker had passed? |
 | [less-source](less-source.md) | What can be removed, and what makes CI slow? |
@@ -553,6 +555,7 @@ The designs and checks that several of them share:
 - [Two histories of one directory](histories.md)
 - [Consent and addresses: no second history answers](consent-and-addresses.md)
 - [A rebuild reports, and waits](rebuild-reports-and-waits.md)
+- [A trial of spills, the fill value and MPI's datatypes](trial-of-memory.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)

@@ -202,12 +202,13 @@ class Cluster:
             self.processes.pop(n).wait()
             self.log(ended=n, t0=self.ending.pop(n), t1=now())
 
-    def run(self, via, *words, timeout=15):
+    def run(self, via, *words, timeout=15, user=None):
         env = {k: v for k, v in os.environ.items() if not k.startswith("SALTPAN_")}
         env["SALTPAN_SOCKET"] = f"{self.dir}/run/node-{via}.sock"
         with contextlib.suppress(subprocess.TimeoutExpired):
             command = [self.command, *map(str, words)]
-            return subprocess.run(command, env=env, capture_output=True, text=True, timeout=timeout)
+            options = {"env": env, "timeout": timeout, "user": user, "group": user}
+            return subprocess.run(command, capture_output=True, text=True, **options)
 
     def resume(self, via, away=()):
         """Runs the `resume` that status names, if it gives up only nodes that are `away`.
@@ -222,12 +223,12 @@ class Cluster:
             return bool(done) and done.returncode == 0
         return bool(status) and status["under_protected_bytes"] is not None
 
-    def await_resume(self, via):
-        """For a pool that is new, and so has one voter."""
+    def await_resume(self, via, away=()):
+        """For a pool that is new, and so has one voter, or that lacks those that are `away`."""
         deadline = now() + 60
-        while not self.resume(via):
+        while not self.resume(via, away):
             if now() > deadline:
-                raise Trouble(67, "a new pool does not start on `saltpan resume`")
+                raise Trouble(86, f"a pool without {[*away]} does not start on `saltpan resume`")
             time.sleep(0.2)
 
     def status(self, via):
