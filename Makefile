@@ -16,9 +16,9 @@ SUITES_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : 2)))
 DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
-LOWEST_TESTS := tests/test_xarray_dask.py tests/test_xarray_suite.py tests/test_read_back.py tests/test_groups.py tests/regressions/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
+LOWEST_TESTS := tests/datasets/test_xarray_dask.py tests/datasets/test_xarray_suite.py tests/transfer/test_read_back.py tests/groups/test_groups.py tests/datasets/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
 QUICK_RUST_TESTS := array budget cache directory eviction fake frames selection series store tile
-TIMED_TESTS := tests/test_costs.py tests/test_hostile.py
+TIMED_TESTS := tests/limits/test_costs.py tests/security/test_hostile.py
 # Only root can act as a second user. For anyone else those tests are counted as left out.
 NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
 # Cargo would otherwise take make's two jobs for its own limit.
@@ -82,11 +82,11 @@ test-hostile: install
 
 # mpi4py's own suite on each MPI library, with its buffers in views and in spilled memory.
 test-mpi: packages install
-	SALTPAN_TEST_ALL_MPI=1 $(BIN)/pytest -n 2 tests/test_mpi.py
+	SALTPAN_TEST_ALL_MPI=1 $(BIN)/pytest -n 2 tests/mpi/test_mpi.py
 
 # Shows that the history checker catches bugs that are planted in real nodes.
 test-planted: install build-planted
-	SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan) $(BIN)/pytest -n $(FEW_WORKERS) -k planted tests/test_history.py
+	SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan) $(BIN)/pytest -n $(FEW_WORKERS) -k planted tests/faults/test_history.py
 
 build-planted:
 	$(APART) cargo build --locked --release -p saltpan-cli --features saltpan-proto/planted --target-dir target/planted

@@ -13,7 +13,7 @@ The thread that ends a substitute is the library's own, with signals blocked. On
 
 A raw `futex`, or a `madvise` that bypasses the C library, passes no wrapper, and is still not covered. The latter [stops the program](dropped-pages.md) where that is possible, and otherwise leaves old bytes where zeros are due. That is CL20, which is open.
 
-**Tests.** In `tests/regressions/test_programs.py`, those with `malloc_gave` or `drop` in their names, and `test_arrays_made_after_the_nodes_restart_work`.
+**Tests.** In `tests/views/test_programs.py`, those with `malloc_gave` or `drop` in their names, and `test_arrays_made_after_the_nodes_restart_work`.
 
 **Cost.** Under `saltpan exec`, every lock is first looked for among the process's views. If it lies between them, that takes 0.5 ns for each that was ever open at once.
 One that is in a view takes a round trip to the pager, and

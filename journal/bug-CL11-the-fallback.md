@@ -20,7 +20,7 @@ before the first view. That last is any mask in a program that loads the library
 Only a thread can change its own mask. The C library's reserved signals would reach it, but any handler cuts its `sleep` or its `write` short, in a thread that
 blocked all signals so that this could not happen. So that was not built.
 
-**Tests.** Those under "Signals" in `tests/regressions/test_programs.py`, those of `test_signals.py` beside it, and `test_a_signal_handler_that_is_installed_under_an_open_view_kills_nothing`.
+**Tests.** Those under "Signals" in `tests/views/test_programs.py`, those of `test_signals.py` beside it, and `test_a_signal_handler_that_is_installed_under_an_open_view_kills_nothing`.
 
 **Cost.** No program under `saltpan exec`, or linked to libsaltpan, can block SIGSEGV, so one that is sent with `kill` cannot be awaited with `sigwait`. With the default `vm.max_map_count`, two connections
 that have views keep 10 GiB mapped each, not 21. The interface of the preloaded library is now number 5.

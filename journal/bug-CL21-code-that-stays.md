@@ -16,7 +16,7 @@ A network card would not, nor would a file without `saltpan exec`, so there the 
 
 A commit is still refused until a wrapper has seen each request complete that receives into its views, since a program that forgets to wait would commit half a message.
 
-**Tests.** `test_a_commit_is_refused_while_a_receive_is_under_way`, and those of `tests/regressions/test_mpi_lookups.py` that end in `where_code_is_fixed`.
+**Tests.** `test_a_commit_is_refused_while_a_receive_is_under_way`, and those of `tests/mpi/test_mpi_lookups.py` that end in `where_code_is_fixed`.
 
 **Cost.** None where the jumps can be written. Elsewhere, AArch64 included, such a call brings all that its buffer spans into memory, also the gaps of a column. A view's commit is refused there if its receive was completed through an early address, which is known issue CL31.
 A buffer of over half of the node stopped the program, with RDMA or single copy. That was [CL27](bug-CL27-too-large-to-pin.md).

@@ -18,7 +18,7 @@ the program's own. Two cases remain in which stores cannot be stopped:
 In both, the parent compares the view with its snapshot after the fork, and tells the child through shared memory. If it has changed, the child prints
 why and does not get that view. Having the kernel copy the pages instead would be exact, but blocks are shared memory, which a fork does not copy.
 
-**Tests.** In `tests/regressions/test_programs.py`, those with `fork` in their names.
+**Tests.** In `tests/views/test_programs.py`, those with `fork` in their names.
 
 **Cost.** Other threads stand still for a fork if they touch a spill or a writable view, even to read. Without `saltpan exec` or kernel faults, a system
 call on unpinned bytes of one fails meanwhile, even if the view is small. Each fork unmaps and maps the writable blocks that are in memory, and compares

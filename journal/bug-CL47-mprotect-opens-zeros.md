@@ -12,6 +12,6 @@ neighbouring parts still merge into one mapping.
 The preloaded library also wraps `mprotect`, `pkey_mprotect` and their `syscall` (`preload/advice.rs`), late too where it wraps `madvise` late. It leaves a span's rights alone. A call for
 reading and writing succeeds. Any other fails with `EACCES`, since a program may count on the signal that it would not get.
 
-**Tests.** `tests/regressions/test_protection.py`.
+**Tests.** `tests/views/test_protection.py`.
 
 **Cost.** With faults by signal, one more descriptor for each connection that has views, and one `fstat` for each part that is unmapped. A program that insists on protecting spilled memory cannot run there, nor [with userfaultfd](bug-CL51-mprotect-does-not-last.md).

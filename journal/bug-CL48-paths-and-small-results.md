@@ -15,6 +15,6 @@ The `stat` family, `statx`, `statfs`, `readlink` and `getcwd` take their result 
 **What is left.** `getdents64`, `poll`, `epoll_wait`, `ioctl`, `execve`, the calls that set a file's times, socket addresses, and others still fail with EFAULT, which is an error and never a wrong value.
 Each has its own shape of argument and needs its own wrapper, which has not been written. For `ioctl` the shape depends on the driver.
 
-**Tests.** `tests/regressions/test_paths.py`. Only glibc 2.36 was there to test with, so the lack of those functions is simulated. What is left is the case `poll` of `test_calls_take_memory_that_has_spilled`.
+**Tests.** `tests/views/test_paths.py`. Only glibc 2.36 was there to test with, so the lack of those functions is simulated. What is left is the case `poll` of `test_calls_take_memory_that_has_spilled`.
 
 **Cost.** Each process looks up 75 more names as it starts. A path or a result in a span takes 4 KiB of stack. If `recvmmsg` goes message by message and meets an error after the first, it returns those that it has, and the error is not kept for the next call.

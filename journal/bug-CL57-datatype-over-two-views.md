@@ -10,7 +10,7 @@ A buffer that is lent to MPI itself ([CL21](bug-CL21-code-that-stays.md)) was cu
 **Fix.** What may be sent is loaded whole. A receive stores all that its length gives. A call that gives no length loads the views that follow without a gap, and stops the program if it has
 received into other memory beyond them. A loan pins every view that the buffer spans.
 
-**Tests.** `test_a_datatype_may_cover_two_views` and `test_both_views_of_a_datatype_are_lent_where_code_is_fixed`, in `tests/regressions/test_mpi_copies.py`.
+**Tests.** `test_a_datatype_may_cover_two_views` and `test_both_views_of_a_datatype_are_lent_where_code_is_fixed`, in `tests/mpi/test_mpi_copies.py`.
 
 **Cost.** A file's read with a generous count also copies what it spans of the next view. Where MPI's code cannot be changed, a receive with a generous count has the commit of the next view refused, as it had elsewhere.
 The fix caused [CL65](bug-CL65-send-to-nobody.md).

@@ -8,6 +8,6 @@
 
 **Fix.** The result has only indices that the range had already, and an argument that is left out is the range's own. A step of zero, or a second step on one dimension, stops the program.
 
-**Test.** `test_a_narrowed_range_never_grows`, in `tests/regressions/test_fortran_ranges.py`.
+**Test.** `test_a_narrowed_range_never_grows`, in `tests/c_and_fortran/test_fortran_ranges.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** `mpi/places.rs` takes apart a datatype that has gaps and does not lie within one view. A commit is refused, and a view is pinned, only if one of the blocks touches it.
 
-**Test.** `test_a_receive_refuses_the_commits_of_its_own_views_alone`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** `test_a_receive_refuses_the_commits_of_its_own_views_alone`, in `tests/mpi/test_mpi_copies.py`.
 
 **Cost.** Some calls into MPI for each block when such a receive starts. Beyond about 16,000 blocks a type is taken whole, which errs on the side of refusing.
 The fix caused [CL66](bug-CL66-slow-start-of-a-receive.md), and missed [CL67](bug-CL67-types-with-large-counts.md).

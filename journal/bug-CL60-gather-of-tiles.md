@@ -8,6 +8,6 @@
 
 **Fix.** Where an item is larger than its extent, the parts are laid end to end and MPI is given new displacements, as for `MPI_Alltoallw`.
 
-**Test.** `test_tiles_are_gathered_into_a_view_and_scattered_from_it`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** `test_tiles_are_gathered_into_a_view_and_scattered_from_it`, in `tests/mpi/test_mpi_copies.py`.
 
 **Cost.** None.

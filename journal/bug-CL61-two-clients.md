@@ -9,6 +9,6 @@ an address for the nearest of its own views below it.
 
 **Fix.** The preloaded library asks every copy that has connected, and each acts only within its own views.
 
-**Test.** `test_dropped_pages_of_a_spill_are_zeros_after_an_extension_has_connected`, in `tests/regressions/test_libraries.py`. Pins go the same way, and have no test of their own.
+**Test.** `test_dropped_pages_of_a_spill_are_zeros_after_an_extension_has_connected`, in `tests/security/test_libraries.py`. Pins go the same way, and have no test of their own.
 
 **Cost.** A process with over 16 copies of the client is stopped with a message.

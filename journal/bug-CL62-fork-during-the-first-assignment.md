@@ -8,6 +8,6 @@
 
 **Fix.** `numpy.ma` is used only for values that have a mask, and the names are interned when the module is loaded.
 
-**Test.** `tests/regressions/test_programs.py`: `a_child_that_is_forked_during_the_first_assignment_can_assign`.
+**Test.** `tests/views/test_programs.py`: `a_child_that_is_forked_during_the_first_assignment_can_assign`.
 
 **Cost.** None.

@@ -9,4 +9,4 @@
 **Why it is not fixed.** No fix was built. To give up at the batch's failure would kill a program whose own page can be read, because of a guess. The thread must instead ask for its own page while the batch
 is still out, which the pager cannot do. Until then the error is late, and a job survives a longer outage than is promised.
 
-**Test.** `test_a_view_waits_about_a_minute_for_a_pool_that_has_stopped`, in `tests/regressions/test_open_views.py`, is expected to fail.
+**Test.** `test_a_view_waits_about_a_minute_for_a_pool_that_has_stopped`, in `tests/views/test_open_views.py`, is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** It raises `ValueError` if the cast has kept another unit than the array's. Such an array can still be created, as in NumPy, so that old backups can be restored.
 
-**Test.** `test_an_array_with_no_unit_refuses_times_that_have_one`, in `tests/regressions/test_given_values.py`.
+**Test.** `test_an_array_with_no_unit_refuses_times_that_have_one`, in `tests/datasets/test_given_values.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Beyond its first view it is loaded as far as there is memory. That serves a collective's absent neighbour too.
 
-**Test.** `test_a_send_to_nobody_may_lie_past_the_end`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** `test_a_send_to_nobody_may_lie_past_the_end`, in `tests/mpi/test_mpi_copies.py`.
 
 **Cost.** A system call for each page of such a buffer that lies in ordinary memory.

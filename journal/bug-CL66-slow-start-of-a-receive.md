@@ -8,6 +8,6 @@
 
 **Fix.** The search is made once, and the whole type has one budget.
 
-**Test.** The case `many blocks` of `test_buffers_from_python_may_reach_beyond_a_view`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** The case `many blocks` of `test_buffers_from_python_may_reach_beyond_a_view`, in `tests/mpi/test_mpi_copies.py`.
 
 **Cost.** None.

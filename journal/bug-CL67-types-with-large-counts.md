@@ -8,6 +8,6 @@
 
 **Fix.** They are taken apart too. Their numbers do not show whether offsets count bytes or items, so the blocks are believed only if together they have the type's own bounds.
 
-**Test.** The case `between` of `test_buffers_from_python_may_reach_beyond_a_view`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** The case `between` of `test_buffers_from_python_may_reach_beyond_a_view`, in `tests/mpi/test_mpi_copies.py`.
 
 **Cost.** None.

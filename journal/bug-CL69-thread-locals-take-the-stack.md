@@ -8,6 +8,6 @@
 
 **Fix.** It asks the C library how much that is, and adds 2 MiB.
 
-**Test.** `tests/regressions/test_thread_locals.py`.
+**Test.** `tests/views/test_thread_locals.py`.
 
 **Cost.** None.

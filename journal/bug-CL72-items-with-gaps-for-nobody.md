@@ -8,6 +8,6 @@
 
 **Fix.** A buffer whose only peer is `MPI_PROC_NULL` gets no mirror. Nor does the part for a neighbour beyond the edge of a Cartesian grid.
 
-**Test.** `test_items_with_gaps_for_nobody_may_lie_nowhere`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** `test_items_with_gaps_for_nobody_may_lie_nowhere`, in `tests/mpi/test_mpi_copies.py`.
 
 **Cost.** A neighbourhood collective makes up to two local MPI calls for each part.

@@ -9,4 +9,4 @@
 **Why it is open.** No fix was tried. Those threads serve views and spilled memory, which outlive a connection, so they cannot simply end with it.
 Giving back the copies means dropping pages inside the C library's own layout of a thread. A mistake in either would harm every program.
 
-**Tests.** `test_a_program_ends_with_its_last_thread` and `test_the_clients_threads_take_no_copies_of_thread_local_variables`, in `tests/regressions/test_thread_locals.py`, which are expected to fail.
+**Tests.** `test_a_program_ends_with_its_last_thread` and `test_the_clients_threads_take_no_copies_of_thread_local_variables`, in `tests/views/test_thread_locals.py`, which are expected to fail.

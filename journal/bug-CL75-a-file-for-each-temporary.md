@@ -11,4 +11,4 @@ An array of over 16 MiB has a view to itself. Smaller ones share views, but leav
 **Why it is open.** No fix was tried. It needs one file for each pager, with places handed out to views and holes punched when a view ends.
 A mistake there would show one array's bytes in another, which is worse than this bug.
 
-**Test.** `test_more_temporaries_than_descriptors_are_read_back`, in `tests/regressions/test_write_path.py`, which is expected to fail.
+**Test.** `test_more_temporaries_than_descriptors_are_read_back`, in `tests/transactions/test_write_path.py`, which is expected to fail.

@@ -19,7 +19,7 @@ again. And it made a datatype for every pending receive, which drove the handles
 MPICH still packs the program's own contiguous types short, with or without saltpan. [CL77](bug-CL77-pending-calls-use-up-handles.md) is saltpan's part in that.
 
 **Test.** `test_a_view_is_sent_whole_with_many_datatypes_alive` and `test_pending_receives_of_a_built_in_type_spoil_no_other_call`, in
-`tests/regressions/test_mpi_copies.py`. No library here unpacks short, so no test reaches the new message.
+`tests/mpi/test_mpi_copies.py`. No library here unpacks short, so no test reaches the new message.
 
 **Cost.** With MPICH's binary interface and many datatypes alive, a packed copy makes two datatypes and not one. A pending operation makes one more local call for each part.
 

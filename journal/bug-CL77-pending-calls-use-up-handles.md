@@ -16,4 +16,4 @@ means intercepting `MPI_Type_free`, also where it was looked up early. That has 
 **How to avoid it.** Use MPICH 5 or Open MPI, or make contiguous datatypes before posting the calls. That does not help
 [one-sided calls](bug-CL83-pending-calls-spoil-one-sided-calls.md).
 
-**Test.** `test_pending_receives_of_a_derived_type_spoil_no_other_call`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** `test_pending_receives_of_a_derived_type_spoil_no_other_call`, in `tests/mpi/test_mpi_copies.py`.

@@ -20,4 +20,4 @@ way between buffers in ordinary memory. So can `MPI_Scatter` and, in silence, `M
 A buffer that only receives, or is replaced, therefore still goes as packed bytes, which can take
 any piece. A first version of the fix gave it the true elements too, and `MPI_Sendrecv_replace` between two views aborted.
 
-**Test.** `test_records_from_a_view_arrive_whole`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** `test_records_from_a_view_arrive_whole`, in `tests/mpi/test_mpi_copies.py`.

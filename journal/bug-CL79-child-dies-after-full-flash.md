@@ -8,4 +8,4 @@
 
 **Why it is open.** CL74's fix is kept, since without it idle workers stop all of their user's writers. To have both, forks must take stranded extents into files of their own. That was not built.
 
-**Test.** `test_a_child_outlives_a_time_of_full_flash`, in `tests/regressions/test_stranded_forks.py`, is expected to fail.
+**Test.** `test_a_child_outlives_a_time_of_full_flash`, in `tests/views/test_stranded_forks.py`, is expected to fail.

@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was built. To take them from the fork would spread [CL79](bug-CL79-child-dies-after-full-flash.md) to views, and both need the same larger change.
 
-**Test.** `test_idle_workers_of_a_doomed_writer_stop_no_writer`, in `tests/regressions/test_stranded_forks.py`, is expected to fail.
+**Test.** `test_idle_workers_of_a_doomed_writer_stop_no_writer`, in `tests/views/test_stranded_forks.py`, is expected to fail.

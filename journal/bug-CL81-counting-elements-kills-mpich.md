@@ -13,4 +13,4 @@ elements kills MPICH if they have one size but several kinds. That this is the c
 
 **How to avoid it.** Receive into ordinary memory and copy, or use Open MPI.
 
-**Test.** `test_records_are_read_into_a_view`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** `test_records_are_read_into_a_view`, in `tests/mpi/test_mpi_copies.py`.

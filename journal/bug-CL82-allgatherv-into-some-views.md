@@ -14,4 +14,4 @@ the ranks disagree.
 
 **How to avoid it.** Use `MPI_Iallgatherv`, or Open MPI.
 
-**Test.** `test_one_rank_gathers_into_a_view`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** `test_one_rank_gathers_into_a_view`, in `tests/mpi/test_mpi_copies.py`.

@@ -14,4 +14,4 @@ under a high handle, and packs it short.
 
 **How to avoid it.** Use MPICH 5 or Open MPI.
 
-**Test.** `test_pending_receives_spoil_no_one_sided_call`, in `tests/regressions/test_mpi_copies.py`.
+**Test.** `test_pending_receives_spoil_no_one_sided_call`, in `tests/mpi/test_mpi_copies.py`.

@@ -10,4 +10,4 @@
 
 **Since then** every type whose elements differ in size [keeps its gaps](mpi-datatypes.md#what-it-costs) when MPICH sends it, so they can all meet this.
 
-**Test.** `test_a_pair_and_a_view_that_lie_far_apart_are_sent_together`, in `tests/regressions/test_mpi_copies.py`, is expected to fail.
+**Test.** `test_a_pair_and_a_view_that_lie_far_apart_are_sent_together`, in `tests/mpi/test_mpi_copies.py`, is expected to fail.

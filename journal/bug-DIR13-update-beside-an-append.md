@@ -12,6 +12,6 @@ before the update, whose index then means a row that it has not written. Refusin
 **Fix.** A transaction or batch that changes anything is refused if a length that one of its `update` indexes depends on has changed. The error says to run it again, or to give the range
 a stop. Entries that format 4 logged are replayed by the old rule.
 
-**Tests.** In `tests/regressions/test_directory.py`, `a_reader_agrees_with_the_order_*` and `an_update_that_is_open_at_the_end_*`. `an_update_in_place_commits_beside_an_append` has the remedy. `lengths.rs` replays format 4.
+**Tests.** In `tests/transactions/test_directory.py`, `a_reader_agrees_with_the_order_*` and `an_update_that_is_open_at_the_end_*`. `an_update_in_place_commits_beside_an_append` has the remedy. `lengths.rs` replays format 4.
 
 **Cost.** Availability: `a.update()` or `a.update(np.s_[:, 3])` is refused, with no fault, whenever an append to `a` commits while it is open, so beside a steady appender it may never commit. `np.s_[:len(a)]` never is. `write` ranges are not affected.

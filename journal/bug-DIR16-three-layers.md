@@ -8,6 +8,6 @@
 
 **Fix.** A page has three: the map, the overlay, and what is staged. A node paints them in that order, and bytes that are lost count only if no higher layer hides them. The choice between two layers, and the wait, are gone.
 
-**Tests.** In `directory/tests/directory/overlays.rs`, `a_part_can_update_both_*`. The two comparisons with a plain vector there no longer excuse `NoSpace`. In `tests/regressions/test_directory.py`, `test_a_part_updates_staged_bytes_together_*`.
+**Tests.** In `directory/tests/directory/overlays.rs`, `a_part_can_update_both_*`. The two comparisons with a plain vector there no longer excuse `NoSpace`. In `tests/transactions/test_directory.py`, `test_a_part_updates_staged_bytes_together_*`.
 
 **Cost.** Protocol 5 has one more list in a page, and one more place in the cursor of a search for losses. Nothing that is saved has changed.

@@ -8,6 +8,6 @@
 
 **Fix.** It notes that they differed, and is then refused. Entries of formats 3 to 5 replay as they did.
 
-**Tests.** `a_batch_is_refused_if_any_part_saw_another_length` in `directory/tests/directory/lengths.rs`, and `test_a_batch_is_refused_if_an_earlier_part_*` in `tests/regressions/test_directory.py`.
+**Tests.** `a_batch_is_refused_if_any_part_saw_another_length` in `directory/tests/directory/lengths.rs`, and `test_a_batch_is_refused_if_an_earlier_part_*` in `tests/transactions/test_directory.py`.
 
 **Cost.** None.

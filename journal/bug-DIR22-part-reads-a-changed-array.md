@@ -8,6 +8,6 @@
 
 **Fix.** Both pass over a part's `read` ranges. Its begin checks them at the batch's version, and their permissions. Entries of formats 3 to 5 replay as they did.
 
-**Test.** `test_a_part_reads_the_batchs_version_*` in `tests/regressions/test_directory.py`.
+**Test.** `test_a_part_reads_the_batchs_version_*` in `tests/transactions/test_directory.py`.
 
 **Cost.** A part with a bad `read` range hears of it only once it has had its locks.

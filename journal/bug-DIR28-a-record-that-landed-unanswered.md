@@ -20,4 +20,4 @@ gets the directory's last word, asks what to pin (`Query::Landed`), and only the
 If the directory has [forgotten the commit's version](bug-DIR18-a-late-repeat.md) by then, the view keeps every version that its arrays have had between the end call and that question.
 
 **Tests.** `engine::a_view_outlasts_a_commit_whose_outcome_was_unknown` and the three beside it, `directory::a_node_is_told_what_to_pin_for_a_commit_even_if_its_answer_is_forgotten`,
-`regressions/test_open_views.py::a_childs_view_outlasts_a_parent_that_is_killed_in_its_end_call`.
+`views/test_open_views.py::a_childs_view_outlasts_a_parent_that_is_killed_in_its_end_call`.

@@ -10,6 +10,6 @@ The change was answered `Busy` until its time was up, which its node could not t
 
 **Fix.** The answer is `AwaitsCollection`, with the error for the limit that is in the way. The node sends the change again for about 6.5 s. Then it has the directory refuse the transaction, and raises that error.
 
-**Tests.** `test_a_change_that_waits_in_vain_for_a_paused_nodes_room_raises_no_space` in `tests/regressions/test_open_views.py`, and `kept_versions_go_for_a_change_to_the_catalog_*` in the directory's `lapses.rs`.
+**Tests.** `test_a_change_that_waits_in_vain_for_a_paused_nodes_room_raises_no_space` in `tests/views/test_open_views.py`, and `kept_versions_go_for_a_change_to_the_catalog_*` in the directory's `lapses.rs`.
 
 **Cost.** Part of format 7 and protocol 6; entries of older formats are answered as they were. The refusal still takes those 6.5 s, as a commit's does.

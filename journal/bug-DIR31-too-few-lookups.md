@@ -8,4 +8,4 @@
 
 **Why it is open.** It is a matter of speed, and no fix was tried.
 
-**Test.** `tests/regressions/test_lookup_rate.py` is that run, and is expected to fail. It did so only that once.
+**Test.** `tests/benchmarks/test_lookup_rate.py` is that run, and is expected to fail. It did so only that once.

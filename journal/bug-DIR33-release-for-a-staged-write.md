@@ -8,4 +8,4 @@
 
 **Why it is open.** The leader would have to hear the weight of the records that are yet to be sent, which changes the protocol. No fix was built.
 
-**Test.** `test_a_copy_in_too_many_pieces_in_any_case_costs_a_paused_node_nothing`, in `tests/regressions/test_open_views.py`, is expected to fail.
+**Test.** `test_a_copy_in_too_many_pieces_in_any_case_costs_a_paused_node_nothing`, in `tests/views/test_open_views.py`, is expected to fail.

@@ -15,5 +15,5 @@ At first an update in place still committed, which was [DIR13](bug-DIR13-update-
 
 **Cost.** A transaction that depends on a length can be `Refused` with no fault, and must be run again. Records have one more field, and batches two.
 
-**Tests.** In `tests/regressions/test_directory.py`: `test_transactions_that_update_all_that_they_depend_on_are_serializable` and those after it,
+**Tests.** In `tests/transactions/test_directory.py`: `test_transactions_that_update_all_that_they_depend_on_are_serializable` and those after it,
 of which some show what is not refused. `lengths.rs` checks which indexes are reported.

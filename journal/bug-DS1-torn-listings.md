@@ -11,7 +11,7 @@ and `ls`, `mv` and `rm -r` acted on it. And prefixes share stamps by a public ha
 65,536 arrays, or 1 MiB of changes. A listing that is still torn after 10 s raises `Unavailable`, and names an array that changed. A nameless snapshot whose stamp has moved eight times,
 or whose listing stays torn, makes a named one, which is one log entry, pins its version and deletes it.
 
-**Tests.** `regressions/test_listings.py`, and those under "One version" in `regressions/test_datasets.py`.
+**Tests.** `groups/test_listings.py`, and those under "One version" in `datasets/test_datasets.py`.
 
 **Cost.** Both protocols: `ArrayListing::changed_after` and `Page::unchanged`. A listing raises where it was wrong: while over 1 MiB of entries *under its own prefix* change between every two
 pages, or its stamp never rests and it has over 65,536 arrays. A reader that falls back writes the log twice. If it dies in between, it leaves a snapshot under `.passing/`, which

@@ -8,6 +8,6 @@
 
 **Fix.** A stored variable that no file gave is rewritten number for number.
 
-**Test.** `tests/regressions/test_file_values.py`: `a_recode_keeps_a_number_that_netcdf_would_take_for_unwritten`.
+**Test.** `tests/transfer/test_file_values.py`: `a_recode_keeps_a_number_that_netcdf_would_take_for_unwritten`.
 
 **Cost.** Unwritten elements of netCDF files that were appended to such a variable keep their number too, which is how xarray shows them.

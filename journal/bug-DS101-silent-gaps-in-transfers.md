@@ -10,6 +10,6 @@
 | A netCDF export cut a string at a NUL. | The library ends it there. | It raises. |
 | A Zarr export put `a\b` in a group `a`. | Zarr reads a backslash as `/`. | It raises. |
 
-**Tests.** `tests/regressions/test_restores.py`: `what_was_purged_from_a_snapshot_is_named`. `tests/regressions/test_file_values.py`: `bounds_keep_their_dates_*`, `files_that_differ_in_a_global_attribute_*`, `an_export_refuses_what_its_format_would_change`.
+**Tests.** `tests/restores/test_restores.py`: `what_was_purged_from_a_snapshot_is_named`. `tests/transfer/test_file_values.py`: `bounds_keep_their_dates_*`, `files_that_differ_in_a_global_attribute_*`, `an_export_refuses_what_its_format_would_change`.
 
 **Cost.** Files that each have a date or an id of their own among their global attributes now get that one warning.

@@ -8,6 +8,6 @@
 
 **Fix.** The file's fill value is always NaT's number. The other attributes are left out, with a warning.
 
-**Tests.** `tests/regressions/test_file_values.py`: `an_exported_time_that_equals_its_stores_fill_is_not_missing` and `an_export_neither_masks_nor_unpacks_numpys_times`.
+**Tests.** `tests/transfer/test_file_values.py`: `an_exported_time_that_equals_its_stores_fill_is_not_missing` and `an_export_neither_masks_nor_unpacks_numpys_times`.
 
 **Cost.** Such a file lacks those attributes. A time that equals the array's own `_FillValue` is exported as that time, which is how xarray reads it from the pool.

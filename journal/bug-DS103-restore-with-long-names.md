@@ -8,6 +8,6 @@
 
 **Fix.** It counts the bytes of the names too. A restore that passes it, and is still too large, gives the same advice: to restore each dataset by its name. The limit itself is DS97, which is open.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_restore_whose_names_fit_no_request_says_so_before_it_copies` and `a_restore_that_is_only_just_too_large_gives_the_same_advice`.
+**Tests.** `tests/restores/test_restores.py`: `a_restore_whose_names_fit_no_request_says_so_before_it_copies` and `a_restore_that_is_only_just_too_large_gives_the_same_advice`.
 
 **Cost.** None.

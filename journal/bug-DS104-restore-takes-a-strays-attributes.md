@@ -9,6 +9,6 @@ The tester also found the opposite, which was older: restoring one variable took
 
 **Fix.** That of DS99, for groups with and without variables. A restore in place warns of the arrays that stay in every group that it puts an array into.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_restored_dataset_does_not_take_a_stray_variables_attributes` and `a_root_that_never_had_variables_goes_back_only_as_a_whole`.
+**Tests.** `tests/restores/test_restores.py`: `a_restored_dataset_does_not_take_a_stray_variables_attributes` and `a_root_that_never_had_variables_goes_back_only_as_a_whole`.
 
 **Cost.** Restoring a deleted variable now warns of its fellows too.

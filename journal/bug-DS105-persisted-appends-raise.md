@@ -8,6 +8,6 @@
 
 **Fix.** An append's function knows its own key, and the callback looks for that function, in fused tasks too.
 
-**Tests.** `tests/regressions/test_given_values.py`: `persisted_appends_can_be_computed_with_later_ones` and `delayed_appends_keep_their_order_when_they_are_fused_*`.
+**Tests.** `tests/datasets/test_given_values.py`: `persisted_appends_can_be_computed_with_later_ones` and `delayed_appends_keep_their_order_when_they_are_fused_*`.
 
 **Cost.** None.

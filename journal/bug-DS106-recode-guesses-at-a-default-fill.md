@@ -8,6 +8,6 @@
 
 **Fix.** The pool cannot tell who stored an element, and no wider type keeps both meanings. So the recode raises, and changes nothing, unless `--lossy` says to take such integers for unwritten.
 
-**Test.** `tests/regressions/test_file_values.py`: `a_recode_does_not_guess_whether_a_program_stored_a_default_fill`.
+**Test.** `tests/transfer/test_file_values.py`: `a_recode_does_not_guess_whether_a_program_stored_a_default_fill`.
 
 **Cost.** Recoding imported integers that have unwritten elements and no `_FillValue` now needs `--lossy` too, even if no program has written them.

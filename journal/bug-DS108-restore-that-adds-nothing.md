@@ -8,6 +8,6 @@
 
 **Fix.** So is one that adds only bytes that the owner's snapshots pay for, if their arrays alone are within the quota afterwards. That condition stops copy after copy under new names.
 
-**Test.** `tests/regressions/test_restores.py`: `a_user_past_half_their_quota_can_undo_a_mistake_that_stored_less`.
+**Test.** `tests/restores/test_restores.py`: `a_user_past_half_their_quota_can_undo_a_mistake_that_stored_less`.
 
 **Cost.** It is part of format 7. Older entries have no overdrawn arrays, and replay as they did.

@@ -8,6 +8,6 @@
 
 **Fix.** All other users' arrays are saved after the caller's, in the order of the room that they can take for a written byte. One that does not fit is left out and named.
 
-**Test.** `tests/regressions/test_strangers.py`: `a_strangers_few_bytes_leave_a_backup_room_for_the_rest`.
+**Test.** `tests/security/test_strangers.py`: `a_strangers_few_bytes_leave_a_backup_room_for_the_rest`.
 
 **Cost.** A backup of several users onto a disk that is simply too small now leaves a folder with what fitted, and exits with 1. Scattered bytes that fit still take their room, up to the owner's allowance.

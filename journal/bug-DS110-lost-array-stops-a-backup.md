@@ -9,6 +9,6 @@
 **Fix.** Such an array is left out and named whoever owns it, and the command exits with 1. A backup by name, of arrays that have one owner, holds up nobody else. It still raises `RangeLost` and leaves no folder,
 so it can be run again when a disk returns. `Unavailable` for one's own array still stops a backup, since that passes.
 
-**Test.** `tests/regressions/test_restores.py`: `an_operators_lost_array_stops_no_backup_of_the_rest`.
+**Test.** `tests/restores/test_restores.py`: `an_operators_lost_array_stops_no_backup_of_the_rest`.
 
 **Cost.** Such a backup raises `OSError` in place of `RangeLost`, and a second try needs a new folder.

@@ -8,6 +8,6 @@
 
 **Fix.** A child inherits the worker that was responsible for the thread that forked it, for all its threads. One that imports saltpan only after the fork takes the worker that was running a task then. An edit of attributes asks between reading them and its commit, which is refused if they have changed.
 
-**Test.** `tests/regressions/test_datasets.py`: `a_task_that_was_given_up_changes_nothing_by_nested_helpers_or_attrs`.
+**Test.** `tests/datasets/test_datasets.py`: `a_task_that_was_given_up_changes_nothing_by_nested_helpers_or_attrs`.
 
 **Cost.** A round trip to the scheduler for each such write or edit. The threads of a child that outlives its worker can write no more, like its first thread.

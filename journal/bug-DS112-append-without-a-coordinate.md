@@ -11,6 +11,6 @@ Also, xarray opened a snapshot without a purged variable in silence.
 
 Handing down only the units of times would have been shorter. But bounds in metres would then be joined in silence to bounds in kilometres.
 
-**Tests.** `tests/regressions/test_file_values.py`: `files_are_appended_without_a_coordinate_*`, `bounds_that_may_be_in_other_units_*`. `tests/regressions/test_restores.py`: `what_was_purged_from_a_snapshot_is_named[open]`.
+**Tests.** `tests/transfer/test_file_values.py`: `files_are_appended_without_a_coordinate_*`, `bounds_that_may_be_in_other_units_*`. `tests/restores/test_restores.py`: `what_was_purged_from_a_snapshot_is_named[open]`.
 
 **Cost.** Units that were deleted with their coordinate cannot be checked. Opening a named snapshot in xarray takes one more call.

@@ -9,6 +9,6 @@
 **Fix.** Without `--overwrite`, or with `--to`, the dataset keeps the attributes that it has, and the restore now warns of it. With `--overwrite` the old ones come back.
 The first fix brought them back without it too, which was [DS117](bug-DS117-restore-without-overwrite-erases-attributes.md).
 
-**Test.** `tests/regressions/test_restores.py`: `a_backup_that_replaces_no_array_replaces_attributes_only_if_it_may`.
+**Test.** `tests/restores/test_restores.py`: `a_backup_that_replaces_no_array_replaces_attributes_only_if_it_may`.
 
 **Cost.** None.

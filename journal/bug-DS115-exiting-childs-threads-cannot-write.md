@@ -8,6 +8,6 @@
 
 **Fix.** A thread that runs no event loop asks the scheduler itself.
 
-**Test.** `tests/regressions/test_exiting_children.py`.
+**Test.** `tests/datasets/test_exiting_children.py`.
 
 **Cost.** None. A write from inside a running event loop still needs the executor, and raises at that stage.

@@ -8,6 +8,6 @@
 
 **Fix.** A snapshot of format 7 records what it was taken of. An older one does not count so, since [DS118](bug-DS118-named-restore-erases-attributes.md) even if the restore names the dataset.
 
-**Test.** `tests/regressions/test_restores.py`: `a_snapshot_of_one_variable_takes_no_attributes_from_remade_ones`. For older snapshots, `tests/test_old_formats.py`: `a_format_6_snapshot_of_one_variable_erases_no_attributes`.
+**Test.** `tests/restores/test_restores.py`: `a_snapshot_of_one_variable_takes_no_attributes_from_remade_ones`. For older snapshots, `tests/operations/test_old_formats.py`: `a_format_6_snapshot_of_one_variable_erases_no_attributes`.
 
 **Cost.** More of DS99 stays open for older snapshots, which loses nothing.

@@ -8,6 +8,6 @@
 
 **Fix.** Only one that may overwrite does. Another changes nothing that is there, and warns that the dataset keeps its present attributes.
 
-**Test.** `tests/regressions/test_restores.py`: `a_backup_that_replaces_no_array_replaces_attributes_only_if_it_may`.
+**Test.** `tests/restores/test_restores.py`: `a_backup_that_replaces_no_array_replaces_attributes_only_if_it_may`.
 
 **Cost.** To get the old attributes back beside a newer variable takes `--overwrite`.

@@ -8,6 +8,6 @@
 
 **Fix.** New ones record it. An older one with a single variable is never taken for the whole dataset.
 
-**Tests.** `a_format_6_snapshot_of_one_variable_erases_no_attributes` in `tests/test_old_formats.py`, and `attributes_go_back_only_with_the_whole_dataset` in `tests/regressions/test_restores.py`.
+**Tests.** `a_format_6_snapshot_of_one_variable_erases_no_attributes` in `tests/operations/test_old_formats.py`, and `attributes_go_back_only_with_the_whole_dataset` in `tests/restores/test_restores.py`.
 
 **Cost.** Naming the dataset no longer gets round what is left of [DS99](bug-DS99-restored-variable-reverts-attributes.md#what-is-left), which loses nothing.

@@ -8,6 +8,6 @@
 
 **Fix.** The loop that asks the scheduler looks addresses up itself.
 
-**Test.** The case `ws` in `tests/regressions/test_exiting_children.py`.
+**Test.** The case `ws` in `tests/datasets/test_exiting_children.py`.
 
 **Cost.** None.

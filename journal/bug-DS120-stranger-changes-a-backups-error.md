@@ -8,6 +8,6 @@
 
 **Fix.** The caller's own lost array gives `RangeLost`. The others' arrays are still saved first, as DS110 needs, and the error says that the folder has all but that one.
 
-**Test.** `a_backup_of_ones_own_lost_array_raises_range_lost_beside_a_strangers`, in `tests/regressions/test_restores.py`.
+**Test.** `a_backup_of_ones_own_lost_array_raises_range_lost_beside_a_strangers`, in `tests/restores/test_restores.py`.
 
 **Cost.** The folder is still there, so trying again takes a new one.

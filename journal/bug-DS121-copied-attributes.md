@@ -9,7 +9,7 @@ Putting a saved copy of a variable's attributes back erased a `doi` that its dat
 
 **Fix.** An edit ignores a given `_SALTPAN`, unless the array has none ([DS134](bug-DS134-converted-array-by-array.md)). An `update` or an assignment of `attrs` names axes only if they have no names, and warns if it was given others. An assignment to `attrs["_ARRAY_DIMENSIONS"]` still renames them.
 
-**Tests.** `tests/regressions/test_given_values.py`: `putting_attributes_back_keeps_*`, `copying_attributes_keeps_*` and `axes_can_be_named_through_the_attributes`.
+**Tests.** `tests/datasets/test_given_values.py`: `putting_attributes_back_keeps_*`, `copying_attributes_keeps_*` and `axes_can_be_named_through_the_attributes`.
 
 **Cost.** A program that renamed axes with `update` must assign to the key. A loop that assigns every key of another array's attributes cannot be told from that, and renames them too:
 `copying_attributes_one_by_one_keeps_the_axes` is expected to fail. To refuse that assignment, or to hide the key, would leave no way to rename an axis.

@@ -9,7 +9,7 @@ So did an assignment of masked values, as it looked for `_FillValue`.
 
 **Fix.** All three now close the worker, and run again on another. The receipt makes the repeat of a delayed write safe.
 
-**Test.** `test_a_task_moves_off_a_worker_whose_node_has_died`, in `tests/regressions/test_dask_clusters.py`.
+**Test.** `test_a_task_moves_off_a_worker_whose_node_has_died`, in `tests/datasets/test_dask_clusters.py`.
 
 **Cost.** None.
 

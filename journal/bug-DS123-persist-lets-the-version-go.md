@@ -9,7 +9,7 @@
 **Fix.** When a client sends a graph to its scheduler, it keeps the graph's versions until those futures have finished, failed, or been cancelled or dropped.
 Dask has no hook for that, so the futures are taken from the frame of the client's call. With a Dask that has no such frame, nothing is kept.
 
-**Tests.** `test_a_persisted_dataset_keeps_its_version_until_it_is_computed` and `test_a_computation_that_is_given_up_lets_its_version_go`, in `tests/regressions/test_dask_clusters.py`.
+**Tests.** `test_a_persisted_dataset_keeps_its_version_until_it_is_computed` and `test_a_computation_that_is_given_up_lets_its_version_go`, in `tests/datasets/test_dask_clusters.py`.
 
 **Cost.** A version stays for as long as a computation that reads it waits or runs.
 

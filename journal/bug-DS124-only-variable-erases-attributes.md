@@ -9,6 +9,6 @@
 **Fix.** If the restore is known to be of a name within the group, and other arrays of the dataset stay, the restored variable gets the attributes that the replaced one carried.
 A dataset's only array is all of it, and still brings the old ones back.
 
-**Tests.** `tests/regressions/test_restored_attributes.py`: `restoring_a_groups_only_variable_keeps_its_attributes` and `a_datasets_only_variable_is_all_of_it`.
+**Tests.** `tests/restores/test_restored_attributes.py`: `restoring_a_groups_only_variable_keeps_its_attributes` and `a_datasets_only_variable_is_all_of_it`.
 
 **Cost.** Such a restore lists the dataset once more. A snapshot from before format 7 does not say what it was taken of, so there the variable must be named in the restore.

@@ -11,6 +11,6 @@ With nothing charged the restore fits, and with everything charged it is let thr
 **Fix.** A restore in place whose commit is over the quota sends it again, six times in about 6 s. That outlasts the lease of a silent node, which holds collections up.
 The directory could wait by itself, but that would change what a logged entry does.
 
-**Test.** `a_dataset_is_restored_while_its_snapshot_pays_for_only_a_part`, in `tests/regressions/test_restores.py`.
+**Test.** `a_dataset_is_restored_while_its_snapshot_pays_for_only_a_part`, in `tests/restores/test_restores.py`.
 
 **Cost.** A restore in place that really is over the quota may be refused 6 s later, and the user's other writes that add bytes are refused for that long. One under a new name does not wait.

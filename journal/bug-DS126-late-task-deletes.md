@@ -10,7 +10,7 @@
 If they are refused, the task asks again and makes the change with no such condition, so that others' writes cannot hold it up.
 `move`, `purge` and `delete_snapshot` only ask. A write that was given up still deletes its own hidden arrays.
 
-**Tests.** `test_a_task_that_was_given_up_destroys_nothing` and `test_a_task_deletes_truncates_and_renames_as_any_program_does`, in `tests/regressions/test_dask_clusters.py`.
+**Tests.** `test_a_task_that_was_given_up_destroys_nothing` and `test_a_task_deletes_truncates_and_renames_as_any_program_does`, in `tests/datasets/test_dask_clusters.py`.
 
 **Cost.** In a task, a lookup and a round trip to the scheduler for each such call.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each label of an array that stays is looked up twice, in outer groups too: as things are, and as they would be. If the second is restored and differs from the first, the restore raises `ValueError`.
 
-**Test.** `test_a_restored_coordinate_does_not_hide_an_inherited_one`, in `tests/regressions/test_restored_coordinates.py`.
+**Test.** `test_a_restored_coordinate_does_not_hide_an_inherited_one`, in `tests/restores/test_restored_coordinates.py`.
 
 **Cost.** One more listing for a restore that leaves arrays in a subgroup.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks, with its lock held, as any other task's write does.
 
-**Test.** `test_a_given_up_chunk_of_a_delayed_write_that_has_failed_overwrites_nothing`, in `tests/regressions/test_datasets.py`. The case that was reported, with a frozen worker, was run again.
+**Test.** `test_a_given_up_chunk_of_a_delayed_write_that_has_failed_overwrites_nothing`, in `tests/datasets/test_datasets.py`. The case that was reported, with a frozen worker, was run again.
 
 **Cost.** One call to the scheduler for each delayed chunk of a new variable.

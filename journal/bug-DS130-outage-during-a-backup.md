@@ -8,6 +8,6 @@
 
 **Fix.** Once the pool answers, the array is copied again. It is left out only if the directory says that its version is gone, or after three tries, so that one user's array still cannot stop the rest.
 
-**Test.** `test_an_outage_that_passes_leaves_nobodys_array_out_of_a_backup`, in `tests/regressions/test_restores.py`. The case that was reported was run again on real nodes.
+**Test.** `test_an_outage_that_passes_leaves_nobodys_array_out_of_a_backup`, in `tests/restores/test_restores.py`. The case that was reported was run again on real nodes.
 
 **Cost.** An array can be copied three times. Three such outages during one array still leave it out, with the error.

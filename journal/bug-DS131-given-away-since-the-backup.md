@@ -17,4 +17,4 @@ A stranger whom an operator has given some other array could move that to such a
 
 To go by names alone would bring SEC44 back, which is worse: a stranger can take the names of a deleted dataset. New backups could record the pool and the ids, which changes their format. That was not built.
 
-**Tests.** In `tests/regressions/test_restored_attributes.py`: `a_dataset_that_was_given_away_since_its_backup_keeps_its_attributes` and `a_stranger_who_takes_an_operators_names_was_not_given_them`. The cases that are marked DS131 are expected to fail.
+**Tests.** In `tests/restores/test_restored_attributes.py`: `a_dataset_that_was_given_away_since_its_backup_keeps_its_attributes` and `a_stranger_who_takes_an_operators_names_was_not_given_them`. The cases that are marked DS131 are expected to fail.

@@ -11,7 +11,7 @@ That took a dataset that had been given away since, or shared since and left wit
 If its owner trusts no live array there, it takes the attributes of the user to whom it was given, or of its host, provided that its owner may read them. It never changes theirs.
 A host trusts the guest, has an array there that stays, and is the only user with a first variable of that dataset in the snapshot or backup.
 
-**Tests.** `tests/regressions/test_restored_attributes.py`, from `a_variable_of_a_dataset_that_was_given_away_brings_no_old_attributes` to `a_dataset_that_was_shared_since_keeps_its_attributes`.
+**Tests.** `tests/restores/test_restored_attributes.py`, from `a_variable_of_a_dataset_that_was_given_away_brings_no_old_attributes` to `a_dataset_that_was_shared_since_keeps_its_attributes`.
 
 **Cost.** One more request for each restored group that has several owners. Backups have no ids: see [DS131](bug-DS131-given-away-since-the-backup.md).
 

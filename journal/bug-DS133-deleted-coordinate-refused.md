@@ -9,7 +9,7 @@
 **Fix.** A coordinate that gets its old name back may hide an inherited one from a variable that was saved with it. That is the same array by its id, or one of the same name, shape and contents.
 An outer array does not count if the variable's owner does not trust it.
 
-**Tests.** `test_a_deleted_coordinate_of_a_subgroup_can_be_restored` and `test_a_variable_gets_back_only_the_coordinate_that_it_had`, in `tests/regressions/test_restored_coordinates.py`.
+**Tests.** `test_a_deleted_coordinate_of_a_subgroup_can_be_restored` and `test_a_variable_gets_back_only_the_coordinate_that_it_had`, in `tests/restores/test_restored_coordinates.py`.
 
 **Cost.** A restore that would otherwise be refused reads those variables in full, unless their ids match.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An array that has none takes it, as it takes the names of axes, and as `pool.create(attrs=...)` does.
 
-**Tests.** `tests/regressions/test_given_values.py`: `a_dataset_that_is_converted_array_by_array_keeps_its_attributes` and `a_plain_array_that_copies_attributes_keeps_the_datasets_own`.
+**Tests.** `tests/datasets/test_given_values.py`: `a_dataset_that_is_converted_array_by_array_keeps_its_attributes` and `a_plain_array_that_copies_attributes_keeps_the_datasets_own`.
 
 **Cost.** A plain array that copies all of a variable's attributes carries that dataset's again, like a variable that was moved in. Readers prefer those of the variables that were written there, if there are any.

@@ -8,7 +8,7 @@
 
 **Fix.** It is exempt from one of those only if its own coordinates lie along all the dimensions of that one.
 
-**Test.** `test_a_variable_that_lists_only_some_coordinates_is_not_relabelled`, in `tests/regressions/test_restored_coordinates.py`.
+**Test.** `test_a_variable_that_lists_only_some_coordinates_is_not_relabelled`, in `tests/restores/test_restored_coordinates.py`.
 
 **Cost.** Such a restore is refused.
 

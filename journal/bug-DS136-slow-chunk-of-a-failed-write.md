@@ -12,7 +12,7 @@ The second overwrites that, and raises if other values have been written since.
 
 Two simpler rules would refuse ordinary work. "Unchanged since the call" refuses a write that follows region writes. "Unchanged since the computation began" refuses the repeat of a chunk that is not deterministic, and a second computation during which a slow chunk of the first lands.
 
-**Tests.** `tests/regressions/test_late_chunks.py`, which has that ordinary work too.
+**Tests.** `tests/datasets/test_late_chunks.py`, which has that ordinary work too.
 
 **Cost.** Twice as many store tasks for the delayed chunks of new variables. A chunk whose range is written already reads it, and takes its lock twice if the values differ. It raises if another writer changes that range between its two tasks.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The versions of one graph share one wait.
 
-**Test.** `test_the_versions_of_one_graph_share_one_wait`, in `tests/regressions/test_dask_clusters.py`. The case that was reported was run again.
+**Test.** `test_the_versions_of_one_graph_share_one_wait`, in `tests/datasets/test_dask_clusters.py`. The case that was reported was run again.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The refusal has the same words, and keeps its kind.
 
-**Test.** `test_a_write_whose_hidden_array_goes_before_its_commit_says_to_try_again`, in `tests/regressions/test_kinds_of_error.py`.
+**Test.** `test_a_write_whose_hidden_array_goes_before_its_commit_says_to_try_again`, in `tests/faults/test_kinds_of_error.py`.
 
 **Cost.** None.

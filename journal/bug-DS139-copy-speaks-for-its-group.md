@@ -13,4 +13,4 @@
 **What is open.** In a dataset that was renamed, no variable lies where it was written, so the larger number decides. With as many copies from another dataset as it has variables, they can win.
 To tell them apart, a copy would have to be marked as one, which changes the stored layout. That was not built. To ignore the copy is DS134 again.
 
-**Tests.** In `tests/regressions/test_given_values.py`: `copying_attributes_within_a_tree_keeps_the_groups_own`, and `copying_attributes_into_a_renamed_dataset_keeps_its_own`, which is expected to fail.
+**Tests.** In `tests/datasets/test_given_values.py`: `copying_attributes_within_a_tree_keeps_the_groups_own`, and `copying_attributes_into_a_renamed_dataset_keeps_its_own`, which is expected to fail.

@@ -13,4 +13,4 @@
 **Why it is open.** The fixes of DS131 and DS132 were two attempts at this, and each left cases. No third was built: a wider rule lets a stranger in again, or shows private attributes to the former owner.
 SEC44's fix is kept, since there any user could replace another's attributes.
 
-**Tests.** In `tests/regressions/test_restored_attributes.py`, `a_dataset_that_was_passed_on_in_other_ways_keeps_its_attributes` and `a_guests_variable_brings_no_old_attributes_to_a_moved_dataset` are expected to fail.
+**Tests.** In `tests/restores/test_restored_attributes.py`, `a_dataset_that_was_passed_on_in_other_ways_keeps_its_attributes` and `a_guests_variable_brings_no_old_attributes_to_a_moved_dataset` are expected to fail.

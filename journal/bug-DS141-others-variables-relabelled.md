@@ -8,6 +8,6 @@
 
 **Fix.** It is passed over only if the restored coordinate's owner does not trust it either. A variable that cannot be read counts as the saved one only by its id.
 
-**Tests.** In `tests/regressions/test_restored_coordinates.py`: `an_operators_newer_array_is_not_relabelled` and `a_colleagues_newer_variable_of_the_same_name_is_not_relabelled`.
+**Tests.** In `tests/restores/test_restored_coordinates.py`: `an_operators_newer_array_is_not_relabelled` and `a_colleagues_newer_variable_of_the_same_name_is_not_relabelled`.
 
 **Cost.** Such a restore is refused, with the variable's name, even if an unreadable variable was in fact the saved one.

@@ -8,7 +8,7 @@
 
 **Fix.** A chunk looks its place up by its `block_id`, and returns an empty array. The tester wrote this, and a developer checked it.
 
-**Test.** `test_a_delayed_write_gives_map_blocks_no_argument_that_dask_2025_1_cannot_take`, in `tests/regressions/test_late_chunks.py`. CI has only the locked Dask, so it guards only the first cause.
+**Test.** `test_a_delayed_write_gives_map_blocks_no_argument_that_dask_2025_1_cannot_take`, in `tests/datasets/test_late_chunks.py`. CI has only the locked Dask, so it guards only the first cause.
 The tester's cases also passed on Dask 2025.1.0. There, one older test of that file timed out on a draft of this fix, waiting for a slow chunk; why was not settled.
 
 **Cost.** None.

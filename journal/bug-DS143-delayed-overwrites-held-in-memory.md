@@ -8,6 +8,6 @@
 
 **Fix.** All share one key. The tester wrote this, and a developer checked it.
 
-**Test.** `test_chunks_are_stored_as_they_come_when_variables_share_an_input`, in `tests/regressions/test_late_chunks.py`.
+**Test.** `test_chunks_are_stored_as_they_come_when_variables_share_an_input`, in `tests/datasets/test_late_chunks.py`.
 
 **Cost.** None of its own. Since DS136's fix, a delayed write over written ranges takes about three times as long.

@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was built. Most fixes to these rules have broken another case, and there was no time left to have one attacked. SEC47's fix is kept, since there the owner got a stranger's attributes.
 
-**Test.** `test_a_variable_that_was_closed_since_brings_a_colleague_no_old_attributes`, in `tests/regressions/test_restored_attributes.py`, is expected to fail.
+**Test.** `test_a_variable_that_was_closed_since_brings_a_colleague_no_old_attributes`, in `tests/restores/test_restored_attributes.py`, is expected to fail.

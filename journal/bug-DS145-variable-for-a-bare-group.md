@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was built. Most fixes to these rules have broken another case, and there was no time left to have one attacked.
 
-**Test.** `test_one_variable_brings_no_old_attributes_to_a_root_with_no_arrays`, in `tests/regressions/test_restored_attributes.py`, is expected to fail.
+**Test.** `test_one_variable_brings_no_old_attributes_to_a_root_with_no_arrays`, in `tests/restores/test_restored_attributes.py`, is expected to fail.

@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was built. Most fixes to these rules have broken another case, and there was no time left to have one attacked.
 
-**Test.** `test_a_whole_restore_takes_back_the_attributes_of_a_root_that_had_none`, in `tests/regressions/test_restored_attributes.py`, is expected to fail.
+**Test.** `test_a_whole_restore_takes_back_the_attributes_of_a_root_that_had_none`, in `tests/restores/test_restored_attributes.py`, is expected to fail.

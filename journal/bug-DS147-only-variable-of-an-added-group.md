@@ -12,4 +12,4 @@
 
 **What is open.** If no outer group has a variable of that owner, nothing tells the group from a dataset in a folder. To keep the present attributes always would leave a dataset's only array no way to bring its own back.
 
-**Test.** `test_restoring_the_only_variable_of_an_added_group_keeps_its_attributes`, in `tests/regressions/test_restored_attributes.py`. Its case `bare root` is expected to fail.
+**Test.** `test_restoring_the_only_variable_of_an_added_group_keeps_its_attributes`, in `tests/restores/test_restored_attributes.py`. Its case `bare root` is expected to fail.

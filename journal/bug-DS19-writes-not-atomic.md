@@ -8,6 +8,6 @@
 
 **Fix.** One commit, whose [revision](one-commit.md) depends on the attributes that it merged, the lengths that it compared, and no variable having appeared.
 
-**Tests.** In `tests/regressions/test_datasets.py`, `a_rewriting_append_that_fails_changes_no_stored_variable`, `writers_that_add_variables_at_once_keep_each_others_attributes` and `a_variable_that_is_added_during_an_append_has_the_datasets_length`.
+**Tests.** In `tests/datasets/test_datasets.py`, `a_rewriting_append_that_fails_changes_no_stored_variable`, `writers_that_add_variables_at_once_keep_each_others_attributes` and `a_variable_that_is_added_during_an_append_has_the_datasets_length`.
 
 **Cost.** See [one commit](one-commit.md#what-it-cost).

@@ -8,7 +8,7 @@
 
 **Fix.** Each carries a [revision](one-commit.md) that holds only while the array has its hidden name.
 
-**Tests.** In `tests/regressions/test_datasets.py`, `a_dask_task_that_was_given_up_cannot_overwrite_later_commits`.
+**Tests.** In `tests/datasets/test_datasets.py`, `a_dask_task_that_was_given_up_cannot_overwrite_later_commits`.
 
 **Cost.** A name's length more in each chunk's commit.
 

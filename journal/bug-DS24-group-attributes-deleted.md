@@ -8,6 +8,6 @@
 
 **Fix.** Every variable carries them. Datasets that were imported earlier stay as they are.
 
-**Tests.** In `tests/regressions/test_datasets.py`, `deleting_a_variable_keeps_the_attributes_of_other_groups`.
+**Tests.** In `tests/datasets/test_datasets.py`, `deleting_a_variable_keeps_the_attributes_of_other_groups`.
 
 **Cost.** A copy of those attributes in the directory for each variable.

@@ -8,6 +8,6 @@
 
 **Fix.** Until the [revision](one-commit.md) is sent, `OutcomeUnknown` becomes `Unavailable`. So does `NotFound` for the write's own hidden arrays.
 
-**Tests.** In `tests/regressions/test_datasets.py`, `the_outcome_of_a_dataset_write_is_that_of_the_whole_write`; in `test_dataset_outcomes.py`, `outcome_says_committed_only_if_the_call_did_its_work`; `test_one_commit.py`.
+**Tests.** In `tests/datasets/test_datasets.py`, `the_outcome_of_a_dataset_write_is_that_of_the_whole_write`; in `test_dataset_outcomes.py`, `outcome_says_committed_only_if_the_call_did_its_work`; `test_one_commit.py`.
 
 **Cost.** None.

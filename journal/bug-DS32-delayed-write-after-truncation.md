@@ -8,6 +8,6 @@
 
 **Fix.** The directory notes each array's last truncation, and the write's [revision](one-commit.md) depends on it.
 
-**Tests.** In `tests/regressions/test_late_changes.py`, `a_delayed_write_does_not_land_on_other_times`.
+**Tests.** In `tests/datasets/test_late_changes.py`, `a_delayed_write_does_not_land_on_other_times`.
 
 **Cost.** See [one commit](one-commit.md#what-it-cost).

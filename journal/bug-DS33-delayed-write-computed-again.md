@@ -8,6 +8,6 @@
 
 **Fix.** It leaves a receipt, and its [revision](one-commit.md) holds only while that is absent.
 
-**Tests.** In `tests/regressions/test_late_changes.py`, `a_delayed_write_that_is_computed_again_reverts_nothing`.
+**Tests.** In `tests/datasets/test_late_changes.py`, `a_delayed_write_that_is_computed_again_reverts_nothing`.
 
 **Cost.** See [one commit](one-commit.md#what-it-cost).

@@ -8,7 +8,7 @@
 
 **Fix.** Each is a [revision](one-commit.md) that names ids, as are `mv` and `rm`. A restore that may not overwrite replaces nothing.
 
-**Tests.** In `tests/regressions/test_late_changes.py`, `a_change_to_an_array_spares_one_that_has_taken_its_name`, `a_truncation_spares_a_dataset_that_has_taken_the_name` and `a_restore_under_a_new_name_replaces_nothing`.
+**Tests.** In `tests/datasets/test_late_changes.py`, `a_change_to_an_array_spares_one_that_has_taken_its_name`, `a_truncation_spares_a_dataset_that_has_taken_the_name` and `a_restore_under_a_new_name_replaces_nothing`.
 
 **Cost.** See [one commit](one-commit.md#what-it-cost).
 

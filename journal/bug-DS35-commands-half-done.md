@@ -8,6 +8,6 @@
 
 **Fix.** It makes one [revision](one-commit.md) for up to 8,192 arrays, and says how far it came if there are more. `rm` says so if it deleted only the caller's own.
 
-**Tests.** In `tests/regressions/test_late_changes.py`, `a_command_that_is_denied_for_one_array_changes_none`.
+**Tests.** In `tests/datasets/test_late_changes.py`, `a_command_that_is_denied_for_one_array_changes_none`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A variable records the `home` that it was written for, and those that lie there decide. In a dataset that was itself moved, the majority decides.
 
-**Tests.** `regressions/test_strangers.py`: `test_a_variable_that_is_moved_into_a_dataset_*`.
+**Tests.** `security/test_strangers.py`: `test_a_variable_that_is_moved_into_a_dataset_*`.
 
 **Cost.** One key in a variable's layout. Variables that release 0.1 wrote have none, and a tie in a moved dataset still goes to the last in order.

@@ -8,6 +8,6 @@
 
 **Fix.** An import raises for any broken link in a store, unless it is in a variable that is dropped.
 
-**Tests.** `regressions/test_files.py`: `test_a_broken_link_in_a_store_*`.
+**Tests.** `transfer/test_files.py`: `test_a_broken_link_in_a_store_*`.
 
 **Cost.** One more listing of a store each time that it is opened. A broken link that is no part of the dataset needs `--drop` too.

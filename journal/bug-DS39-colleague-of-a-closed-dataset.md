@@ -8,7 +8,7 @@
 
 **Fix.** A colleague who adds variables first notes that under `joins` in the other owners' shared arrays. Only a user who may write them can, so a stranger cannot.
 
-**Tests.** In `tests/regressions/test_strangers.py`, `a_shared_dataset_that_is_made_read_only_*` and `a_colleagues_variables_stay_*`.
+**Tests.** In `tests/security/test_strangers.py`, `a_shared_dataset_that_is_made_read_only_*` and `a_colleagues_variables_stay_*`.
 
 **Cost.** One change of attributes for each shared array, the first time. It stays if the write then fails, and it refuses an owner's rewriting append that it crosses. `chmod` no longer
 makes such a colleague a stranger; writing the dataset anew does. Variables that were added before this have no note until their owner adds another.

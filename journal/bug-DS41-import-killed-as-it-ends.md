@@ -11,7 +11,7 @@ A run that finds it, while the dataset is still long enough to have those steps,
 dataset has that length, so such a command can be run again at any time. A plain "again" flag would have the same bug. A process whose own call has returned knows
 the outcome, and may repeat it without the flag, unless another has repeated it since.
 
-**Tests.** In `tests/regressions/test_repeats.py`, `an_import_that_is_killed_as_it_exits_appends_once` and the five after it.
+**Tests.** In `tests/datasets/test_repeats.py`, `an_import_that_is_killed_as_it_exits_appends_once` and the five after it.
 
 **Cost.** A second command that appends the same unchanged files within a day needs `--start`, if they have no times or it has `--allow-repeats`. Such an append makes one more
 empty array. After a day, only `--start` or the files' times stop a repeat.

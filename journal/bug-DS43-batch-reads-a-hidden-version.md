@@ -11,4 +11,4 @@ a `write_dataset`, and a part then opened the new array by its name.
 
 **Cost.** One more field of an array in the directory's snapshot.
 
-**Tests.** `tests/regressions/test_staged_versions.py`.
+**Tests.** `tests/transactions/test_staged_versions.py`.

@@ -9,6 +9,6 @@
 **Fix.** A transaction that only reads gets `NotFound` for a version before the array left its hidden name, unless a named snapshot has the array at that version.
 Writers are not checked: their version is that of their locks, and they may be filling the array.
 
-**Tests.** The last two in `tests/regressions/test_staged_versions.py`.
+**Tests.** The last two in `tests/transactions/test_staged_versions.py`.
 
 **Cost.** None.

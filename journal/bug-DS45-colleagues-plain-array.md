@@ -9,7 +9,7 @@
 **Fix.** Before a user's first array beside another's shared ones, `Pool.create` leaves the note of [DS39](bug-DS39-colleague-of-a-closed-dataset.md) in one array of each such owner.
 Trust goes one way only. Anyone can put a shared array where a user is about to make one, so making it is no consent. The colleague and third users say `owners=`.
 
-**Tests.** In `tests/regressions/test_strangers.py`, `an_array_that_a_colleague_creates_*` and `a_colleagues_array_lets_no_stranger_in_*`.
+**Tests.** In `tests/security/test_strangers.py`, `an_array_that_a_colleague_creates_*` and `a_colleagues_array_lets_no_stranger_in_*`.
 
 **Cost.** For a user with more than one group, `create` asks the directory one more question: whether the last array that the connection made there is still its own. If not, it lists the prefix
 up to the user's first array, and at most 32 pages, or about 30,000 arrays. No change can tear that listing, and a note that fails eight times is left out.

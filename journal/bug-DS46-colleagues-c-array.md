@@ -10,7 +10,7 @@
 the note: it is a change to the owner's array, which the directory allows only to a user who may write that. None is left for an array that its group or others may write,
 since they would be trusted too (`a_colleagues_array_that_others_may_write_*`).
 
-**Tests.** In `tests/regressions/test_strangers.py`, `an_array_that_a_colleagues_c_program_creates_*`, `no_note_in_*` and `a_page_of_a_strangers_arrays_*`. `colleagues.rs` tests the edit.
+**Tests.** In `tests/security/test_strangers.py`, `an_array_that_a_colleagues_c_program_creates_*`, `no_note_in_*` and `a_page_of_a_strangers_arrays_*`. `colleagues.rs` tests the edit.
 
 **Cost.** That of DS45, now in every language. The client depends on `serde_json`. A note changes attributes, so a dataset write that is under way and depends on them raises `Unavailable`, and must be run again.
 

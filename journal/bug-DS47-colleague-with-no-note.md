@@ -13,7 +13,7 @@ if it last got its name, attributes or permissions before then. Readers ask abou
 That gives a stranger nothing. Nobody can claim a group. Whoever was in it while they had the array could have used `chown` to the same effect, which has always counted. To put an array under a name is itself a change,
 so one who has left the group keeps their variable and can add no other. As with the system's database, they bring nobody else in. An array of theirs that the reader may not read is left out, with a warning, and does not close the dataset.
 
-**Tests.** In `tests/regressions/test_strangers.py`, `an_array_that_a_colleague_made_before_*`, `a_colleagues_private_array_takes_*`, `one_who_has_left_*`, `a_colleague_with_no_note_*` and `a_new_member_is_*`.
+**Tests.** In `tests/security/test_strangers.py`, `an_array_that_a_colleague_made_before_*`, `a_colleagues_private_array_takes_*`, `one_who_has_left_*`, `a_colleague_with_no_note_*` and `a_new_member_is_*`.
 In the directory, `a_users_groups_are_recorded_*`.
 
 **Cost.** Format 6 has one more table at the end of its snapshot, and protocol 5 one more question. Entries of older formats record nothing, so an upgraded pool learns a user's groups at their next change.

@@ -16,7 +16,7 @@ lay at `[3, 4]`. In either serial order the second raises. So it went for append
   That goes by the ids and shapes that it saw. By names, a group that had labels of its own, or no variables, refused it every time.
 - A region does not write labels that are stored already, since that would refuse the appends and new variables beside it. That goes by the version of its plan, as its comparison does: a tile that came since may have filled them in (`tiles_fill_in_the_same_*`).
 
-**Tests.** `tests/regressions/test_crossed_labels.py`.
+**Tests.** `tests/datasets/test_crossed_labels.py`.
 
 **Cost.** One more query for each coordinate that a write gives, and one more read of those that it overwrites. One more query for each delayed chunk. Dask computes a coordinate twice if it replaces written labels. A write that changes labels, or gives over 16 MiB of them as a Dask array, lists the dataset again,
 and is refused if a variable is added while it commits. So is a new variable or an append if one of its coordinates is written while it commits, even with the same values: by a write that is no region,

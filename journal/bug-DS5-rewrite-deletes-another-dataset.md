@@ -8,6 +8,6 @@
 
 **Fix.** The [revision](one-commit.md) names them by id.
 
-**Tests.** In `tests/regressions/test_datasets.py`, `a_rewriting_append_never_deletes_another_dataset_that_took_the_name`.
+**Tests.** In `tests/datasets/test_datasets.py`, `a_rewriting_append_never_deletes_another_dataset_that_took_the_name`.
 
 **Cost.** See [one commit](one-commit.md#what-it-cost).

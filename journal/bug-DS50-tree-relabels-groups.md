@@ -8,6 +8,6 @@
 
 **Fix.** A group's plan counts the variables that the tree gives the groups below it. Its coordinates are then kept or replaced by the rules of [DS14](bug-DS14-writes-relabel-data.md) and [DS48](bug-DS48-labels-change-before-the-commit.md).
 
-**Tests.** In `tests/regressions/test_crossed_labels.py`, `a_tree_does_not_relabel_*` and `trees_that_cross_*`.
+**Tests.** In `tests/datasets/test_crossed_labels.py`, `a_tree_does_not_relabel_*` and `trees_that_cross_*`.
 
 **Cost.** None beyond theirs.

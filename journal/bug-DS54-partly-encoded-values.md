@@ -8,6 +8,6 @@
 
 **Fix.** A given mark becomes a missing value before packing. Half a packing raises, and so does a packed number that would become the fill value. Numbers with no `calendar` count as standard ones.
 
-**Tests.** `tests/regressions/test_given_values.py`: `partly_encoded_values_*`, `packed_numbers_without_a_fill_value_*`.
+**Tests.** `tests/datasets/test_given_values.py`: `partly_encoded_values_*`, `packed_numbers_without_a_fill_value_*`.
 
 **Cost.** Such writes raise `ValueError`, and must be decoded first.

@@ -8,6 +8,6 @@
 
 **Fix.** The test is repeated with the assignment, in a batch too. The loser aborts what it began, and raises.
 
-**Tests.** `tests/regressions/test_shared_declarations.py`.
+**Tests.** `tests/transactions/test_shared_declarations.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An export leaves out a fill value that no element can equal, with a warning. `--attr` refuses a fraction for an integer variable.
 
-**Tests.** `tests/regressions/test_file_values.py`: `an_export_masks_no_value_*`, `an_import_takes_no_fill_value_*`.
+**Tests.** `tests/transfer/test_file_values.py`: `an_export_masks_no_value_*`, `an_import_takes_no_fill_value_*`.
 
 **Cost.** That attribute, which masked nothing, does not survive the round trip.

@@ -8,6 +8,6 @@
 
 **Fix.** The export names NumPy's calendar, and its units win.
 
-**Tests.** `tests/regressions/test_file_values.py`: `exported_dates_are_the_stored_ones`.
+**Tests.** `tests/transfer/test_file_values.py`: `exported_dates_are_the_stored_ones`.
 
 **Cost.** A `units` or `calendar` of an array of times is not exported.

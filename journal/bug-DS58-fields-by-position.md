@@ -8,6 +8,6 @@
 
 **Fix.** Files whose fields have other names, or another order, are refused.
 
-**Tests.** `tests/regressions/test_file_values.py`: `appended_records_keep_*`.
+**Tests.** `tests/transfer/test_file_values.py`: `appended_records_keep_*`.
 
 **Cost.** They must be rewritten before they can be joined.

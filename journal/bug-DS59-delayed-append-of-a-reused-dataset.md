@@ -8,6 +8,6 @@
 
 **Fix.** The call copies the dataset and its encoding, and loads what is not a Dask array. Other delayed writes copy their Dask arrays.
 
-**Tests.** `tests/regressions/test_given_values.py`: `a_delayed_append_has_the_values_of_its_call`, `a_delayed_region_has_the_values_of_its_call`.
+**Tests.** `tests/datasets/test_given_values.py`: `a_delayed_append_has_the_values_of_its_call`, `a_delayed_region_has_the_values_of_its_call`.
 
 **Cost.** Those variables stay in memory until the delayed append is dropped.

@@ -8,6 +8,6 @@
 
 **Fix.** The [revision](one-commit.md) holds only if the attributes and permissions are still those.
 
-**Tests.** In `tests/regressions/test_datasets.py`, `an_attribute_that_is_saved_during_a_rewriting_append_stays`.
+**Tests.** In `tests/datasets/test_datasets.py`, `an_attribute_that_is_saved_during_a_rewriting_append_stays`.
 
 **Cost.** See [one commit](one-commit.md#what-it-cost).

@@ -8,6 +8,6 @@
 
 **Fix.** Only the call's own `encoding=` allows rounding. Packing keeps its half step.
 
-**Tests.** `tests/regressions/test_given_values.py`: `a_result_is_stored_as_it_is_or_refused`.
+**Tests.** `tests/datasets/test_given_values.py`: `a_result_is_stored_as_it_is_or_refused`.
 
 **Cost.** Such a write raises until `drop_encoding()` is called. Whoever set `variable.encoding["dtype"]` in order to round must pass it as `encoding=`.

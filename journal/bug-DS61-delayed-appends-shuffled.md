@@ -8,6 +8,6 @@
 
 **Fix.** The appends that one thread has waiting for one dataset are numbered (`xarray/_turns.py`). Those in one computation depend on each other. One that finds the receipt of a later one raises. A fixed dependency was rejected: it would also run an append that the caller had given up and made again.
 
-**Tests.** `tests/regressions/test_given_values.py`: `delayed_appends_that_are_computed_together_keep_their_order`, `a_delayed_append_that_was_overtaken_raises`.
+**Tests.** `tests/datasets/test_given_values.py`: `delayed_appends_that_are_computed_together_keep_their_order`, `a_delayed_append_that_was_overtaken_raises`.
 
 **Cost.** Appends that were submitted one by one ([DS83](bug-DS83-appends-submitted-one-by-one.md)), or were arguments of another call ([DS96](bug-DS96-appends-as-arguments.md)), could still overtake each other. Each lists the pool's receipts once.

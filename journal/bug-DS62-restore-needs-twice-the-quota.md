@@ -14,7 +14,7 @@
 
 No other dataset write has overdrawn arrays, so none is refused at its end.
 
-**Tests.** `a_user_past_half_their_quota_*` and `a_dataset_that_nearly_fills_a_quota_*` in `tests/regressions/test_restores.py`. In the directory's `shares.rs`, `a_restore_that_is_over_a_quota_*`, `a_deleted_array_is_restored_once_*` and `only_a_snapshot_is_restored_*`.
+**Tests.** `a_user_past_half_their_quota_*` and `a_dataset_that_nearly_fills_a_quota_*` in `tests/restores/test_restores.py`. In the directory's `shares.rs`, `a_restore_that_is_over_a_quota_*`, `a_deleted_array_is_restored_once_*` and `only_a_snapshot_is_restored_*`.
 
 **Cost.** A table in format 7; older entries replay as they did. While the restore runs, the user's other writes that add bytes are refused, even if the restore is refused in the end.
 Afterwards the snapshot is charged in full beside the restored arrays, as after an operator's restore. If that is over the quota, they can overwrite and restore, but add nothing until they delete the snapshot or other arrays.

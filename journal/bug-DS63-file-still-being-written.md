@@ -8,6 +8,6 @@
 
 **Fix.** The import tries the lock itself. If that is taken, it opens the file by its path, and the library refuses it.
 
-**Tests.** `tests/regressions/test_file_values.py`: `a_file_that_is_still_being_written_*`.
+**Tests.** `tests/transfer/test_file_values.py`: `a_file_that_is_still_being_written_*`.
 
 **Cost.** Two system calls for each file. A writer that takes no lock is not noticed, unless the file changes during the import.

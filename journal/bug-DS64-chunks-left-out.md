@@ -8,6 +8,6 @@
 
 **Fix.** Every chunk is written for such arrays, and for complex numbers and records, which Zarr compares loosely.
 
-**Tests.** `tests/regressions/test_file_values.py`: `an_export_keeps_the_zeros_*`.
+**Tests.** `tests/transfer/test_file_values.py`: `an_export_keeps_the_zeros_*`.
 
 **Cost.** More files.

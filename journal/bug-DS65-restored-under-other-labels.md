@@ -8,6 +8,6 @@
 
 **Fix.** Each coordinate that stays must equal the one in the snapshot or the backup, if that has it with the same shape.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_restored_variable_keeps_its_dates`, `a_variable_from_a_backup_keeps_its_dates`.
+**Tests.** `tests/restores/test_restores.py`: `a_restored_variable_keeps_its_dates`, `a_variable_from_a_backup_keeps_its_dates`.
 
 **Cost.** Those coordinates are read, and such a restore raises. A snapshot or a backup of the variable alone has no labels to compare.

@@ -8,6 +8,6 @@
 
 **Fix.** That holds only for a write that has no data variables at all.
 
-**Tests.** `tests/regressions/test_given_values.py`: `a_leftover_index_does_not_relabel_*`.
+**Tests.** `tests/datasets/test_given_values.py`: `a_leftover_index_does_not_relabel_*`.
 
 **Cost.** Relabelling needs a write of its own.

@@ -8,6 +8,6 @@
 
 **Fix.** If labels and stored values would change apart, all changes to stored arrays are left to the delayed write, which is one commit. A template raises, and so does a write that also adds variables at those labels.
 
-**Tests.** `tests/regressions/test_given_values.py`: `old_values_do_not_appear_*`, `a_delayed_write_changes_labels_and_values_together`.
+**Tests.** `tests/datasets/test_given_values.py`: `old_values_do_not_appear_*`, `a_delayed_write_changes_labels_and_values_together`.
 
 **Cost.** Those refusals. The other values are copied, and stay in memory until then.

@@ -8,6 +8,6 @@
 
 **Fix.** `store` makes them too, if it is called by xarray alone. It now also heeds `region`.
 
-**Tests.** `tests/regressions/test_given_values.py`: `an_append_through_the_store_*`.
+**Tests.** `tests/datasets/test_given_values.py`: `an_append_through_the_store_*`.
 
 **Cost.** None.

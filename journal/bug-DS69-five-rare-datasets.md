@@ -8,6 +8,6 @@
 
 **Fix.** The first three raise, though CF's spellings of degrees north and east count as one. Only an empty `.group` with no dimension is a marker. The assignment keeps those two attributes unless it gives them.
 
-**Tests.** `tests/regressions/test_given_values.py`: the five tests from `a_kept_coordinate_in_other_units_*` on, and `degrees_may_be_spelled_*`.
+**Tests.** `tests/datasets/test_given_values.py`: the five tests from `a_kept_coordinate_in_other_units_*` on, and `degrees_may_be_spelled_*`.
 
 **Cost.** A coordinate whose `units` are spelled otherwise must be corrected or dropped.

@@ -8,6 +8,6 @@
 
 **Fix.** The variable is kept only if the socket is in the named pool. `exec` passes the pool on, and `key` heeds a file that is given.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_command_changes_only_the_pool_that_it_names`, `key_changes_the_pool_whose_configuration_it_is_given`.
+**Tests.** `tests/restores/test_restores.py`: `a_command_changes_only_the_pool_that_it_names`, `key_changes_the_pool_whose_configuration_it_is_given`.
 
 **Cost.** Under `saltpan exec`, `SALTPAN_POOL` now wins over another pool's socket.

@@ -8,6 +8,6 @@
 
 **Fix.** It begins a read of each copy that is to replace an array, and raises `RangeLost` before it changes anything.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_restore_of_lost_bytes_*`.
+**Tests.** `tests/restores/test_restores.py`: `a_restore_of_lost_bytes_*`.
 
 **Cost.** Two more round trips for each array. What is left of such a snapshot needs `--to`. Scratch arrays are [an exception](bug-DS89-lost-scratch-stops-a-restore.md).

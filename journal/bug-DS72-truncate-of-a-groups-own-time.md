@@ -8,6 +8,6 @@
 
 **Fix.** It also compares the lengths of the groups' own dimensions.
 
-**Tests.** `tests/regressions/test_file_values.py`: `a_groups_own_time_is_not_cut_*`.
+**Tests.** `tests/transfer/test_file_values.py`: `a_groups_own_time_is_not_cut_*`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A group is given each inherited index of which it has a stored copy, to keep or replace by the usual rules. A flat name is compared with its group's index.
 
-**Tests.** `tests/regressions/test_given_values.py`: `a_tree_does_not_put_values_at_a_groups_old_labels`, `a_new_variable_does_not_land_at_a_groups_other_labels`.
+**Tests.** `tests/datasets/test_given_values.py`: `a_tree_does_not_put_values_at_a_groups_old_labels`, `a_new_variable_does_not_land_at_a_groups_other_labels`.
 
 **Cost.** None.

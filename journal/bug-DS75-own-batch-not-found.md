@@ -8,6 +8,6 @@
 
 **Fix.** That error becomes `Refused`, as nothing was changed.
 
-**Test.** `tests/regressions/test_given_values.py`: `a_write_whose_own_batch_has_ended_is_refused`. The record checker objects to it too.
+**Test.** `tests/datasets/test_given_values.py`: `a_write_whose_own_batch_has_ended_is_refused`. The record checker objects to it too.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An assignment in a task of `distributed` takes its lock, and then asks the scheduler whether it still has that worker. If not, it raises `Unavailable`. A repeat that starts later needs the same lock, so it cannot commit first.
 
-**Tests.** `tests/regressions/test_datasets.py`: `a_task_of_dask_array_store_that_was_given_up_*`, `a_tasks_child_and_a_coroutine_can_assign`.
+**Tests.** `tests/datasets/test_datasets.py`: `a_task_of_dask_array_store_that_was_given_up_*`, `a_tasks_child_and_a_coroutine_can_assign`.
 
 **Cost.** One round trip to the scheduler for each assignment in a task, and a small one takes its lock in a log entry of its own. Storing 400 small chunks took 5.2 s instead of 4.0 s, in one run on a busy machine. [DS92](bug-DS92-late-transaction-of-a-task.md) extends it to other transactions, coroutines, threads and forked children.

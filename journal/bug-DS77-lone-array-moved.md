@@ -8,6 +8,6 @@
 
 **Fix.** A longer copy takes the name of the array that it replaces.
 
-**Tests.** `tests/regressions/test_given_values.py`: `an_append_to_a_lone_array_*`.
+**Tests.** `tests/datasets/test_given_values.py`: `an_append_to_a_lone_array_*`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is delayed too, if the last delayed append of that thread to that dataset has left no receipt.
 
-**Tests.** `tests/regressions/test_given_values.py`: `a_delayed_append_of_loaded_values_*`.
+**Tests.** `tests/datasets/test_given_values.py`: `a_delayed_append_of_loaded_values_*`.
 
 **Cost.** Its values are copied, and its result must be computed. That holds also if the earlier append was given up, or its receipt has expired.

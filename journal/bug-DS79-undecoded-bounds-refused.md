@@ -8,6 +8,6 @@
 
 **Fix.** The check also sees the coordinates that stay.
 
-**Tests.** `tests/regressions/test_given_values.py`: `undecoded_bounds_have_the_units_*`.
+**Tests.** `tests/datasets/test_given_values.py`: `undecoded_bounds_have_the_units_*`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** The [revision](one-commit.md) leaves a receipt. Any time along the dimension is checked.
 
-**Tests.** In `tests/regressions/test_datasets.py`, `a_delayed_append_is_made_once_*`, `an_appending_import_that_is_killed_and_run_again_appends_once` and `a_time_that_comes_twice_is_turned_down_whatever_its_name`; `test_one_commit.py`.
+**Tests.** In `tests/datasets/test_datasets.py`, `a_delayed_append_is_made_once_*`, `an_appending_import_that_is_killed_and_run_again_appends_once` and `a_time_that_comes_twice_is_turned_down_whatever_its_name`; `test_one_commit.py`.
 
 **Cost.** Files whose only time variable repeats now need `--allow-repeats`. See also [one commit](one-commit.md#what-it-cost).
 

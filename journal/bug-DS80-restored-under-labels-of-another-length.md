@@ -8,6 +8,6 @@
 
 **Fix.** If only the first axis differs, the rows that both have are compared.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_variable_is_not_restored_under_other_dates_*`.
+**Tests.** `tests/restores/test_restores.py`: `a_variable_is_not_restored_under_other_dates_*`.
 
 **Cost.** Those rows are read, from a backup's file too, and such a restore raises. So does one after an append has recoded the coordinate.

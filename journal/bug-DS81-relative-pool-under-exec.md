@@ -8,6 +8,6 @@
 
 **Fix.** It is made absolute, as with `--node`.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_program_that_changes_its_directory_*`.
+**Tests.** `tests/restores/test_restores.py`: `a_program_that_changes_its_directory_*`.
 
 **Cost.** None.

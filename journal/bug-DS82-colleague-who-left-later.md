@@ -10,7 +10,7 @@ And once they had made any change outside the group, the owner's `restore_backup
 **Fix.** The question carries the snapshot's version, and it is enough that the owner was in the group then: all that the snapshot shows of the array was done by that time. A backup's manifest notes, under `member_of`,
 the shared groups that each array's owner counted as in when it was made. A restore goes by that too, in any pool. Neither takes an array that was made, moved in or given attributes after its owner had left.
 
-**Tests.** In `tests/regressions/test_strangers.py`, `a_snapshot_keeps_the_variable_*`, `a_backup_keeps_the_variable_*` and `no_snapshot_or_backup_takes_*`. In the directory, `a_users_groups_are_recorded_*`.
+**Tests.** In `tests/security/test_strangers.py`, `a_snapshot_keeps_the_variable_*`, `a_backup_keeps_the_variable_*` and `no_snapshot_or_backup_takes_*`. In the directory, `a_users_groups_are_recorded_*`.
 
 **Cost.** One more field in a question of protocol 5, and an optional key in the manifest, which older backups lack. Under each top-level name with several owners, a backup asks one question for each shared group and each 1,024 arrays.
 

@@ -8,6 +8,6 @@
 
 **Fix.** On a cluster, an append asks the scheduler for the earlier ones of its thread. It gives its thread back, and waits for those that are unfinished.
 
-**Test.** `tests/regressions/test_datasets.py`: `delayed_appends_that_are_submitted_one_by_one_*`.
+**Test.** `tests/datasets/test_datasets.py`: `delayed_appends_that_are_submitted_one_by_one_*`.
 
 **Cost.** It polls, so each such append may start up to a second late.

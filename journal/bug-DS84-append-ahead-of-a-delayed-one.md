@@ -8,6 +8,6 @@
 
 **Fix.** An append that is made while an earlier one of its thread waits takes a number too, and leaves a receipt. The earlier one then raises.
 
-**Test.** `tests/regressions/test_given_values.py`: `a_delayed_append_does_not_land_behind_*`.
+**Test.** `tests/datasets/test_given_values.py`: `a_delayed_append_does_not_land_behind_*`.
 
 **Cost.** `to_zarr` would have kept a place for it. Here it must be computed before the next append.

@@ -10,6 +10,6 @@
 
 An independent tester found that this left a hang if the waiting tasks overfill their pipe, as one task for 200 variables does: Python also waits for the thread that sends them. It is now told not to, through a private attribute of the executor.
 
-**Test.** `tests/regressions/test_file_values.py`: `an_import_ends_although_*`.
+**Test.** `tests/transfer/test_file_values.py`: `an_import_ends_although_*`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It does so only if that queue has an append along the same dimension.
 
-**Test.** `tests/regressions/test_given_values.py`: `an_append_along_another_dimension_*`. `an_append_waits_for_a_thread_that_is_importing_*` is for a race that was mended with it.
+**Test.** `tests/datasets/test_given_values.py`: `an_append_along_another_dimension_*`. `an_append_waits_for_a_thread_that_is_importing_*` is for a race that was mended with it.
 
 **Cost.** None. Delayed appends of one dataset still share one queue, whatever their dimensions.

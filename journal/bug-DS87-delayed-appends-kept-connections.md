@@ -8,6 +8,6 @@
 
 **Fix.** It remembers only the turn's place in its queue.
 
-**Test.** `tests/regressions/test_given_values.py`: `a_delayed_append_that_is_done_with_*`.
+**Test.** `tests/datasets/test_given_values.py`: `a_delayed_append_that_is_done_with_*`.
 
 **Cost.** None.

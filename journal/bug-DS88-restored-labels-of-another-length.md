@@ -8,6 +8,6 @@
 
 **Fix.** Both checks compare them.
 
-**Test.** `tests/regressions/test_restores.py`: `a_newer_variable_does_not_get_restored_dates_*`.
+**Test.** `tests/restores/test_restores.py`: `a_newer_variable_does_not_get_restored_dates_*`.
 
 **Cost.** Those rows are read, and such a restore raises until the newer variable is moved or deleted. So does one after an append has recoded the coordinate.

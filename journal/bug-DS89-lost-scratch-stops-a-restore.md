@@ -8,6 +8,6 @@
 
 **Fix.** A scratch array may replace a scratch array all the same, and the restore warns of it. Reading its lost bytes raises `RangeLost`. It still does not replace a protected one.
 
-**Test.** `tests/regressions/test_restores.py`: `a_lost_scratch_array_stops_no_restore`.
+**Test.** `tests/restores/test_restores.py`: `a_lost_scratch_array_stops_no_restore`.
 
 **Cost.** A scratch array that was computed again after the loss has to be computed once more after the restore.

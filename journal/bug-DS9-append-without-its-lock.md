@@ -8,6 +8,6 @@
 
 **Fix.** The [revision](one-commit.md) holds only if the arrays have not been resized since they were checked.
 
-**Tests.** In `tests/regressions/test_datasets.py`, `appends_take_turns_although_a_node_was_frozen`.
+**Tests.** In `tests/datasets/test_datasets.py`, `appends_take_turns_although_a_node_was_frozen`.
 
 **Cost.** See [one commit](one-commit.md#what-it-cost).

@@ -9,6 +9,6 @@
 **Fix.** Such a scratch array is left out, with a warning, and is not among the names that are returned. A copy must not show zeros for what was lost.
 It still raises `RangeLost` if nothing else is to be restored, or if the array was to replace another, which would otherwise stay and look restored.
 
-**Test.** `tests/regressions/test_restores.py`: `a_lost_scratch_array_stops_no_restore_by_a_colleague`.
+**Test.** `tests/restores/test_restores.py`: `a_lost_scratch_array_stops_no_restore_by_a_colleague`.
 
 **Cost.** The colleague gets none of that array, although some of its bytes may be sound. They can still read those from the snapshot.

@@ -8,6 +8,6 @@
 
 **Fix.** It looks in the groups above too, and the commit is refused if such a coordinate is replaced meanwhile.
 
-**Test.** `tests/regressions/test_restores.py`: `a_restored_group_keeps_the_dates_that_it_inherits`.
+**Test.** `tests/restores/test_restores.py`: `a_restored_group_keeps_the_dates_that_it_inherits`.
 
 **Cost.** A restore into a group lists the names under its first part. A snapshot or a backup of the group alone has no labels to compare.

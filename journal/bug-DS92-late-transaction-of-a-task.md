@@ -8,6 +8,6 @@
 
 **Fix.** Every transaction that takes locks asks once it has them, but for the chunks of `write_dataset`, which have [a fence of their own](bug-DS20-late-dask-task.md). A coroutine, a child and a thread ask over a new connection. A thread counts as a task's if its process is a worker's own, and a task is running.
 
-**Tests.** `tests/regressions/test_datasets.py`: `a_task_that_was_given_up_overwrites_nothing_in_any_way`, `the_helpers_of_a_task_write_*`.
+**Tests.** `tests/datasets/test_datasets.py`: `a_task_that_was_given_up_overwrites_nothing_in_any_way`, `the_helpers_of_a_task_write_*`.
 
 **Cost.** A round trip to the scheduler for each such transaction, and outside the task's own thread a connection too. A program that a task starts with `exec` is no part of Dask, and is not checked. Nor is `Array.append`, which overwrites nothing: a task that Dask runs twice appends twice.

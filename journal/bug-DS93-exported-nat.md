@@ -8,6 +8,6 @@
 
 **Fix.** NaT is written as the variable's `_FillValue`, which is that number ([always](bug-DS102-exported-time-of-zero.md)). Spans get a `dtype`.
 
-**Test.** `tests/regressions/test_file_values.py`: `an_exported_nat_is_missing`.
+**Test.** `tests/transfer/test_file_values.py`: `an_exported_nat_is_missing`.
 
 **Cost.** Exported arrays of NumPy's times have one or two more attributes.

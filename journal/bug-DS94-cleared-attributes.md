@@ -8,6 +8,6 @@
 
 **Fix.** It is one change, and the same as `attrs = {}`.
 
-**Test.** `tests/regressions/test_given_values.py`: `clearing_attributes_keeps_*`.
+**Test.** `tests/datasets/test_given_values.py`: `clearing_attributes_keeps_*`.
 
 **Cost.** `attrs` need not be empty afterwards. `del` still deletes a reserved attribute by its name.

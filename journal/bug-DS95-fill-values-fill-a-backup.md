@@ -8,6 +8,6 @@
 
 **Fix.** Other users' arrays with such bytes are saved last, in the order of their unwritten share, while room is kept for the manifest. One that does not fit is left out and named.
 
-**Test.** `tests/regressions/test_strangers.py`: `a_strangers_fill_values_leave_a_backup_room_for_the_rest`.
+**Test.** `tests/security/test_strangers.py`: `a_strangers_fill_values_leave_a_backup_room_for_the_rest`.
 
 **Cost.** The manifest's size is written once more. Fill values that fit still take their room, up to the owner's allowance, since NumPy must be able to read the files.

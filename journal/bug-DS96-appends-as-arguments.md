@@ -8,6 +8,6 @@
 
 **Fix.** The first delayed append also registers a callback, which orders those of a graph as a local scheduler starts on it.
 
-**Test.** `tests/regressions/test_given_values.py`: `delayed_appends_keep_their_order_in_any_graph`.
+**Test.** `tests/datasets/test_given_values.py`: `delayed_appends_keep_their_order_in_any_graph`.
 
 **Cost.** From then on, each local computation of that process looks through its keys once. Dask shows callbacks only to one computation at a time. In one that runs inside or beside another, such appends can still overtake each other, and then raise.

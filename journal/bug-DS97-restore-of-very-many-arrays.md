@@ -10,4 +10,4 @@
 
 **Why it is open.** No full fix was built. Several commits would break the promise that a restore is atomic. A higher limit would let any user hold up everyone's commits for longer, and fewer names for each array would only move it. It needs a revision that is staged over several entries, which is a new format.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_backup_of_very_many_arrays_is_restored_at_once`, which is expected to fail, and `a_restore_that_cannot_commit_says_so_before_it_copies`.
+**Tests.** `tests/restores/test_restores.py`: `a_backup_of_very_many_arrays_is_restored_at_once`, which is expected to fail, and `a_restore_that_cannot_commit_says_so_before_it_copies`.

@@ -8,6 +8,6 @@
 
 **Fix.** It counts only other workers that have not decided to close, and stays if its own node is back once they have answered. Its task then raises, as after any restart.
 
-**Test.** `tests/regressions/test_datasets.py`: `a_restart_of_every_workers_node_leaves_a_worker`.
+**Test.** `tests/datasets/test_datasets.py`: `a_restart_of_every_workers_node_leaves_a_worker`.
 
 **Cost.** One more attempt to connect before a worker closes.

@@ -17,8 +17,8 @@ One that has a single one never counts as whole: see [DS116](bug-DS116-one-varia
 
 A user who may not write a variable that stays may not change the group's attributes either. The data is restored, and the warning says that the group keeps them.
 
-**Tests.** `tests/regressions/test_restores.py`: `restoring_one_variable_keeps_the_datasets_attributes`, `attributes_go_back_only_with_the_whole_dataset`, and those near them.
-`tests/test_old_formats.py`: `a_format_6_snapshot_of_one_variable_erases_no_attributes`, on a pool that d637109 wrote. In the directory: `a_snapshot_keeps_and_pays_for_the_depth_of_its_prefix_unless_format_6_took_it`.
+**Tests.** `tests/restores/test_restores.py`: `restoring_one_variable_keeps_the_datasets_attributes`, `attributes_go_back_only_with_the_whole_dataset`, and those near them.
+`tests/operations/test_old_formats.py`: `a_format_6_snapshot_of_one_variable_erases_no_attributes`, on a pool that d637109 wrote. In the directory: `a_snapshot_keeps_and_pays_for_the_depth_of_its_prefix_unless_format_6_took_it`.
 
 **Cost.** A restore reads the attributes of the arrays of its groups. A whole one overwrites the newer global attributes in the variables that stay too. Each entry of a manifest has one more field, which older releases ignore.
 Format 7 has one more table, for which a snapshot's owner pays 64 bytes; entries of older formats record and pay nothing. A restore or a backup of a snapshot asks one more question, in the nodes' protocol 6.

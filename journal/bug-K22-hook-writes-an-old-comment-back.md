@@ -8,6 +8,6 @@
 
 **Fix.** It writes only a comment that differs, and only if a second look finds the one that it read.
 
-**Tests.** `the_hook_never_writes_an_outdated_comment_back` in `tests/test_slurm.py`, and K21's test, which no longer holds the hook off.
+**Tests.** `the_hook_never_writes_an_outdated_comment_back` in `tests/operations/test_slurm.py`, and K21's test, which no longer holds the hook off.
 
 **Cost.** One more `scontrol show` when the progress has changed. Slurm has no conditional update, so a comment that is set between that look and the write is still replaced. Once a drain has ended, the hook writes nothing until the machine is resumed.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks Slurm after the ping.
 
-**Test.** `the_hook_keeps_a_drain_that_is_ordered_during_its_ping` in `tests/test_slurm.py`. The case that was reported was run again under Slurm.
+**Test.** `the_hook_keeps_a_drain_that_is_ordered_during_its_ping` in `tests/operations/test_slurm.py`. The case that was reported was run again under Slurm.
 
 **Cost.** None. Slurm has no conditional update, so a drain in the instant between the look and the write is still replaced.

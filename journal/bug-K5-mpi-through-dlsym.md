@@ -24,7 +24,7 @@ The first form of this fix brought two bugs of its own:
 A later gap: a library that was opened with `RTLD_DEEPBIND`, and brought MPI along, was bound to MPI itself, and lost its halos in silence, even under `saltpan exec`.
 The stub now also notices a lookup in a library that needs MPI, and references that are bound to MPI itself are always repointed. Until MPI is loaded, each `dlsym` on a handle costs a second one.
 
-**Tests.** `test_mpi_called_through_ctypes_is_right_or_stops`, `tests/regressions/test_mpi_lookups.py`, the `ctypes` cases of `test_exchanges`,
+**Tests.** `test_mpi_called_through_ctypes_is_right_or_stops`, `tests/mpi/test_mpi_lookups.py`, the `ctypes` cases of `test_exchanges`,
 and `test_a_program_at_a_fixed_address_may_take_the_address_of_dlsym`.
 
 **Cost.** Connecting scans the relocations of all libraries, also in a program without MPI. Without `saltpan exec`, so does the first view after a

@@ -8,6 +8,6 @@
 
 **Fix.** It locks and checks the directory, and only reads it.
 
-**Test.** `tests/test_old_formats.py`: `a_rebuild_that_only_looks_leaves_a_pool_to_its_release`.
+**Test.** `tests/operations/test_old_formats.py`: `a_rebuild_that_only_looks_leaves_a_pool_to_its_release`.
 
 **Cost.** None.

@@ -21,7 +21,7 @@ put a shard there. So one log has two true outcomes, and nothing in it says whic
 
 **What to do.** Move such a pool by `saltpan backup` under its own version, and `saltpan restore` into a new pool.
 
-**Test.** `test_a_pool_from_before_format_6_was_complete_keeps_its_data_or_is_refused`, in `tests/test_old_formats.py`, is expected to fail.
+**Test.** `test_a_pool_from_before_format_6_was_complete_keeps_its_data_or_is_refused`, in `tests/operations/test_old_formats.py`, is expected to fail.
 
 ## Fixed
 

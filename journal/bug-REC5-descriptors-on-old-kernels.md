@@ -8,6 +8,6 @@ userfaultfd for good.
 **Fix.** `client/background.rs` falls back to `unshare(CLONE_FILES)`, and closes the other descriptors one by one. If a sandbox forbids that too, views use
 the signal mechanism, which never shows zeros. There, a program that closes the library's descriptors still loses its views.
 
-**Tests.** In `tests/regressions/test_recovery.py`, those with `old_kernel` in their names. They imitate such a kernel with seccomp.
+**Tests.** In `tests/faults/test_recovery.py`, those with `old_kernel` in their names. They imitate such a kernel with seccomp.
 
 **Cost.** One short-lived thread before a process's first view.

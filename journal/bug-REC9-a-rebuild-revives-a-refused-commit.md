@@ -6,4 +6,4 @@
 
 **Fix.** Those commits are [in doubt](rebuild-reports-and-waits.md) until their owner or an operator keeps or undoes them.
 
-**Tests.** `a_commit_that_was_refused_stays_refused_through_a_rebuild`, and `tests/test_rebuild.py` on real processes.
+**Tests.** `a_commit_that_was_refused_stays_refused_through_a_rebuild`, and `tests/faults/test_rebuild.py` on real processes.

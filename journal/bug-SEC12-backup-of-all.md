@@ -11,7 +11,7 @@ sparsest come last. The folder appears with the rest, and then the call raises a
 
 The manifest names what was left out, and a restore warns of it. A name whose arrays have one owner has no allowance, so a template is saved with its dataset.
 
-**Tests.** The two on backups in `regressions/test_security.py`, and `test_a_backup_says_what_it_left_out_*`, `test_a_restore_names_*` and `test_an_operator_backs_up_*` in `regressions/test_strangers.py`.
+**Tests.** The two on backups in `security/test_security.py`, and `test_a_backup_says_what_it_left_out_*`, `test_a_restore_names_*` and `test_an_operator_backs_up_*` in `security/test_strangers.py`.
 
 **Cost.** Another user's very sparse array has to be backed up by its own name or its dataset's, and until it goes the backup of all exits with 1. [SEC22](bug-SEC22-room-for-a-backup.md) was another way to
 stop that backup.

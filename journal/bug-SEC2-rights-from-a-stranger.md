@@ -13,6 +13,6 @@ ownership go to another user only if they share the array through one of the wri
 A colleague's new variable is as open to the group that shares the dataset as their umask allows for a group. At first the bits for others were used, so under `umask 027`
 it was closed to the dataset's owner, who could then not open the dataset. [A manifest](bug-SEC20-a-restore-trusted-its-manifest.md) was trusted in the same way as an array.
 
-**Tests.** In `regressions/test_security.py`, those under "Permissions that come from another user's array"; `test_an_operator*` and `test_a_colleagues_umask_*` in `regressions/test_strangers.py`.
+**Tests.** In `security/test_security.py`, those under "Permissions that come from another user's array"; `test_an_operator*` and `test_a_colleagues_umask_*` in `security/test_strangers.py`.
 
 **Cost.** An operator with a private umask must widen it to add to a user's dataset. A colleague whose umask closes a new variable to the group must `chmod` it, or the others cannot append to the dataset, or open it.

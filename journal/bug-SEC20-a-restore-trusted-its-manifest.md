@@ -10,6 +10,6 @@ that the operator may read loaded into their own array.
 **Fix.** The manifest's owner is taken from the open file. Unless that is an operator, the restore makes and replaces only that user's arrays, in that user's groups, from
 that user's plain files beside the manifest (`_backups.py`).
 
-**Tests.** `regressions/test_strangers.py`: `test_an_operator_restores_from_a_users_folder_*`.
+**Tests.** `security/test_strangers.py`: `test_an_operator_restores_from_a_users_folder_*`.
 
 **Cost.** A backup of all that has been given to an ordinary user must be given back with `chown` before it is restored.

@@ -10,7 +10,7 @@
 snapshots take of it is not counted twice. Sharing the attributes between an array and its snapshots would have left names, types and fill values to do the same harm.
 A nameless snapshot of too many arrays is kept by an open batch, which holds its version of all arrays at once.
 
-**Tests.** The last two in `tests/regressions/test_strangers.py`.
+**Tests.** The last two in `tests/security/test_strangers.py`.
 
 **Cost.** One user's attributes can fill 40% of the directory, not 66%, and bare arrays about a tenth less than before. One who is over that after an upgrade must delete some before writing more. Only one
 snapshot of all is assured. A nameless snapshot of that many arrays keeps old versions of all that its user may read, and ends if its node loses its lease. Format 4's entries are replayed by the old rule.

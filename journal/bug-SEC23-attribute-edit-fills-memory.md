@@ -8,6 +8,6 @@
 
 **Fix.** It weighs them one at a time, and keeps them only once they are known to fit.
 
-**Tests.** In `tests/regressions/test_repeats.py`, `attributes_that_do_not_fit_are_turned_down_before_they_are_built`.
+**Tests.** In `tests/datasets/test_repeats.py`, `attributes_that_do_not_fit_are_turned_down_before_they_are_built`.
 
 **Cost.** Each text is copied twice.

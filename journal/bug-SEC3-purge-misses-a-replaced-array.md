@@ -8,6 +8,6 @@
 
 **Fix.** The [revision](one-commit.md) deletes it under its real name, and `purge` also matches the names that snapshots have.
 
-**Tests.** `purge_reaches_an_array_that_was_replaced` in `tests/regressions/test_datasets.py` and `test_security.py`; in `test_directory.py`, `purging_a_name_takes_back_an_array_that_was_replaced`.
+**Tests.** `purge_reaches_an_array_that_was_replaced` in `tests/datasets/test_datasets.py` and `test_security.py`; in `test_directory.py`, `purging_a_name_takes_back_an_array_that_was_replaced`.
 
 **Cost.** None.

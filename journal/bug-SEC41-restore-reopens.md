@@ -8,6 +8,6 @@
 
 **Fix.** It gets no right for the group or for others that its source now lacks, under whatever name that has. The directory is asked by id, so a source that was closed and then deleted counts too.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_restore_does_not_reopen_*`.
+**Tests.** `tests/restores/test_restores.py`: `a_restore_does_not_reopen_*`.
 
 **Cost.** Protocol 5 has one more question, which a restore asks once for each 1,024 arrays.

@@ -8,6 +8,6 @@
 
 **Fix.** It is one now, if the pool still answers. The command names the array, and exits with 1. It does the same for the names that were purged before it began, which a snapshot now keeps until it is deleted.
 
-**Tests.** `tests/regressions/test_restores.py`: `a_purge_does_not_stop_the_backup_of_all` and `a_backup_names_what_was_purged_*`.
+**Tests.** `tests/restores/test_restores.py`: `a_purge_does_not_stop_the_backup_of_all` and `a_backup_names_what_was_purged_*`.
 
 **Cost.** An outage that ends just then leaves another user's array out too, by name. Format 6 has those names, for which the snapshot's owner pays, and protocol 5 has a question for them. Purges by formats 3 to 5 left none.

@@ -10,7 +10,7 @@
 
 **Not chosen.** Stopping the operator's overwrite would let any reader stop a writer. One floor for all small users together, as memory has, would be used up by a few dozen of them.
 
-**Tests.** `an_old_version_that_overfills_the_flash_stops_no_user_who_holds_little` in `directory/tests/directory/shares.rs`, and `test_a_kept_version_that_an_operator_rewrites_leaves_flash_for_a_small_user` in `tests/regressions/test_room.py`.
+**Tests.** `an_old_version_that_overfills_the_flash_stops_no_user_who_holds_little` in `directory/tests/directory/shares.rs`, and `test_a_kept_version_that_an_operator_rewrites_leaves_flash_for_a_small_user` in `tests/limits/test_room.py`.
 
 **Cost.** Small users can now add to a pool that is over 88% full, which leaves the operator and repair a little less. The nodes' reserve bounds that, as it bounds overwrites: 2% of a node, or 4% while two nodes are out.
 

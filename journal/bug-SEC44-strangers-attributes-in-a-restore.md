@@ -11,7 +11,7 @@ When an operator restored the stranger's snapshot or backup, the owner's live ar
 It edits an array that stays only if its owner trusts the restored ones, and for a user's folder only that user's arrays. Private attributes do not go to a user who merely trusts their owner.
 An operator's array that has been given away since the snapshot counts as its new owner's.
 
-**Tests.** `tests/regressions/test_restored_attributes.py`, up to `a_dataset_that_an_operator_gave_away_keeps_its_attributes`.
+**Tests.** `tests/restores/test_restored_attributes.py`, up to `a_dataset_that_an_operator_gave_away_keeps_its_attributes`.
 
 **Cost.** Where one owner trusts another who does not trust them, an operator's restore of the whole dataset may keep the present attributes, with the warning, as the owner's own would.
 It also took some users for strangers who are none: [DS132](bug-DS132-restored-variable-of-another-owner.md). For backups, which have no ids, a part of that is open: [DS131](bug-DS131-given-away-since-the-backup.md).

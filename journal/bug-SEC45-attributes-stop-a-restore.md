@@ -9,6 +9,6 @@
 **Fix.** Attributes that cannot be decoded are restored as they are, and say nothing of groups or coordinates. A group that no array could be in is passed over.
 Those that can be decoded but not encoded again, or that their group's would take over 1 MiB, are not edited, and a warning names the array. The pool's own errors still stop the restore.
 
-**Tests.** `tests/regressions/test_restored_attributes.py`: `one_users_attributes_stop_no_restore_of_the_pool` and `attributes_that_would_be_too_large_stop_no_restore`.
+**Tests.** `tests/restores/test_restored_attributes.py`: `one_users_attributes_stop_no_restore_of_the_pool` and `attributes_that_would_be_too_large_stop_no_restore`.
 
 **Cost.** After that warning, a dataset's variables may disagree about its attributes until these are set again.

@@ -11,6 +11,6 @@
 
 **Fix.** Attributes that cannot be decoded are compared as if there were none. The edit catches them all, leaves that array's attributes as they are, and warns with its name.
 
-**Tests.** `a_coordinate_with_unreadable_attributes_stops_no_restore`, in `tests/regressions/test_restored_coordinates.py`, and `a_number_as_a_group_stops_no_restore_in_place`, in `tests/regressions/test_restored_attributes.py`.
+**Tests.** `a_coordinate_with_unreadable_attributes_stops_no_restore`, in `tests/restores/test_restored_coordinates.py`, and `a_number_as_a_group_stops_no_restore_in_place`, in `tests/restores/test_restored_attributes.py`.
 
 **Cost.** None.

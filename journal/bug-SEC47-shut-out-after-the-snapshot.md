@@ -8,6 +8,6 @@
 
 **Fix.** The last group and mode count whenever the owner is the same.
 
-**Test.** `test_a_dataset_that_was_closed_since_is_restored_on_its_own`, in `tests/regressions/test_restored_attributes.py`.
+**Test.** `test_a_dataset_that_was_closed_since_is_restored_on_its_own`, in `tests/restores/test_restored_attributes.py`.
 
 **Cost.** None.

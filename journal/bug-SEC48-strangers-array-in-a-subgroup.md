@@ -8,6 +8,6 @@
 
 **Fix.** The owner's arrays in the group of the inherited coordinate decide that. The tester proposed this, and a developer checked it.
 
-**Test.** `test_a_strangers_array_stops_no_restore_of_a_subgroup`, in `tests/regressions/test_restored_coordinates.py`.
+**Test.** `test_a_strangers_array_stops_no_restore_of_a_subgroup`, in `tests/restores/test_restored_coordinates.py`.
 
 **Cost.** One more listing, before such a refusal.

@@ -20,7 +20,7 @@ Four gaps were closed afterwards. An ordinary user's restore made a stranger's a
 who added a group joined every owner with whom they had some group in common, which let a stranger in. An operator's new variable joined nobody, and so split a dataset of
 colleagues. And `truncate` left strangers' arrays longer without a warning.
 
-**Tests.** `regressions/test_strangers.py`, and `test_another_users_array_does_not_*` in `regressions/test_security.py`.
+**Tests.** `security/test_strangers.py`, and `test_another_users_array_does_not_*` in `security/test_security.py`.
 
 **Cost.** Two keys in a variable's layout, and a few more listings for each write. A stranger can still make *third* users pass `owners=`, until an operator moves the array. Users who cannot
 write each other's arrays no longer open them as one dataset without `owners=`. `mode="a"` refuses to add to a group that the caller may not write.

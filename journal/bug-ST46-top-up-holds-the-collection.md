@@ -9,4 +9,4 @@
 **Why it is open.** No fix was built. The watermark could be dropped for the top-up, but it is what keeps a view's bytes if a resent copy of the record lands late.
 Nobody has shown that none can, and a mistake there would cost more than this refusal.
 
-**Test.** `test_a_commit_that_replaces_a_dead_holder_takes_room_that_is_freed_meanwhile`, in `tests/regressions/test_room.py`, is expected to fail.
+**Test.** `test_a_commit_that_replaces_a_dead_holder_takes_room_that_is_freed_meanwhile`, in `tests/limits/test_room.py`, is expected to fail.

@@ -8,5 +8,5 @@
 
 **Why it is open.** It was seen once. A short program with a hog, a large writer and a small one did not repeat it, so no fix could be tested.
 
-**Test.** `tests/regressions/test_small_users.py` is that run, judged for that promise, and is expected to fail. A second run did not show it.
+**Test.** `tests/limits/test_small_users.py` is that run, judged for that promise, and is expected to fail. A second run did not show it.
 In that one a program died of SIGBUS, in a pool with full flash and paused nodes. Its record was not kept. [Deaths of that shape](tracing-deaths.md) were K20 or the documented release.

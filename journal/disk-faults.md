@@ -2,7 +2,7 @@
 
 Trials of 0.1 lost data in two ways that no fault test had tried. Shard files that were deleted under a running node
 went on taking acknowledged writes. And one read that met an EIO on three nodes destroyed intact data, because a failed
-read dropped the shard. `tests/test_disk_faults.py` reproduces both against 0.1.
+read dropped the shard. `tests/faults/test_disk_faults.py` reproduces both against 0.1.
 
 ## Noticing that a file is gone
 

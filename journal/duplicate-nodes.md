@@ -5,7 +5,7 @@
 A cloned disk or virtual machine has its original's node id and the pool's key. In 0.1 a `Join` always ended the node's last
 life, and a node whose life had ended joined again. So two clones evicted each other for ever. Shards went to whichever
 had joined last, `status` could say `healthy` in between, and two more losses then lost ranges.
-`tests/test_duplicate_nodes.py` showed it: against 0.1, the clone of a running node was still running after 30 s.
+`tests/faults/test_duplicate_nodes.py` showed it: against 0.1, the clone of a running node was still running after 30 s.
 
 A cloned *voter* is worse. Raft counts votes and acknowledgements by id. If both processes answer, one can vote for one
 candidate and the other for another in the same term, and there are two leaders.

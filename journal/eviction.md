@@ -61,7 +61,7 @@ output in `bench/results/sweeps.txt`. The machine's load was 95 to 190, so the t
 | 1,024 MiB | 185 MiB | 0.830 | 0.820 | 0 of 25,606 | 1.868 s, 1.759 s |
 
 Ten sweeps of 320 MiB from a cold start read 0.473 bytes for each byte swept with `sweeps=10`, 0.519
-with no hint, and 0.516 with a transaction for each. `tests/test_memory.py` holds them to 0.70.
+with no hint, and 0.516 with a transaction for each. `tests/views/test_memory.py` holds them to 0.70.
 
 A prefetch counts as wasted when the program gives it back without having had it mapped, and it is then
 evicted. One that was mapped ahead of the program and never touched cannot be told from a used one.

@@ -7,5 +7,5 @@ charges users and holds batches, and shards have other checksums. A pool that 0.
 extent lived. **Converting in place** would need a tool that is itself safe against power cuts on 512 nodes. Neither was built.
 
 **The choice** is to refuse. 0.1 has never run in production, so no site has 60 TB to move. A node checks the mark in its directory before it changes anything,
-and says how to export and import. If the mark is damaged, the shard files and the log refuse by their own format numbers. `tests/test_old_formats.py` checks both on a pool that 0.1
+and says how to export and import. If the mark is damaged, the shard files and the log refuse by their own format numbers. `tests/operations/test_old_formats.py` checks both on a pool that 0.1
 wrote. Once a site depends on a format, the next change must be read or converted instead.

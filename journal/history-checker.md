@@ -42,7 +42,7 @@ sweeps use. `--sweeper` and `--memory` add those. CI runs without them.
 
 ## It can fail
 
-`tests/test_history_checks.py` breaks each promise in a doctored record. `make test-planted` plants bugs
+`tests/faults/test_history_checks.py` breaks each promise in a doctored record. `make test-planted` plants bugs
 in real nodes (`bench/results/history-planted.txt`):
 
 | Planted | Violations | Transactions |

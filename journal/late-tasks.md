@@ -74,8 +74,8 @@ They were taken before the graph's optimization moved from `compute` to the call
 
 ## Tests
 
-`tests/test_late_tasks.py` freezes a task at each of its calls to the pool in turn, for 21 kinds of change and for the delayed write. With the condition taken out, 16 of the 21 fail. The others hold locks, or have conditions of their own.
-`tests/regressions/test_late_chunks.py` stops a real worker before and after each of the three steps. The directory's `moved_bytes.rs` compares every version with a plain vector while a move is logged in the smallest steps.
+`tests/datasets/test_late_tasks.py` freezes a task at each of its calls to the pool in turn, for 21 kinds of change and for the delayed write. With the condition taken out, 16 of the 21 fail. The others hold locks, or have conditions of their own.
+`tests/datasets/test_late_chunks.py` stops a real worker before and after each of the three steps. The directory's `moved_bytes.rs` compares every version with a plain vector while a move is logged in the smallest steps.
 
 ## What is left
 

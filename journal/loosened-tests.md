@@ -165,7 +165,7 @@ Seeds 9912 and 9914 [left two results unsettled](../bench/results/record-check.t
 | Raised `TypeError`, or reported a violation of promise 16, when a batch was refused because an array "had another length for one part than for another" | It did not know those words, which came with [DIR21](bug-DIR21-batch-with-two-lengths.md). An update that runs past the end depends on the length, and so does its batch. | The refusal needs two staged parts of that batch that ran past the end of that very array, at lengths that can differ, and an append or a cut in that direction between their begins. Words that it does not know are a violation. |
 | Took "transaction T has ended" in a lull for a violation of promise 60 | The meddler had asked about or unlocked T while it waited for its locks, which ends it (promises 23 and 70). A begin that fails notes no id, so the judge did not connect the two. | It is accepted only from a begin, and only if the meddler's call on that very id started during it. |
 
-`tests/test_record_judge.py` has all three, on records that are written by hand: five that must pass, which the old judge failed, and 21 that must not. With the first two mended, `--mutate` caught all 30 spoilings of seed 10020's record.
+`tests/faults/test_record_judge.py` has all three, on records that are written by hand: five that must pass, which the old judge failed, and 21 that must not. With the first two mended, `--mutate` caught all 30 spoilings of seed 10020's record.
 
 **Checked by someone else: the old judge was wrong in the first two, and the new one is as strict as the promises.** The first excuse is narrower than the one that the check of promise 44 had, and an "ended" is logged only when a node's process has ended.
 The second matches the one place where the directory gives those words. The other changes of that commit add checks, and deleted files still have 10 s from their deletion.

@@ -53,5 +53,5 @@ which was only about `MPI_SHORT_INT`, now covers all mixed elements. We chose th
 
 MPICH 4.0's bug remains for a program that has hundreds of datatypes of its own.
 
-**Tests**, in `tests/regressions/test_mpi_copies.py`: `kinds.c` compares 12 calls with 7 kinds of type on a view and on ordinary memory, and `holds.c` frees
+**Tests**, in `tests/mpi/test_mpi_copies.py`: `kinds.c` compares 12 calls with 7 kinds of type on a view and on ordinary memory, and `holds.c` frees
 each type while its call is pending.

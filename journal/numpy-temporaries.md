@@ -48,7 +48,7 @@ on one of its last four blocks needs a seat, there is one seat for every six slo
 | 32 | with turns | 63 s | 7.5 GiB |
 
 One run each, on 32 cores (AMD EPYC, virtio SSD) shared with other work at a load of 80 to 200, so trust the bytes more than
-the times. To repeat: `OMP_NUM_THREADS=N pytest tests/test_documents.py -k tutorial`.
+the times. To repeat: `OMP_NUM_THREADS=N pytest tests/documents/test_documents.py -k tutorial`.
 
 ## Outside transactions (0.2)
 

@@ -1,7 +1,7 @@
 # Who is stopped when views keep too much?
 
 **Problem.** A user whose views kept more of old versions than the pool had free could begin nothing at all. Two ordinary
-programs met that limit (`tests/test_old_versions.py`):
+programs met that limit (`tests/limits/test_old_versions.py`):
 
 - One view of 1,000 MiB of ones, overwritten, was charged 1,000 MiB though it took under one. Even a read of another array raised `NoSpace`.
 - Eight ranks rewrote their slabs in a loop on a pool 40% full. Python rebinds `y` only after the next begin, so at each begin the
@@ -37,7 +37,7 @@ The first guess, that the limit on old versions was the cause, only changed the 
 
 ## A pool that is 80% full
 
-`tests/test_ordinary_requests.py` draws mixes of slabs, tiles, steps, appends and batches, and fails at any refusal. Two of its first twenty
+`tests/limits/test_ordinary_requests.py` draws mixes of slabs, tiles, steps, appends and batches, and fails at any refusal. Two of its first twenty
 seeds failed, both on the fullest pools:
 
 - **An append was refused at once** because its user was over 77% of the flash, the most that one user could have. Part of that was garbage

@@ -14,5 +14,5 @@ true violation that was shorter than it: 0.1 s in the documented command, and al
 A lost or late answer makes a client wait 20 ms and ask again. That can only lengthen a stall on record, never hide one. An answer names its
 question, so a late one cannot pass for a newer reading. Each client's record names its clock, and `check` refuses a record that has several.
 
-**Tested** with three processes whose clocks are 1 ms ahead and an hour behind (`tests/test_history_clocks.py`). It has not yet run on separate
+**Tested** with three processes whose clocks are 1 ms ahead and an hour behind (`tests/faults/test_history_clocks.py`). It has not yet run on separate
 machines, and it cannot settle the old run, whose record was by eight clocks.

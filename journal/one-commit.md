@@ -38,7 +38,7 @@ A revision can make a *receipt*: an empty array under `.staging/`, kept for a da
 
 ## Checks
 
-`tests/regressions/test_one_commit.py` fails 25 operations at each of their calls to the pool, beside a writer and a reader, and kills their node at three moments of each.
+`tests/datasets/test_one_commit.py` fails 25 operations at each of their calls to the pool, beside a writer and a reader, and kills their node at three moments of each.
 It also lets appends, new variables and attributes cross with no locks at all.
 The simulation's commits carry revisions on seeds from 9,000,000. `crates/saltpan-directory/tests/directory/revisions.rs` tries each condition against each kind of change.
 

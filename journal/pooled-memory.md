@@ -34,7 +34,7 @@ a 32-core AMD EPYC with one SSD, at a load of 95 to 190. The times are noisy. Ra
 | 512 MiB | 0.648 | 0.674 s | **0** | 0.416 s |
 | 1,024 MiB | 0.830 | 1.951 s | **0** | 0.779 s |
 
-`tests/test_memory.py` checks two ranks of 400 MiB on two of eight nodes, and then kills one lender
+`tests/views/test_memory.py` checks two ranks of 400 MiB on two of eight nodes, and then kills one lender
 and freezes another.
 
 **Ranks lent to each other.** With two ranks that start a moment apart, one of them went on reading 2 to 4 MiB from flash in

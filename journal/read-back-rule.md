@@ -4,7 +4,7 @@
 
 A review of `import --along` found seven silent wrong answers. Bounds named by `climatology` kept another file's units. `--append` stored
 0.004 as 0, and a valid -999 as missing. The first file's `valid_range` hid later files. netCDF's default fill became the number 9.97e36.
-An `int64` lost bits. Depths that were positive up and down were joined. All seven were reproduced first (`tests/test_read_back.py`).
+An `int64` lost bits. Depths that were positive up and down were joined. All seven were reproduced first (`tests/transfer/test_read_back.py`).
 
 They had one cause. [joining-files.md](joining-files.md) borrowed the check of `write_dataset`, which answers another question. Someone
 who writes an array into a packed variable has asked for rounding, and for the fill value to mean missing. Someone who imports a file has
@@ -55,7 +55,7 @@ variable's dimensions by name, so it misreads one that uses an outer dimension w
 
 ## Attacking it
 
-`tests/test_import_like_netcdf4.py` joins, appends and exports random files, follows each refusal's advice, and compares with netCDF4 and xarray
+`tests/transfer/test_import_like_netcdf4.py` joins, appends and exports random files, follows each refusal's advice, and compares with netCDF4 and xarray
 reading the sources. It found that an `int64` which equals netCDF's default fill was refused with no flag that helped, and that a round trip
 through Zarr turned a float32 `scale_factor` into a double, which changed the decoded values. The store's root now lists the attributes' types.
 After that, 600 random cases passed.

@@ -63,7 +63,7 @@ Formats 1 and 2 go through the converter of `saltpan upgrade`. That refuses a na
 
 ## The test
 
-`tests/test_tree_histories.py` has four users create, describe, write, chmod, chown, move, delete, snapshot, back up and restore at random, on a real pool. After each step the whole tree must be the model's,
+`tests/groups/test_tree_histories.py` has four users create, describe, write, chmod, chown, move, delete, snapshot, back up and restore at random, on a real pool. After each step the whole tree must be the model's,
 and a refusal one that the model gives. The same model wrote the code and the model tree, so the test shows slips, and not a wrong rule.
 
 Its first version never reached a refusal for labels in 40 histories, which its own count of outcomes showed. Once each history began with a dataset, it found that the new code would not restore an old coordinate beside

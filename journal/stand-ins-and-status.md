@@ -66,7 +66,7 @@ rare, but tools that look for 127.0.0.1 would not find it, and moving is needed 
 
 ## What the tests of operations found
 
-`tests/test_operations.py` was written from the promises before the first drain or repair had run on real
+`tests/operations/test_operations.py` was written from the promises before the first drain or repair had run on real
 processes. Of its first 22 cases 21 passed. The other found that after three voters were wiped, `up` said
 only "no quorum", and hid the directory's own advice to rebuild it; it now passes that on. Reading the
 directory's code showed that `drain` would have given up after a minute on a node that is down, which is

@@ -42,7 +42,7 @@ None is cheap, so nothing changed. `docs/mpi.md` says that a freed type counts u
 - **Spills**, with and without kernel faults: ten runs of 300 random calls against a model, with 15 kinds of advice, protections, evictions, forks and a `realloc`.
   With 400 MiB on 64 MiB of flash, drops and a protection, the parent read every word right. Its child died of SIGBUS after a warning, as documented.
 - **The fill value**: 30 random histories of 20 steps against NumPy, with items of 3, 4 and 4,099 bytes. They have steps, tiles beside another writer, batches, appends, truncation, snapshots,
-  backups and restores. Six are kept in `tests/test_fill_histories.py`. Delayed Dask writes and appends of zeros and NaN were right in three chunkings.
+  backups and restores. Six are kept in `tests/transactions/test_fill_histories.py`. Delayed Dask writes and appends of zeros and NaN were right in three chunkings.
 - **By reading only**: compaction never sees `SeriesId::FILL`, since merging and publishing both turn it into a hole. A pool of `1b35f8d7` has only `SeriesId::ZEROS`, whose meaning is unchanged.
 
 C and Fortran were not tried afresh for the fill value. They share the client's views with Python.

@@ -3,7 +3,7 @@
 In 0.1 a quota counted one thing, the newest bytes of a user's arrays. Everything else had a bound for each request or
 connection, and none for each user. With a quota of 1 MiB a user could fill the directory with attributes, fill all flash
 with temporaries, or kill a node with 61 connections, while `status` said `healthy`. The
-[fuzzer](hostile-user-fuzzer.md) then found a dozen more ways. `tests/test_limits.py` has the plain cases.
+[fuzzer](hostile-user-fuzzer.md) then found a dozen more ways. `tests/limits/test_limits.py` has the plain cases.
 
 ## One rule for every resource
 

@@ -1,7 +1,7 @@
 # Views beside RDMA, `closerange` and `fork`
 
 A view is memory that changes its pages behind the program's back, and that depends on descriptors and threads. Trials of 0.1
-found three ordinary things that a process does and that broke this. The tests are in `tests/test_views_and_the_process.py`.
+found three ordinary things that a process does and that broke this. The tests are in `tests/views/test_views_and_the_process.py`.
 Seven of its first ten cases failed on 0.1.
 
 ## Registration caches

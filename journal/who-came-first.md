@@ -19,5 +19,5 @@ in which a reader should get A's arrays and not B's. B can play A's part in it, 
 The pool sees the same history with the uids swapped. A group that the reader shares with one of them does not help, since that one may be either. So a rule that picks the owner in one picks the stranger in the other. Only something from outside can decide: the reader's `owners=`,
 an operator who moves the array, or prefixes that have owners, which would refuse writes that work today.
 
-**Tests.** In `tests/regressions/test_strangers.py`, `a_stranger_locks_no_reader_out` is expected to fail. The attacks stay as tests that a reader gets an error: `a_reader_gets_*`,
+**Tests.** In `tests/security/test_strangers.py`, `a_stranger_locks_no_reader_out` is expected to fail. The attacks stay as tests that a reader gets an error: `a_reader_gets_*`,
 `a_stranger_who_*` and `a_reader_does_not_get_*`. No released pool has the record.

@@ -24,4 +24,4 @@ zeros, which was right only because arrays with another fill value never committ
 **Cost.** A touched block of an array with a fill value is painted once. A client of the earlier protocol would take `Clear` for zeros, so this needs the new protocol's number.
 A program that accumulates into a `write` view of such an array must clear it first.
 
-**Tests.** `tests/test_fill_value.py`, and `calls.c` and `calls.f90`. The history checker and the record's judge now expect the fill value where they expected zeros, and the judge tells the two apart.
+**Tests.** `tests/transactions/test_fill_value.py`, and `calls.c` and `calls.f90`. The history checker and the record's judge now expect the fill value where they expected zeros, and the judge tells the two apart.

@@ -15,7 +15,7 @@ attributes, as a reader would, and must equal what was given, but for the roundi
 (`python/saltpan/xarray/_coding.py`). One rule replaces the special cases, and covers those that nobody had listed. The check runs on
 each slab or Dask chunk, where that is written. It is skipped when values are stored as they are, which is the usual case for floats.
 
-Two tests guard it. `tests/test_xarray_suite.py` runs xarray's own `CFEncodedBase`. `tests/test_xarray_like_zarr.py` makes the same
+Two tests guard it. `tests/datasets/test_xarray_suite.py` runs xarray's own `CFEncodedBase`. `tests/datasets/test_xarray_like_zarr.py` makes the same
 random writes here and through `to_zarr`, over 20 kinds of variable. Zarr cannot be the only judge, since it stores some of them
 wrongly, so a model in memory says what was meant. We may refuse a write only if Zarr refuses it or gets it wrong. Between them they
 found two wrong values in the new code: −1 given for an `_Unsigned` variable became missing, and a missing string in a character array

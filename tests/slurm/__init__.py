@@ -1,1 +1,1 @@
-"""The Slurm files under a real Slurm. tests/test_slurm.py runs this in a network namespace."""
+"""The Slurm files under a real Slurm. test_slurm.py runs this in a network namespace."""

@@ -1,4 +1,4 @@
-"""What an operator and a scientist do. Only tests/test_slurm.py collects these."""
+"""What an operator and a scientist do. Only tests/operations/test_slurm.py collects these."""
 
 import sys
 

@@ -1,7 +1,7 @@
 //! Every MPI call that takes a buffer, with the standard's names for its parameters, and the calls
 //! that start or complete one. A `*` marks a buffer. `signature` works out the rest from the names.
 //!
-//! `tests/test_mpi.py` checks this list against the headers of each MPI library that it runs.
+//! `tests/mpi/test_mpi.py` checks this list against the headers of each MPI library that it runs.
 
 use super::intercept::Call;
 use super::signature::Action::*;

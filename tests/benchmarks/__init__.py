@@ -1,0 +1,1 @@
+"""The benchmarks at small size, for their answers."""

@@ -1,0 +1,1 @@
+"""libsaltpan and its Fortran module. The programs are in native/."""

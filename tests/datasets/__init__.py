@@ -1,0 +1,1 @@
+"""Datasets through xarray and Dask."""

@@ -1,0 +1,1 @@
+"""The documents' snippets, links and promises."""

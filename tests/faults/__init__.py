@@ -1,0 +1,1 @@
+"""Failing nodes, disks and networks, recovery, and runs of the checkers."""

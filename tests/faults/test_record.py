@@ -1,0 +1,23 @@
+"""A short run of the record checker. For long ones, see docs/promises.md."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+_ROLES = "cutter=1,reader=1,appender=1,totaller,lodger=1,housekeeper,exporter,forecaster=1"
+
+
+def test_a_record_of_five_nodes_that_lose_their_disks_keeps_the_promises():
+    command = [sys.executable, "-m", "tests.record", "--nodes", "5", "--seconds", "15"]
+    command += ["--roles", _ROLES, "--faults", "pair,kill,restart,wipe,old-disk", "--ballast", "8"]
+    command += ["--first", "view-pause"]
+    command += ["--datasets", "days", "--dir", os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")]
+    done = subprocess.run(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True)
+    print(done.stdout)
+    summary = json.loads(done.stdout.splitlines()[-1])
+    assert summary["violations"] == {}
+    assert summary["checked"]["36"], "a view was read after a pause of its node"
+    # Also that there were reads to check.
+    assert done.returncode == 0

@@ -1,0 +1,1 @@
+"""The catalog: groups, names, attributes and listings."""

@@ -1,0 +1,1 @@
+"""Quotas and shares: what is refused, and what must not be."""

@@ -1,0 +1,1 @@
+"""Running a pool: the command, status, drains, keys, deployment and upgrades."""

@@ -1,0 +1,1 @@
+"""Bad input, and what one user can do to another."""

@@ -1,0 +1,1 @@
+"""Reading and writing arrays: ranges, locks, commits, batches and tiles."""

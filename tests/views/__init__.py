@@ -1,0 +1,1 @@
+"""Views, spilled memory and the memory budget, as programs meet them."""
