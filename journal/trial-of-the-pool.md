@@ -30,7 +30,7 @@ brought the undone write back. Now an undo waits for any later doubt above it, a
 
 ## What held
 
-One pool of six nodes went through all of this once, by the documented commands.
+A pool of six nodes, and for the last item one of three, went through this once, by the documented commands.
 
 - **Upgrade.** `1b35f8d7` wrote 84 arrays of three owners: datasets, a tree, six snapshots, tiles, a purge and a batch. One node was killed early, and the rest under an open batch. 0.2 ran without the first,
   and the others were upgraded one by one. Each release refused the mixed pool, and the late node came through by `saltpan checkpoint`.
@@ -39,5 +39,7 @@ One pool of six nodes went through all of this once, by the documented commands.
 - **Resuming.** After a power cut with two voters away, `status` named the exact command. `resume` refused no names, too few and too many, and so did a misplaced `move-node` and `--accept`.
   The two lost voters and an old image of a third did not start a second history, nor with a witness and `--lost`. When all were back, they read the newest commit.
 - **No operator.** The pool went on after losing its leader and another voter, and `saltpan up` needed no second command.
+- **Small pools and addresses.** The stopped pool waited for `resume`. A node at a new address was refused until `move-node`, which itself refused a node that still ran. A `renumber` that forgot one node
+  stopped the pool until that node had the list too, and lost nothing. Meanwhile `status` named the remedy, but also called the other two nodes "not answering", which they were only to the forgotten one.
 
-`renumber`, a successful `move-node` and the wait of small pools were only read, and so was the conversion of `817c83f`'s pools.
+The conversion of `817c83f`'s pools was only read.
