@@ -15,11 +15,15 @@ Comparing the two releases' output found more than reading did.
 | Bounds in `weeks` were shifted as if they were days. | The unit was unknown. | The join is refused. |
 | A dataset cannot move under its own name, and an emptied group blocks a move. 0.2 allowed both. | Groups are objects. | Upgrade steps. |
 
-## What is still wrong
+## A variable that was saved alone
 
 A variable or a subgroup that was saved alone, and is restored after its coordinates were rewritten, is read at the new labels. 0.2 does the same.
 The save has no labels to compare, so the restore now warns. Refusing whenever a coordinate is newer than the save was rejected: `mode="w"` rewrites equal
 coordinates all the time, and a backup records no version. The cure is to record a digest of the labels in the snapshot and the manifest.
+
+That was overruled: a warning still leaves wrong labels, and a refusal costs only a `--to` and a move. A manifest now has the pool's version, and the restore asks the
+directory whether each unsaved coordinate has been replaced, edited, overwritten or cut since. An append passes. Digests would spare the refusal after `mode="w"`, but the
+directory cannot read bytes, so a snapshot would stop being one log entry.
 
 Text that is not the dimension's coordinate is still not checked for repeats if its form is unknown, such as `01/02/2001` or `2001-032`.
 

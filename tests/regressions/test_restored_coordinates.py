@@ -305,7 +305,8 @@ def test_an_old_coordinate_can_be_restored_beside_the_present_one(pool):
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
 @pytest.mark.parametrize("part", ["d/a", "d/deep"])
-def test_a_restore_says_which_labels_were_not_saved(pool, tmp_path, part, source):
+@pytest.mark.parametrize("change", ["none", "append", "overwrite", "units", "replace", "cut"])
+def test_labels_that_were_not_saved_must_be_unchanged(pool, tmp_path, part, source, change):
     values = xr.Dataset({"a": ("time", [1.0, 2])})
     write_dataset(values.assign_coords(time=[10, 20]), "d", pool=pool)
     write_dataset(values, "d/deep", pool=pool)
@@ -315,6 +316,26 @@ def test_a_restore_says_which_labels_were_not_saved(pool, tmp_path, part, source
         "snapshot": lambda: housekeeping.restore_snapshot(pool, "s", part),
         "backup": lambda: housekeeping.restore_backup(pool, tmp_path / "backup", overwrite=True),
     }
-    pool.open("d/time")[:] = [30, 40]
-    with pytest.warns(UserWarning, match="'d/time' was not saved"):
+    time, variable = pool.open("d/time"), "d/a" if part == "d/a" else "d/deep/a"
+    pool.open(variable)[:] = 0
+    if change == "cut":
+        time.truncate(1)
+    if change in ("append", "cut"):
+        with time.append(1) as rows:
+            rows[:] = 30
+    elif change == "overwrite":
+        time[:] = [30, 40]
+    elif change == "units":
+        time.attrs["units"] = "days since 2000-01-01"
+    elif change == "replace":
+        pool.delete("d/time")
+        pool.create("d/time", 2, "i8", dims=["time"])
+    if change in ("none", "append"):
         restores[source]()
+        assert pool.open(variable)[:].tolist() == [1, 2]
+        return
+    with pytest.raises(ValueError, match=r"'d/time' was not saved.*--to"):
+        restores[source]()
+    assert pool.open(variable)[:].tolist() == [0, 0]
+    housekeeping.restore_snapshot(pool, "s", variable, to="aside")
+    assert pool.open("aside")[:].tolist() == [1, 2]

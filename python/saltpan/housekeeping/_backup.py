@@ -67,7 +67,9 @@ def back_up(
             )
             left_out |= lacking
             saved = {at: each for at, each in saved.items() if at in files}
-            manifest = _manifest.Manifest(pool.id, saved, groups, ancestors, files, [*left_out])
+            manifest = _manifest.Manifest(
+                pool.id, fixed.version, saved, groups, ancestors, files, [*left_out]
+            )
             _manifest.write(hidden, manifest)
             for each in (*hidden.iterdir(), hidden):
                 _sync(each)

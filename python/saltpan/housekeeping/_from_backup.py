@@ -69,6 +69,7 @@ class _FromBackup:
 
         self.arrays, self.groups = known(manifest.arrays), known(manifest.groups)
         self.ancestors = known(manifest.ancestors)
+        self.version = manifest.version if manifest.pool == pool.id else None
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         stored = self._files[saved.name]

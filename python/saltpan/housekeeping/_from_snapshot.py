@@ -69,6 +69,7 @@ class _FromSnapshot:
 
     def __init__(self, pool: Pool, fixed: Snapshot) -> None:
         self._pool, self._fixed = pool, fixed
+        self.version: int | None = fixed.version
         self.arrays = {name: SavedArray.of(each._describe()) for name, each in fixed.items()}
         self.groups = {name: SavedGroup.of(each) for name, each in fixed.groups.items()}
         self.ancestors = {name: SavedGroup.of(each) for name, each in fixed._ancestors.items()}

@@ -13,8 +13,9 @@ import numpy as np
 
 from saltpan import _native
 from saltpan._access import STICKY
+from saltpan._revision import Revision
 from saltpan.array import Array
-from saltpan.errors import NotFound, PermissionDenied, RangeLost
+from saltpan.errors import Conflict, NotFound, PermissionDenied, RangeLost
 from saltpan.housekeeping._records import (
     Access,
     Live,
@@ -123,8 +124,7 @@ class Relabelling:
         self._after = _Tree({**live.arrays, **copies}, {**groups, **live.groups})
         self._labels = _Labels(self._after, self._listed_by)
         self._compared: dict[tuple[str, str], bool] = {}
-        self.unchecked: set[str] = set()
-        """The live labels of restored variables, in groups that were not saved with them."""
+        self._unsaved: set[str] = set()
 
     def check(self) -> list[_native.ArrayInfo]:
         """Raise if any variable would be read at other labels than its values belong to.
@@ -137,7 +137,27 @@ class Relabelling:
         for name in _seeing(self._restored, self._staying):
             for label in self._labels.of(name):
                 self._check_restored(name, label)
-        return [self._live.arrays[name] for name in sorted({now for _, now in self._compared})]
+        if self._unsaved:
+            self._check_unsaved()
+        relied_on = {now for _, now in self._compared} | self._unsaved
+        return [self._live.arrays[name] for name in sorted(relied_on)]
+
+    def _check_unsaved(self) -> None:
+        """Labels that were not saved cannot be compared, so they must be older than the save."""
+        name, problem = min(self._unsaved), "the save is another pool's or an older release's"
+        if (since := self._source.version) is not None:
+            unchanged = Revision(self._pool)
+            for each in map(self._live.arrays.__getitem__, sorted(self._unsaved)):
+                unchanged.expect(each.id, each.name, entry=since, overwrite=since, truncation=since)
+            try:
+                return unchanged.commit()
+            except Conflict as error:
+                name, problem = error.name or name, "it has been changed since"
+        raise ValueError(
+            f"the coordinate {name!r} was not saved, and {problem}, so the restored values might "
+            "get wrong labels; restore under a name outside the dataset with `--to`, and move "
+            "that into place if the labels are right"
+        )
 
     def _check_staying(self, name: str, label: str) -> None:
         old, new = self._now.find(label, name), self._after.find(label, name)
@@ -157,8 +177,9 @@ class Relabelling:
         then, now = self._then.find(label, saved.name), self._after.find(label, name)
         if now is None or now in self._restored:
             return
-        if then is None and name == saved.name and parent_of(now) not in self._source.groups:
-            self.unchecked.add(now)
+        home = self._source.groups.get(parent_of(now))
+        if then is None and name == saved.name and (home is None or home.uncertain):
+            self._unsaved.add(now)
         if then is None or then == saved.name:
             return
         if self._differs(self._source.arrays[then], now):

@@ -1,7 +1,7 @@
 """A backup's `manifest.json`: its groups and arrays, and which file has each array's bytes.
 
-Format 3 has the pool's id, group records, and every array's id, axes and storage. Formats 1 and 2
-have only arrays, whose attributes carry all that. They are converted as they are read.
+Format 3 has the pool's id and version, group records, and every array's id, axes and storage.
+Formats 1 and 2 have only arrays, whose attributes carry all that. They are converted when read.
 """
 
 import hashlib
@@ -29,6 +29,7 @@ class Manifest:
     """Arrays, groups and files are by name."""
 
     pool: str | None
+    version: int | None
     arrays: dict[str, SavedArray]
     groups: dict[str, SavedGroup]
     ancestors: dict[str, SavedGroup]
@@ -45,6 +46,7 @@ def write(folder: Path, manifest: Manifest) -> None:
     contents = {
         "format": _FORMAT,
         "pool": manifest.pool,
+        "version": manifest.version,
         "groups": [_entry(each) for each in manifest.groups.values()],
         "ancestors": [_entry(each) for each in manifest.ancestors.values()],
         "arrays": [_entry(each) | asdict(files[name]) for name, each in manifest.arrays.items()],
@@ -92,6 +94,7 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
     arrays = [SimpleNamespace(**it | {"fill": bytes([*it["fill"]])}) for it in contents["arrays"]]
     return Manifest(
         contents["pool"],
+        contents.get("version"),
         {it.name: SavedArray.of(it) for it in arrays},
         groups("groups"),
         groups("ancestors"),

@@ -83,6 +83,8 @@ class Source(Protocol):
     """Only those that it was taken of as a whole."""
     ancestors: dict[str, SavedGroup]
     """The groups above those, and above its arrays, if it recorded them. Without attributes."""
+    version: int | None
+    """The version of this pool that it shows. None if it was not recorded, or is another pool's."""
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         """Give an empty array the saved bytes, or raise `LeftOutError`."""

@@ -43,7 +43,6 @@ class _Plan:
     records: Records
     accesses: dict[str, Access]
     coordinates: list[_native.ArrayInfo]
-    unchecked_labels: list[str]
 
 
 class Restore:
@@ -134,8 +133,7 @@ class Restore:
             _access.check_may_add(pool, live.groups[name])
         records = self._rule.settle(self._whole, live, wanted)
         accesses = _rights.accesses(pool, self._source, wanted, live)
-        relabelling = _labels.Relabelling(pool, self._source, live, wanted, accesses)
-        coordinates, unchecked = relabelling.check(), sorted(relabelling.unchecked)
+        coordinates = _labels.Relabelling(pool, self._source, live, wanted, accesses).check()
 
         def may_swap(name: str) -> bool:
             """Whether a hidden group can be made just like this one."""
@@ -144,7 +142,7 @@ class Restore:
             return is_ours and name in self._whole and not group.unsettled
 
         placement = Placement(wanted, live, may_swap)
-        return _Plan(live, placement, records, accesses, coordinates, unchecked)
+        return _Plan(live, placement, records, accesses, coordinates)
 
     def _check_names(self, live: Live) -> None:
         advice = "or restore under a new name with `--to`"
@@ -233,12 +231,6 @@ class Restore:
             advice = "they may no longer fit the restored coordinates"
             message = f"{', '.join(newer[:10])} stayed as they were; {advice}"
             warnings.warn(message, stacklevel=_STACK_LEVEL)
-        if labels := plan.unchecked_labels:
-            warnings.warn(
-                f"the coordinate {labels[0]!r} was not saved ({len(labels)} in all); if it has "
-                "changed since, the restored values have wrong labels",
-                stacklevel=_STACK_LEVEL,
-            )
         if kept := plan.records.kept:
             message = f"{kept[0]!r} keeps its present attributes ({len(kept)} in all)"
             warnings.warn(f"{message}; the saved ones differ", stacklevel=_STACK_LEVEL)
