@@ -23,7 +23,20 @@ import saltpan
 from regressions.test_strangers import be  # noqa: F401
 from saltpan import housekeeping
 from saltpan.housekeeping import _placement
-from trees.model import ALICE, BOB, CAROL, PROJECT, ROOT, STICKY, Node, Refusal, Tree, above, parent
+from trees.model import (
+    ALICE,
+    BOB,
+    CAROL,
+    PROJECT,
+    ROOT,
+    STICKY,
+    Node,
+    Refusal,
+    Tree,
+    above,
+    parent,
+    tick,
+)
 from trees.restores import Request, restored
 
 HISTORIES = int(os.environ.get("SALTPAN_HISTORIES", "5"))
@@ -214,7 +227,7 @@ class History:
         readers = [uid for uid in USERS if self.can_read(uid, contents)]
         uid = self.random.choice([ROOT, *readers])
         self.attempt(f"{kind} {name} of {prefix!r}", uid, dict, lambda it: call(it, name, prefix))
-        self.saves.append((kind, name, uid, contents, outer))
+        self.saves.append((kind, name, uid, contents, outer, tick()))
         for node in contents.values():
             self.positions[name, node.id] = self.positions[node.id]
 
@@ -223,7 +236,7 @@ class History:
 
     def restore(self):
         choice = self.random.choice
-        kind, name, maker, saved, outer = choice(self.saves)
+        kind, name, maker, saved, outer, saved_at = choice(self.saves)
         variables = {at: None for at, it in saved.items() if not it.is_group and parent(at)}
         prefix = choice(["", self.some_name(saved), self.some_name(variables or saved)])
         to = choice([None] * 3 + [self.new_name()])
@@ -236,7 +249,7 @@ class History:
         overwrite = not to if kind == "snapshot" else self.random.random() < 0.8
         author = maker if kind == "backup" and uid == ROOT != maker else None
         asked = Request(
-            uid, prefix, to, overwrite, choice([None] * 6 + ["saved", "present"]), author
+            uid, prefix, to, overwrite, choice([None] * 6 + ["saved", "present"]), author, saved_at
         )
         is_swapping = uid == ROOT and self.random.random() < 0.4
         if kind == "snapshot":
@@ -265,6 +278,8 @@ class History:
                 return
         for at, node in self.tree.items() if is_swapping else ():
             if node.is_group and node.id and node.id != self.pool.open_group(at)._id:
+                for staying in (name for name in self.tree if name.startswith(f"{at}/")):
+                    self.tree[staying].changed = tick()  # It was moved into the new group.
                 assert at in map(asked.target, saved.under(prefix)), "it was not restored"
                 node.id, self.counts["swapped", "success"] = (
                     None,
@@ -287,7 +302,7 @@ class History:
         return replace(node, mode=node.mode & (allowed | 0o1700))
 
     def check_snapshots(self):
-        for _, name, _, saved, _ in (each for each in self.saves if each[0] == "snapshot"):
+        for _, name, _, saved, *_ in (each for each in self.saves if each[0] == "snapshot"):
             fixed = self.pool.open_snapshot(name)
             found = {at: (dict(it.attrs), int(it[0])) for at, it in fixed.items()}
             found |= {at: (dict(fixed.open_group(at).attrs), None) for at in fixed.groups}

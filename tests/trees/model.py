@@ -4,11 +4,13 @@ Every array holds one number along the dimension `t`. So an array called `t` is 
 A change raises `Refusal` and changes nothing, or else it succeeds.
 """
 
+import itertools
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 ROOT, ALICE, BOB, CAROL, PROJECT = 0, 12001, 12002, 12004, 12100
 STICKY, UMASK = 0o1000, 0o022
+tick = itertools.count().__next__
 
 
 class Refusal(Exception):
@@ -36,6 +38,8 @@ class Node:
     """The pool's, once it has been seen."""
     readers: frozenset[int] = frozenset({ROOT, ALICE, BOB, CAROL})
     """Who could read it all its life."""
+    changed: int = field(default_factory=tick)
+    """When it was made, or last moved or changed in any way."""
 
     @property
     def is_group(self) -> bool:
@@ -105,22 +109,22 @@ class Tree(dict[str, Node]):
 
     def set_attrs(self, uid: int, name: str, attrs: dict[str, int]) -> None:
         refuse_if(PermissionDenied=not self[name].may_describe(uid))
-        self[name].attrs = attrs
+        self[name].attrs, self[name].changed = attrs, tick()
 
     def write(self, uid: int, name: str, value: int) -> None:
         refuse_if(PermissionDenied=not self[name].lets(uid, 2))
-        self[name].value = value
+        self[name].value, self[name].changed = value, tick()
 
     def chmod(self, uid: int, name: str, mode: int) -> None:
         refuse_if(PermissionDenied=uid not in (ROOT, self[name].owner))
-        self[name].mode = mode
+        self[name].mode, self[name].changed = mode, tick()
 
     def chown(self, uid: int, name: str, owner: int | None, group: int | None) -> None:
         node = self[name]
         owner, group = node.owner if owner is None else owner, group or node.group
         is_allowed = uid == node.owner == owner and group in {node.group, *gids_of(uid)}
         refuse_if(PermissionDenied=not (uid == ROOT or is_allowed))
-        node.owner, node.group = owner, group
+        node.owner, node.group, node.changed = owner, group, tick()
 
     def move(self, uid: int, source: str, target: str) -> None:
         node, home = self[source], self.nearest(target)
@@ -132,6 +136,7 @@ class Tree(dict[str, Node]):
         )
         self.make_parents(uid, target)
         for name in self.under(source):
+            self[name].changed = tick()
             self[target + name[len(source) :]] = self.pop(name)
 
     def delete(self, uid: int, name: str) -> None:

@@ -14,6 +14,7 @@ class Request:
     attributes: str | None
     author: int | None
     """The user whose backup an operator restores."""
+    saved_at: int
 
     def target(self, name: str) -> str:
         if not self.to:
@@ -43,7 +44,8 @@ def restored(live: Tree, saved: Tree, outer: Tree, asked: Request) -> tuple[Tree
     arrays = {name: old for name, old in sources.items() if not saved[old].is_group}
     refuse_if(
         PermissionDenied=not all(_is_allowed(live, name, it, asked) for name, it in wanted.items()),
-        ValueError=_relabels(live, saved, after, arrays),
+        ValueError=_relabels(live, saved, after, arrays)
+        or _may_relabel(saved, after, arrays, asked),
     )
     return after, arrays
 
@@ -135,3 +137,14 @@ def _relabels(live: Tree, saved: Tree, after: Tree, arrays: dict[str, str]) -> b
             if old == new or not (is_same and saved.label_of(name) == arrays.get(new) == new):
                 return True
     return False
+
+
+def _may_relabel(saved: Tree, after: Tree, arrays: dict[str, str], asked: Request) -> bool:
+    """Whether a variable gets its own name back, under a label that was not saved and is newer."""
+    labels = (
+        after.label_of(at) for at, old in arrays.items() if at == old and not saved.label_of(at)
+    )
+    return any(
+        label and parent(label) not in saved and after[label].changed > asked.saved_at
+        for label in labels
+    )
