@@ -120,6 +120,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [model-checking](model-checking.md) | Does every order of a commit, a repair and two losses keep the promises? |
 | [tracing-deaths](tracing-deaths.md) | Why did programs die of SIGBUS after a pause, and how does the record checker tell? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
+| [names-and-cycles](names-and-cycles.md) | Which names changed, which import cycles are left, and where do tests lie? |
 | [checking-crossing-writes](checking-crossing-writes.md) | Do overlays, assignments, truncation and restoring keep the promises while nodes fail? |
 | [checking-0.2](checking-0.2.md) | What did the hours of faults and 50,000 new seeds find in the finished code? |
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
