@@ -6,6 +6,7 @@ than had returned. The states are on record, so this holds through a client's de
 
 import math
 from collections import defaultdict
+from functools import partial
 
 import numpy as np
 
@@ -47,7 +48,7 @@ def change(worker):
     if len(now) < 2:
         step, name = "create", f"{root}/x/{'ba'[not now]}"
         after = now | {name: np.empty((0, _COLUMNS), "u4")}
-        call = pool.create, name, (0, _COLUMNS), "u4"
+        call = partial(pool.create, dims=["row", "column"]), name, (0, _COLUMNS), "u4"
     elif step == "keep":
         name = f"{root}/{draw.getrandbits(48)}"
         for old in kept[1:]:
@@ -71,7 +72,7 @@ def change(worker):
     elif step == "truncate" or rows > _MOST_ROWS:
         step, rows = "truncate", draw.randint(0, rows)
         after = {name: data[:rows] for name, data in now.items()}
-        call = pool._truncate, dict.fromkeys(now, rows)
+        call = partial(housekeeping.truncate, along="row"), pool, root, rows
     else:
         step, shape = "append", (draw.choice([1, 10, 100]), _COLUMNS)
         new = {name: values(draw.getrandbits(48), shape) for name in now}
