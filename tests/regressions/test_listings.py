@@ -74,9 +74,17 @@ def test_renames_that_share_a_stamp_starve_no_listing(stand_ins, pool, monkeypat
 
 def test_a_snapshot_under_changing_names_does_not_skip_what_is_closed(stand_ins, pool, second_user):
     pool.create("d/open", 1, mode=0o644), pool.create("d/closed", 1, mode=0o600)
+    pool.chmod("d", 0o1777)
     code = """
-        import contextlib
-        with contextlib.suppress(saltpan.PermissionDenied):
+        arrays = pool._arrays
+        def list_and_change(*args, **options):
+            listed = arrays(*args, **options)
+            pool.create("d/x", 1), pool.delete("d/x")
+            return listed
+        pool._arrays = list_and_change
+        try:
             print(*pool._snapshot_through_log("d", lambda _: True))
+        except saltpan.PermissionDenied as error:
+            print("refused", "d/closed" in str(error))
     """
-    assert stand_ins.run(1, code, uid=second_user) == ""
+    assert stand_ins.run(1, code, uid=second_user) == "refused True"

@@ -233,10 +233,12 @@ class Trial:
         if operation.old is not None:
             write_dataset(operation.old, self.name, pool=other)
         operation.prepare(other, self.name)
+        self.old = state_of(other, self.name)
         self._run = partial(operation.run, pool, self.name, files)
         if operation.is_delayed:
             self._run = partial(self._run().compute, scheduler="sync")
-        self.old = state_of(other, self.name)
+            if operation.old is None:  # Only then does the call itself make anything.
+                self.old = state_of(other, self.name)
 
     def meddle(self):
         self._seen.add(state_of(self._other, self.name))

@@ -473,7 +473,8 @@ def create_in_c(stand_ins, name):
         library.saltpan_close(array)
     library.saltpan_disconnect(handle)
     if status:
-        raise saltpan.PermissionDenied(f"status {status}")
+        assert status == 8, "it is not SALTPAN_PERMISSION_DENIED"
+        raise saltpan.PermissionDenied(name)
 
 
 WAYS_IN = ["create", "c", "move", "rename", "write_dataset", "restore"]

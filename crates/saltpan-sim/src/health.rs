@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use saltpan_proto::VOTERS;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::{DirectoryStatus, PoolStatus};
 use saltpan_runtime::fake::{FakeHost, SeededRng};
@@ -10,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::arrays::Array;
 use crate::cluster::{Cluster, operator};
 use crate::operator::{keep_doubts, resume_whole_pool};
+use crate::scenario::Scenario;
 use crate::{Promise, Violation};
 
 const WITHIN: Duration = Duration::from_secs(90);
@@ -89,12 +91,16 @@ pub async fn await_scrubs(cluster: &Cluster, rng: &SeededRng) -> Result<(), Viol
 
 async fn find_fault(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
     let status = status(cluster, rng).await;
-    if status.is_err() {
+    // Five voters that all answer need nobody. A rebuild leaves fewer.
+    let Scenario { nodes, has_histories, .. } = cluster.scenario;
+    if status.is_err() && (nodes < VOTERS || has_histories) {
         resume_whole_pool(cluster, rng).await;
     }
     let (directory, status) = status?;
     if directory.doubts > 0 {
-        keep_doubts(cluster, rng).await;
+        if has_histories {
+            keep_doubts(cluster, rng).await;
+        }
         return Err("changes are in doubt".into());
     }
     if status.nodes.len() < cluster.scenario.nodes {

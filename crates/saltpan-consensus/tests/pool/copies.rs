@@ -243,7 +243,9 @@ fn a_copy_does_not_stand_in_for_the_nodes_that_the_original_lacks() {
         }
         copy.cut_power(&copy.all());
         pool.start_all(lacking).await;
-        pool.resume_if_asked(&[]).await;
+        if size < 5 {
+            pool.resume_if_asked(&[]).await;
+        }
         pool.await_health(seconds(20)).await;
     });
 }
@@ -362,7 +364,9 @@ fn a_copy_takes_nothing_from_the_nodes_that_it_lacks_and_the_original_starts_aga
         }
         copy.cut_power(&copy.all());
         pool.start_all(pool.all_but(&lacking)).await;
-        pool.resume_if_asked(&[]).await;
+        if size < 5 {
+            pool.resume_if_asked(&[]).await;
+        }
         pool.await_health(seconds(20)).await;
     });
 }

@@ -1,5 +1,6 @@
 //! A pool of simulated nodes, and the faults that can be done to it.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -62,6 +63,8 @@ pub struct Pool {
     pub network: FakeNetwork,
     pub nodes: Vec<Node>,
     pub ledger: Arc<Mutex<Ledger>>,
+    /// The last wait for a stopped directory. It counts against an `await_health` that follows at once.
+    last_wait: RefCell<Range<Duration>>,
     /// The first so many nodes are the seeds.
     pub seeds: usize,
     /// Where each node will next start.
@@ -92,6 +95,7 @@ impl Pool {
             network,
             nodes,
             ledger: Arc::default(),
+            last_wait: RefCell::default(),
             seeds: size.min(VOTERS),
             addresses: (0..size).map(address).collect(),
             slow_to_join: Vec::new(),
@@ -124,6 +128,7 @@ impl Pool {
             network: self.network.clone(),
             nodes: self.nodes.iter().map(copy).collect(),
             ledger: Arc::new(Mutex::new(self.ledger.lock().fork())),
+            last_wait: RefCell::default(),
             seeds: self.seeds,
             addresses: self.addresses.iter().map(|address| format!("copy-of-{address}")).collect(),
             slow_to_join: Vec::new(),
@@ -298,20 +303,31 @@ impl Pool {
 
     async fn give(&self, node: usize, word: Resume) -> Result<Resumed, String> {
         let resume = async |agent: Agent| agent.control.resume(word).await;
-        self.on(node, resume).await.map_err(|error| error.to_string())
+        self.timed(self.on(node, resume)).await.map_err(|error| error.to_string())
+    }
+
+    /// Runs a command that returns once the directory answers, and notes how long that took.
+    pub async fn timed<T>(&self, command: impl Future<Output = T>) -> T {
+        let (since, result) = (self.world.now(), command.await);
+        self.last_wait.replace(since..self.world.now());
+        result
     }
 
     /// Runs any `resume` that the pool names, until its directory answers. Only `away` may be lost.
     pub async fn resume_if_asked(&self, away: &[usize]) {
-        let deadline = self.world.now() + seconds(30);
+        let (mut since, deadline) = (self.world.now(), self.world.now() + seconds(30));
         sleep(seconds(1) / 10).await;
         while let Some(reasons) = self.why_stopped().await {
             assert!(self.world.now() < deadline, "the pool stays stopped: {reasons:#?}");
             let mut asked = reasons.iter().filter_map(|why| lost_in(why));
             if let Some(lost) = asked.find(|lost| lost.iter().all(|node| away.contains(node))) {
+                let voting = self.voters().iter().filter(|it| !away.contains(it)).count();
+                assert!(voting <= VOTERS / 2, "a quorum waits for the operator: {reasons:#?}");
+                since = self.world.now();
                 let _ = self.resume(&lost).await;
             }
         }
+        self.last_wait.replace(since..self.world.now());
     }
 
     pub async fn await_that(&self, within: Duration, what: &str, holds: impl Fn() -> bool) {
@@ -341,7 +357,9 @@ impl Pool {
     /// Waits until as many running nodes vote as can, then checks that each node can write and that
     /// nothing has been lost.
     pub async fn await_health(&self, within: Duration) {
-        let deadline = self.world.now() + within;
+        let (wait, now) = (self.last_wait.take(), self.world.now());
+        let deadline = within + if wait.end == now { wait.start } else { now };
+        let within = deadline.checked_sub(now).expect("the directory took too long to answer");
         let wanted = self.running().len().min(VOTERS);
         let is_whole = || self.voters().len() == wanted && self.leader().is_some();
         self.await_that(within, "a leader and a full set of voters", is_whole).await;

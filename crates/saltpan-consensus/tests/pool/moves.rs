@@ -96,7 +96,9 @@ fn a_renumbered_pool_restarts_whether_or_not_its_seeds_have_moved() {
         assert!(pool.all().iter().all(|&it| files(&pool, it, "directory-renumbered").is_empty()));
         pool.cut_power(&pool.all());
         pool.start_all(pool.all()).await;
-        pool.resume_if_asked(&[]).await;
+        if size < 5 {
+            pool.resume_as_asked(&[]).await;
+        }
         pool.await_health(seconds(20)).await;
     });
 }
@@ -188,6 +190,9 @@ fn two_copies_do_not_meet_through_a_node_of_the_original() {
         pool.start(0);
         copies[0].start_all(vec![1, 2]).await;
         copies[1].start_all(vec![3, 4]).await;
+        // If the four met, only this word would be missing.
+        copies[0].start_resume(1, &[0]).await;
+        copies[1].start_resume(3, &[0]).await;
         sleep(seconds(15)).await;
         assert!(copies.iter().all(|copy| copy.voters().is_empty()));
     });
@@ -312,7 +317,7 @@ async fn move_with_seeds_that_join_first(world: World, seeds: usize) -> Pool {
 #[test]
 fn the_seeds_of_a_pool_that_moves_may_join_first() {
     for seeds in [1, 2, 5] {
-        for_seeds(0..3, async |world| {
+        for_seeds(0..4, async |world| {
             move_with_seeds_that_join_first(world, seeds).await.await_health(seconds(20)).await;
         });
     }

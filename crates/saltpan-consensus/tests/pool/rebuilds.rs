@@ -21,7 +21,8 @@ impl Pool {
     pub async fn accept(&self, destroyed: &[usize]) -> Result<Accepted> {
         let node = self.running().into_iter().rfind(|node| !destroyed.contains(node)).unwrap();
         let destroyed = destroyed.iter().map(|&node| NodeId(node as u32)).collect();
-        self.on(node, async |agent: Agent| agent.control.accept_rebuild(destroyed).await).await
+        let accept = async |agent: Agent| agent.control.accept_rebuild(destroyed).await;
+        self.timed(self.on(node, accept)).await
     }
 
     /// Likewise, and does not wait for it.

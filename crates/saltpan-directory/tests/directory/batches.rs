@@ -83,6 +83,8 @@ fn a_batch_that_has_begun_to_be_published_commits_though_its_node_is_lost() {
 fn a_rebuild_does_not_deny_a_batch_that_it_goes_on_to_publish() {
     let (mut pool, arrays, batch) = half_published();
     let certain = pool.start_tail();
+    let expire = Maintenance::Expire { node: batch.node, incarnation: batch.incarnation };
+    pool.log(Command::Maintenance(expire)).expect("it cannot fail");
     pool.rebuild(certain);
     assert_eq!(seen(&pool, arrays, None), [PIECES as usize + 1; 2]);
     let outcome = pool.directory.query(&Query::Outcome { txn: batch });

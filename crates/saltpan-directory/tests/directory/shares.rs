@@ -421,7 +421,7 @@ fn a_deleted_array_is_restored_once_for_what_its_snapshot_pays() {
 }
 
 #[test]
-fn only_a_snapshot_is_restored_over_a_quota_and_not_by_an_old_log() {
+fn only_a_snapshot_is_restored_over_a_quota() {
     let mut it = Restorer::new();
     it.pool.create(spec(".staging/r/0", &[800]));
     let (txn, change) = (it.pool.txn(0), it.reflink(".staging/r/0"));

@@ -11,7 +11,9 @@ use crate::report::note;
 
 /// Nothing is ever put in it.
 const ZEROS_SLOT: u32 = 1;
+/// Each block takes the node time, so most tiles get few, or there would be few tiles.
 const MOST_BLOCKS_OF_ZEROS: u64 = 4;
+const WHOLE_TILE_EVERY: u64 = 8;
 
 /// Thin across one axis, a box anywhere, or a single element.
 fn tile(dice: &mut Dice, axes: u64, side: u64) -> Index {
@@ -25,7 +27,7 @@ fn tile(dice: &mut Dice, axes: u64, side: u64) -> Index {
 }
 
 /// Tiles of many axes that cut across each other, and reads of the map that they leave. Zeros over
-/// a fill value are entries like any other, and need no flash. The rest of each tile is a hole.
+/// a fill value are entries like any other, and need no flash. The rest of a tile is a hole.
 pub fn crossing_tiles(attacker: &mut Attacker) -> Attempt {
     let (axes, side) =
         attacker.dice.pick(&[(2, 1 << 15), (3, 1 << 10), (4, 128), (8, 12), (20, 3)]);
@@ -34,7 +36,9 @@ pub fn crossing_tiles(attacker: &mut Attacker) -> Attempt {
     let spec = calls::spec(&attacker.name(), &vec![side; axes as usize]);
     let array = attacker.connect()?.create(ArraySpec { fill: vec![9].into(), ..spec })?;
     attacker.in_parallel(8, |attacker, node| {
+        let mut turn = 0;
         loop {
+            turn += 1;
             // Ranges of one transaction may not overlap, so each has a place of its own on one axis.
             let (shape, apart) = (tile(&mut attacker.dice, axes, side), attacker.dice.below(axes));
             let (count, first) = (together.min(side / 2), attacker.dice.below(side));
@@ -49,7 +53,9 @@ pub fn crossing_tiles(attacker: &mut Attacker) -> Attempt {
             if let Ok(Reply::Begun { ranges, .. }) = node.call(calls::begin(txn, members))? {
                 for (number, opened) in (0..).zip(ranges) {
                     let (range, grid) = (range(txn, number), BlockGrid::of(&opened.selection));
-                    for block in 0..grid.blocks().min(MOST_BLOCKS_OF_ZEROS) {
+                    let is_whole = number == 0 && turn % WHOLE_TILE_EVERY == 0;
+                    let most = if is_whole { u64::MAX } else { MOST_BLOCKS_OF_ZEROS };
+                    for block in 0..grid.blocks().min(most) {
                         node.flood(512, calls::store(range, [grid.packed(block)], ZEROS_SLOT))?;
                     }
                     node.flood(512, calls::clear(range))?;

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use saltpan_proto::VOTERS;
 use saltpan_runtime::fake::{DiskImage, SeededRng};
 use tokio::time::{sleep, timeout};
 
@@ -161,16 +162,22 @@ impl Nemesis {
         sleep(rng.millis(0..2000)).await;
         let voters = cluster.running().into_iter().filter(|node| node.control.role().voter);
         let mut restarted = Vec::from_iter(voters.map(|node| node.number));
-        restarted.retain(|node| ![hung, other].contains(node) && rng.percent(50));
+        restarted.retain(|node| ![hung, other].contains(node));
+        let sound = restarted.len();
+        restarted.retain(|_| rng.percent(50));
+        let keeps_quorum = sound - restarted.len() > VOTERS / 2;
         for node in restarted {
             cluster.kill(node);
             cluster.disks[node].cut_power();
             cluster.start(node);
         }
         // With a third voter down the directory has stopped, and waits to be told of the two.
+        // With a quorum it must need nobody.
         let resume = async {
             loop {
-                operator::resume_if_asked(cluster, rng, &[hung, other]).await;
+                if !keeps_quorum {
+                    operator::resume_if_asked(cluster, rng, &[hung, other]).await;
+                }
                 sleep(Duration::from_secs(1)).await;
             }
         };
