@@ -260,3 +260,44 @@ In seed 10306 one client kept restoring a scratch array and a protected one. `st
 
 **These five were checked by someone else: each old one was wrong, and each new one is as strict.** Those of DS92, CL70, CL51 and CL47 fail with the product's check taken out.
 ST40's was run with the unlucky nodes, but not without its fix. The episode excused only the scratch array on a real pool, and trusts the flag that `ls` gives.
+
+## Groups, the operator's word and the new format
+
+Many tests changed after 1b35f8d7, because a pool in doubt now waits for its operator, groups are objects, a write view starts as the fill value, and old formats are refused.
+**A model that wrote none of those changes checked them,** by reading the difference of every test, harness and checker. It did not run them with the product's fixes taken out.
+
+### Weaker, and made strict again
+
+| Test | What had been lost | Now |
+|---|---|---|
+| The consensus pool's tests with `resume` or `--accept` | The command's wait of up to 30 s came on top of limits of 6 to 30 s. | It counts against the limit that follows. |
+| `resume_if_asked` | It would have rescued a quorum that waited. Three tests also gave a plain `resume` to five voters. | It fails if three sound voters run. Those three give it only to small pools. |
+| The simulation's `HangAndRestart` | It declared its two nodes lost even if no third voter had restarted. | With a quorum left, nobody says anything. |
+| The simulation's wait for health | It gave `up`'s word, and kept doubts, in every scenario. | The word needs a small pool or a scenario with rebuilds, and a doubt needs the latter. |
+| `two_copies_do_not_meet_*` | Copies that met would only have waited for `resume`. | Both get it. |
+| `a_leader_that_wakes_as_a_recovery_poll_ends_*` | It would have passed if its `resume` was refused. | The polls must end. |
+| `the_seeds_of_a_pool_that_moves_may_join_first` | Seed 3 | It is back. |
+| `a_rebuild_does_not_deny_a_batch_*` | The log's uncertain tail was empty. | It has the node's expiry again. |
+| `test_one_commit.py` | A delayed append or region could change the dataset at its call. | The old state is read before the call again. |
+| `test_a_snapshot_under_changing_names_*` | No name changed. | They do, and the refusal must name the closed array. |
+| A stranger's create in C | Any error passed for a refusal. | It must be `SALTPAN_PERMISSION_DENIED`. |
+| The record's `late-rebuild` | A `resume` that came too early left the episode without commits. | Its author made it wait. |
+| The fuzzer's `crossing-tiles` | No tile had over 4 MiB of zeros. | Every eighth transaction has a whole one. Zeros now cost a call for each block, so the old rate is out of any user's reach. |
+
+None of the stricter tests showed a bug. `crossing-tiles` ran only on four cores of a machine with a load of 200. It found pauses of up to 1.9 s there, and nothing else.
+The nodes were up to 1.2 s late for want of a core, so that run says nothing about its limit of 1 s.
+
+### Looser on purpose
+
+- With three voters down and one of them away, a pool needs `resume --lost`. So do a dead voter, a hung one and a restart. The chaos tests of five nodes or more, and the simulation's two losses, still get no command.
+- In a pool of six, `hazard_2_a_power_cut_at_the_moment_of_the_acknowledgement_*` does not try `resume --lost`. All four nodes that recorded the commit are old or away, so that word would lose it.
+- The record's judge allows a SIGBUS after a logged release in a full pool, as `docs/consistency.md` always has. Any write that then committed counts as its cause, so it could miss a needless release. See [tracing deaths](tracing-deaths.md).
+- An unwrapped `mprotect` need not last on a view, nor on a spill by signal under `SALTPAN_SPILL=always`.
+- Seeds that once failed, such as 136 of `voters_that_lag_*`, are kept. But a new pool's `resume` shifts their schedules, so they may no longer meet what they found.
+- The tests of ST47, CL63 and DIR31 run only under `make test-rare`. They could not fail the suite before either.
+
+### As strict or stricter
+
+All the others: those of strangers, restores, delayed chunks, fill values, MPI, spills, clones, moves and upgrades, and the history checker, which allows no skew any more.
+The deleted ones tested only deleted code, or states that the directory now refuses. `test_under_faults.py` is unchanged, and `test_operations.py` only settles the doubts of a rebuild.
+The rehearsal of `test_one_commit.py` was wrong to leave out calls that raise, since its faults count them.
