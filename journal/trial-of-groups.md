@@ -26,7 +26,8 @@ That was overruled: a warning still leaves wrong labels, and a refusal costs onl
 directory whether each unsaved coordinate has been replaced, edited, overwritten or cut since. An append passes. Digests would spare the refusal after `mode="w"`, but the
 directory cannot read bytes, so a snapshot would stop being one log entry.
 
-Text that is not the dimension's coordinate is still not checked for repeats if its form is unknown, such as `01/02/2001` or `2001-032`.
+Times such as `01/02/2001` and `2001-032` were also unchecked, and so was one instant in two zones across a month's end. They are checked now. The first form is
+read both ways, and goes backwards only if it does so in both.
 
 ## What held
 

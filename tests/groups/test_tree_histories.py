@@ -22,7 +22,7 @@ from hypothesis import strategies as st
 import saltpan
 from saltpan import housekeeping
 from saltpan.housekeeping import _placement
-<<<<<<< HEAD:tests/test_tree_histories.py
+from security.test_strangers import be  # noqa: F401
 from trees.model import (
     ALICE,
     BOB,
@@ -37,10 +37,6 @@ from trees.model import (
     parent,
     tick,
 )
-=======
-from security.test_strangers import be  # noqa: F401
-from trees.model import ALICE, BOB, CAROL, PROJECT, ROOT, STICKY, Node, Refusal, Tree, above, parent
->>>>>>> groups:tests/groups/test_tree_histories.py
 from trees.restores import Request, restored
 
 HISTORIES = int(os.environ.get("SALTPAN_HISTORIES", "5"))

@@ -81,6 +81,9 @@ TIMES_AS_TEXT = {
     "dashed": lambda day: f"2001-01-{day:02}_06-00-00",
     "named month": lambda day: f"{day}-JAN-2001 06:00",
     "nanoseconds": lambda day: f"2001-01-01T06:00:00.{day:09}",
+    "day first": lambda day: f"{day:02}/{1 + day // 10:02}/2001 06:00",
+    "month first": lambda day: f"{1 + day // 10}/{day + 20 if day < 10 else day}/2001",
+    "day of the year": lambda day: f"2001-{day + 90:03}",
     "datetime64": lambda day: np.datetime64(f"2001-01-{day:02}", "s" if day < 10 else "ms"),
 }
 
@@ -245,3 +248,10 @@ def test_bounds_in_weeks_are_not_joined_as_if_they_were_in_days(pool, tmp_path):
     files = [january(tmp_path, year, "weeks", 1 / 7) for year in (2000, 2001)]
     with pytest.raises(ValueError, match="weeks"):
         import_files(pool, files, "run", along="time")
+
+
+def test_one_instant_in_two_zones_is_a_repeat(pool, tmp_path):
+    for name, time in {"a": "2001-02-28T23:30:00Z", "b": "2001-03-01T00:30:00+01:00"}.items():
+        xr.Dataset({"stamp": ("Time", [time])}).to_netcdf(tmp_path / f"{name}.nc")
+    with pytest.raises(ValueError, match="repeats stamp"):
+        import_files(pool, [tmp_path / "a.nc", tmp_path / "b.nc"], "run", along="Time")

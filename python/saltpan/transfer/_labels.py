@@ -1,9 +1,11 @@
 """The labels along the joined dimension, and whether they repeat or go backwards. No I/O."""
 
+import contextlib
 import re
 import warnings
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from datetime import date, timedelta
 from fractions import Fraction
 from functools import cached_property
 from itertools import pairwise
@@ -22,15 +24,16 @@ _CLOCK = (
     r" *(?:Z|UTC|(?P<zone>[+-]\d\d):?(?P<zone_minute>\d\d)?)?"
 )
 _DATES = [
-    re.compile(date + _CLOCK, re.IGNORECASE)
-    for date in (
+    re.compile(form + _CLOCK, re.IGNORECASE)
+    for form in (
+        r"(?P<year>\d{4})-(?P<day_of_year>\d{3})(?!\d)",
+        r"(?P<day>\d\d?)[-/.](?P<month>\d\d?)[-/.](?P<year>\d{4})(?P<may_be_swapped>)",
         r"(?P<year>-?\d{3,})[-/](?P<month>\d\d?)(?:[-/](?P<day>\d\d?))?",
         r"(?P<year>\d{4})\.(?P<month>\d\d)\.(?P<day>\d\d)",
         r"(?P<year>\d{4})(?P<month>\d\d)(?P<day>\d\d)",
         rf"(?P<day>\d\d?)[- ]?(?P<month>{'|'.join(_MONTHS)})[- ]?(?P<year>\d{{4}})",
     )
 ]
-"""Forms in which the day cannot be taken for the month."""
 
 
 class _Text(NamedTuple):
@@ -38,6 +41,8 @@ class _Text(NamedTuple):
 
     is_date: bool
     key: Fraction | str
+    swapped_key: Fraction | str
+    """With the day taken for the month, if the form leaves that open, as in 01/02/2001."""
 
 
 @dataclass(frozen=True)
@@ -136,7 +141,7 @@ def check(
             seen[label] = source
         known = [(label[0], source) for label in labels if label[0] is not None]
         steps += known[-1:] if is_stored else known
-    falls = [later for (a, _), (b, later) in pairwise(steps) if b < a]
+    falls = min(_falls(steps), _falls([(_swapped(at), of) for at, of in steps]), key=len)
     is_time = all(columns[path].may_be_times for _, columns in files)
     if falls and (is_time or len(falls) < len(steps) - 1):
         warnings.warn(
@@ -144,6 +149,14 @@ def check(
             "pattern puts out_10 before out_2, where `ls -v` does not",
             stacklevel=1,
         )
+
+
+def _falls(steps: Sequence[tuple[Any, str]]) -> list[str]:
+    return [later for (a, _), (b, later) in pairwise(steps) if b < a]
+
+
+def _swapped(label: Any) -> Any:
+    return label._replace(key=label.swapped_key) if isinstance(label, _Text) else label
 
 
 def _joined(letters: NDArray[Any]) -> NDArray[Any]:
@@ -156,13 +169,27 @@ def _decoded(text: str | bytes) -> str:
 
 
 def _text_label(text: str) -> _Text | None:
-    """Text names no calendar, so every month gets 31 days. That keeps the order of any dates."""
     if found := next(filter(None, (each.fullmatch(text) for each in _DATES)), None):
-        parts, name, day = found.groupdict("0"), found["month"].lower(), int(found["day"] or 1)
+        parts = {key: value for key, value in found.groupdict().items() if value is not None}
+        name, day = parts.get("month", "1").lower(), int(parts.get("day", 1))
         month = _MONTHS.index(name) + 1 if name in _MONTHS else int(name)
-        if 1 <= month <= 12 and 1 <= day <= 31:
-            days = (int(parts["year"]) * 12 + month) * 31 + day
-            ahead = int(parts["zone"]) * 60 + int(parts["zone"][0] + parts["zone_minute"])
-            minutes = (days * 24 + int(parts["hour"])) * 60 + int(parts["minute"]) - ahead
-            return _Text(True, minutes * 60 + Fraction(parts["second"]))
-    return _Text(False, text) if text else None
+        readings = [(month, day), (day, month) if "may_be_swapped" in parts else (month, day)]
+        if readings := [(m, d) for m, d in readings if 1 <= m <= 12 and 1 <= d <= 31]:
+            return _Text(True, _seconds(parts, *readings[0]), _seconds(parts, *readings[-1]))
+    return _Text(False, text, text) if text else None
+
+
+def _seconds(parts: Mapping[str, str], month: int, day: int) -> Fraction:
+    """Text names no calendar, so every month gets 31 days. That keeps any dates' order."""
+    year, zone = int(parts["year"]), parts.get("zone", "+0")
+    ahead = int(zone) * 60 + int(zone[0] + parts.get("zone_minute", "0"))
+    days, minutes = divmod(
+        int(parts.get("hour", 0)) * 60 + int(parts.get("minute", 0)) - ahead, 1440
+    )
+    days += int(parts.get("day_of_year", 1)) - 1
+    if ahead:  # Only real dates have a zone, which may carry them into another month.
+        with contextlib.suppress(OverflowError, ValueError):
+            moved = date(year, month, day) + timedelta(days)
+            year, month, day, days = moved.year, moved.month, moved.day, 0
+    days += (year * 12 + month) * 31 + day
+    return (days * 1440 + minutes) * 60 + Fraction(parts.get("second", 0))
