@@ -284,7 +284,7 @@ Many tests changed after 1b35f8d7, because a pool in doubt now waits for its ope
 | The record's `late-rebuild` | A `resume` that came too early left the episode without commits. | Its author made it wait. |
 | The fuzzer's `crossing-tiles` | No tile had over 4 MiB of zeros. | Every eighth transaction has a whole one. Zeros now cost a call for each block, so the old rate is out of any user's reach. |
 
-None of the stricter tests showed a bug. `crossing-tiles` ran only on four cores of a machine with a load of 200. It found pauses of up to 1.9 s there, and nothing else.
+None of the stricter tests showed a bug: the consensus pool's 133 passed, and so did 476 seeds of the simulation and those that once failed. `crossing-tiles` ran only on four cores of a machine with a load of 200. It found pauses of up to 1.9 s there, and nothing else.
 The nodes were up to 1.2 s late for want of a core, so that run says nothing about its limit of 1 s.
 
 ### Looser on purpose
@@ -301,3 +301,5 @@ The nodes were up to 1.2 s late for want of a core, so that run says nothing abo
 All the others: those of strangers, restores, delayed chunks, fill values, MPI, spills, clones, moves and upgrades, and the history checker, which allows no skew any more.
 The deleted ones tested only deleted code, or states that the directory now refuses. `test_under_faults.py` is unchanged, and `test_operations.py` only settles the doubts of a rebuild.
 The rehearsal of `test_one_commit.py` was wrong to leave out calls that raise, since its faults count them.
+So are the later ones: `resume` and `renumber` in the tests of a node's port, the simulation's word for small pools and its count of errors by kind, the model's rule for a private umask,
+and the refusal of a restore whose unsaved labels have changed.
