@@ -118,6 +118,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [simulation](simulation.md) | How does a whole pool run in one thread, from a seed? |
 | [simulation-bugs](simulation-bugs.md) | What did that find? |
 | [model-checking](model-checking.md) | Does every order of a commit, a repair and two losses keep the promises? |
+| [status-behind-waiting-lookups](status-behind-waiting-lookups.md) | Why did `status` not name the `resume` that a busy pool waited for? |
 | [tracing-deaths](tracing-deaths.md) | Why did programs die of SIGBUS after a pause, and how does the record checker tell? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
 | [names-and-cycles](names-and-cycles.md) | Which names changed, which import cycles are left, and where do tests lie? |

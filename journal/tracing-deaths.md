@@ -20,6 +20,7 @@ while it was still paused. The program died half a minute or more later, often a
 | 11004 | 3 | The flash | Some committed, and none raised `NoSpace`. | The documented release |
 | 11004 | 1 | The flash | A hog's write committed 0.15 s later, and a write through a view raised `NoSpace` 3 s later. | Either; reported as K20 |
 | 10500 | 2 | The flash | A write through a view had raised `NoSpace` 0.3 s before, and a hog's assignment was refused 7 s later. | K20 |
+| 11086 | 2 | The flash | A hog's assignment of 8 MiB raised `NoSpace` 1.6 s later, and two small writes that had waited for over 4 s committed. | Either; reported as K20 |
 
 None was a release in a pool with room, and no program died without a release, the end of its node, or more than two losses. So no new bug was found.
 
@@ -55,4 +56,4 @@ and a small one that commits in a full pool could hide a needless release. Loggi
 - The new model of trees expected a restored group to have its saved mode, as the guide said. Seeds 11010 and 11011 each found one that had less: it had been moved and closed since.
   The pool does that on purpose, since closing a thing closes its snapshots. The model now expects exactly that mode.
 - That model then failed once more, in seed 11050, and this time the pool was wrong. A group that was closed and *deleted* came back closed if it had not been collected yet,
-  and with its saved mode otherwise. The model was left as it is.
+  and with its saved mode otherwise. The model was left as it is, and the pool was fixed.

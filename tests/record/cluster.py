@@ -218,8 +218,11 @@ class Cluster:
         done = self.run(via, "status", "--json")
         status = json.loads(done.stdout) if done and done.stdout.startswith("{") else None
         asked = status and re.search(r"`saltpan (resume[^`]*)`", " ".join(status["problems"]))
+        said = status["problems"] if status else done and done.stderr[-300:]
+        self.log(advice=said, via=via, t=now())
         if asked and {*map(int, asked[1].split()[2:])} <= {*away}:
             done = self.run(via, *asked[1].split(), timeout=40)
+            self.log(resumed=done and (done.stdout + done.stderr)[-300:], via=via, t=now())
             return bool(done) and done.returncode == 0
         return bool(status) and status["under_protected_bytes"] is not None
 
