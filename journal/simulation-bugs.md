@@ -149,3 +149,6 @@ still backing off from their file, or reading its table page by page. See [disk-
 Its own property test lost an acknowledged shard on the first run. See [extent-store.md](extent-store.md).
 
 Seeds 50,001,070, 50,001,171 and 50,001,213 found no bug of the pool, but [a gap in the simulated operator](consent-and-addresses.md#the-simulation).
+
+Seed 3,000,007 found a limit of the simulation that was wrong. It gave every drain 90 s, but a drain waits five minutes for a silent node whose uncommitted writes it holds, and
+that node was dead for good. A drain may now pass 90 s only if it holds no committed byte and such a shard, and must then end within 90 s of those five minutes.

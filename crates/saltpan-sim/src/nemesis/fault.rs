@@ -13,6 +13,8 @@ use crate::history::Excuse;
 use crate::{Promise, Violation, health};
 
 const LOCKS_FREED_WITHIN: Duration = Duration::from_secs(10);
+/// A drain waits this long for a silent node whose uncommitted writes it holds, as the runbook says.
+const WRITES_KEPT_FOR: Duration = Duration::from_secs(300);
 const LOST_FILES_REPORTED_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -287,8 +289,27 @@ impl Strike<'_> {
                 }
             }
         };
-        health::eventually(Promise::Progress, is_drained).await?;
+        let started = cluster.world.now();
+        if let Err(late) = health::eventually(Promise::Progress, is_drained).await {
+            if !self.keeps_only_a_dead_nodes_writes().await {
+                return Err(late);
+            }
+            cluster.history().count("drains that waited for a dead node's writes", 1);
+            sleep((started + WRITES_KEPT_FOR).saturating_sub(cluster.world.now())).await;
+            health::eventually(Promise::Progress, is_drained).await?;
+        }
         cluster.history().count("drains finished", 1);
         self.stop(Loss::Wipe).await
+    }
+
+    /// Whether the node holds no committed byte, but still a shard that a dead node has written.
+    async fn keeps_only_a_dead_nodes_writes(&self) -> bool {
+        let Self { cluster, rng, node, .. } = *self;
+        let Ok((directory, _)) = health::status(cluster, rng).await else { return false };
+        let is_dead = |writer: NodeId| cluster.host(writer.0 as usize).is_none();
+        let holder = cluster.running().into_iter().find(|it| it.number == node);
+        directory.held_bytes.get(&NodeId(node as u32)).is_none_or(|&bytes| bytes == 0)
+            && holder
+                .is_some_and(|it| it.store.keys().iter().any(|key| is_dead(key.placed_by.node)))
     }
 }
