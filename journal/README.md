@@ -120,6 +120,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [model-checking](model-checking.md) | Does every order of a commit, a repair and two losses keep the promises? |
 | [tracing-deaths](tracing-deaths.md) | Why did programs die of SIGBUS after a pause, and how does the record checker tell? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
+| [names-and-cycles](names-and-cycles.md) | Which names changed, which import cycles are left, and where do tests lie? |
 | [checking-crossing-writes](checking-crossing-writes.md) | Do overlays, assignments, truncation and restoring keep the promises while nodes fail? |
 | [checking-0.2](checking-0.2.md) | What did the hours of faults and 50,000 new seeds find in the finished code? |
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
@@ -555,6 +556,7 @@ The designs and checks that several of them share:
 - [Two histories of one directory](histories.md)
 - [Consent and addresses: no second history answers](consent-and-addresses.md)
 - [A rebuild reports, and waits](rebuild-reports-and-waits.md)
+- [A trial of resuming, rebuilding and upgrading](trial-of-the-pool.md)
 - [A trial of spills, the fill value and MPI's datatypes](trial-of-memory.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)

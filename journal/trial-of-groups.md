@@ -13,15 +13,21 @@ Comparing the two releases' output found more than reading did.
 | Coordinates named `../lat` or `/grid/lon` were left out of a partial export. | Paths were taken for names. | They are followed, and the attribute gives their new place. |
 | Repeats of `01-JAN-2001`, `2001.01.01` and `2001-01-01_06-00-00` were joined. Steps a microsecond apart were refused as repeats. | Three forms were unknown, and the key was a float. | The forms are read, and the key is exact. |
 | Bounds in `weeks` were shifted as if they were days. | The unit was unknown. | The join is refused. |
+| A deleted group came back from a snapshot with its last mode if it was restored at once, and with its saved one later. The record's checker found this. | The directory answered for it until it was collected. | It never answers for a deleted group, so the saved mode comes back. |
 | A dataset cannot move under its own name, and an emptied group blocks a move. 0.2 allowed both. | Groups are objects. | Upgrade steps. |
 
-## What is still wrong
+## A variable that was saved alone
 
 A variable or a subgroup that was saved alone, and is restored after its coordinates were rewritten, is read at the new labels. 0.2 does the same.
 The save has no labels to compare, so the restore now warns. Refusing whenever a coordinate is newer than the save was rejected: `mode="w"` rewrites equal
 coordinates all the time, and a backup records no version. The cure is to record a digest of the labels in the snapshot and the manifest.
 
-Text that is not the dimension's coordinate is still not checked for repeats if its form is unknown, such as `01/02/2001` or `2001-032`.
+That was overruled: a warning still leaves wrong labels, and a refusal costs only a `--to` and a move. A manifest now has the pool's version, and the restore asks the
+directory whether each unsaved coordinate has been replaced, edited, overwritten or cut since. An append passes. Digests would spare the refusal after `mode="w"`, but the
+directory cannot read bytes, so a snapshot would stop being one log entry.
+
+Times such as `01/02/2001` and `2001-032` were also unchecked, and so was one instant in two zones across a month's end. They are checked now. The first form is
+read both ways, and goes backwards only if it does so in both.
 
 ## What held
 
