@@ -191,11 +191,18 @@ class StandIns:
 
     def kill(self, *nodes: int, wipe: bool = False) -> None:
         """Kill nodes at once, with no warning; `wipe` also deletes their flash."""
-        self.signal(signal.SIGKILL, *nodes)
-        pids = [self._pids.pop(node) for node in nodes]
-        wait_until(lambda: not any(map(_is_running, pids)), "the nodes to die")
+        with self.dying(*nodes):
+            pass
         for node in nodes if wipe else ():
             shutil.rmtree(self.dir / f"node-{node}")
+
+    @contextlib.contextmanager
+    def dying(self, *nodes: int) -> Iterator[None]:
+        """Kill nodes as the block begins, and wait for their processes to go only as it ends."""
+        self.signal(signal.SIGKILL, *nodes)
+        pids = [self._pids.pop(node) for node in nodes]
+        yield
+        wait_until(lambda: not any(map(_is_running, pids)), "the nodes to die")
 
     def end_programs(self) -> None:
         """Kill the programs that are left, and their children."""

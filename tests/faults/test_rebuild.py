@@ -93,8 +93,8 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
         # `attrs` would ask the directory first, which has stopped.
         lambda: pool._change("SetAttrs", name="described", attrs='{"a": 1}', replacing=None),
     ]
-    stand_ins.kill(*others)
-    with ThreadPoolExecutor(len(changes)) as threads:
+    # The leader logs changes only until it steps down, so they do not wait for the others' exit.
+    with stand_ins.dying(*others), ThreadPoolExecutor(len(changes)) as threads:
         ends = [threads.submit(change) for change in changes]
         with pytest.raises(saltpan.OutcomeUnknown):
             batch.__exit__(None, None, None)
