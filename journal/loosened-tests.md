@@ -303,3 +303,30 @@ The deleted ones tested only deleted code, or states that the directory now refu
 The rehearsal of `test_one_commit.py` was wrong to leave out calls that raise, since its faults count them.
 So are the later ones: `resume` and `renumber` in the tests of a node's port, the simulation's word for small pools and its count of errors by kind, the model's rule for a private umask,
 and the refusal of a restore whose unsaved labels have changed.
+
+## A drain's limit, and a rebuild test's set-up
+
+**A model that wrote neither change checked them.**
+
+### The simulation's drain: loosened, and put back
+
+Seed 3,000,007 failed because a drain took over 90 s. Commit 78b30bb5 then allowed 390 s to a drain that held no committed byte and some shard of a dead node.
+
+- **The test was not wrong.** The project lists this very wait as the open bug [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md), with an engine test that wants 90 s. The runbook describes the wait, which does not make it right.
+- **The replacement was not as strict.** Any shard that a dead node had once placed opened the longer limit, even garbage. A drain that was stuck for another reason then passed if it ended within 390 s, since nothing looked at when it ended.
+
+The limit is 90 s again. Changes that were merged meanwhile had shifted the schedules: 3,000,007 now passes, but 3,000,014 and 3,000,058 fail, which the longer limit would have hidden. So does 7,420,167.
+The system was not fixed: a shorter wait brings back ST41, and moving the shards needs a new protocol.
+A late drain is named ST44 (`DrainsPastTheDead`) only if it holds no committed byte but a dead node's shard, is still draining five minutes after that node died, and ends within 90 s of then. Any other is a breach of `Progress`.
+That goes by state and timing, not by the leader's own reason, so it can misname a failure, but never pass one. The run goes on to its end, and any other breach is reported instead.
+
+The test of the seeds from 3,000,000 expects exactly those two seeds and that cause. So it passes with an open bug, like the other tests of known issues, and fails when either stops showing it, as it may with any change to the schedules.
+The model that gave the verdict wrote this replacement, and nobody else has checked it.
+
+### `test_commits_that_were_refused_are_in_doubt_*`: as strict
+
+The test waited for four killed processes to exit before it sent its changes. On a busy machine the leader had stepped down by then, so the state under test never arose: the set-up was wrong, not the pool.
+Commit 04bf87ce sends the changes once all four have been sent SIGKILL, and waits for their exit afterwards, before any restart. No assertion, limit or change is different, and `kill` does what it did for other tests.
+If a dying node did record a change, the test would fail, since all four must still end unknown, be refused, and then be in doubt.
+
+The window is wider, but the test still races the leader's step-down, so enough load can fail it again. This verdict is from reading the change, not from a run under load.

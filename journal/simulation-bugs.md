@@ -150,5 +150,6 @@ Its own property test lost an acknowledged shard on the first run. See [extent-s
 
 Seeds 50,001,070, 50,001,171 and 50,001,213 found no bug of the pool, but [a gap in the simulated operator](consent-and-addresses.md#the-simulation).
 
-Seed 3,000,007 found a limit of the simulation that was wrong. It gave every drain 90 s, but a drain waits five minutes for a silent node whose uncommitted writes it holds, and
-that node was dead for good. A drain may now pass 90 s only if it holds no committed byte and such a shard, and must then end within 90 s of those five minutes.
+Seed 3,000,007 showed [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md), which is open: a drain takes over 90 s, because it waits five minutes for a dead node's uncommitted writes.
+The limit was first raised for that case, and then [put back](loosened-tests.md#a-drains-limit-and-a-rebuild-tests-set-up). Other changes have since shifted the schedules, so that seed passes without any fix, and **3,000,014 and 3,000,058 fail** in the same way.
+The test of their range expects those two failures, by their cause, and no other.
