@@ -149,3 +149,7 @@ still backing off from their file, or reading its table page by page. See [disk-
 Its own property test lost an acknowledged shard on the first run. See [extent-store.md](extent-store.md).
 
 Seeds 50,001,070, 50,001,171 and 50,001,213 found no bug of the pool, but [a gap in the simulated operator](consent-and-addresses.md#the-simulation).
+
+Seed 3,000,007 showed [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md), which is open: a drain takes over 90 s, because it waits five minutes for a dead node's uncommitted writes.
+The limit was first raised for that case, and then [put back](loosened-tests.md#a-drains-limit-and-a-rebuild-tests-set-up). Other changes have since shifted the schedules, so that seed passes without any fix, and **3,000,014 and 3,000,058 fail** in the same way.
+The test of their range expects those two failures, by their cause, and no other.
