@@ -26,3 +26,31 @@ def test_a_repair_and_a_drain_that_cannot_advance_are_named_and_never_healthy(st
     short.up()
     short.wait_for_health()
     assert (short.status()["repair"], short.status()["under_protected"]) == (None, [])
+
+
+def test_status_names_the_remedy_while_the_users_own_programs_wait_for_the_directory(start_pool):
+    stand_ins = start_pool(5)
+    stand_ins.wait_for_health()
+    lookups = """
+        import contextlib, threading
+        def look():
+            while True:
+                with contextlib.suppress(saltpan.Error):
+                    pool.list()
+        input("connected\\n")
+        for _ in range(16):
+            threading.Thread(target=look, daemon=True).start()
+        input("waiting\\n")
+    """
+    programs = [stand_ins.start(node, lookups) for node in (0, 1)]
+    assert [program.hear() for program in programs] == ["connected"] * 2
+    stand_ins.kill(2, 3, 4)
+    for program in programs:
+        program.tell()
+        program.hear()
+    wait_until(
+        lambda: "directory" in stand_ins.command("status", check=False).stdout, "an answer", 20
+    )
+    for _ in range(3):
+        status = stand_ins.command("status", check=False)
+        assert "no node answered" not in status.stdout + status.stderr

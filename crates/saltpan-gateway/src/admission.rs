@@ -70,6 +70,7 @@ impl Admission {
                 rate_limit: RateLimiter::new(room_bytes / 4),
                 endings: Endings::new(),
                 lookups: permits(128 * MIB, 2, 32),
+                statuses: Semaphore::new(2),
                 heap_claims: permits(128 * MIB, 4, 32),
                 loads: permits(8 * MIB, 32, 1024),
                 plans: PlanRoom::new((self.memory_bytes / 16).max(4 * MIB)),
@@ -95,6 +96,8 @@ pub(crate) struct UserShare {
     pub endings: Endings,
     /// For calls whose answers may be large, and cannot be charged until they have come.
     pub lookups: Semaphore,
+    /// Likewise. `status` must answer while those wait for a directory that has stopped.
+    pub statuses: Semaphore,
     /// Claims are decided one at a time, so one user may queue only a few.
     pub heap_claims: Semaphore,
     /// For reads, which would otherwise fill the node's memory, and the queues of disks and peers.

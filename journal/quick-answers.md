@@ -1,0 +1,22 @@
+# How does a mistake show in minutes?
+
+**Problem.** `.ci/run` took 27 to 31 minutes on 32 cores, and there was nothing smaller to run. Of 57 marks of known issues, 32 were not strict, and none said what it raises.
+
+## Where the time went
+
+The Python tests took 9,800 s of wall time in sum, but only 5,000 CPU-s: they wait for leases, disks and each other. They ran as two suites in turn, on 6 and then 8 workers.
+One pass on 14 workers took 13 minutes beside other work that kept the load near 60, and no test failed for its timing.
+
+| Option | Result |
+|---|---|
+| **One pass, with a worker for every two cores**, beside the Rust tests | Chosen. |
+| Share pools among more tests | Not done. Three fifths of the tests already do. The time is in those that harm their pool, and cannot. |
+| Run the tests that time a victim beside the others | Not done. They failed whenever they were tried on a loaded machine, so they still run alone, last. |
+| One `cargo build` for the wheel's five parts | Not done. `pip` builds them in turn, which is the longest step of a fresh build, but the portable wheel is made the same way. |
+
+Nothing is compiled while a pool runs. `make check` runs the lints, the Rust tests that need no pool, and the Python tests that share one. `make demo` builds two programs, and no Python.
+
+## Known issues
+
+Each test of an open bug was run two or three times, and what it raised was recorded. A mark is now strict, with that exception, unless it says `shows="often"`: those depend on
+memory pressure or on a race, and may pass. `shows="rarely"` moves a test to `make test-rare`. DIR31 passed in one run of two, and ST47 in its only one.
