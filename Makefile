@@ -11,7 +11,7 @@ CORES := $(shell nproc)
 # Each pytest worker runs a whole pool, which mostly waits for its disk or for a lease to end.
 WORKERS ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) / 2)))
 FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
-# With few cores the suites take turns, or a simulation would starve the pools into missing deadlines.
+# With few cores the suites take turns.
 SUITES_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : 2)))
 DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
@@ -36,11 +36,12 @@ check-rust:
 check-python: install
 	$(APART) $(BIN)/pytest -q -n $(WORKERS) --dist worksteal -m quick
 
-# Nothing is compiled while a pool runs. The longest suite has one job, and the others share the second.
+# No compiler or simulation runs beside the pools, which it would starve into missing deadlines.
 test: packages
 	$(MAKE) -j --keep-going --output-sync=target build-tests
-	$(MAKE) -j$(SUITES_AT_ONCE) $(BUILT) --keep-going --output-sync=target test-python test-rust test-planted test-lowest
-	$(MAKE) $(BUILT) test-hostile
+	status=0; for suites in "test-python test-planted test-lowest" test-rust test-hostile; do \
+		$(MAKE) -j$(SUITES_AT_ONCE) $(BUILT) --keep-going --output-sync=target $$suites || status=$$?; \
+	done; exit $$status
 
 BUILT := --old-file=install --old-file=install-lowest --old-file=build-planted --old-file=build-last-release
 build-tests: install install-lowest build-planted build-last-release build-rust-tests

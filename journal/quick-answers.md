@@ -9,7 +9,8 @@ One pass on 14 workers took 13 minutes beside other work that kept the load near
 
 | Option | Result |
 |---|---|
-| **One pass, with a worker for every two cores**, beside the Rust tests | Chosen. |
+| One pass, with a worker for every two cores, beside the Rust tests | The simulation's tests start some 600 threads, and the load reached 170. Two runs had no failure from that, but in the third a large commit ended in `OutcomeUnknown`. |
+| **The same pass, and the Rust tests after it** | Chosen. |
 | Share pools among more tests | Not done. Three fifths of the tests already do. The time is in those that harm their pool, and cannot. |
 | Run the tests that time a victim beside the others | Not done. They failed whenever they were tried on a loaded machine, so they still run alone, last. |
 | One `cargo build` for the wheel's five parts | Not done. `pip` builds them in turn, which is the longest step of a fresh build, but the portable wheel is made the same way. |
@@ -20,3 +21,8 @@ Nothing is compiled while a pool runs. `make check` runs the lints, the Rust tes
 
 Each test of an open bug was run two or three times, and what it raised was recorded. A mark is now strict, with that exception, unless it says `shows="often"`: those depend on
 memory pressure or on a race, and may pass. `shows="rarely"` moves a test to `make test-rare`. DIR31 passed in one run of two, and ST47 in its only one.
+
+## A test that failed now and then
+
+`test_exiting_children.py` over websockets raised `TypeError` as its Dask cluster closed. Dask's websocket reader takes a close between two frames for a frame of `None`, which a
+fake socket reproduces without saltpan. The test now turns that into the closed connection that it is, in its own process only. Its assertions are unchanged.

@@ -4,8 +4,22 @@ import multiprocessing
 import threading
 
 import pytest
+from distributed.comm import CommClosedError, ws
 
 from datasets.test_datasets import two_workers
+
+
+@pytest.fixture(autouse=True)
+def _websockets_may_close_within_a_message(monkeypatch):
+    """Dask takes a close between two frames for a frame, so a cluster's end can raise TypeError."""
+    from_frames = ws.from_frames
+
+    async def unless_cut_short(frames, **options):
+        if any(frame is None for frame in frames):
+            raise CommClosedError
+        return await from_frames(frames, **options)
+
+    monkeypatch.setattr(ws, "from_frames", unless_cut_short)
 
 
 @pytest.mark.parametrize("protocol", ["tcp", "ws"])
