@@ -8,8 +8,8 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 CORES := $(shell nproc)
-# Each pytest worker runs a whole pool, which mostly waits for its disk or for a lease to end.
-WORKERS ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) / 2)))
+# Each pytest worker runs a whole pool, of up to eight nodes. More workers starve large commits past their 10 s.
+WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) / 4)))
 FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
 # With few cores the suites take turns.
 SUITES_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : 2)))
@@ -39,7 +39,7 @@ check-python: install
 # No compiler or simulation runs beside the pools, which it would starve into missing deadlines.
 test: packages
 	$(MAKE) -j --keep-going --output-sync=target build-tests
-	status=0; for suites in "test-python test-planted test-lowest" test-rust test-hostile; do \
+	status=0; for suites in test-python "test-planted test-lowest" test-rust test-hostile; do \
 		$(MAKE) -j$(SUITES_AT_ONCE) $(BUILT) --keep-going --output-sync=target $$suites || status=$$?; \
 	done; exit $$status
 

@@ -10,7 +10,8 @@ One pass on 14 workers took 13 minutes beside other work that kept the load near
 | Option | Result |
 |---|---|
 | One pass, with a worker for every two cores, beside the Rust tests | The simulation's tests start some 600 threads, and the load reached 170. Two runs had no failure from that, but in the third a large commit ended in `OutcomeUnknown`. |
-| **The same pass, and the Rust tests after it** | Chosen. |
+| The same pass, and the Rust tests after it | Not run. The load still passed 140 once they had ended, while the host took a fifth of the processor, and that commit failed on `1b35f8d7` too. |
+| **One pass with a worker for every four cores, and the other suites after it** | Chosen, since it is no more load than before. It will miss the aim of 20 minutes, and has not been timed. |
 | Share pools among more tests | Not done. Three fifths of the tests already do. The time is in those that harm their pool, and cannot. |
 | Run the tests that time a victim beside the others | Not done. They failed whenever they were tried on a loaded machine, so they still run alone, last. |
 | One `cargo build` for the wheel's five parts | Not done. `pip` builds them in turn, which is the longest step of a fresh build, but the portable wheel is made the same way. |
