@@ -70,3 +70,8 @@ spoke only between episodes, and those runs restart every node inside one. It no
 - A real pool of under five nodes does not restart unattended, and installation has one more command.
 - An operator can still declare machines lost that run, resume an old small pool, or list the original's node in a copy. The histories then [halt or ignore each other](histories.md) as before.
 - A commit is lost if all its holders are rolled back, wiped or declared lost, and no witness is left.
+
+## New seeds
+
+Of the 20,000 that were wanted, 4,000 ran to the end (`saltpan-sim 50100000 4000`), and part of the next 2,000. Seeds 50,102,153 and 50,104,817 failed: a drain
+of a node with no committed byte took over 90 s. That fits ST44, but neither was traced. No other promise was broken.

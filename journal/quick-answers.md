@@ -27,3 +27,8 @@ memory pressure or on a race, and may pass. `shows="rarely"` moves a test to `ma
 
 `test_exiting_children.py` over websockets raised `TypeError` as its Dask cluster closed. Dask's websocket reader takes a close between two frames for a frame of `None`, which a
 fake socket reproduces without saltpan. The test now turns that into the closed connection that it is, in its own process only. Its assertions are unchanged.
+
+## What is missed
+
+With 8 workers, `make check` had passed its lints, its Rust tests and 77% of its Python tests when it was stopped at 290 s. So it misses five minutes.
+Its tests are light, so more workers are the next thing to try. The commit that was starved takes 4.1 s on `1b35f8d7` and 4.3 s now, on a quiet machine.
