@@ -1,0 +1,155 @@
+//! An extent that an open transaction is writing: filled in memory, sealed, then placed.
+//!
+//! It stays whole in memory until all its holders have synced it. So a holder that fails is simply
+//! replaced, and no holder ever has part of a shard.
+
+mod filling;
+mod placing;
+mod stranding;
+mod top_up;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::Mutex;
+use saltpan_proto::{Error, ExtentId, NodeId, Result, Series};
+
+use self::filling::seal_when_idle;
+use self::stranding::reserve;
+use super::write_state::WriteState;
+use crate::budget::Reservation;
+use crate::node::Node;
+use crate::shards::{
+    Compressor, Discards, Encoded, ExtentBuffer, FetchError, Limits, Location, Placed, Protection,
+    Route, Stored, fetch, peer, planned_extent_bytes,
+};
+use crate::stranded::StrandedCharge;
+
+pub(super) struct OpenExtent {
+    id: ExtentId,
+    protection: Protection,
+    txn: Arc<WriteState>,
+    stage: Mutex<Stage>,
+    /// The commit and the background top-up take turns.
+    repairing: tokio::sync::Mutex<()>,
+    discards: Discards,
+    /// Its last top-up could not read it.
+    is_lost: AtomicBool,
+}
+
+enum Stage {
+    Filling(ExtentBuffer, Reservation),
+    Sealed(Stored),
+    Placed(Placed, Arc<Location>),
+    /// No flash has taken it.
+    Stranded {
+        stored: Stored,
+        charge: StrandedCharge,
+    },
+    Failed(Error),
+}
+
+/// Numbers the extents that take one stream of bytes, so that they make few series.
+#[derive(Default)]
+pub(super) struct ExtentIds(Mutex<Option<ExtentId>>);
+
+impl ExtentIds {
+    fn next(&self, node: &Node) -> ExtentId {
+        let mut last = self.0.lock();
+        let next = match last.filter(|last| last.number() + 1 < Series::MAX_EXTENTS) {
+            Some(last) => last.series().extent(last.number() + 1),
+            None => node.new_series_id().extent(0),
+        };
+        *last.insert(next)
+    }
+}
+
+impl OpenExtent {
+    /// A new extent of at most `most_bytes`, and `most_stored_bytes` once compressed, once the node's outbox has room for it.
+    pub async fn open(
+        txn: &Arc<WriteState>,
+        ids: &ExtentIds,
+        protection: Protection,
+        compressor: Compressor,
+        (most_bytes, most_stored_bytes): (u64, u64),
+    ) -> Arc<Self> {
+        let node = &txn.node;
+        let planned = planned_extent_bytes(node, protection);
+        let capacity = planned.min(most_bytes).min(most_stored_bytes);
+        let bytes = protection.bytes_in_flight(capacity);
+        let room = node.timed("outbox_wait_us", reserve(txn, bytes)).await;
+        let compress_from_bytes = node.config.compress_from_bytes();
+        let limits =
+            Limits { stored_bytes: capacity, plain_bytes: most_bytes, compress_from_bytes };
+        let stage = Mutex::new(Stage::Filling(ExtentBuffer::new(limits, compressor), room));
+        let extent = Arc::new(Self {
+            id: ids.next(node),
+            protection,
+            txn: txn.clone(),
+            stage,
+            repairing: <_>::default(),
+            discards: Discards::default(),
+            is_lost: false.into(),
+        });
+        node.host.spawn(seal_when_idle(Arc::downgrade(&extent), capacity, planned));
+        extent
+    }
+
+    pub fn id(&self) -> ExtentId {
+        self.id
+    }
+
+    /// Whether it goes to this node's flash, where no commit can free it.
+    pub fn is_spilled(&self) -> bool {
+        self.txn.id.is_read_only()
+    }
+
+    /// Its holders, once it has them.
+    pub fn placed(&self) -> Option<Placed> {
+        self.located().map(|(placed, _)| placed)
+    }
+
+    /// A spilled shard does not count: it stays where it is, and its readers go when this node does.
+    pub fn lies_on_any(&self, nodes: &[NodeId]) -> bool {
+        let Stage::Placed(placed, _) = &*self.stage.lock() else { return false };
+        placed.incarnations().any(|(holder, _)| nodes.contains(&holder))
+    }
+
+    fn located(&self) -> Option<(Placed, Arc<Location>)> {
+        match &*self.stage.lock() {
+            Stage::Placed(placed, location) => Some((placed.clone(), location.clone())),
+            _ => None,
+        }
+    }
+
+    /// Reads some of it back, from wherever it is by now.
+    pub async fn read(&self, bytes: Range<u64>, route: &Route<'_>) -> Result<Encoded, FetchError> {
+        let location = match &*self.stage.lock() {
+            Stage::Filling(buffer, _) => return Ok(buffer.read(bytes)),
+            Stage::Sealed(stored) | Stage::Stranded { stored, .. } => return Ok(stored.read(bytes)),
+            Stage::Placed(_, location) => location.clone(),
+            Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
+        };
+        fetch(&self.txn.node, &location, bytes, route).await
+    }
+}
+
+impl PartialEq for OpenExtent {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Eq for OpenExtent {}
+
+impl Drop for OpenExtent {
+    /// Overwritten or aborted. If no commit record ever named it, nobody else can know of it.
+    fn drop(&mut self) {
+        let (node, stage) = (&self.txn.node, self.stage.get_mut());
+        let (Stage::Placed(placed, _), false) = (stage, self.txn.was_proposed()) else {
+            return;
+        };
+        placed.extent.shards().for_each(|(holder, key)| peer::discard(node, holder, key));
+    }
+}

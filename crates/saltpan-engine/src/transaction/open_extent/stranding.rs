@@ -1,0 +1,149 @@
+//! Extents that no flash has taken.
+//!
+//! One that cannot be placed dooms its transaction, but a view may still load its bytes. It goes to
+//! this node's flash as a temporary, or else stays in memory until there is room for that, or the
+//! program takes it back. So does a temporary's own extent that the flash turns down.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use saltpan_proto::share::Payer;
+use saltpan_proto::{Error, ShardKey};
+use tokio::time::{Instant, sleep};
+
+use super::{OpenExtent, Stage};
+use crate::budget::Reservation;
+use crate::node::Node;
+use crate::shards::{Discards, Location, Placed, ShardUse, Stored, admit};
+use crate::stranded::StrandedCharge;
+use crate::transaction::write_state::WriteState;
+
+/// How often a stranded extent is offered to this node's flash again.
+const SPILL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// How long a writer waits for stranded extents that do not get fewer.
+const WAIT_FOR_STRANDED: Duration = Duration::from_secs(3);
+/// How often it looks meanwhile.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+impl OpenExtent {
+    pub fn is_stranded(&self) -> bool {
+        matches!(*self.stage.lock(), Stage::Stranded { .. })
+    }
+
+    pub(super) fn strand(self: &Arc<Self>, stored: Stored, error: Error) {
+        let node = &self.txn.node;
+        let charge = node.stranded.charge(self.txn.payer, stored.bytes.len() as u64);
+        *self.stage.lock() = Stage::Stranded { stored, charge };
+        self.txn.note_stranded(error);
+        node.host.spawn(spill_when_there_is_room(Arc::downgrade(self)));
+    }
+
+    /// No program takes back a temporary's stranded extent that only forks still have. They lose it
+    /// rather than stop their user's writers.
+    fn take_from_forks_if_in_the_way(&self) {
+        let is_in_the_way = self.txn.node.stranded.excess_bytes(self.txn.payer) > 0;
+        if let Some(family) = self.txn.family().filter(|_| is_in_the_way) {
+            family.disinherit(self);
+        }
+    }
+
+    /// What stands in its place in a fork that has lost it.
+    pub fn as_lost(&self) -> Arc<Self> {
+        let problem = "this node's flash had no room for a temporary that was inherited by a fork";
+        Arc::new(Self {
+            id: self.txn.node.new_series_id().extent(0),
+            protection: self.protection,
+            txn: self.txn.clone(),
+            stage: Mutex::new(Stage::Failed(Error::NoSpace(problem.into()))),
+            repairing: <_>::default(),
+            discards: Discards::default(),
+            is_lost: false.into(),
+        })
+    }
+}
+
+/// Room in the outbox, once the node could keep the bytes should they be stranded. If that does not
+/// come, the transaction's writes fail.
+pub(super) async fn reserve(txn: &WriteState, bytes: u64) -> Reservation {
+    let Node { outbox, stranded, .. } = &*txn.node;
+    // A writer that has failed must get on to take its bytes back.
+    let excess_bytes = || {
+        let may_strand = || txn.may_strand() && txn.check_writable().is_ok();
+        Some(stranded.excess_bytes(txn.payer)).filter(|&bytes| bytes > 0 && may_strand())
+    };
+    loop {
+        // Asked only with the room in hand, or any number could be queued behind the bound.
+        let room = outbox.reserve(txn.payer, bytes).await;
+        let Some(mut least_bytes) = excess_bytes() else { return room };
+        drop(room);
+        // A program may make temporaries by the hundred, and must not wait in vain for each.
+        let changed_at = stranded.changed_at().filter(|_| txn.id.is_read_only());
+        let mut fell_at = changed_at.unwrap_or_else(Instant::now);
+        while let Some(bytes) = excess_bytes() {
+            if bytes < least_bytes {
+                (least_bytes, fell_at) = (bytes, Instant::now());
+            } else if fell_at.elapsed() > WAIT_FOR_STRANDED {
+                let problem = "this node's flash, or your share of it, is full, and so is its memory \
+                    for writers that cannot commit; free some flash, or resume or end such programs";
+                txn.fail(Error::NoSpace(problem.into()));
+                break;
+            }
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+}
+
+/// Its program may be stopped, and so take nothing back.
+async fn spill_when_there_is_room(weak: Weak<OpenExtent>) {
+    loop {
+        sleep(SPILL_AGAIN_AFTER).await;
+        let Some(extent) = weak.upgrade() else { return };
+        let stored = match &*extent.stage.lock() {
+            Stage::Stranded { stored, .. } => stored.clone(),
+            _ => return,
+        };
+        let (node, id) = (&extent.txn.node, extent.txn.node.read_only_id());
+        // A user who is over their share must not keep the others from writing.
+        let is_in_the_way = node.stranded.common_excess_bytes() > 0;
+        let payer = if is_in_the_way { Payer::Operator } else { extent.txn.payer };
+        let nowhere = Placed::nowhere(extent.id, &stored);
+        let Ok(placed) = extent.spill_for(payer, nowhere, stored.bytes, id).await else {
+            extent.take_from_forks_if_in_the_way();
+            continue;
+        };
+        let shard = placed.extent.shards().next();
+        let stage = Stage::Placed(placed.clone(), Location::new(placed.extent));
+        let old = std::mem::replace(&mut *extent.stage.lock(), stage);
+        if let (true, Stage::Stranded { stored, mut charge }, Some((_, key))) =
+            (is_in_the_way, old, shard)
+        {
+            charge.leave_memory();
+            node.host.spawn(charge_when_there_is_room(
+                weak,
+                key,
+                stored.bytes.len() as u64,
+                charge,
+            ));
+        }
+        return;
+    }
+}
+
+/// A spilled extent counts as stranded until its user's share of the flash has room for it.
+async fn charge_when_there_is_room(
+    extent: Weak<OpenExtent>,
+    key: ShardKey,
+    bytes: u64,
+    _charge: StrandedCharge,
+) {
+    while let Some(extent) = extent.upgrade() {
+        let (node, payer) = (&extent.txn.node, extent.txn.payer);
+        if let Ok(admitted) = admit(node, (payer, ShardUse::Temporary), key, bytes) {
+            return admitted.keep();
+        }
+        extent.take_from_forks_if_in_the_way();
+        drop(extent);
+        sleep(SPILL_AGAIN_AFTER).await;
+    }
+}
