@@ -12,9 +12,10 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::cipher::{Cipher, TAG_BYTES};
 use crate::frame::{Frame, HEADER_BYTES, Header, Kind, violation};
 use crate::key::{PoolKey, Secret};
-use crate::sealed::{Cipher, Session, TAG_BYTES};
+use crate::sealed::Session;
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// Names the format of everything that nodes say to each other. Ends that differ cannot connect.
@@ -49,7 +50,7 @@ async fn dial_with(address: &str, secret: Secret, lane: Lane) -> io::Result<Sess
     let mut greeting = [0; GREETING_BYTES];
     stream.read_exact(&mut greeting).await.map_err(|_| wrong_key())?;
     noise.read_message(&greeting, &mut []).map_err(|_| wrong_key())?;
-    let mut session = finish(stream, noise, secret)?;
+    let mut session = finish(stream, noise, secret);
     let mut hello = [0; HEADER_BYTES + TAG_BYTES];
     session.sending.seal(&Header::of(&Frame::bare(Kind::Hello(lane))).encode(), &mut hello);
     session.stream.write_all(&hello).await?;
@@ -66,7 +67,7 @@ pub async fn accept(mut stream: TcpStream, key: &PoolKey) -> io::Result<(Session
     };
     let (mut noise, secret) = key.secrets().find_map(respond).ok_or_else(wrong_key)?;
     send_greeting(&mut stream, &mut noise).await?;
-    let mut session = finish(stream, noise, secret)?;
+    let mut session = finish(stream, noise, secret);
     let mut hello = [0; HEADER_BYTES + TAG_BYTES];
     session.stream.read_exact(&mut hello).await?;
     let mut plain = hello;
@@ -90,10 +91,12 @@ async fn send_greeting(stream: &mut TcpStream, noise: &mut HandshakeState) -> io
     stream.write_all(&greeting).await
 }
 
-fn finish(stream: TcpStream, noise: HandshakeState, secret: Secret) -> io::Result<Session> {
-    let keys = noise.into_stateless_transport_mode().map_err(io::Error::other)?;
-    let (sending, receiving) = Cipher::pair(keys);
-    Ok(Session { stream, sending, receiving, secret })
+fn finish(stream: TcpStream, mut noise: HandshakeState, secret: Secret) -> Session {
+    assert!(noise.is_handshake_finished(), "both greetings have passed");
+    let (dialler, listener) = noise.dangerously_get_raw_split();
+    let (ours, theirs) =
+        if noise.is_initiator() { (dialler, listener) } else { (listener, dialler) };
+    Session { stream, sending: Cipher::new(&ours), receiving: Cipher::new(&theirs), secret }
 }
 
 fn wrong_key() -> io::Error {

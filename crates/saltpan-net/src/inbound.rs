@@ -150,9 +150,9 @@ mod tests {
     use tokio::runtime::Handle;
 
     use super::*;
+    use crate::cipher::TAG_BYTES;
     use crate::frame::{HEADER_BYTES, Header};
     use crate::key::PoolKey;
-    use crate::sealed::TAG_BYTES;
 
     #[tokio::test]
     async fn a_member_that_breaks_the_protocol_loses_only_that_connection() {

@@ -3,8 +3,10 @@
 //! A node dials one connection (a `link`) for each `peer` and lane that it uses, or a few for a busy
 //! bulk lane, and answers on the connections that others dial (`inbound`).
 //! Each starts with a Noise `handshake`, and then carries
-//! `frame`s cut into `sealed` records. `liveness` decides when a peer has fallen silent.
+//! `frame`s cut into records that are `sealed` by a `cipher`.
+//! `liveness` decides when a peer has fallen silent.
 
+mod cipher;
 mod frame;
 mod handshake;
 mod inbound;

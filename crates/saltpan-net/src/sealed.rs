@@ -5,19 +5,17 @@
 //! is held only while a frame is under way: an idle connection costs a few KiB.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_runtime::{Buffer, Message};
-use snow::StatelessTransportState;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-use crate::frame::{Frame, HEADER_BYTES, Header, violation};
+use crate::cipher::{Cipher, TAG_BYTES};
+use crate::frame::{Frame, HEADER_BYTES, Header};
 
-pub const TAG_BYTES: usize = 16;
 /// The most whole pages that fit in a Noise message.
 const RECORD_BYTES: usize = 60 << 10;
 /// Records move to and from the kernel this many at a time, which stays in the processor's cache.
@@ -26,33 +24,6 @@ const STAGING_BYTES: usize = BATCH_RECORDS * (RECORD_BYTES + TAG_BYTES);
 /// Lets one system call read a few small frames.
 const READ_AHEAD_BYTES: usize = 2 << 10;
 const STALL_STEP: Duration = Duration::from_millis(250);
-
-/// One direction's key, and its place in the sequence of records.
-#[derive(Clone)]
-pub struct Cipher {
-    keys: Arc<StatelessTransportState>,
-    nonce: u64,
-}
-
-impl Cipher {
-    /// One for sending and one for receiving.
-    pub fn pair(keys: StatelessTransportState) -> (Self, Self) {
-        let cipher = Self { keys: Arc::new(keys), nonce: 0 };
-        (cipher.clone(), cipher)
-    }
-
-    pub fn seal(&mut self, plain: &[u8], out: &mut [u8]) -> usize {
-        self.nonce += 1;
-        self.keys.write_message(self.nonce - 1, plain, out).expect("a record fits its buffer")
-    }
-
-    pub fn open(&mut self, record: &[u8], out: &mut [u8]) -> io::Result<usize> {
-        self.nonce += 1;
-        self.keys
-            .read_message(self.nonce - 1, record, out)
-            .map_err(|_| violation("a record that was not sealed with this connection's key"))
-    }
-}
 
 /// A connection whose other end holds the pool's key.
 pub struct Session {
