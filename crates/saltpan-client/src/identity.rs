@@ -10,7 +10,10 @@ pub(crate) fn message() -> ToNode {
     let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
     let job = variable("SALTPAN_JOB").or_else(|| variable("SLURM_JOB_ID"));
     let line = std::fs::read("/proc/self/cmdline").unwrap_or_default();
-    ToNode::Identify { job, command: command(&String::from_utf8_lossy(&line)) }
+    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let of_memory = |line: &&str| matches!(line.split(':').nth(1), Some("" | "memory"));
+    let cgroups = Vec::from_iter(cgroups.lines().filter(of_memory)).join("\n");
+    ToNode::Identify { job, command: command(&String::from_utf8_lossy(&line)), cgroups }
 }
 
 /// The program, and an interpreter's script or module. Other arguments may be secrets, and every

@@ -63,6 +63,7 @@ pub use catalog::default_mode;
 pub use deferral::deferring_signals;
 pub use interrupt::set_interrupt_check;
 pub use listing::Listing;
+pub use mapping::check_page_size;
 pub use pool::{BeginOptions, Pool};
 pub use saltpan_proto::local::Hints;
 pub use saltpan_proto::status::{self, Counters, PoolStatus};
@@ -73,8 +74,8 @@ pub use saltpan_proto::{
 };
 pub use transaction::Transaction;
 pub use trap::{
-    SYSTEM_CALL_ADVICE, fault_mechanism, has_kernel_faults, has_ordinary_spills, has_paged_views,
-    stdio_works, system_calls_work,
+    SYSTEM_CALL_ADVICE, commit_limit, fault_mechanism, has_kernel_faults, has_ordinary_spills,
+    has_paged_views, stdio_works, system_calls_work,
 };
 pub use view::{PinnedSpan, View};
 

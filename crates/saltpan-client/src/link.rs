@@ -230,7 +230,7 @@ impl Link {
     }
 
     /// Records what views want, and how many slots they hold outside the workspace.
-    pub(crate) fn report_views(&self, want: Want, outside_workspace: u32) {
+    pub(crate) fn report_views(&self, want: Want, outside_workspace: (u32, u32)) {
         self.memory.report_views(&|want| self.ask_for_room(want), want, outside_workspace);
     }
 
@@ -302,7 +302,8 @@ impl Link {
                         answered(reply);
                     }
                 }
-                Ok(Some(ToProgram::Allowance { slots, streaming, unsent_bytes })) => {
+                Ok(Some(ToProgram::Allowance { slots, own_slots, streaming, unsent_bytes })) => {
+                    self.memory.limit_own_slots(own_slots);
                     self.memory.most_unsent_bytes.store(unsent_bytes, Ordering::Relaxed);
                     self.memory.handle_allowance(&|want| self.ask_for_room(want), slots, streaming)
                 }

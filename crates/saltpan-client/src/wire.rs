@@ -129,6 +129,7 @@ pub(crate) fn greet(path: &Path, wait_limit: WaitLimit) -> Result<Greeted> {
             _ => Error::Unavailable(format!("{problem}; start it with `saltpan up`")),
         }
     };
+    crate::mapping::check_page_size()?;
     let socket = connect(path).map_err(unreachable)?;
     let mut greeted =
         Greeted { socket, inbox: Inbox::default(), welcome: Reply::Done, descriptors: Vec::new() };

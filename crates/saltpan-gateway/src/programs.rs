@@ -1,8 +1,9 @@
 //! The programs that are connected, and their allowances.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use saltpan_memory::{Want, allowances_by_user};
@@ -19,6 +20,10 @@ use crate::slots::MappingLimit;
 const LISTED_PROGRAMS: usize = 16;
 /// Programs together may reserve this much for private copies, however slow the network.
 const LEAST_COPIES_BYTES: u64 = 96 << 20;
+/// A program may hold this many slots of its own until its job's limit has been looked at.
+const UNCHECKED_SLOTS: u32 = 64;
+/// The longest list of its cgroups that is kept for a program.
+const MAX_CGROUPS_BYTES: usize = 1024;
 
 /// One connection, as the budget sees it.
 #[derive(Clone)]
@@ -28,6 +33,8 @@ pub(crate) struct Program {
     pub pid: u32,
     /// Whether its memory is counted in the node's cgroup.
     pub in_cgroup: bool,
+    /// The cgroups that it says it is in, as `/proc` lists them.
+    pub cgroups: Arc<OnceLock<String>>,
     pub workspace: Arc<Workspace>,
     pub account: Arc<Account>,
     /// How much of its allowance it says that it holds in its own memory.
@@ -36,12 +43,16 @@ pub(crate) struct Program {
     pub believed_private_slots: Arc<AtomicU32>,
     /// The private memory that it has been granted, in bytes.
     pub heap_claim: Counter,
+    /// How much it said that it had written, when it last asked for more.
+    pub stated_heap: Counter,
 }
 
 /// What a program is told of its share.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Allowance {
     pub slots: u32,
+    /// How many of them may be outside the cache, where its job is charged for them.
+    pub own_slots: u32,
     /// How many programs are streaming.
     pub streaming: u32,
     /// What its views may keep back for their end calls.
@@ -54,8 +65,8 @@ struct Registered {
     is_writing: bool,
     /// What it has reserved for private copies.
     copies_bytes: u64,
-    /// What a memory limit of the program's own leaves for its slots.
-    most_slots: u32,
+    /// The cgroups whose memory limits it is under, once they are known.
+    limits: Option<Vec<Arc<Path>>>,
     allowance: watch::Sender<Allowance>,
 }
 
@@ -75,6 +86,11 @@ struct Register {
     /// What all the programs together may keep back for their end calls.
     unsent_bytes: u64,
     has_had_outsider: bool,
+    /// The slots that each cgroup with a memory limit has room for.
+    job_slots: BTreeMap<Arc<Path>, u32>,
+    /// A program needs its job's limits looked at.
+    has_unchecked: bool,
+    wake_governor: Option<Box<dyn Fn() + Send>>,
 }
 
 impl Programs {
@@ -101,7 +117,7 @@ impl Programs {
                 want: Want::default(),
                 is_writing: false,
                 copies_bytes: 0,
-                most_slots: u32::MAX,
+                limits: None,
                 allowance: sender,
             },
         );
@@ -165,12 +181,48 @@ impl Programs {
             .sum()
     }
 
-    /// Keeps each of some programs to this much, or to the least that it needs.
-    pub fn limit_allowances(&self, programs: &[&Program], bytes: u64) {
+    /// Sets what to call when a program's first view needs its job's limits looked at.
+    pub fn watch_for_views(&self, wake: impl Fn() + Send + 'static) {
+        self.register.lock().wake_governor = Some(Box::new(wake));
+    }
+
+    /// The programs that have views, if a look at their jobs' limits `is_due` or one of them is new.
+    pub fn take_unchecked(&self, is_due: bool) -> Vec<Program> {
         let mut register = self.register.lock();
-        for registered in register.programs_by_number.values_mut() {
-            if programs.iter().any(|program| program.pid == registered.program.pid) {
-                registered.most_slots = u32::try_from(bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
+        let is_due = std::mem::take(&mut register.has_unchecked) || is_due;
+        let due = register.programs_by_number.values().filter(|it| is_due && it.has_views());
+        due.map(|registered| registered.program.clone()).collect()
+    }
+
+    /// Takes in which cgroups with memory limits some processes are in. Returns the programs in each.
+    pub fn set_limits(
+        &self,
+        by_pid: &BTreeMap<u32, Vec<Arc<Path>>>,
+    ) -> BTreeMap<Arc<Path>, Vec<Program>> {
+        let mut register = self.register.lock();
+        let mut members = BTreeMap::<_, Vec<_>>::new();
+        for Registered { program, limits, .. } in register.programs_by_number.values_mut() {
+            *limits = by_pid.get(&program.pid).cloned().or(limits.take());
+            for dir in limits.iter().flatten() {
+                members.entry(dir.clone()).or_default().push(program.clone());
+            }
+        }
+        register.job_slots.retain(|dir, _| members.contains_key(dir));
+        for dir in members.keys() {
+            register.job_slots.entry(dir.clone()).or_insert(UNCHECKED_SLOTS);
+        }
+        members
+    }
+
+    /// Takes in how many bytes of slots some of those cgroups have room for.
+    pub fn set_job_rooms(&self, rooms: Vec<(Arc<Path>, u64)>) {
+        let mut register = self.register.lock();
+        for (dir, bytes) in rooms {
+            let new = u32::try_from(bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
+            let slots = register.job_slots.entry(dir).or_default();
+            // Measurements jitter, and each change costs the job's programs a message.
+            if new.abs_diff(*slots) > *slots / 32 {
+                *slots = new;
             }
         }
         register.share_out();
@@ -201,7 +253,19 @@ impl Programs {
     }
 }
 
+impl Registered {
+    fn has_views(&self) -> bool {
+        self.want.flowing > 1
+    }
+}
+
 impl Register {
+    fn ask_for_check(&mut self) {
+        if !std::mem::replace(&mut self.has_unchecked, true) {
+            self.wake_governor.iter().for_each(|wake| wake());
+        }
+    }
+
     fn share_out(&mut self) {
         let asked: Vec<_> = self
             .programs_by_number
@@ -220,13 +284,26 @@ impl Register {
         for registered in self.programs_by_number.values().filter(|it| it.is_writing) {
             *writers.entry(registered.program.uid).or_default() += 1;
         }
+        let mut sharers = BTreeMap::<&Arc<Path>, u32>::new();
+        let with_views = self.programs_by_number.values().filter(|it| it.has_views());
+        for dir in with_views.flat_map(|it| it.limits.iter().flatten()) {
+            *sharers.entry(dir).or_default() += 1;
+        }
         for (registered, slots) in
             self.programs_by_number.values().zip(allowances_by_user(room, &asked))
         {
-            let slots = slots.min(registered.most_slots.max(registered.want.least).max(4));
+            let share = |dir| {
+                let sharers = sharers.get(dir).unwrap_or(&0) + u32::from(!registered.has_views());
+                Some(self.job_slots.get(dir)? / sharers)
+            };
+            let own_slots = match &registered.limits {
+                Some(limits) => limits.iter().filter_map(share).min().unwrap_or(u32::MAX),
+                None => UNCHECKED_SLOTS,
+            };
             // Only programs that hold something care how many stream.
             let new = Allowance {
                 slots,
+                own_slots: own_slots.max(registered.want.least).max(4),
                 streaming: if registered.want.least > 0 { streaming } else { 0 },
                 // Users share equally, and so do the writers of each.
                 unsent_bytes: match writers.get(&registered.program.uid) {
@@ -250,6 +327,15 @@ pub(crate) struct Attachment {
 }
 
 impl Attachment {
+    /// Takes the program's word for its cgroups, once.
+    pub fn note_cgroups(&self, listed: String) {
+        let register = self.programs.register.lock();
+        let registered = register.programs_by_number.get(&self.number);
+        if let Some(registered) = registered.filter(|_| listed.len() <= MAX_CGROUPS_BYTES) {
+            registered.program.cgroups.get_or_init(|| listed);
+        }
+    }
+
     /// Revises whether it takes a share of what may be kept back for end calls.
     pub fn set_writing(&self, is_writing: bool) {
         let mut register = self.programs.register.lock();
@@ -287,7 +373,11 @@ impl Attachment {
     pub fn want(&self, want: Want) {
         let mut register = self.programs.register.lock();
         if let Some(registered) = register.programs_by_number.get_mut(&self.number) {
+            let had_views = registered.has_views();
             registered.want = want;
+            if registered.has_views() && !had_views {
+                register.ask_for_check();
+            }
         }
         register.share_out();
         if let Some(registered) = register.programs_by_number.get(&self.number) {

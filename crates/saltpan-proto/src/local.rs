@@ -45,6 +45,17 @@ pub const ARENA_BYTES: u64 = 1 << 40;
 /// The most runs in one [`Call::Gather`] or [`Call::Scatter`].
 pub const MAX_RUNS_OF_CALL: usize = 256;
 
+/// Refuses a kernel whose pages have another size than views and shared memory are cut into.
+pub fn check_page_size(page_bytes: usize) -> Result<()> {
+    if page_bytes as u64 == crate::PAGE_BYTES {
+        return Ok(());
+    }
+    Err(Error::BadValue(format!(
+        "this kernel has pages of {} KiB, and saltpan needs 4 KiB; boot a kernel with such pages",
+        page_bytes >> 10
+    )))
+}
+
 /// A transaction, as its connection numbers it. The program picks it, and never reuses one.
 pub type Handle = u64;
 
@@ -129,8 +140,9 @@ pub enum ToNode {
     Private { slots: u32 },
     /// For how much longer some thread of the program has waited for bytes.
     Stalled { us: u64 },
-    /// The scheduler's id for the program's job, if it has one, and its command. Said once.
-    Identify { job: Option<String>, command: String },
+    /// The scheduler's id for the program's job, if it has one, and its command. Said once. `cgroups`
+    /// has the lines of its `/proc/self/cgroup` that bear on memory, which `hidepid` keeps from the node.
+    Identify { job: Option<String>, command: String, cgroups: String },
     /// Lowers what [`Call::ClaimHeap`] has claimed.
     LowerHeapClaim { private_bytes: u64 },
     /// Whether it has large views whose stores an end call will have to send.
@@ -283,7 +295,8 @@ pub enum ToProgram {
     /// How many slots the program may hold from now on. It should shrink to this promptly.
     /// `streaming` programs, itself included, share the read-ahead that keeps the node busy.
     /// Its views may keep `unsent_bytes` of stores back for their end calls.
-    Allowance { slots: u32, streaming: u32, unsent_bytes: u64 },
+    /// Its job's memory limit leaves room for `own_slots` of them outside the cache.
+    Allowance { slots: u32, own_slots: u32, streaming: u32, unsent_bytes: u64 },
     /// A transaction takes no more stores, and some that were answered are on no flash. Its views
     /// should [`Call::Salvage`] them at once.
     Stranded { txn: Handle, error: Error },

@@ -4,7 +4,8 @@ use std::fs;
 
 use rustix::process::{Resource, getrlimit};
 
-use saltpan_client::{has_kernel_faults, has_ordinary_spills, preload};
+use saltpan_client::{commit_limit, has_kernel_faults, has_ordinary_spills, preload};
+use saltpan_proto::Size;
 
 use super::Finding::{self, Broken, Good, Warning};
 
@@ -95,4 +96,46 @@ pub fn open_files() -> Finding {
             "{limit} is too few for a large pool; raise the hard limit to {LEAST_OPEN_FILES}, with LimitNOFILE= or in limits.conf"
         )),
     }
+}
+
+pub fn page_size() -> Finding {
+    match saltpan_client::check_page_size() {
+        Ok(()) => Good("4 KiB".into()),
+        Err(error) => Broken(error.to_string()),
+    }
+}
+
+/// Whether a node can measure the programs of other users.
+pub fn processes() -> Finding {
+    let mounts = fs::read_to_string("/proc/self/mounts").unwrap_or_default();
+    let mount = mounts.lines().rfind(|line| line.split(' ').nth(1) == Some("/proc"));
+    match mount.and_then(|it| it.split([' ', ',']).find(|option| option.starts_with("hidepid="))) {
+        Some(option) => Warning(format!(
+            "/proc has {option}, so a node cannot measure other users' programs, and they spill early; \
+             mount it with gid=, and give the unit that group in SupplementaryGroups="
+        )),
+        None => Good("/proc shows a node its programs".into()),
+    }
+}
+
+/// For nodes with this `budget` between them.
+pub fn overcommit(budget: Size) -> Finding {
+    let is_strict =
+        fs::read_to_string("/proc/sys/vm/overcommit_memory").is_ok_and(|it| it.trim() == "2");
+    match (commit_limit(), meminfo("CommitLimit:")) {
+        (None, _) => Good("memory counts only once it is used".into()),
+        (Some(limit), most) if is_strict && most < budget => Broken(format!(
+            "{limit} allows {most} in all, and the budget is {budget}; raise vm.overcommit_ratio, or lower `memory`"
+        )),
+        (Some(limit), _) => Warning(format!(
+            "{limit} counts spilled allocations in full, so large ones fail; views are not affected"
+        )),
+    }
+}
+
+/// A line of `/proc/meminfo`, or zero.
+pub fn meminfo(name: &str) -> Size {
+    let text = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let kib = text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next());
+    Size(kib.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10)
 }

@@ -2,12 +2,14 @@
 
 mod machine;
 mod node;
+mod slurm;
 
 use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use saltpan_node::Config;
+use saltpan_proto::Size;
 
 use crate::status::{self, Health, Report};
 use crate::target::Target;
@@ -32,16 +34,24 @@ pub fn run(target: &Target, config: Option<&Path>) -> Result<()> {
     };
     let mut findings = vec![
         ("kernel", machine::kernel()),
+        ("page size", machine::page_size()),
         ("userfaultfd", machine::userfaultfd()),
         ("I/O on views", machine::system_calls()),
         ("spilling", machine::spilling()),
         ("mappings", machine::mappings()),
         ("open files", machine::open_files()),
+        ("processes", machine::processes()),
     ];
+    let budget = Size(nodes.iter().map(|node| node.memory.0).fold(0, u64::saturating_add));
+    findings.push(("overcommit", machine::overcommit(budget)));
     if let Some(first) = nodes.first() {
         findings.push(("direct I/O", node::direct_io(&first.dir)));
         findings.push(("free flash", node::free_flash(&first.dir)));
-        findings.push(("memory", node::memory(&nodes, stand_ins.is_some())));
+        findings.push(("memory", node::memory(&nodes, budget, stand_ins.is_some())));
+        if stand_ins.is_none() {
+            findings.extend(slurm::memory(budget).map(|finding| ("Slurm", finding)));
+            findings.extend(node::unit().map(|finding| ("unit", finding)));
+        }
         findings.push(("peers", node::peers(first)));
     }
     if !nodes.is_empty() || std::env::var_os("SALTPAN_SOCKET").is_some() {

@@ -14,6 +14,7 @@ use saltpan_proto::Size;
 use super::Finding::{self, Broken, Good, Warning};
 use crate::words::count;
 
+const USUAL_UNIT: &str = "/etc/systemd/system/saltpan.service";
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 const PEER_WITHIN: Duration = Duration::from_secs(2);
 const LEAST_FREE: Size = Size(1 << 30);
@@ -73,11 +74,22 @@ pub fn free_flash(dir: &Path) -> Finding {
     }
 }
 
-pub fn memory(nodes: &[Config], stand_ins: bool) -> Finding {
-    let budget = Size(nodes.iter().map(|node| node.memory.0).fold(0, u64::saturating_add));
-    let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    let installed_kib = meminfo.split_whitespace().nth(1).and_then(|kib| kib.parse::<u64>().ok());
-    let installed = Size(installed_kib.unwrap_or(0) << 10);
+/// The installed unit file, if there is one. That of release 0.2 forbade `mincore`.
+pub fn unit() -> Option<Finding> {
+    let unit = fs::read_to_string(USUAL_UNIT).ok()?;
+    let filters =
+        Vec::from_iter(unit.lines().filter_map(|it| it.strip_prefix("SystemCallFilter=")));
+    Some(if filters == ["@system-service"] {
+        Warning(format!(
+            "{USUAL_UNIT} forbids mincore, which slows writes; add it to SystemCallFilter"
+        ))
+    } else {
+        Good(USUAL_UNIT.into())
+    })
+}
+
+pub fn memory(nodes: &[Config], budget: Size, stand_ins: bool) -> Finding {
+    let installed = super::machine::meminfo("MemTotal:");
     if budget > installed {
         Warning(format!("the budget is {budget}, and the machine has {installed}; lower `memory`"))
     } else if stand_ins && nodes.iter().any(|node| node.cgroup.is_none()) {

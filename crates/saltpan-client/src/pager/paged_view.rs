@@ -94,6 +94,13 @@ impl PagedView {
         self.usage.pieces + self.usage.installed
     }
 
+    /// What it holds that the program's job is charged for. Blocks that are only read come from the cache.
+    pub(super) fn own_bytes(&self) -> u64 {
+        let has_slots = self.backing.is_writable() || self.backing.stores_sent > 0;
+        let blocks = if has_slots { self.usage.blocks - self.usage.cached } else { 0 };
+        blocks + self.usage.pieces + self.backing.storing_bytes()
+    }
+
     pub(super) fn is_pinned(&self, batch: &HeldPages) -> bool {
         self.pins.values().any(|(pin, _)| batch.overlaps(pin))
     }

@@ -3,6 +3,7 @@
 //! One listener thread serves the whole process's views, and another its spills. Each passes faults on
 //! to their pagers, and takes no lock whose holder could wait for it, so it is always there to listen.
 
+mod commit_limit;
 mod grace;
 mod heritage;
 mod kernel_faults;
@@ -17,6 +18,9 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use rustix::process::{Resource, getrlimit};
+
+pub use self::commit_limit::commit_limit;
 pub(crate) use self::heritage::{Heritage, Protections};
 use self::signal::Signals;
 pub(crate) use self::span::{Inherited, Shown, Span};
@@ -112,9 +116,22 @@ impl Trap {
 
     /// With faults by signal, the file that spans map, with no rights, where they show nothing. The
     /// program's `mprotect` would open anonymous memory as zeros; here it gets SIGBUS.
+    ///
+    /// With userfaultfd under a [`commit_limit`], a file of nothing but holes, which large writable spans
+    /// map there. No such limit counts a shared mapping.
     pub(crate) fn open_empty_file(&self) -> Result<Option<Arc<PrivateFd>>> {
-        let Mechanism::Signal(_) = self.mechanism else { return Ok(None) };
-        let file = PrivateFd::open(crate::mapping::empty_file);
+        let holes = || {
+            let file = crate::mapping::empty_file()?;
+            rustix::fs::ftruncate(&file, 1 << 57).map(|()| file)
+        };
+        let file = match self.mechanism {
+            Mechanism::Signal(_) => PrivateFd::open(crate::mapping::empty_file),
+            // Under a limit on the size of files, making that one would raise SIGXFSZ.
+            _ if commit_limit().is_some() && getrlimit(Resource::Fsize).current.is_none() => {
+                PrivateFd::open(holes)
+            }
+            Mechanism::Userfault(_) => return Ok(None),
+        };
         Ok(Some(Arc::new(file.map_err(|error| system_error("catch page faults", error))?)))
     }
 
@@ -207,11 +224,16 @@ impl Trap {
         }
     }
 
-    /// Has every access to a new, inaccessible mapping caught.
-    fn arm(&self, mapping: Mapping, rights: Rights) -> rustix::io::Result<Mapping> {
+    /// Has every access to a new, inaccessible mapping caught. Only one that `is_private` takes copies.
+    fn arm(
+        &self,
+        mapping: Mapping,
+        rights: Rights,
+        is_private: bool,
+    ) -> rustix::io::Result<Mapping> {
         crate::mapping::hide_from_children(mapping.addresses())?;
         if let Mechanism::Userfault(userfault) = &self.mechanism {
-            userfault.register(&mapping, rights)?;
+            userfault.register(&mapping, rights, is_private)?;
         }
         Ok(mapping)
     }

@@ -3,14 +3,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rustix::io::Result as SystemResult;
+use rustix::io::{Errno, Result as SystemResult};
 
 use super::userfault::ZEROS;
-use super::{Fault, Heritage, Mechanism, Route, SpillPages, Trap};
+use super::{Fault, Heritage, Mechanism, Route, SpillPages, Trap, commit_limit};
 use crate::descriptor::PrivateFd;
 use crate::fork::{self, InChild};
 use crate::mapping::{self, Mapping, Rights};
 use crate::{Error, Result, background, interposer, lock, system_error};
+
+/// A shorter span counts in full against a [`commit_limit`], and its pieces are cheaper for that.
+const LEAST_UNCOUNTED_BYTES: usize = 64 << 20;
 
 /// Some addresses, and the file and offset that they show, unless that is zeros.
 pub(crate) type Shown<'a> = (Range<usize>, Option<(&'a PrivateFd, u64)>);
@@ -58,9 +61,14 @@ impl Span {
             let problem = "the program has closed the library's descriptors; begin again";
             return Err(Error::Unavailable(problem.into()));
         }
-        if let Mechanism::Signal(signals) = &trap.mechanism {
-            signals.come_first().map_err(|error| system_error("catch page faults", error))?;
-        }
+        let is_counted = rights == Rights::ReadWrite && bytes >= LEAST_UNCOUNTED_BYTES;
+        let empty = match &trap.mechanism {
+            Mechanism::Signal(signals) => {
+                signals.come_first().map_err(|error| system_error("catch page faults", error))?;
+                empty
+            }
+            Mechanism::Userfault(_) => empty.filter(|_| is_counted && spill.is_none()),
+        };
         let mapping = match inherited {
             // SAFETY: their old owner is the parent's, and is never dropped here.
             Some(Inherited { address: start, .. }) => unsafe {
@@ -70,14 +78,22 @@ impl Span {
         };
         let mapping = mapping.and_then(|mapping| match &empty {
             // SAFETY: the addresses are the new mapping's.
-            Some(empty) => unsafe { cover(mapping.addresses(), empty) }.map(|()| mapping),
+            Some(empty) => unsafe { cover(mapping.addresses(), empty, mapping.addresses().start) }
+                .map(|()| mapping),
             None => Ok(mapping),
         });
-        let mapping = mapping.and_then(|mapping| trap.arm(mapping, rights)).map_err(|error| {
+        let mapping = mapping.map_err(|error| {
             Error::Unavailable(format!(
                 "cannot reserve {bytes} bytes of address space for a view: {error}; a process has \
                  about 90 TB in one piece, so drop views that are no longer needed, or open a part"
             ))
+        })?;
+        let armed = trap.arm(mapping, rights, empty.is_none());
+        let mapping = armed.map_err(|error| match commit_limit() {
+            Some(limit) if error == Errno::NOMEM => Error::Unavailable(format!(
+                "cannot make {bytes} bytes writable, since {limit} counts them as memory; lift that limit"
+            )),
+            _ => system_error("catch a view's page faults", error),
         })?;
         let Range { start, end } = mapping.addresses();
         fork::register_span(start..end, InChild::Forbidden);
@@ -139,19 +155,21 @@ impl Span {
             spill.free_tables(part);
             return Ok(());
         }
-        match &self.empty {
+        if let (Mechanism::Signal(_), Some(empty)) = (&self.trap.mechanism, &self.empty) {
+            // SAFETY: the part is this span's.
+            unsafe { cover(part.clone(), empty, part.start) }?;
+            mapping::hide_from_children(part.clone())?;
+        } else {
             // A mapping made in place would read as zeros until it was registered. So it is made
             // and registered elsewhere, and moved here in one step.
-            None => {
-                let armed = self.trap.arm(Mapping::apart(part.len())?, self.rights)?;
-                // SAFETY: the part is this span's.
-                unsafe { armed.move_to(part.start) }?;
+            let elsewhere = Mapping::apart(part.len())?;
+            if let Some(empty) = &self.empty {
+                // SAFETY: the addresses are the new mapping's.
+                unsafe { cover(elsewhere.addresses(), empty, part.start) }?;
             }
-            Some(empty) => {
-                // SAFETY: the part is this span's.
-                unsafe { cover(part.clone(), empty) }?;
-                mapping::hide_from_children(part.clone())?;
-            }
+            let armed = self.trap.arm(elsewhere, self.rights, self.empty.is_none())?;
+            // SAFETY: the part is this span's.
+            unsafe { armed.move_to(part.start) }?;
         }
         mapping::announce_unmapped(part);
         Ok(())
@@ -167,7 +185,7 @@ impl Span {
 
     /// Whether each installed part takes entries in the kernel's list of mappings.
     pub(crate) fn copies_take_mappings(&self) -> bool {
-        matches!(self.trap.mechanism, Mechanism::Signal(_))
+        self.empty.is_some()
     }
 
     /// Shows a private copy of some bytes, or zeros, in a part that traps.
@@ -176,6 +194,11 @@ impl Span {
         assert!(bytes.is_none_or(|bytes| bytes.len() == part.len()), "the bytes fill the part");
         if let Some(spill) = &self.spill {
             return spill.install(part, bytes);
+        }
+        if let (Mechanism::Userfault(_), Some(_)) = (&self.trap.mechanism, &self.empty) {
+            let private = self.trap.arm(Mapping::reserve(part.len())?, self.rights, true)?;
+            // SAFETY: the part is this span's.
+            unsafe { private.move_to(part.start) }?;
         }
         match (&self.trap.mechanism, bytes) {
             (Mechanism::Userfault(userfault), Some(bytes)) => userfault.copy(part.start, bytes),
@@ -267,14 +290,14 @@ impl Span {
     }
 }
 
-/// Maps the empty file with no rights. Each address is its own offset, so that neighbours merge into one
-/// entry in the kernel's list of mappings.
+/// Maps the empty file with no rights. The offset is the `address` at which the part will lie, so that
+/// neighbours merge into one entry in the kernel's list of mappings.
 ///
 /// # Safety
 /// The caller must own the addresses.
-unsafe fn cover(part: Range<usize>, empty: &PrivateFd) -> SystemResult<()> {
+unsafe fn cover(part: Range<usize>, empty: &PrivateFd, address: usize) -> SystemResult<()> {
     // Where threads cannot have descriptors of their own, the program may have closed it.
-    let source = empty.get().ok().map(|file| (file, part.start as u64));
+    let source = empty.get().ok().map(|file| (file, address as u64));
     // SAFETY: the caller's promise.
     unsafe { mapping::place(part, source, Rights::None) }
 }

@@ -96,10 +96,15 @@ impl Userfault {
 
     /// Catches accesses to an inaccessible mapping, and only then opens it up. In that order not
     /// even `mlockall` can fill it with zeros.
-    pub(super) fn register(&self, mapping: &Mapping, rights: Rights) -> Result<()> {
+    pub(super) fn register(
+        &self,
+        mapping: &Mapping,
+        rights: Rights,
+        is_private: bool,
+    ) -> Result<()> {
         let addresses = mapping.addresses();
         let (start, bytes) = (addresses.start, addresses.len());
-        let protects = self.write_protects && rights == Rights::ReadWrite;
+        let protects = self.write_protects && is_private && rights == Rights::ReadWrite;
         let mode = MODE_MISSING | if protects { MODE_WRITE_PROTECT } else { 0 };
         self.control(IOCTL_REGISTER, &mut [start as u64, bytes as u64, mode, 0])?;
         // SAFETY: the mapping is the caller's, and not in use yet.

@@ -142,7 +142,12 @@ impl Node {
         state.sockets.iter().for_each(|socket| {
             send(
                 socket,
-                &ToProgram::Allowance { slots: room, streaming: 1, unsent_bytes: u64::MAX },
+                &ToProgram::Allowance {
+                    slots: room,
+                    own_slots: u32::MAX,
+                    streaming: 1,
+                    unsent_bytes: u64::MAX,
+                },
             )
         });
     }
@@ -242,6 +247,7 @@ impl Connection {
                 send(
                     socket,
                     &ToProgram::Allowance {
+                        own_slots: u32::MAX,
                         slots: slots.max(4),
                         streaming: 1,
                         unsent_bytes: u64::MAX,

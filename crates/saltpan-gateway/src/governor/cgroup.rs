@@ -1,9 +1,11 @@
 //! Reads a memory cgroup of either version.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// `memory.stat` is costly, so it is read only this often while the kernel has no need to reclaim.
@@ -75,24 +77,48 @@ pub(crate) fn contains_process(dir: &Path, pid: u32) -> bool {
         .any(|path| !path.as_os_str().is_empty() && dir.ends_with(path))
 }
 
-/// The cgroup with the lowest memory limit among those that a process is in, and that limit.
-pub(super) fn tightest_limit(pid: u32) -> Option<(PathBuf, u64)> {
-    let listed = fs::read_to_string(format!("/proc/{pid}/cgroup")).ok()?;
-    let limits = listed.lines().filter_map(|line| {
-        let (controller, path) = line.split_once(':')?.1.split_once(":/")?;
-        let file = match controller {
-            "" => "memory.max",
-            "memory" => "memory.limit_in_bytes",
-            _ => return None,
-        };
-        Some(Path::new(path).ancestors().filter_map(move |level| {
-            let dir = Path::new("/sys/fs/cgroup").join(controller).join(level);
-            let limit: u64 = fs::read_to_string(dir.join(file)).ok()?.trim().parse().ok()?;
-            // Version 1 writes no limit as nearly 2^63.
-            (limit < 1 << 62).then_some((dir, limit))
-        }))
-    });
-    limits.flatten().min_by_key(|&(_, limit)| limit)
+/// Finds the memory limits that processes are under, and reads each limit once.
+#[derive(Default)]
+pub(super) struct Limits(BTreeMap<Arc<Path>, Option<u64>>);
+
+impl Limits {
+    /// The cgroups with a limit below `most_bytes` that a process is in. Any of them may be the first to
+    /// fill: a job's steps each have the job's limit. Where `/proc` hides the process, what it has `said`
+    /// counts, if the cgroup's own list confirms it.
+    pub fn of(&mut self, pid: u32, said: Option<&String>, most_bytes: u64) -> Vec<Arc<Path>> {
+        let shown = fs::read_to_string(format!("/proc/{pid}/cgroup")).ok();
+        let mut found = Vec::new();
+        for (controller, file) in [("", "memory.max"), ("memory", "memory.limit_in_bytes")] {
+            let root = Path::new("/sys/fs/cgroup").join(controller);
+            let path = shown.as_ref().or(said).and_then(|listed| path_in(listed, controller));
+            let path = path.filter(|path| shown.is_some() || lists_process(&root.join(path), pid));
+            for level in path.into_iter().flat_map(Path::ancestors) {
+                let dir: Arc<Path> = root.join(level).into();
+                let read = || fs::read_to_string(dir.join(file)).ok()?.trim().parse().ok();
+                let limit = *self.0.entry(dir.clone()).or_insert_with(read);
+                // Version 1 writes no limit as nearly 2^63.
+                found.extend(limit.is_some_and(|it| it < most_bytes.min(1 << 62)).then_some(dir));
+            }
+        }
+        found
+    }
+
+    /// The limit of a cgroup that was found.
+    pub fn bytes(&self, dir: &Path) -> Option<u64> {
+        *self.0.get(dir)?
+    }
+}
+
+/// A controller's cgroup in the text of `/proc/PID/cgroup`, unless it lies outside the tree.
+fn path_in<'a>(listed: &'a str, controller: &str) -> Option<&'a Path> {
+    let mut lines = listed.lines().filter_map(|line| line.split_once(':')?.1.split_once(":/"));
+    let path = Path::new(lines.find(|&(name, _)| name == controller)?.1);
+    path.components().all(|it| matches!(it, Component::Normal(_))).then_some(path)
+}
+
+fn lists_process(dir: &Path, pid: u32) -> bool {
+    let listed = fs::read_to_string(dir.join("cgroup.procs")).unwrap_or_default();
+    listed.lines().any(|line| line.parse() == Ok(pid))
 }
 
 fn read<'a>(file: &File, text: &'a mut [u8]) -> io::Result<&'a str> {

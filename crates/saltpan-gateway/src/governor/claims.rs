@@ -4,16 +4,14 @@
 //! so that programs which allocate at the same moment are not all given the same room.
 
 use std::fs;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltpan_memory::{Usage, heap_room_bytes};
-use saltpan_proto::BLOCK_BYTES;
 use saltpan_proto::local::{HeapClaim, Reply};
 use tokio::sync::oneshot;
 
-use super::cgroup::{self, Cgroup};
-use super::gauge::private_bytes;
+use super::gauge::{heap_bytes, unwritten_bytes};
+use super::job_limits;
 use crate::programs::{Program, Programs};
 
 /// How long a program waits for the cache and the views' windows to make way. Then it spills.
@@ -89,6 +87,7 @@ impl Claims {
         let Request { program, claim, .. } = &request;
         let old_claim_bytes = program.heap_claim.get();
         program.heap_claim.set(0);
+        program.stated_heap.set(claim.resident_bytes);
         self.measured = None;
         let programs = all.list();
         let window_bytes = all.flowing_bytes().max(claim.view_bytes);
@@ -103,8 +102,7 @@ impl Claims {
             room - unwritten(false).min(room / 2)
         };
         let is_capped = if self.is_enforced { program.in_cgroup } else { claim.is_on_stand_in };
-        let own_limit = cgroup::tightest_limit(program.pid)
-            .filter(|(_, limit)| !is_capped || *limit < self.memory_bytes);
+        let jobs = job_limits::measure(now, all, std::slice::from_ref(program), self.memory_bytes);
 
         // A spill's pages come and go between the two measurements. The difference is not room.
         let own_bytes = heap_bytes(program, &programs).min(claim.resident_bytes);
@@ -117,28 +115,18 @@ impl Claims {
             let held = total.saturating_sub(available.saturating_add(cache_bytes));
             room_in(total, held, &Vec::from_iter(&programs))
         };
-        if let Some((dir, limit)) = own_limit
-            && let Ok((used, _)) = Cgroup::open(&dir, limit).and_then(|mut it| it.measure(now))
-        {
-            let inside: Vec<_> =
-                programs.iter().filter(|it| cgroup::contains_process(&dir, it.pid)).collect();
-            let window_bytes = |it: &&Program| it.workspace.resident_bytes() + copies_bytes(it);
-            let held = used.saturating_sub(inside.iter().map(window_bytes).sum());
-            room = room.min(room_in(limit, held, &inside));
-            let held = held + inside.iter().map(|it| unwritten_bytes(it, &programs)).sum::<u64>();
-            // The kernel charges their workspaces to that cgroup too.
-            let growth =
-                Some(claim.private_bytes.saturating_sub(own_bytes)).filter(|&it| it <= room);
-            let for_windows = (limit / 8 * 7).saturating_sub(held + growth.unwrap_or(0));
-            all.limit_allowances(&inside, for_windows / inside.len().max(1) as u64);
+        for job in &jobs {
+            room =
+                room.min(room_in(job.limit_bytes, job.held_bytes, &Vec::from_iter(&job.programs)));
         }
 
-        let limit_bytes = own_bytes + room;
+        let limit_bytes = own_bytes.saturating_add(room);
         let left = limit_bytes.checked_sub(claim.private_bytes);
         let spare_bytes =
             (left.unwrap_or(0) / SPARE_SHARE / programs.len().max(1) as u64).min(MAX_SPARE_BYTES);
         let reply = Reply::HeapLimit { limit_bytes, spare_bytes };
         program.heap_claim.set(left.map_or(old_claim_bytes, |_| claim.private_bytes));
+        job_limits::set_rooms(&jobs, all);
         if left.is_some() && is_capped {
             self.waiting.push(Grant {
                 request,
@@ -165,24 +153,6 @@ impl Claims {
         }
         !self.waiting.is_empty()
     }
-}
-
-/// What it has been granted and has not yet written.
-fn unwritten_bytes(program: &Program, all: &[Program]) -> u64 {
-    match program.heap_claim.get() {
-        0 => 0,
-        claim => claim.saturating_sub(heap_bytes(program, all)),
-    }
-}
-
-/// Its process's private memory, less what that holds of the allowances of `all` its connections.
-fn heap_bytes(program: &Program, all: &[Program]) -> u64 {
-    let copies = all.iter().filter(|it| it.pid == program.pid).map(copies_bytes).sum();
-    private_bytes(program.pid).unwrap_or(0).saturating_sub(copies)
-}
-
-fn copies_bytes(program: &Program) -> u64 {
-    u64::from(program.believed_private_slots.load(Ordering::Relaxed)) * BLOCK_BYTES
 }
 
 /// The machine's memory, and how much of it is available.

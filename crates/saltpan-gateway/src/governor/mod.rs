@@ -7,6 +7,7 @@
 mod cgroup;
 mod claims;
 mod gauge;
+mod job_limits;
 
 use std::io;
 use std::sync::Arc;
@@ -35,11 +36,13 @@ const MAX_KEEP_BUFFERS: Duration = Duration::from_secs(30);
 
 /// How often to look whether the cache has made way for a claim.
 const CLAIM_PAUSE: Duration = Duration::from_millis(1);
+/// How often to look what room their jobs leave the programs that have views.
+const JOBS_PAUSE: Duration = Duration::from_millis(100);
 
 /// Stops the thread when dropped.
 pub(crate) struct Governor {
-    /// Each user may have only a few in it.
-    pub claims: mpsc::Sender<ClaimRequest>,
+    /// Each user may have only a few in it. `None` just wakes the thread.
+    claims: Arc<mpsc::Sender<Option<ClaimRequest>>>,
 }
 
 impl Governor {
@@ -57,11 +60,13 @@ impl Governor {
             // Where nothing enforces the budget, a program that is over it on its own gains
             // nothing from being starved of a cache as well.
             floor_bytes: if config.cgroup.is_some() { 0 } else { config.memory_bytes / 8 },
+            memory_bytes: config.memory_bytes,
             most_node_bytes: config.memory_bytes / 4 * 3,
             keep_buffers_for: KEEP_BUFFERS_PER_GIB
                 .mul_f64(config.memory_bytes as f64 / f64::from(1 << 30))
                 .min(MAX_KEEP_BUFFERS),
             buffers_trimmed_at: host.now(),
+            jobs_checked_at: host.now(),
             used: host.metrics().counter("memory_used_bytes"),
             peak: host.metrics().counter("memory_peak_bytes"),
             cached: host.metrics().counter("cache_bytes"),
@@ -73,19 +78,27 @@ impl Governor {
         };
         let mut pause = control.step(None)?;
         let (claims, requests) = mpsc::channel();
+        let claims = Arc::new(claims);
+        let waker = Arc::downgrade(&claims);
+        control.programs.watch_for_views(move || drop(waker.upgrade().map(|it| it.send(None))));
         std::thread::Builder::new().name("memory-governor".into()).spawn(move || {
             // Only a privileged node may; others rely on the slack.
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
             while let request @ (Ok(_) | Err(RecvTimeoutError::Timeout)) =
                 requests.recv_timeout(pause)
             {
-                pause = control.step(request.ok()).unwrap_or_else(|error| {
+                pause = control.step(request.ok().flatten()).unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot measure memory; the cache keeps its size");
                     Duration::from_secs(1)
                 });
             }
         })?;
         Ok(Self { claims })
+    }
+
+    /// Has a claim decided.
+    pub fn claim(&self, request: ClaimRequest) {
+        let _ = self.claims.send(Some(request));
     }
 }
 
@@ -94,11 +107,13 @@ struct ControlLoop {
     gauge: Gauge,
     sizer: CacheSizer,
     claims: Claims,
+    memory_bytes: u64,
     floor_bytes: u64,
     /// The floor gives way so that the node itself, with its cache, stays under this.
     most_node_bytes: u64,
     keep_buffers_for: Duration,
     buffers_trimmed_at: Duration,
+    jobs_checked_at: Duration,
     blocks: Arc<BlockCache>,
     programs: Arc<Programs>,
     used: Counter,
@@ -130,6 +145,12 @@ impl ControlLoop {
         } else if now >= self.buffers_trimmed_at + self.keep_buffers_for {
             Buffer::release_unused();
             self.buffers_trimmed_at = now;
+        }
+        let unchecked = self.programs.take_unchecked(now >= self.jobs_checked_at + JOBS_PAUSE);
+        if !unchecked.is_empty() {
+            let jobs = job_limits::measure(now, &self.programs, &unchecked, self.memory_bytes);
+            job_limits::set_rooms(&jobs, &self.programs);
+            self.jobs_checked_at = now;
         }
 
         self.used.set(usage.used_bytes);

@@ -112,7 +112,7 @@ async fn claim_heap(session: Arc<Session>, claim: HeapClaim) -> Result<Reply> {
     let _turn = session.share.heap_claims.acquire().await;
     let (answer, reply) = tokio::sync::oneshot::channel();
     let request = ClaimRequest { program: session.program.clone(), claim, answer };
-    let _ = session.gateway.governor.claims.send(request);
+    session.gateway.governor.claim(request);
     reply.await.map_err(|_| Error::Unavailable("the node cannot measure its memory".into()))
 }
 

@@ -71,10 +71,12 @@ impl Session {
             is_operator: user.operator,
             pid,
             in_cgroup,
+            cgroups: Arc::default(),
             workspace: workspace.clone(),
             private_slots: Arc::default(),
             believed_private_slots: Arc::default(),
             heap_claim: Default::default(),
+            stated_heap: Default::default(),
         };
         Ok(Self {
             attachment: gateway.programs.attach(program.clone()),

@@ -8,8 +8,6 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use saltpan_proto::BLOCK_BYTES;
 
-use super::arena::{Arena, Shape};
-
 /// The reclaimer is behind once a slot has waited this long, or this much memory waits.
 const BEHIND_AFTER: Duration = Duration::from_millis(20);
 const BEHIND_BYTES: u64 = 16 * BLOCK_BYTES;
@@ -19,7 +17,6 @@ const IDLE_FOR: Duration = Duration::from_secs(1);
 /// A slot that has no owner, and still has its memory.
 pub(super) struct Dropped {
     pub slot: u32,
-    pub shape: Shape,
     pub bytes: u64,
 }
 
@@ -40,17 +37,22 @@ struct State {
 }
 
 impl Reclaimer {
-    pub fn push(self: &Arc<Self>, arena: &Arc<Arena>, dropped: Dropped) {
+    /// Queues a slot. If that starts the thread, it frees this and later ones with `reclaim`.
+    pub fn push(
+        self: &Arc<Self>,
+        dropped: Dropped,
+        reclaim: impl Fn(Vec<Dropped>) + Send + 'static,
+    ) {
         let mut state = self.state.lock();
         state.bytes += dropped.bytes;
         state.queue.push(dropped);
         state.busy_since.get_or_insert_with(Instant::now);
         self.changed.notify_all();
         if !state.has_thread {
-            let (this, arena) = (self.clone(), arena.clone());
+            let this = self.clone();
             let thread = std::thread::Builder::new().name("reclaimer".into());
             // If it cannot start, the next slot tries again.
-            state.has_thread = thread.spawn(move || this.run(&arena)).is_ok();
+            state.has_thread = thread.spawn(move || this.run(reclaim)).is_ok();
         }
     }
 
@@ -69,7 +71,7 @@ impl Reclaimer {
         self.changed.wait_while_until(&mut self.state.lock(), is_due, deadline);
     }
 
-    fn run(&self, arena: &Arena) {
+    fn run(&self, reclaim: impl Fn(Vec<Dropped>)) {
         // It works for the governor, which must stay ahead of programs that allocate.
         let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
         let mut state = self.state.lock();
@@ -81,7 +83,7 @@ impl Reclaimer {
                 return;
             }
             let bytes: u64 = batch.iter().map(|it| it.bytes).sum();
-            parking_lot::MutexGuard::unlocked(&mut state, || arena.reclaim(batch));
+            parking_lot::MutexGuard::unlocked(&mut state, || reclaim(batch));
             state.bytes -= bytes;
             state.busy_since = (!state.queue.is_empty()).then(Instant::now);
             self.changed.notify_all();
