@@ -546,7 +546,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST41](bug-ST41-a-drain-beside-a-silent-writer.md) | Drains cost a silent node its open writes |
 | [ST42](bug-ST42-a-failing-disk-holds-drains-up.md) | A failing disk under an aborted transaction's view held drains up |
 | [ST43](bug-ST43-a-draining-node-that-is-away.md) | A drain stopped waiting for a silent writer when its own node was away |
-| [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waits five minutes for a writer that has died (open) |
+| [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waited five minutes for a writer that had died |
 | [ST45](bug-ST45-no-space-after-a-hung-disk.md) | A write that had waited at a hung disk failed for a shortage that had ended |
 | [ST46](bug-ST46-top-up-holds-the-collection.md) | A commit's top-up holds up the collection that it waits for (open) |
 | [ST47](bug-ST47-small-user-as-the-flash-fills.md) | A small user was turned down at once as the flash filled (open) |

@@ -248,7 +248,6 @@ impl Cluster {
         let Some(Process { host, .. }) = self.processes.lock()[number].take() else { return };
         tracing::info!(target: "sim", "node {number} is killed");
         host.kill();
-        self.history().last_killed.insert(number, self.world.now());
         for name in COUNTERS {
             self.history()
                 .count(format!("nodes: {name}"), host.host().metrics().counter(name).get());

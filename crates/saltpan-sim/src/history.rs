@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use saltpan_proto::{Committed, Error, Outcome, Result, TxnId, Version};
 
-use crate::Violation;
 use crate::arrays::{Array, Tile};
 
 /// Many things happen in one millisecond, so each also gets its place in the one true order.
@@ -27,10 +26,6 @@ pub struct History {
     pub load: Range<Duration>,
     pub counts: BTreeMap<String, u64>,
     pub longest_recovery: Duration,
-    /// When each node's process last ended.
-    pub last_killed: BTreeMap<usize, Duration>,
-    /// A breach that is a known issue. The run goes on, so that it hides no other, and then fails.
-    pub known_issue: Option<Violation>,
 }
 
 pub struct Txn {

@@ -22,8 +22,6 @@ pub enum Promise {
     Final,
     /// While two nodes are down the others go on committing, and no call waits for ever.
     Progress,
-    /// A drain is not held up by the writes of a node that has died. Known issue ST44 breaks this.
-    DrainsPastTheDead,
     /// The pool returns to full protection by itself.
     Protected,
     /// What nothing needs is deleted.

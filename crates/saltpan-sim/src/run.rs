@@ -37,7 +37,7 @@ pub fn run_with(seed: u64, nodes: Option<usize>) -> Report {
         longest_stall: checker::longest_stall(&history).length,
         longest_recovery: history.longest_recovery,
         // A wrong byte says more than the stuck pool that may follow from it.
-        violation: checked.and(ending).err().or(history.known_issue.clone()),
+        violation: checked.and(ending).err(),
         counts: tally::counts(history),
     }
 }

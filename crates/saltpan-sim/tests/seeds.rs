@@ -15,7 +15,8 @@ const ONCE_FAILED: &[u64] = &[
     145, 189, 268, 356, 363, 441, 446, 528, 531, 634, 711, 771, 831, 841, 891, 1001, 1021, 1024,
     1229, 1506, 1995, 2117, 4405, 4492, 4635, 6069, 6653, 21181, 610_460, 1_000_206, 2_000_037,
     2_000_175, 2_000_279, 2_000_296, 2_000_385, 2_000_408, 2_000_410, 2_000_411, 2_000_465,
-    2_000_523, 2_700_009, 3_000_514, 18_041_871, 50_001_070, 50_001_171, 50_001_213,
+    2_000_523, 2_700_009, 3_000_014, 3_000_058, 3_000_514, 7_420_167, 18_041_871, 50_001_070,
+    50_001_171, 50_001_213, 50_102_153, 50_104_817,
 ];
 
 fn threads() -> usize {
@@ -103,11 +104,7 @@ fn every_promise_holds_for_batches_and_staged_transactions() {
 #[test]
 fn every_promise_holds_when_bytes_stay_where_they_were_written() {
     let summary = run_all((FIRST_LOCAL_LAYOUT_SEED..).take(100), threads(), run);
-    // Known issue ST44. Once it is fixed, all must pass, and these seeds join `ONCE_FAILED`.
-    let broken = Vec::from_iter(summary.failures().map(|(seed, found)| (seed, found.promise)));
-    let failures = Vec::from_iter(summary.failures());
-    let known = [3_000_014, 3_000_058].map(|seed| (seed, Promise::DrainsPastTheDead));
-    assert_eq!(broken, known, "{failures:#?}");
+    assert_all_pass(&summary);
     let counts = summary.counts();
     assert!(counts.get("nodes: shard_cache_read_bytes").is_some_and(|&count| count > 0));
 }

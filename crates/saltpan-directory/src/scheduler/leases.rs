@@ -144,8 +144,8 @@ impl Leases {
         maintenance
     }
 
-    /// Whether a draining node may have uncommitted shards that are kept for a silent one. Only their writer
-    /// can move them, and it speaks for itself once it has a lease again. Without a `report`, it may have any.
+    /// Whether a draining node may have uncommitted shards that are kept for a silent one. It reports those that
+    /// it has yet to hand off. A writer speaks for itself once it has a lease again. Without a `report`, it may have any.
     fn may_hold_kept_writes(
         &self,
         holder: NodeId,

@@ -38,7 +38,7 @@ pub(crate) fn delete_in_background(node: &Arc<Node>, garbage: Vec<Garbage>) {
 }
 
 /// The shards here that a key covers, of the extents with these numbers.
-fn held(node: &Node, key: SeriesKey, numbers: Range<u32>) -> Vec<ShardKey> {
+pub(super) fn held(node: &Node, key: SeriesKey, numbers: Range<u32>) -> Vec<ShardKey> {
     let extents = key.series.extent(numbers.start)..=key.series.extent(numbers.end - 1);
     let mut keys = node.store.keys_of(extents);
     keys.retain(|shard| shard.placed_by == key.placed_by);

@@ -6,6 +6,7 @@ mod compact;
 pub(crate) mod drain_room;
 pub(crate) mod flatten;
 pub(crate) mod garbage_candidates;
+mod handoff;
 mod repair;
 mod salvage;
 mod scrub;
@@ -24,6 +25,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.host.spawn(async move { collect::delete(&node_for_task, &temporaries) });
     node.host.spawn(collect::reconcile_for_ever(node.clone()));
     node.host.spawn(collect::audit_for_ever(node.clone()));
+    node.host.spawn(handoff::hand_off_while_draining(node.clone()));
     node.host.spawn(salvage::salvage_for_ever(node.clone()));
     node.host.spawn(scrub::scrub_for_ever(node.clone()));
 }

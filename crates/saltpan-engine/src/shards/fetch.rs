@@ -14,7 +14,7 @@ use super::encoded::UNDECODABLE;
 use super::frame_index::FrameIndex;
 use super::peer::Failure;
 use super::reader::{Reader, refresh};
-use super::{Encoded, Location, Protection, Route, Urgency};
+use super::{Encoded, Location, Protection, Route, Urgency, handoff};
 use crate::budget::Reservation;
 use crate::calls::{Backoff, COLLECTED, KEEP_TRYING_FOR};
 use crate::node::Node;
@@ -100,7 +100,11 @@ impl Retry {
             Some(backoff) => backoff.wait().await,
             None => self.backoff = Some(Backoff::new()),
         }
-        let why = match refresh(reader.node, reader.location).await {
+        let listed = refresh(reader.node, reader.location).await;
+        if listed == Ok(false) {
+            Box::pin(handoff::follow(reader.node, reader.location)).await;
+        }
+        let why = match listed {
             Ok(listed) if *reader.location.extent() == *reader.extent => {
                 if let Some(lost) = reader.first_lost(&self.bytes) {
                     return Err(FetchError::Lost(lost));

@@ -10,6 +10,7 @@ mod extent_buffer;
 mod fetch;
 pub(crate) mod flash_shares;
 mod frame_index;
+pub(crate) mod handoff;
 mod read_queue;
 
 mod holder;

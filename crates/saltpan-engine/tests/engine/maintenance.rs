@@ -3,10 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use saltpan_engine::{BeginRequest, Config, Engine, Transaction, Urgency};
+use saltpan_flash::Durability;
 use saltpan_proto::directory::{LockOwner, NodeState};
-use saltpan_proto::{ArraySpec, Axis, CatalogChange, Declared, Index, Intent, NodeId};
+use saltpan_proto::{
+    ArraySpec, Axis, CatalogChange, Declared, Incarnation, Index, Intent, Layout, NodeId, Series,
+    SeriesId, ShardKey, TxnId,
+};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
@@ -204,11 +209,66 @@ fn a_transaction_that_has_not_committed_stays_readable_through_drains_and_single
 }
 
 #[test]
-fn a_drain_waits_for_the_open_writes_of_a_silent_node() {
+fn the_open_writes_of_a_silent_node_outlast_drains_and_two_more_losses() {
+    for (seed, afterwards) in (0..).zip(["switched off", "restarted first", "back empty"]) {
+        World::run(seed, async |world| {
+            let (mut pool, mut nodes) = Pool::found(world, 8, uncompressed).await;
+            let (txn, data) = write_everywhere(&nodes).await;
+            let added = [(); 2].map(|()| pool.add_machine());
+            (0..10).filter(|&other| other != 7).for_each(|other| pool.cut(7, other));
+            nodes.extend(join_all(added.map(|number| pool.start(number))).await);
+            wait_s(8).await;
+            for node in 3..7 {
+                nodes[0].engine.drain(&operator(), NodeId(node as u32)).await.unwrap();
+                if afterwards == "restarted first" {
+                    nodes[node].host.kill();
+                    nodes[node] = pool.start(node).await;
+                }
+                wait_s(30).await;
+                assert_eq!(state(&nodes[0], node).await, NodeState::Drained, "{afterwards}");
+                nodes[node].host.kill();
+                if afterwards == "back empty" {
+                    pool.disks[node].wipe();
+                    nodes[node] = pool.start(node).await;
+                    wait_s(10).await;
+                }
+            }
+            nodes[1..3].iter().for_each(|node| node.host.kill());
+            pool.heal();
+            assert!(read(&txn).await.is_ok_and(|it| it == data), "{afterwards}");
+            assert!(total(&nodes, "handoffs_followed") > 0, "{afterwards}");
+            drop(txn);
+            wait_s(60).await;
+            assert_eq!([0, 7, 8, 9].map(|node| nodes[node].store.shard_count()), [0; 4]);
+        });
+    }
+}
+
+/// Leaves no node room for another shard, or gives all their room back.
+async fn set_flash_full(nodes: &[Node], is_full: bool) {
+    for Node { store, .. } in nodes {
+        let temporary = |number| ShardKey {
+            name: Layout::copies(1).shard_name(SeriesId([9; 3]).extent(number), 0),
+            placed_by: TxnId { node: NodeId(0), incarnation: Incarnation(0), sequence: u64::MAX },
+        };
+        let filler = Bytes::from(vec![0; 256 << 10]);
+        for key in (0..Series::MAX_EXTENTS).map(temporary) {
+            if !is_full {
+                store.delete(key);
+            } else if store.put(key, filler.clone(), Durability::Unsynced).await.is_err() {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_drain_waits_for_the_open_writes_of_a_silent_node_that_no_other_has_room_for() {
     for is_restarted in [false, true] {
         World::run(0, async |world| {
-            let (pool, mut nodes) = Pool::found(world, 8, uncompressed).await;
+            let (pool, mut nodes) = Pool::with_flash(world, 8, 64 << 20, uncompressed).await;
             let (txn, data) = write_everywhere(&nodes).await;
+            set_flash_full(&nodes, true).await;
             (0..7).for_each(|other| pool.cut(7, other));
             wait_s(8).await;
             for node in 4..7 {
@@ -222,6 +282,7 @@ fn a_drain_waits_for_the_open_writes_of_a_silent_node() {
             }
             pool.heal();
             wait_s(10).await;
+            set_flash_full(&nodes, false).await;
             retire(&nodes, 4..7).await;
             assert!(read(&txn).await.is_ok_and(|it| it == data));
         });
@@ -232,8 +293,9 @@ fn a_drain_waits_for_the_open_writes_of_a_silent_node() {
 fn a_drain_waits_for_a_silent_writer_although_its_own_node_goes_away() {
     for ending in ["returns", "restarts", "stays away"] {
         World::run(0, async |world| {
-            let (pool, mut nodes) = Pool::found(world, 8, uncompressed).await;
+            let (pool, mut nodes) = Pool::with_flash(world, 8, 64 << 20, uncompressed).await;
             let (txn, data) = write_everywhere(&nodes).await;
+            set_flash_full(&nodes, true).await;
             let cut_off = |node| (0..8).filter(|&it| it != node).for_each(|it| pool.cut(node, it));
             cut_off(7);
             wait_s(8).await;
@@ -259,6 +321,7 @@ fn a_drain_waits_for_a_silent_writer_although_its_own_node_goes_away() {
             assert_eq!(state(&nodes[0], 4).await, NodeState::Draining, "{ending}");
             pool.heal();
             wait_s(10).await;
+            set_flash_full(&nodes, false).await;
             retire(&nodes, [4]).await;
             nodes[5..7].iter().for_each(|node| node.host.kill());
             assert!(read(&txn).await.is_ok_and(|it| it == data), "{ending}");
@@ -267,7 +330,6 @@ fn a_drain_waits_for_a_silent_writer_although_its_own_node_goes_away() {
 }
 
 #[test]
-#[should_panic(expected = "bug ST44")] // Known issue ST44.
 fn a_drain_ends_within_90_s_although_a_writer_has_died_in_silence() {
     World::run(0, async |world| {
         let (pool, nodes) = Pool::found(world, 8, uncompressed).await;
@@ -277,7 +339,7 @@ fn a_drain_ends_within_90_s_although_a_writer_has_died_in_silence() {
         nodes[7].host.kill();
         nodes[0].engine.drain(&operator(), NodeId(6)).await.unwrap();
         wait_s(90).await;
-        assert_eq!(state(&nodes[0], 6).await, NodeState::Drained, "bug ST44: it still waits");
+        assert_eq!(state(&nodes[0], 6).await, NodeState::Drained);
     });
 }
 
@@ -285,8 +347,9 @@ fn a_drain_ends_within_90_s_although_a_writer_has_died_in_silence() {
 fn a_drain_waits_for_a_silent_node_only_while_writes_are_kept_for_it() {
     for (is_committed, wait) in [(true, 20), (false, 320)] {
         World::run(0, async |world| {
-            let (pool, nodes) = Pool::found(world, 8, uncompressed).await;
+            let (pool, nodes) = Pool::with_flash(world, 8, 64 << 20, uncompressed).await;
             let (txn, _) = write_everywhere(&nodes).await;
+            set_flash_full(&nodes, !is_committed).await;
             if is_committed {
                 txn.commit(WITHIN).await.unwrap();
             }

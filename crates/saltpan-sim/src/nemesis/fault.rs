@@ -13,8 +13,6 @@ use crate::history::Excuse;
 use crate::{Promise, Violation, health};
 
 const LOCKS_FREED_WITHIN: Duration = Duration::from_secs(10);
-/// A silent node's uncommitted writes are kept this long. No drain is allowed that time.
-const WRITES_KEPT_FOR: Duration = Duration::from_secs(300);
 const LOST_FILES_REPORTED_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -289,35 +287,8 @@ impl Strike<'_> {
                 }
             }
         };
-        if let Err(late) = health::eventually(Promise::Progress, is_drained).await {
-            // The drain has failed. What remains is to tell whether ST44 is the whole cause:
-            // it is if the drain lasts until a dead writer's shards are given up, and then ends.
-            let Some(left) = self.wait_left_for_a_dead_writer().await else { return Err(late) };
-            sleep(left).await;
-            let state = health::status(cluster, rng).await.map(|(_, it)| it.nodes[node].state);
-            if state != Ok(NodeState::Draining) {
-                return Err(late);
-            }
-            health::eventually(Promise::Progress, is_drained).await?;
-            let detail = format!("known issue ST44: {}", late.detail);
-            let known = Violation { promise: Promise::DrainsPastTheDead, detail };
-            cluster.history().known_issue.get_or_insert(known);
-        }
+        health::eventually(Promise::Progress, is_drained).await?;
         cluster.history().count("drains finished", 1);
         self.stop(Loss::Wipe).await
-    }
-
-    /// How much longer a dead node's writes are kept, if this one holds some and no committed byte.
-    async fn wait_left_for_a_dead_writer(&self) -> Option<Duration> {
-        let Self { cluster, rng, node, .. } = *self;
-        let (directory, _) = health::status(cluster, rng).await.ok()?;
-        if directory.held_bytes.get(&NodeId(node as u32)).is_some_and(|&bytes| bytes > 0) {
-            return None;
-        }
-        let holder = cluster.running().into_iter().find(|it| it.number == node)?;
-        let writers = holder.store.keys().into_iter().map(|key| key.placed_by.node.0 as usize);
-        let dead = writers.filter(|&writer| cluster.host(writer).is_none());
-        let died = dead.filter_map(|it| cluster.history().last_killed.get(&it).copied()).max()?;
-        (died + WRITES_KEPT_FOR).checked_sub(cluster.world.now())
     }
 }
