@@ -561,6 +561,7 @@ The designs and checks that several of them share:
 - [A rebuild reports, and waits](rebuild-reports-and-waits.md)
 - [A trial of resuming, rebuilding and upgrading](trial-of-the-pool.md)
 - [A trial of spills, the fill value and MPI's datatypes](trial-of-memory.md)
+- [A process that spills is refused guards](guards.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)

@@ -11,7 +11,7 @@ to get wrong bytes from them. Each finding was made by reading, and failed as a 
 | A thread faulted for ever on a page in memory whose guard had been installed and removed. | The pager looked for missing pages only after a reported drop, and a guard is not reported. | It always asks the page tables. The flag is gone. |
 | Under MPICH, a receive with gaps, over `INT_MAX` elements and a count past the view's end died of SIGSEGV. | Its copy keeps the gaps, and all of that is loaded. | It stops with a message. Serving it would fill a copy of 2 GiB or more for each call. |
 
-## CL85 is open: a guard on an evicted page
+## CL85: a guard on an evicted page
 
 A bare `MADV_GUARD_INSTALL` drops a page's bytes. If the page is evicted, and the guard is removed before its block returns, the old bytes come back where zeros are due.
 The kernel sends no event, and the page's entry in `pagemap` is 0 before and after. These were tried in a small C program:
@@ -23,7 +23,7 @@ The kernel sends no event, and the page's entry in `pagemap` is 0 before and aft
 | Lock the spill, so that the call fails | It failed. | `RLIMIT_MEMLOCK` was 8 MiB. |
 
 So a cure exists, but it breaks the memory cap for all large spills, and we chose the cap. The C library's call fails under `saltpan exec`. A guard that is still in place when
-the pager moves or fills its page ends the program.
+the pager moves or fills its page ends the program. [A filter](guards.md) has ended this since.
 
 ## Held datatypes tip MPICH 4.0 over (CL86)
 

@@ -343,7 +343,6 @@ def test_a_page_in_memory_is_zeros_once_its_guard_is_removed(run):
     run(_GUARDS + source)
 
 
-@pytest.mark.open_bug("CL85", raises=AssertionError)
 @pytest.mark.skipif(not _has_guards(), reason="this kernel has no MADV_GUARD_INSTALL")
 def test_an_evicted_page_is_zeros_once_its_guard_is_removed(run):
     source = r"""
@@ -352,6 +351,36 @@ def test_an_evicted_page_is_zeros_once_its_guard_is_removed(run):
             guard_for_a_moment(spill + 4096);
             EXPECT(spill[0] == 1 && spill[8192] == 1);
             EXPECT(all_are(spill + 4096, 4096, 0));
+        }
+    """
+    run(_GUARDS + source)
+
+
+@pytest.mark.skipif(not _has_guards(), reason="this kernel has no MADV_GUARD_INSTALL")
+def test_guards_are_refused_from_the_first_spill_on_in_older_threads_and_children_too(run):
+    source = r"""
+        static char *page;
+        static volatile int has_spilled;
+        static void is_refused(void) {
+            EXPECT(bare(SYS_madvise, page, 4096, GUARD_INSTALL) == -EINVAL);
+            int self = syscall(SYS_pidfd_open, getpid(), 0);
+            EXPECT(syscall(SYS_process_madvise, self, &(struct iovec){page, 4096}, 1, GUARD_INSTALL, 0) == -1 && errno == EINVAL);
+            advise(page, 4096, MADV_DONTNEED);
+        }
+        static void *older(void *nothing) {
+            while (!has_spilled) usleep(1000);
+            return is_refused(), NULL;
+        }
+        int main(void) {
+            pthread_t thread;
+            page = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            start(4096), pthread_create(&thread, NULL, older, NULL);
+            advise(page, 4096, GUARD_INSTALL);
+            EXPECT(prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) == 0);
+            spill = aligned_alloc(4096, 8 * MIB), spill[0] = 1, has_spilled = 1;
+            advise(page, 4096, GUARD_REMOVE);
+            is_refused(), pthread_join(thread, NULL);
+            EXPECT(status_of_child(is_refused) == 0);
         }
     """
     run(_GUARDS + source)

@@ -144,7 +144,7 @@ pub(super) fn reserve(bytes: usize, may_spill: impl Fn() -> bool) -> Place {
     }
     let Some(pool) = claim.connect(settings).cloned() else { return Place::Heap(None) };
     drop(claim);
-    if settings.always_spills || has_ordinary_spills() {
+    if settings.always_spills || (has_ordinary_spills() && super::guards::refuse()) {
         return Place::Spill(pool);
     }
     lock(self::claim()).insist(settings, bytes)

@@ -5,6 +5,7 @@
 //! which the node keeps in memory or on flash.
 
 mod claim;
+mod guards;
 mod heap;
 mod malloc;
 mod spills;
@@ -79,8 +80,8 @@ fn refuse(bytes: usize) -> Address {
     static HAS_TOLD: AtomicBool = AtomicBool::new(false);
     if !HAS_TOLD.swap(true, Ordering::Relaxed) {
         background::warn(&format!(
-            "an allocation of {} does not fit in memory, and cannot spill without userfaultfd and its \
-             write-protection (see `saltpan doctor`); if the program makes no `madvise` or `mprotect` \
+            "an allocation of {} does not fit in memory, and cannot spill without userfaultfd, its \
+             write-protection (see `saltpan doctor`) and seccomp; if the program makes no `madvise` or `mprotect` \
              call that bypasses the C library, set SALTPAN_SPILL=always",
             Size(bytes as u64)
         ));
