@@ -8,6 +8,7 @@ mod endings;
 mod model;
 mod pool;
 mod program;
+mod racing_stores;
 mod sessions;
 mod tiers;
 mod users;
