@@ -15,6 +15,8 @@ the index long before its pages are freed. In between they looked like a program
 | Count evicted blocks until they are dropped | Four places evict. |
 | **Each arena counts the memory that the node gave it**, before it is taken and until it is freed | Built. The bound no longer depends on the index. |
 
+With twelve writers on a full cache of 5.5 GiB, the cache now dips by 390 to 670 MiB, where it dipped by 1,300 to 1,880 (three runs each).
+
 ## A job's limit
 
 The limit was read only for a heap claim, so a program with a small heap and a large writable view was killed. The governor now looks when a program
