@@ -13,6 +13,7 @@ use crate::founding::RebuildArgs;
 use crate::job::JobArgs;
 use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
+use crate::mount::MountArgs;
 use crate::moving::RenumberArgs;
 use crate::standin::UpArgs;
 use crate::upgrade::UpgradeArgs;
@@ -113,6 +114,13 @@ pub enum Command {
     Catalog(CatalogCommand),
     /// Show which nodes hold an array, so that a job can run beside its data
     Locate(LocateArgs),
+    /// Show the pool as read-only netCDF and .npy files
+    Mount(MountArgs),
+    /// End a mount
+    Unmount {
+        /// Where the pool is mounted
+        dir: PathBuf,
+    },
     /// Load netCDF files or Zarr stores: import FILE... NAME [--along DIM]
     Import(Delegated),
     /// Write a netCDF file or Zarr store: export NAME FILE

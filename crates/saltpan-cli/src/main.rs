@@ -13,6 +13,7 @@ mod job;
 mod key;
 mod locate;
 mod locks;
+mod mount;
 mod moving;
 mod package;
 mod preload;
@@ -71,6 +72,8 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Drain { node, .. } => drain::drain(&target, node),
         Command::Catalog(command) => catalog::run(&target, command),
         Command::Locate(args) => locate::run(&target, &args),
+        Command::Mount(args) => mount::mount(&target, &args),
+        Command::Unmount { dir } => mount::unmount(&dir),
         Command::Demo(rest) => delegate::to_bench(&["demo"], &rest.args),
         Command::Bench(rest) => delegate::to_bench(&[], &rest.args),
         Command::Import(rest) => delegate::to_python(&target, "import", &rest.args),

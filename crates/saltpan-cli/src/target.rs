@@ -54,6 +54,16 @@ impl Target {
         self.dir.as_deref().map(StandIns::open).transpose()
     }
 
+    /// Connects to the node that this process is attached to, if that is of this pool; or else to any.
+    pub fn connect_as_program(&self) -> Result<Pool> {
+        const SOCKET: &str = "SALTPAN_SOCKET";
+        let is_this_pool = self.environment().iter().all(|(name, _)| *name != SOCKET);
+        match std::env::var_os(SOCKET) {
+            Some(socket) if is_this_pool => Ok(Pool::connect_socket(socket)?),
+            _ => self.connect(),
+        }
+    }
+
     pub fn connect(&self) -> Result<Pool> {
         connect(self.stand_ins()?.as_ref())
     }

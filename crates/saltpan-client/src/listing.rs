@@ -50,6 +50,31 @@ impl Pool {
         self.whole(ArrayListing { prefix: prefix.into(), with_attrs, ..ArrayListing::default() })
     }
 
+    /// A group's own arrays and groups. They are of one version if its [stamp](Self::stamp) is the same
+    /// before and after.
+    pub fn children(&self, group: &str, with_attrs: bool) -> Result<Listing> {
+        let mut asked =
+            ArrayListing { prefix: group.into(), with_attrs, ..ArrayListing::default() };
+        let start = if group.is_empty() { 0 } else { group.len() + 1 };
+        let is_child = |name: &str| name.get(start..).is_some_and(|part| !part.contains('/'));
+        let mut listing = Listing::default();
+        loop {
+            let page = self.page(&asked)?;
+            listing.arrays.extend(page.items.into_iter().filter(|it| is_child(&it.spec.name)));
+            listing.groups.extend(page.groups.into_iter().filter(|it| is_child(&it.name)));
+            if page.is_last {
+                return Ok(listing.sorted());
+            }
+            // Skip the rest of the subgroup in which the page ends.
+            asked.after = Some(match page.last.get(start..).and_then(|rest| rest.find('/')) {
+                Some(slash) => {
+                    format!("{}{}", &page.last[..=start + slash], char::MAX).max(page.last)
+                }
+                None => page.last,
+            });
+        }
+    }
+
     /// What is hidden, and has a name that is longer than `start` and begins with it. That is not of
     /// one version, so nobody can hold this up. What keeps its name throughout is in it.
     pub fn list_staged(&self, start: &str) -> Result<Listing> {

@@ -84,6 +84,8 @@ pub struct Opened {
     pub selection: Selection,
     /// The shape of its view.
     pub shape: Vec<u64>,
+    /// No version after this one, up to the transaction's, has changed the array's bytes or length.
+    pub last_change: Version,
 }
 
 /// A commit that happened.

@@ -369,6 +369,7 @@ fn open(intent: &Intent) -> Opened {
     let (selection, shape) = index.resolve(&spec.shape, 1).unwrap();
     let access = Access { owner: 0, group: 0, mode: 0o666 };
     Opened {
+        last_change: Version(u64::MAX),
         array: ArrayInfo {
             id: ArrayId(1),
             spec,

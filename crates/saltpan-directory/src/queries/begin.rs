@@ -278,6 +278,7 @@ fn open(arrays: &Arrays, array: &Array, epoch: Epoch, intent: &Intent) -> Result
         }
     };
     let (id, access) = (array.id, array.access);
+    let last_change = array.last_write.max(array.last_append).max(array.last_truncation);
     let array = ArrayInfo { id, spec, access, written_bytes: 0, modified_s: 0, position: 0 };
-    Ok(Opened { array, selection, shape })
+    Ok(Opened { array, selection, shape, last_change })
 }

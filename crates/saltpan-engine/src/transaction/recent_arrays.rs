@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::{ArrayId, ArrayInfo, Declared, Intent, Opened};
+use saltpan_proto::{ArrayId, ArrayInfo, Declared, Intent, Opened, Version};
 use tokio::time::Instant;
 
 /// After a longer silence a write takes its lock first. If the directory has stopped meanwhile, it
@@ -48,6 +48,6 @@ impl RecentArrays {
         let array = self.0.lock().get(array).filter(is_usable)?.array.clone();
         let (selection, shape) = index.resolve(&array.spec.shape, array.spec.item_bytes).ok()?;
         ((1..=MAX_BYTES).contains(&selection.len()) && selection.run_count() <= MAX_RUNS)
-            .then_some(Opened { array, selection, shape })
+            .then_some(Opened { array, selection, shape, last_change: Version(u64::MAX) })
     }
 }

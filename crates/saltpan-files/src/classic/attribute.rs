@@ -1,0 +1,174 @@
+//! The catalog's attributes, which `python/saltpan/_encoding.py` writes, as netCDF's.
+
+use indexmap::IndexMap;
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::types::Type;
+use crate::dtype::Dtype;
+
+/// Marks an object that stands for what JSON lacks.
+const TAG: &str = "$numpy";
+
+pub(super) type Attributes = IndexMap<String, Attribute>;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Attribute {
+    Text(Vec<u8>),
+    Integers(Type, Vec<i128>),
+    Floats(Type, Vec<f64>),
+}
+
+/// What is neither text nor a row of numbers becomes its JSON. None if the text is no JSON object.
+pub(super) fn parse(text: &str) -> Option<Attributes> {
+    let values: IndexMap<String, Value> =
+        if text.is_empty() { IndexMap::new() } else { serde_json::from_str(text).ok()? };
+    let convert =
+        |value| Attribute::of(&value).unwrap_or_else(|| value.to_string().as_str().into());
+    Some(values.into_iter().map(|(name, value)| (name, convert(value))).collect())
+}
+
+impl From<&str> for Attribute {
+    fn from(text: &str) -> Self {
+        Self::Text(text.into())
+    }
+}
+
+impl Attribute {
+    fn of(value: &Value) -> Option<Self> {
+        match value {
+            Value::String(text) => Some(text.as_str().into()),
+            Value::Number(number) => Some(match number.as_i128() {
+                Some(it) if Type::Int64.holds(it) => Self::Integers(Type::Int64, vec![it]),
+                Some(it) => Self::Integers(Type::UnsignedInt64, vec![it]),
+                None => Self::Floats(Type::Double, vec![number.as_f64()?]),
+            }),
+            Value::Array(items) => {
+                Self::joined(&items.iter().map(Self::of).collect::<Option<Vec<_>>>()?)
+            }
+            _ => Self::untagged(value.get(TAG)?),
+        }
+    }
+
+    fn untagged(tagged: &Value) -> Option<Self> {
+        match tagged[0].as_str()? {
+            "float" => {
+                return Some(Self::Floats(Type::Double, vec![tagged[1].as_str()?.parse().ok()?]));
+            }
+            "bytes" => return hex::decode(tagged[1].as_str()?).ok().map(Self::Text),
+            _ => {}
+        }
+        let (_, dtype, item_bytes, shape, data) =
+            <(&str, &str, u64, Vec<u64>, &str)>::deserialize(tagged).ok()?;
+        let (dtype, data) = (Dtype::parse(dtype, item_bytes)?, hex::decode(data).ok()?);
+        let words = |bytes: usize| {
+            data.chunks_exact(bytes).map(move |word| {
+                let add = |sum: u64, &byte: &u8| sum << 8 | u64::from(byte);
+                if dtype.is_big_endian {
+                    word.iter().fold(0, add)
+                } else {
+                    word.iter().rfold(0, add)
+                }
+            })
+        };
+        if dtype.kind == 'U' && shape.is_empty() {
+            let text: String =
+                words(4).map(|it| char::from_u32(it as u32)).collect::<Option<_>>()?;
+            return Some(text.trim_end_matches('\0').into());
+        }
+        let kind = Type::of(dtype).filter(|_| "Sbiuf".contains(dtype.kind) && shape.len() <= 1)?;
+        let (words, spare_bits) = (words(kind.bytes()), 64 - 8 * kind.bytes());
+        Some(match kind {
+            Type::Char if shape.is_empty() => Self::Text(data.clone()),
+            Type::Char => return None,
+            Type::Float => {
+                Self::Floats(kind, words.map(|it| f32::from_bits(it as u32).into()).collect())
+            }
+            Type::Double => Self::Floats(kind, words.map(f64::from_bits).collect()),
+            _ if kind.is_signed_integer() => {
+                let extend = |word: u64| i128::from((word << spare_bits) as i64 >> spare_bits);
+                Self::Integers(kind, words.map(extend).collect())
+            }
+            _ => Self::Integers(kind, words.map(i128::from).collect()),
+        })
+    }
+
+    /// Single numbers as one row, in their own type if they share it.
+    fn joined(items: &[Self]) -> Option<Self> {
+        let first = items.first().map_or(Type::Double, Self::kind);
+        let kind = match items.iter().any(|it| it.kind() != first) {
+            true if items.iter().any(|it| it.kind().is_float()) => Type::Double,
+            true => Type::Int64,
+            false => first,
+        };
+        let (mut integers, mut floats) = (Vec::new(), Vec::new());
+        for item in items {
+            match item.as_element_of(kind)? {
+                Self::Text(_) => return None,
+                Self::Integers(_, one) => integers.extend(one),
+                Self::Floats(_, one) => floats.extend(one),
+            }
+        }
+        Some(if kind.is_float() {
+            Self::Floats(kind, floats)
+        } else {
+            Self::Integers(kind, integers)
+        })
+    }
+
+    /// None unless it is one value that fits. It may be rounded to a float.
+    pub(super) fn as_element_of(&self, kind: Type) -> Option<Self> {
+        let (integer, float) = match self {
+            _ if self.len() != 1 => return None,
+            Self::Text(_) => return (kind == Type::Char).then(|| self.clone()),
+            Self::Integers(_, it) => (Some(it[0]), it[0] as f64),
+            Self::Floats(_, it) => ((it[0].fract() == 0.0).then_some(it[0] as i128), it[0]),
+        };
+        match kind {
+            Type::Char => None,
+            Type::Float if float.is_finite() && (float as f32).is_infinite() => None,
+            Type::Float | Type::Double => Some(Self::Floats(kind, vec![float])),
+            _ => integer.filter(|&it| kind.holds(it)).map(|it| Self::Integers(kind, vec![it])),
+        }
+    }
+
+    pub(super) fn kind(&self) -> Type {
+        match *self {
+            Self::Text(_) => Type::Char,
+            Self::Integers(kind, _) | Self::Floats(kind, _) => kind,
+        }
+    }
+
+    /// A type of CDF-2 that holds it exactly.
+    pub(super) fn kind_in_cdf2(&self) -> Option<Type> {
+        match self {
+            Self::Integers(kind, all) if kind.needs_cdf5() => {
+                all.iter().all(|&it| Type::Int.holds(it)).then_some(Type::Int)
+            }
+            _ => Some(self.kind()),
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        match self {
+            Self::Text(all) => all.len(),
+            Self::Integers(_, all) => all.len(),
+            Self::Floats(_, all) => all.len(),
+        }
+    }
+
+    /// Its values as a file has them, in one of its two kinds.
+    pub(super) fn encode(&self, kind: Type) -> Vec<u8> {
+        match self {
+            Self::Text(all) => all.clone(),
+            Self::Integers(_, all) => all
+                .iter()
+                .flat_map(|it| it.to_be_bytes().into_iter().skip(16 - kind.bytes()))
+                .collect(),
+            Self::Floats(Type::Float, all) => {
+                all.iter().flat_map(|&it| (it as f32).to_be_bytes()).collect()
+            }
+            Self::Floats(_, all) => all.iter().flat_map(|it| it.to_be_bytes()).collect(),
+        }
+    }
+}

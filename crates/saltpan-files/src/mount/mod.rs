@@ -1,0 +1,38 @@
+//! The pool as a read-only filesystem, through FUSE.
+
+mod file;
+mod filesystem;
+mod inodes;
+mod members;
+mod names;
+
+use std::io;
+use std::path::Path;
+
+use fuser::{Config, MountOption, Session};
+use saltpan_client::Pool;
+
+use self::filesystem::Filesystem;
+
+/// What the system's table of mounts gives as the source of each.
+pub const FILESYSTEM_NAME: &str = "saltpan";
+/// A thread waits for each request that the node is serving.
+const THREADS: usize = 16;
+
+/// A mounted filesystem. Only its own user can enter it.
+pub struct Mount(Session<Filesystem>);
+
+impl Mount {
+    /// Mounts the pool on a folder. Programs wait there until it is [served](Self::serve).
+    pub fn new(pool: Pool, folder: &Path) -> io::Result<Self> {
+        let mut config = Config::default();
+        config.mount_options = vec![MountOption::RO, MountOption::FSName(FILESYSTEM_NAME.into())];
+        config.n_threads = Some(THREADS);
+        Session::new(Filesystem::new(pool), folder, &config).map(Self)
+    }
+
+    /// Serves it until it is unmounted.
+    pub fn serve(self) -> io::Result<()> {
+        self.0.run()
+    }
+}

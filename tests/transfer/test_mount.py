@@ -1,0 +1,294 @@
+"""The pool as files, read by the tools that scientists have."""
+
+import contextlib
+import errno
+import os
+import signal
+import subprocess
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from saltpan.transfer import import_dataset
+from saltpan.xarray import write_dataset
+from standins import COMMAND, StandIns, noise, wait_until
+
+
+@contextlib.contextmanager
+def mounted(stand_ins: StandIns, folder: Path) -> Iterator[Path]:
+    stand_ins.command("mount", folder)
+    try:
+        yield folder
+    finally:
+        tool("fusermount3", "-uz", folder)
+
+
+@pytest.fixture
+def mount(stand_ins: StandIns, tmp_path: Path) -> Iterator[Path]:
+    with mounted(stand_ins, tmp_path / "mount") as folder:
+        yield folder
+
+
+def tool(*args: object) -> str:
+    done = subprocess.run([*map(str, args)], capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def magic(path: Path) -> bytes:
+    with open(path, "rb") as file:
+        return file.read(4)
+
+
+@pytest.fixture
+def model_file(pool: saltpan.Pool, tmp_path: Path) -> Path:
+    """A model's output, which has been imported as `ocean`."""
+    path, random = tmp_path / "ocean.nc", np.random.default_rng(1)
+    with netCDF4.Dataset(path, "w", format="NETCDF3_64BIT_OFFSET") as file:
+        for name, length in {"time": None, "lat": 91, "lon": 181}.items():
+            file.createDimension(name, length)
+            file.createVariable(name, "f8", name)[:] = np.arange(length or 7)
+        file["time"].units = "days since 2000-01-01"
+        file["lat"].units, file["lon"].units = "degrees_north", "degrees_east"
+        temp = file.createVariable("temp", "f4", ("time", "lat", "lon"), fill_value=1e20)
+        temp[:] = np.ma.masked_less(random.random((7, 91, 181)), 0.1)
+        salt = file.createVariable("salt", "i2", ("time", "lat", "lon"))
+        salt.setncatts({"scale_factor": np.float32(0.01), "valid_range": np.int16([-5, 4000])})
+        salt[:] = 35 * random.random((7, 91, 181))
+        file.createVariable("mask", "i1", ("lat", "lon"))[:] = random.integers(2, size=(91, 181))
+        file.setncatts({"title": "Straße", "step": 0.1 + 0.2, "member": np.int32(3)})
+    import_dataset(pool, path, "ocean")
+    return path
+
+
+def test_ncdump_cdo_nco_and_r_read_what_the_models_file_has(mount, model_file, tmp_path):
+    in_r = "f <- ncdf4::nc_open(commandArgs(TRUE)); cat(sum(ncdf4::ncvar_get(f, 'temp'), na.rm=TRUE))"
+    for command in (
+        ["ncdump", "-p", "9,17"],
+        ["ncdump", "-k"],
+        ["cdo", "-s", "infon", "-timmean"],
+        ["ncks", "-d", "time,3", "-d", "lat,10,12"],
+        ["Rscript", "-e", in_r],
+    ):
+        expected = tool(*command, model_file).splitlines()
+        assert expected
+        assert tool(*command, mount / "ocean.nc").splitlines() == expected
+
+
+def test_each_type_reads_as_through_xarrays_engine(pool, mount):
+    numbers = [f"{kind}{size}" for kind in "iu" for size in (1, 2, 4, 8)] + ["f4", "f8", "?"]
+    dataset = xr.Dataset({f"v{n}": ("x", np.array([1, 0, 7], it)) for n, it in enumerate(numbers)})
+    dataset["scalar"] = 2.5
+    dataset.attrs = {"large": 2**40, "row": [1, 2.5], "last_bit": 1.1362275116276523e-08}
+    write_dataset(dataset, "all", pool=pool)
+    raw = {
+        "swapped": np.array([1, 2, 3], ">i4"),
+        "words": np.array([b"a", b"bcd", b"ef"]),
+        "flags": np.array([True, False, True]),
+        "dates": np.array(["2001-02-03", "NaT", "1969-01-01"], "M8[s]"),
+        "spans": np.array([1, "NaT", -3], "m8[ms]"),
+    }
+    expected = xr.open_dataset("all", engine="saltpan", pool=pool).load()
+    for name, values in raw.items():
+        array = pool.create(f"all/{name}", (3,), values.dtype)
+        array[:], array.dims = values, ("x",)
+    assert magic(mount / "all.nc") == b"CDF\5"
+    with xr.open_dataset(mount / "all.nc", engine="netcdf4") as read:
+        xr.testing.assert_identical(read.drop_vars(raw), expected)
+        for name, values in raw.items():
+            np.testing.assert_array_equal(read[name], values)
+
+
+def test_what_netcdf_cannot_hold_is_named_and_lengths_that_disagree_get_dimensions(pool, mount):
+    kinds = {"a": (4, "f4"), "b": (5, "f4"), "wave": (4, "c8"), "text": (4, "U3")}
+    for name, (length, dtype) in kinds.items():
+        pool.create(f"g/{name}", (length,), dtype, attrs={"_FillValue": 1e20, "n": 3}).dims = ("t",)
+    pool.create("g/hollow", (2, 0), "f4")
+    pool.create("g/unnamed", (2,), "i4")
+    assert magic(mount / "g.nc") == b"CDF\2"
+    engine = xr.open_dataset("g", engine="saltpan", pool=pool, decode_cf=False)
+    with netCDF4.Dataset(mount / "g.nc") as file:
+        dims = {name: variable.dimensions for name, variable in file.variables.items()}
+        assert dims == {name: engine[name].dims for name in ("a", "b", "unnamed")}
+        assert file["b"][:].mask.all()
+        assert [it.split()[0] for it in file.saltpan_left_out.split("; ")] == ["wave", "text", "hollow"]
+
+
+@pytest.mark.parametrize("records", [0, 1, 5])
+def test_a_lone_variable_has_its_records_unpadded(pool, mount, tmp_path, records):
+    values = np.arange(records * 3, dtype="i2").reshape(records, 3)
+    xr.Dataset({"v": (("t", "x"), values)}).to_netcdf(tmp_path / "in.nc", unlimited_dims=["t"])
+    import_dataset(pool, tmp_path / "in.nc", "lone")
+    with netCDF4.Dataset(mount / "lone.nc") as file:
+        assert file.dimensions["t"].isunlimited()
+        np.testing.assert_array_equal(file["v"][:], values)
+
+
+def test_a_subgroup_has_the_coordinates_of_its_dataset(pool, mount):
+    coords = {"x": ("x", [1.0, 2.0], {"bounds": "edges"}), "y": [0.0]}
+    write_dataset(xr.Dataset({"edges": (("x", "n"), np.eye(2))}, coords), "top", pool=pool)
+    pool.create("top/run/u", (2,), "f4").dims = ("x",)
+    pool.create_group("top/empty", attrs={"title": "none yet"})
+    with netCDF4.Dataset(mount / "top/run.nc") as file:
+        assert [*file.variables] == ["u", "x", "edges"]
+        assert file["x"][:].tolist() == [1, 2]
+    with netCDF4.Dataset(mount / "top/empty.nc") as file:
+        assert (file.title, file.variables) == ("none yet", {})
+
+
+@pytest.mark.parametrize(("names", "version"), [("u", b"CDF\2"), ("uv", b"CDF\5")])
+def test_the_last_value_of_a_vast_dataset_is_in_its_place(pool, mount, names, version):
+    for value, name in enumerate(names, 1):
+        pool.create(f"vast/{name}", (7500, 1000, 1000, 1000), "f4")[-1, -1, -1, -1] = value
+    assert magic(mount / "vast.nc") == version
+    with netCDF4.Dataset(mount / "vast.nc") as file:
+        for value, name in enumerate(names, 1):
+            assert file[name][-1, -1, -1, -2:].tolist() == [0, value]
+
+
+def test_numpy_loads_and_maps_arrays(pool, mount):
+    arrays = [
+        noise(1, 9_000_000).view("u4").reshape(1500, 1500),
+        np.array(3.5),
+        np.zeros((0, 4), "c8"),
+        np.array([(1, "é")], [("größe", ">i2"), ("名", "U2")]),
+    ]
+    for number, values in enumerate(arrays):
+        pool.create(f"a{number}", values.shape, values.dtype)[...] = values
+        for mode in (None, "r"):
+            read = np.load(mount / f"a{number}.npy", mmap_mode=mode)
+            np.testing.assert_array_equal(np.asarray(read), values, strict=True)
+
+
+def test_folders_list_groups_arrays_and_snapshots(pool, mount):
+    many = xr.Dataset({f"v{number}": ((), 0) for number in range(1200)})
+    write_dataset(many, "g/many", pool=pool)
+    for name in ("g/z", "g/many-more/x", "h"):
+        pool.create(name, (1,), "i4")[0] = 1
+    pool.create_snapshot("daily/7", "g")
+    pool.open("g/z")[0] = 2
+    pool.delete("g/many-more/x")
+    assert os.listdir(mount) == [".snapshots", "g", "g.nc", "h.npy"]
+    assert os.listdir(mount / "g") == ["many", "many-more", "many-more.nc", "many.nc", "z.npy"]
+    assert sum(it.stat().st_size > 0 for it in (mount / "g/many").iterdir()) == 1200
+    kept = mount / ".snapshots/daily/7"
+    assert [os.listdir(it) for it in (kept.parents[1], kept.parent, kept)] == [["daily"], ["7"], ["g", "g.nc"]]
+    assert np.load(kept / "g/many-more/x.npy") == 1
+    assert [xr.load_dataset(it / "g.nc").z.item() for it in (kept, mount)] == [1, 2]
+    pool.delete_snapshot("daily/7")
+    assert not any(it.exists() for it in (kept, mount / "g/many-more/x.npy", mount / "h.nc"))
+    with pytest.raises(OSError, match="Read-only"):
+        (mount / "h.npy").write_bytes(b"")
+
+
+def test_an_open_file_keeps_its_version_and_the_next_has_the_commit(pool, mount):
+    path, array = mount / "a.npy", pool.create("a", (3 << 20,), "u1")
+    array[:] = 1
+    with open(path, "rb", buffering=0) as old:
+        first = os.fstat(old.fileno())
+        pool.create("other", (1,), "u1")[0] = 1
+        assert path.stat().st_ino == first.st_ino
+        array[:] = 2
+        assert path.stat().st_ino != first.st_ino
+        assert (np.load(path) == 2).all()
+        with array.append(1) as row:
+            row[:] = 3
+        assert np.load(path)[-2:].tolist() == [2, 3]
+        pool.delete("a")
+        assert os.fstat(old.fileno()).st_size == first.st_size
+        assert np.load(old).tobytes() == b"\1" * (3 << 20)
+
+
+def test_a_batch_and_a_restore_are_not_hidden_by_the_kernels_cache(stand_ins, pool, mount):
+    path, array = mount / "a.npy", pool.create("a", (1,), "u1")
+    pool.create_snapshot("before", "a")
+    assert np.load(path) == 0
+    with pool.batch() as batch:
+        with pool.transaction(array.write(), batch=batch) as (y,):
+            y[:] = 1
+        assert np.load(path) == 0
+    assert np.load(path) == 1
+    stand_ins.command("restore", "--snapshot", "before", "--overwrite")
+    assert np.load(path) == 0
+    pool.delete_snapshot("before")
+
+
+def test_a_file_is_of_one_version_however_fast_the_commits_come(pool, mount):
+    u, v = (pool.create(f"g/{name}", (100_000,), "i4") for name in "uv")
+    committed = [0]
+
+    def commit() -> None:
+        for step in range(1, 150):
+            with pool.transaction(u.write(), v.write()) as (x, y):
+                x[:] = y[:] = step
+            committed[0] = step
+
+    (writer := threading.Thread(target=commit)).start()
+    seen = set()
+    while writer.is_alive():
+        at_least = committed[0]
+        values = np.frombuffer((mount / "g.nc").read_bytes()[-800_000:], ">i4")
+        assert at_least <= values.min() == values.max()
+        seen.add(values[0])
+    assert len(seen) > 1
+
+
+def test_lost_bytes_give_eio_and_the_others_can_be_read(start_pool, tmp_path):
+    stand_ins = start_pool(4)
+    stand_ins.connect(0).create("a", (2, 4 << 20), "u1", scratch=True)[0] = noise(0, 4 << 20)
+    stand_ins.connect(3).open("a")[1] = noise(1, 4 << 20)
+    stand_ins.kill(3, wipe=True)
+    wait_until(lambda: stand_ins.status()["lost_bytes"], "the loss is known")
+    with mounted(stand_ins, tmp_path / "mount") as mount, open(mount / "a.npy", "rb") as file:
+        file.seek(-8 << 20, os.SEEK_END)
+        assert file.read(3 << 20) == noise(0, 4 << 20)[: 3 << 20].tobytes()
+        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+            file.read()
+
+
+def test_only_its_own_user_can_enter_a_mount(stand_ins, pool, public_dir, second_user):
+    pool.create("a", (1,), "u1", mode=0o644)
+    with mounted(stand_ins, public_dir / "mount") as mount:
+        assert np.load(mount / "a.npy") == 0
+        for command in (["ls", mount], ["cat", mount / "a.npy"]):
+            done = subprocess.run(command, user=second_user, capture_output=True, check=False)
+            assert b"Permission denied" in done.stderr
+
+
+def test_mounting_and_unmounting_say_what_is_wrong(stand_ins, pool, tmp_path):
+    def refusal(*args: object) -> str:
+        done = stand_ins.command(*args, check=False)
+        assert (done.returncode != 0, done.stderr.count("\n")) == (True, 1), done.stderr
+        return done.stderr
+
+    pool.create("a", (1,), "u1")
+    stand_ins.command("mount", folder := tmp_path / "a folder")
+    try:
+        assert "mounted already" in refusal("mount", folder)
+        assert "name an empty folder" in refusal("mount", tmp_path)
+        with open(folder / "a.npy", "rb"):
+            assert "close its files" in refusal("unmount", folder)
+    finally:
+        stand_ins.command("unmount", folder)
+    assert os.listdir(folder) == []
+    assert "no pool is mounted" in refusal("unmount", folder)
+    env = stand_ins.env() | {"PATH": "/nowhere"}
+    done = subprocess.run([COMMAND, "mount", folder], env=env, capture_output=True, check=False)
+    assert b"install the package fuse3" in done.stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_mount_whose_process_is_ended_can_be_cleared_away(stand_ins, tmp_path, number):
+    command = [COMMAND, "mount", "--foreground", tmp_path]
+    with subprocess.Popen(command, env=stand_ins.env(), stdout=subprocess.PIPE) as server:
+        assert b"is mounted" in server.stdout.readline()
+        server.send_signal(number)
+    if number == signal.SIGKILL:
+        stand_ins.command("unmount", tmp_path)
+    assert os.listdir(tmp_path) == []
