@@ -278,7 +278,7 @@ def test_mounting_and_unmounting_say_what_is_wrong(stand_ins, pool, tmp_path):
         stand_ins.command("unmount", folder)
     assert os.listdir(folder) == []
     assert "no pool is mounted" in refusal("unmount", folder)
-    env = stand_ins.env() | {"PATH": "/nowhere"}
+    env = stand_ins.env | {"PATH": "/nowhere"}
     done = subprocess.run([COMMAND, "mount", folder], env=env, capture_output=True, check=False)
     assert b"install the package fuse3" in done.stderr
 
@@ -286,7 +286,7 @@ def test_mounting_and_unmounting_say_what_is_wrong(stand_ins, pool, tmp_path):
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
 def test_a_mount_whose_process_is_ended_can_be_cleared_away(stand_ins, tmp_path, number):
     command = [COMMAND, "mount", "--foreground", tmp_path]
-    with subprocess.Popen(command, env=stand_ins.env(), stdout=subprocess.PIPE) as server:
+    with subprocess.Popen(command, env=stand_ins.env, stdout=subprocess.PIPE) as server:
         assert b"is mounted" in server.stdout.readline()
         server.send_signal(number)
     if number == signal.SIGKILL:
