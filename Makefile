@@ -13,7 +13,7 @@ WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) / 4)))
 FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
 # With few cores the suites take turns.
 SUITES_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : 2)))
-DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
+DEBIAN_PACKAGES := cdo fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
 LOWEST_TESTS := tests/datasets/test_xarray_dask.py tests/datasets/test_xarray_suite.py tests/transfer/test_read_back.py tests/groups/test_groups.py tests/datasets/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"

@@ -564,6 +564,8 @@ The designs and checks that several of them share:
 - [A trial of resuming, rebuilding and upgrading](trial-of-the-pool.md)
 - [A trial of spills, the fill value and MPI's datatypes](trial-of-memory.md)
 - [A process that spills is refused guards](guards.md)
+- [A pending call keeps its datatype as plain data](typemaps.md)
+- [The pool as files](mount.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)

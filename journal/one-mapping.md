@@ -88,7 +88,7 @@ The second userfaultfd that watched mapped blocks, the locking of spills, and th
 
 ## What is left
 
-- A bare `MADV_GUARD_INSTALL` is not reported. On a page that is evicted, and whose guard is removed before its block returns, the old bytes come back. Otherwise the pager dies. The C library's call fails under `saltpan exec`. This is [CL85](trial-of-memory.md#cl85-is-open-a-guard-on-an-evicted-page).
+- A bare `MADV_GUARD_INSTALL` is not reported. On a page that is evicted, and whose guard is removed before its block returns, the old bytes come back. Otherwise the pager dies. The C library's call fails under `saltpan exec`. This is [CL85](trial-of-memory.md#cl85-a-guard-on-an-evicted-page), which [a filter](guards.md) has ended since.
 - No kernel but Linux 7.3 on x86-64 was run. The others are known from their source, and a kernel without write-protection is simulated.
 
 **Tests.** `tests/views/test_own_memory.py`, with and without kernel faults.

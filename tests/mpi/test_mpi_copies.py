@@ -341,25 +341,31 @@ def test_a_datatype_may_be_freed_while_its_call_is_pending(run_c, library, calls
 
 
 @pytest.mark.parametrize("library", [DEBIAN_MPICH, MPICH, OPEN_MPI], ids=str)
-def test_too_many_held_datatypes_stop_only_a_program_of_mpich_4(run_c, library):
-    printed = run_c(library, "holds", "receives", 2000, ranks=1)
-    assert ("different datatypes" if library is DEBIAN_MPICH else "all right") in printed, printed
+def test_thousands_of_pending_receives_may_each_have_a_datatype(run_c, library):
+    assert run_c(library, "holds", "receives", 2000, ranks=1) == "all right\n"
 
 
-@pytest.mark.parametrize("case", ["arrived 500 600 0", "nested 500 0 0", "arrived 500 0 600"])
-def test_holds_that_take_mpich_4_near_its_last_good_handle_stop_the_program(run_c, pool, case):
+@pytest.mark.parametrize("case", ["arrived 500 600 0", "nested 500 0 0", "arrived 30 0 760"])
+@pytest.mark.parametrize("memory", [[], ["plain"]], ids=["view", "control"])
+def test_pending_receives_take_none_of_mpich_4s_good_handles(run_c, case, memory):
     """On ordinary memory it lets go of each type as the message arrives."""
-    assert run_c(DEBIAN_MPICH, "holds", *case.split(), "plain", ranks=1) == "all right\n"
-    pool.delete("a")
-    assert "different datatypes" in run_c(DEBIAN_MPICH, "holds", *case.split(), ranks=1)
+    assert run_c(DEBIAN_MPICH, "holds", *case.split(), *memory, ranks=1) == "all right\n"
 
 
-@pytest.mark.open_bug("CL86", raises=AssertionError)
 @pytest.mark.parametrize("memory", [[], ["plain"]], ids=["view", "control"])
 def test_types_that_are_made_beside_held_ones_are_packed_whole(run_c, memory):
-    printed = run_c(DEBIAN_MPICH, "holds", "arrived", 500, 0, 600, *memory, ranks=1)
-    assert "packed short" not in printed
-    assert printed == "all right\n" or "different datatypes" in printed, printed
+    assert run_c(DEBIAN_MPICH, "holds", "arrived", 500, 0, 600, *memory, ranks=1) == "all right\n"
+
+
+@pytest.mark.parametrize("library", [DEBIAN_MPICH, MPICH], ids=str)
+def test_pending_calls_move_the_bytes_that_mpi_packs_for_any_datatype(run_c, library):
+    assert run_c(library, "typemaps", "random", ranks=1) == "all right\n"
+
+
+@pytest.mark.parametrize("library", [DEBIAN_MPICH, MPICH], ids=str)
+def test_a_freed_request_that_would_keep_a_datatype_stops_only_mpich_4(run_c, library):
+    printed = run_c(library, "typemaps", "freed", ranks=1)
+    assert ("call MPI_Wait first" if library is DEBIAN_MPICH else "all right") in printed, printed
 
 
 _MEMORIES = ["view", pytest.param("plain", id="control")]

@@ -68,7 +68,9 @@ def model_file(pool: saltpan.Pool, tmp_path: Path) -> Path:
 
 
 def test_ncdump_cdo_nco_and_r_read_what_the_models_file_has(mount, model_file, tmp_path):
-    in_r = "f <- ncdf4::nc_open(commandArgs(TRUE)); cat(sum(ncdf4::ncvar_get(f, 'temp'), na.rm=TRUE))"
+    in_r = (
+        "f <- ncdf4::nc_open(commandArgs(TRUE)); cat(sum(ncdf4::ncvar_get(f, 'temp'), na.rm=TRUE))"
+    )
     for command in (
         ["ncdump", "-p", "9,17"],
         ["ncdump", "-k"],
@@ -117,7 +119,11 @@ def test_what_netcdf_cannot_hold_is_named_and_lengths_that_disagree_get_dimensio
         dims = {name: variable.dimensions for name, variable in file.variables.items()}
         assert dims == {name: engine[name].dims for name in ("a", "b", "unnamed")}
         assert file["b"][:].mask.all()
-        assert [it.split()[0] for it in file.saltpan_left_out.split("; ")] == ["wave", "text", "hollow"]
+        assert [it.split()[0] for it in file.saltpan_left_out.split("; ")] == [
+            "wave",
+            "text",
+            "hollow",
+        ]
 
 
 @pytest.mark.parametrize("records", [0, 1, 5])
@@ -178,7 +184,11 @@ def test_folders_list_groups_arrays_and_snapshots(pool, mount):
     assert os.listdir(mount / "g") == ["many", "many-more", "many-more.nc", "many.nc", "z.npy"]
     assert sum(it.stat().st_size > 0 for it in (mount / "g/many").iterdir()) == 1200
     kept = mount / ".snapshots/daily/7"
-    assert [os.listdir(it) for it in (kept.parents[1], kept.parent, kept)] == [["daily"], ["7"], ["g", "g.nc"]]
+    assert [os.listdir(it) for it in (kept.parents[1], kept.parent, kept)] == [
+        ["daily"],
+        ["7"],
+        ["g", "g.nc"],
+    ]
     assert np.load(kept / "g/many-more/x.npy") == 1
     assert [xr.load_dataset(it / "g.nc").z.item() for it in (kept, mount)] == [1, 2]
     pool.delete_snapshot("daily/7")

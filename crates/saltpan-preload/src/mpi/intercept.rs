@@ -12,6 +12,7 @@ use super::binding::rebind;
 use super::lending::lend;
 use super::library::{self, Words, is_complete};
 use super::mirror::Mirror;
+use super::packer::has_few_good_handles;
 use super::pending::{self, Key, Operation};
 use super::proxies;
 use super::signature::{Action, Buffer, Report, Requests, Signature};
@@ -324,6 +325,11 @@ impl Call {
         if operations.iter().any(|it| it.any(|mirror| mirror.is_received)) {
             die("a request was freed while it was receiving into a view or a spilled array; call \
                  MPI_Wait on it instead");
+        }
+        let keeps_datatype = |it: &Operation| it.any(|mirror| mirror.request_keeps_datatype);
+        if operations.iter().any(|it| keeps_datatype(it)) && has_few_good_handles() {
+            die("a persistent request was freed while it was sending a derived datatype from a \
+                 view or a spilled array, which is not safe under MPICH 4.0; call MPI_Wait first");
         }
         pending::adopt(request, operations);
         arguments.store(0, abi().request_null, !abi().has_int_handles);

@@ -171,7 +171,7 @@ impl Datatype {
     }
 
     /// The reverse of [`Self::pack`].
-    pub fn unpack(&self, packed: &mut [u8], address: usize) {
+    fn unpack(&self, packed: &mut [u8], address: usize) {
         let comm = abi().comm_self;
         let step = |[at, count, of]: [usize; 3], bytes, len, done| match self.is_huge() {
             true => mpi!(Unpack_c(bytes, len, done, at, count, of, comm)),
@@ -180,7 +180,7 @@ impl Datatype {
         self.in_steps(address, packed, step, |_, _, _| false);
     }
 
-    /// Like [`Self::unpack`], but the bytes may end within an item, at the end of a basic element.
+    /// The reverse of [`Self::pack`], but the bytes may end within an item, at the end of a basic element.
     /// Only a receive can fill part of an item, so that part is sent to this process itself.
     pub fn unpack_prefix(&self, packed: &mut [u8], address: usize) {
         static OWN_COMM: Mutex<usize> = Mutex::new(0);
@@ -211,7 +211,7 @@ impl Datatype {
         self.size > c_int::MAX as usize
     }
 
-    /// Whether [`Self::pack`] and [`Self::unpack`] would work.
+    /// Whether [`Self::pack`] and [`Self::unpack_prefix`] would work.
     pub fn can_pack(&self) -> bool {
         !self.is_too_large_to_pack() && has_comm_self()
     }

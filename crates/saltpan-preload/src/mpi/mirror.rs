@@ -6,10 +6,9 @@ use std::ops::Range;
 use saltpan_proto::PAGE_BYTES;
 
 use super::arguments::{Arguments, Part, hull};
-use super::elements::end_of_element;
-use super::holds::Hold;
+use super::packer::Packer;
 use super::packing::Packing;
-use super::places::places;
+use super::places::{is_derived, places};
 use super::signature::{Buffer, Shape, Signature, User};
 use crate::spans;
 use crate::staging::Staging;
@@ -37,7 +36,8 @@ pub struct Mirror {
     /// The items with gaps that a receive has beyond the end of its view. They follow the one entry in
     /// the image. They may lie nowhere, so only those that the message has are ever touched.
     overrun: Option<Part>,
-    holds: Vec<Hold>,
+    /// MPI keeps a derived datatype of the program's until the request is freed.
+    pub request_keeps_datatype: bool,
 }
 
 enum Layout {
@@ -63,7 +63,9 @@ enum Reach {
 }
 
 struct Entry {
+    /// The handle of its datatype is valid only until the call returns.
     part: Part,
+    packer: Packer,
     in_image: Range<usize>,
     /// How many of the bytes were loaded, if they have no gaps.
     reached: usize,
@@ -110,7 +112,14 @@ impl Mirror {
                 _ => (part.first_item - first_item) as usize * part.datatype.size,
             };
             end = end.max(start + part.bytes());
-            Entry { part, in_image: start..start + part.bytes(), reached: 0, is_loaded: false }
+            let packer = Packer::borrowed(part.datatype);
+            Entry {
+                part,
+                packer,
+                in_image: start..start + part.bytes(),
+                reached: 0,
+                is_loaded: false,
+            }
         };
         let is_due_later = buffer.is_received && outlives_call;
         let places = parts.iter().filter(|_| is_due_later).map(places).collect();
@@ -128,6 +137,9 @@ impl Mirror {
             false => Reach::Neighbours,
         };
         let has_twin = buffer.is_received && (outlives_call || may_leave_some);
+        let request_keeps_datatype = signature.is_persistent
+            && !matches!(layout, Layout::Packed(_))
+            && entries.iter().any(|entry| is_derived(entry.part.datatype.handle));
         let mut mirror = Self {
             entries,
             layout,
@@ -138,7 +150,7 @@ impl Mirror {
             reach,
             places,
             overrun,
-            holds: Vec::new(),
+            request_keeps_datatype,
         };
         let address = arguments.0[buffer.address];
         let moved_to = |to: &Staging| address.wrapping_sub(bounds.start).wrapping_add(to.address());
@@ -155,40 +167,35 @@ impl Mirror {
         };
         let is_copied_later = is_due_later || signature.is_persistent;
         if is_copied_later && (signature.has_length || !matches!(mirror.layout, Layout::Dense)) {
-            mirror.hold_datatypes();
+            mirror.outlast_datatypes();
         }
         mirror
     }
 
     /// The program may free a datatype as soon as the call returns.
-    fn hold_datatypes(&mut self) {
-        let mut holds = BTreeMap::new();
-        for Entry { part, .. } in &mut self.entries {
-            let given = part.datatype.handle;
-            let hold = holds.entry(given).or_insert_with(|| Hold::of(given));
-            part.datatype.handle = hold.as_ref().map_or(given, Hold::handle);
+    fn outlast_datatypes(&mut self) {
+        let mut packers = BTreeMap::new();
+        for Entry { part: Part { datatype, .. }, packer, .. } in &mut self.entries {
+            let lasting = packers.entry(datatype.handle);
+            *packer = lasting.or_insert_with(|| Packer::lasting(*datatype)).clone();
         }
-        if let Some(overrun) = &mut self.overrun {
-            overrun.datatype = self.entries[0].part.datatype;
-        }
-        self.holds = holds.into_values().flatten().collect();
     }
 
     /// Copies in the parts whose index is `chosen`. A buffer that receives is loaded too, since the
     /// message may be shorter, and an in-place call reads it.
     pub fn load(&mut self, chosen: impl Fn(usize) -> bool) {
         for entry in self.entries.iter_mut().filter(|entry| chosen(entry.part.index)) {
-            let Entry { part, in_image, reached, .. } = entry;
+            let Entry { part, packer, in_image, reached, .. } = entry;
             let image = &mut self.image.bytes()[in_image.clone()];
             if let Layout::Dense = self.layout {
                 *reached = self.reach.of(part.bounds());
                 image[..*reached].copy_from_slice(dense_bytes(part, 0..*reached));
                 image[*reached..].iter_mut().take(PAGE).for_each(|byte| *byte = UNRECEIVED);
             } else {
-                part.datatype.pack(part.address, image);
+                packer.pack(part.address, image);
             }
             if let Some(in_shadow) = self.layout.shadow_of(part) {
-                part.datatype.unpack(image, in_shadow);
+                packer.unpack(image, in_shadow);
             }
             if let Some(twin) = &mut self.twin {
                 twin.bytes()[in_image.clone()].copy_from_slice(image);
@@ -206,7 +213,7 @@ impl Mirror {
             if !(std::mem::take(&mut entry.is_loaded) && self.is_received) {
                 continue;
             }
-            let Entry { part, in_image, reached, .. } = entry;
+            let Entry { part, packer, in_image, reached, .. } = entry;
             let image = &mut self.image.bytes()[in_image.clone()];
             let has_come_beyond = matches!(self.layout, Layout::Dense)
                 && image[*reached..].iter().take(PAGE).any(|&byte| byte != UNRECEIVED);
@@ -216,12 +223,12 @@ impl Mirror {
             }
             let twin = self.twin.as_mut().map(|twin| &twin.bytes()[in_image.clone()]);
             if let Some(in_shadow) = self.layout.shadow_of(part) {
-                part.datatype.pack(in_shadow, image);
+                packer.pack(in_shadow, image);
             }
             if let Layout::Dense = self.layout {
                 merge(dense_bytes(part, 0..*reached), image, twin);
             } else {
-                merge_items(part, image, twin, self.may_split_item);
+                merge_items(part, packer, image, twin, self.may_split_item);
             }
         }
     }
@@ -229,13 +236,15 @@ impl Mirror {
     /// Copies out all of a message of this length, and no more. The twin cannot tell where one ends
     /// that has the buffer's old values, which the program may have overwritten in the meantime.
     pub fn store_message(&mut self, mut bytes: usize) {
-        let [Entry { part, in_image, is_loaded, .. }] = &mut self.entries[..] else { return };
+        let [Entry { part, packer, in_image, is_loaded, .. }] = &mut self.entries[..] else {
+            return;
+        };
         if !(*is_loaded && self.is_received) {
             return;
         }
         let (image, beyond) = self.image.bytes()[in_image.start..].split_at_mut(in_image.len());
         if let Some(in_shadow) = self.layout.shadow_of(part) {
-            part.datatype.pack(in_shadow, image);
+            packer.pack(in_shadow, image);
         }
         if let Some(overrun) = &self.overrun {
             let len = bytes.saturating_sub(image.len());
@@ -245,17 +254,17 @@ impl Mirror {
             if rest.first().is_some_and(|&byte| byte != UNRECEIVED) {
                 return; // The status is wrong.
             }
-            overrun.datatype.unpack_prefix(message, overrun.address);
+            packer.unpack(message, overrun.address);
             bytes -= len;
         }
         let Some((message, rest)) = image.split_at_checked(bytes) else { return };
         let twin = self.twin.as_mut().map(|twin| &twin.bytes()[in_image.clone()]);
         // If the status is wrong, the twin must tell.
         if let Layout::Dense = self.layout {
-            *is_loaded = !merge_dense_message(part, image, bytes, twin);
+            *is_loaded = !merge_dense_message(part, packer, image, bytes, twin);
         } else if twin.is_none_or(|twin| twin[bytes..] == *rest) {
             *is_loaded = false;
-            merge_prefix(part, message, None);
+            merge_prefix(part, packer, message, None);
         }
     }
 
@@ -357,17 +366,23 @@ fn dense_bytes<'a>(part: &Part, run: Range<usize>) -> &'a mut [u8] {
 
 /// Stores a message that MPI has put in an image with the program's own datatype. Returns false, with
 /// nothing stored, if that cannot be unpacked or the twin shows a change outside the message.
-fn merge_dense_message(part: &Part, image: &[u8], bytes: usize, twin: Option<&[u8]>) -> bool {
+fn merge_dense_message(
+    part: &Part,
+    packer: &Packer,
+    image: &[u8],
+    bytes: usize,
+    twin: Option<&[u8]>,
+) -> bool {
     let (datatype, in_last) = (&part.datatype, bytes % part.datatype.size);
-    if in_last > 0 && !datatype.can_pack() {
+    if in_last > 0 && !packer.can_pack() {
         return false;
     }
-    // An item with no gaps may still be out of order, so only MPI can say which bytes its start has.
+    // An item with no gaps may still be out of order, so only unpacking shows which bytes its start has.
     let mut marks = (in_last > 0).then(|| {
         let [mut packed, marks] = [(); 2].map(|()| stage(datatype.size, datatype.size));
         packed.bytes()[..in_last].fill(1);
         packed.bytes()[in_last..].fill(0);
-        datatype.unpack(packed.bytes(), marks.address().wrapping_sub(datatype.bounds(0, 1).start));
+        packer.unpack(packed.bytes(), marks.address().wrapping_sub(datatype.bounds(0, 1).start));
         marks
     });
     let marks = marks.as_mut().map_or(&[][..], |it| it.bytes());
@@ -400,23 +415,29 @@ fn changed(new: &[u8], old: &[u8]) -> Option<Range<usize>> {
 
 /// Like [`merge`], for items with gaps. Those after the last that has changed are not touched, nor
 /// the rest of that one if the call `may_split_item`.
-fn merge_items(part: &Part, new: &[u8], twin: Option<&[u8]>, may_split_item: bool) {
+fn merge_items(
+    part: &Part,
+    packer: &Packer,
+    new: &[u8],
+    twin: Option<&[u8]>,
+    may_split_item: bool,
+) {
     let Some(run) = twin.map_or(Some(0..new.len()), |twin| changed(new, twin)) else { return };
     let len = match may_split_item {
-        true => end_of_element(&part.datatype, run.end),
+        true => packer.round_up(run.end),
         false => run.end.next_multiple_of(part.datatype.size),
     };
-    merge_prefix(part, &new[..len], twin);
+    merge_prefix(part, packer, &new[..len], twin);
 }
 
 /// Touches only as many bytes of the items as `new` has.
-fn merge_prefix(part: &Part, new: &[u8], twin: Option<&[u8]>) {
+fn merge_prefix(part: &Part, packer: &Packer, new: &[u8], twin: Option<&[u8]>) {
     let len = new.len().next_multiple_of(part.datatype.size);
     let mut items = stage(len, len);
-    part.datatype.pack(part.address, items.bytes());
+    packer.pack(part.address, items.bytes());
     let current = &mut items.bytes()[..new.len()];
     if merge(current, new, twin) {
-        part.datatype.unpack_prefix(current, part.address);
+        packer.unpack(current, part.address);
     }
 }
 

@@ -134,6 +134,11 @@ pub fn read_contents(handle: usize, counts: [usize; 4]) -> Option<Contents> {
 
 /// How many integers, addresses, large counts and types its constructor was given.
 pub fn envelope(handle: usize) -> Option<[usize; 4]> {
+    constructor(handle).map(|(_, counts)| counts)
+}
+
+/// The library's number for a type's constructor, and the type's [`envelope`].
+pub fn constructor(handle: usize) -> Option<(c_int, [usize; 4])> {
     static HAS_LARGE_COUNTS: OnceLock<bool> = OnceLock::new();
     let mut constructor: c_int = 0;
     // The older call is an error for a type with large counts, and errors are fatal.
@@ -141,12 +146,12 @@ pub fn envelope(handle: usize) -> Option<[usize; 4]> {
         let mut counts = [0usize; 4];
         let [a, b, c, d] = counts.each_mut().map(std::ptr::from_mut);
         return mpi!(Type_get_envelope_c(handle, a, b, c, d, &raw mut constructor))
-            .then_some(counts);
+            .then_some((constructor, counts));
     }
     let mut counts: [c_int; 3] = [0; 3];
     let [a, b, d] = counts.each_mut().map(std::ptr::from_mut);
     let is_known = mpi!(Type_get_envelope(handle, a, b, d, &raw mut constructor));
-    is_known.then(|| [counts[0], counts[1], 0, counts[2]].map(|count| count as usize))
+    is_known.then(|| (constructor, [counts[0], counts[1], 0, counts[2]].map(|it| it as usize)))
 }
 
 /// Fortran's parameterized types are neither this nor built in.
