@@ -10,6 +10,7 @@ use saltpan_proto::{NodeId, TxnId};
 use crate::catalog::CatalogCommand;
 use crate::doubts::DoubtsCommand;
 use crate::founding::RebuildArgs;
+use crate::hold::HoldArgs;
 use crate::job::JobArgs;
 use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
@@ -142,6 +143,8 @@ pub enum Command {
         #[arg(long)]
         cancel: bool,
     },
+    /// Say that nodes will be back, so that their shards are not repaired meanwhile
+    Hold(HoldArgs),
     /// Rotate the pool's key while it runs
     Key(KeyArgs),
     /// Found a pool of real machines: run once, on the first of them

@@ -9,6 +9,7 @@ mod doubts;
 mod drain;
 mod exit;
 mod founding;
+mod hold;
 mod job;
 mod key;
 mod locate;
@@ -69,6 +70,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Drain { node, cancel: true, .. } => drain::cancel(&target, node),
         Command::Drain { node, no_wait: true, .. } => drain::start(&target, node),
         Command::Drain { node, .. } => drain::drain(&target, node),
+        Command::Hold(args) => hold::run(&target, args),
         Command::Catalog(command) => catalog::run(&target, command),
         Command::Locate(args) => locate::run(&target, &args),
         Command::Demo(rest) => delegate::to_bench(&["demo"], &rest.args),

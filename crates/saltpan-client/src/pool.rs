@@ -169,6 +169,11 @@ impl Pool {
         unpack!(self.call(Call::Undrain { node })?, Reply::Done => ())
     }
 
+    /// Holds back the repair of these nodes' shards for some seconds, or with 0 ends that.
+    pub fn hold(&self, nodes: Vec<NodeId>, for_s: u32) -> Result<()> {
+        unpack!(self.call(Call::Hold { nodes, for_s })?, Reply::Done => ())
+    }
+
     /// Lets a rebuild go on without these members, and returns once a directory runs. For operators.
     pub fn accept_rebuild(&self, destroyed: Vec<NodeId>) -> Result<Accepted> {
         unpack!(self.call(Call::AcceptRebuild { destroyed })?, Reply::Accepted(it) => it)

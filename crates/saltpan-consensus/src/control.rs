@@ -311,7 +311,7 @@ impl Control {
                 membership.members.clear();
             }
             membership.members.extend(news.members);
-            membership.quotas = news.quotas;
+            (membership.quotas, membership.awaited) = (news.quotas, news.awaited);
             self.shared.learn_membership(&membership);
         }
         membership

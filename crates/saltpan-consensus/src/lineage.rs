@@ -57,6 +57,10 @@ impl Lineage {
         self.0.last().map(|branch| branch.after)
     }
 
+    pub fn ends_with_rebuild(&self) -> bool {
+        self.0.last().is_some_and(|branch| matches!(branch.cause, Cause::Rebuild { .. }))
+    }
+
     /// The date of the last rebuild.
     pub fn rebuilt_at_s(&self) -> Option<u64> {
         self.0.iter().rev().find_map(|branch| match branch.cause {

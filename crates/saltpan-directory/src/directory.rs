@@ -275,6 +275,7 @@ impl Directory {
                     attempt => attempt,
                 })
             }
+            Command::Hold { nodes, for_s, user } => self.hold(&nodes, for_s, &user).map(done),
             Command::Barrier => Ok(Applied::Done),
             Command::Maintenance(maintenance) => Ok(self.maintenance(maintenance, budget)),
         }
@@ -297,6 +298,9 @@ impl Directory {
             Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),
             Maintenance::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
             Maintenance::Move { node, address } => self.move_node(node, address),
+            Maintenance::AgeHolds { elapsed_s } => self.age_holds(elapsed_s),
+            Maintenance::AwaitMembers { lost } => self.await_members(&lost),
+            Maintenance::StopAwaiting { nodes } => self.stop_awaiting(&nodes),
             Maintenance::SetDate { unix_s } => self.arrays.unix_s = unix_s,
             Maintenance::DeleteAbandoned { stage } => self.delete_abandoned(stage),
             Maintenance::FreeDeleted => self.go_on_freeing(),

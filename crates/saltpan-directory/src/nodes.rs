@@ -45,6 +45,8 @@ pub(crate) struct Nodes {
     pub room_bytes: u64,
     /// The flash of all members together.
     pub flash_bytes: u64,
+    /// The nodes that an operator holds, each with the time that is left.
+    pub held_for_s: BTreeMap<NodeId, u32>,
 }
 
 impl Nodes {
@@ -90,6 +92,7 @@ impl Nodes {
             changed: self.membership.changed,
             members,
             quotas: self.membership.quotas.clone(),
+            awaited: self.membership.awaited.clone(),
         }
     }
 

@@ -397,6 +397,14 @@ impl Engine {
         self.change_member(Command::Undrain { node, user: user.clone() }).await
     }
 
+    /// Holds back the repair of these nodes' shards, or with 0 ends that.
+    pub async fn hold(&self, user: &User, nodes: Vec<NodeId>, for_s: u32) -> Result<()> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may hold back repair".into()));
+        }
+        self.change_member(Command::Hold { nodes, for_s, user: user.clone() }).await
+    }
+
     /// Lets a rebuild go on without these members, and returns once a directory runs.
     pub async fn accept_rebuild(&self, user: &User, destroyed: Vec<NodeId>) -> Result<Accepted> {
         if !user.operator {

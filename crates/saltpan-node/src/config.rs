@@ -78,6 +78,8 @@ pub struct Config {
     pub scrub_rate: Option<Size>,
     /// The seconds that the scrub rests before each pass.
     pub scrub_rest_s: Option<NonZeroU32>,
+    /// The seconds for which repair waits for a node that is away, while data still has a loss to spare.
+    pub repair_grace_s: Option<u32>,
     /// The seconds after a rebuild of the directory for which no shard from before it is deleted.
     pub rebuild_hold_s: Option<u32>,
     /// The log's format. JSON by default.

@@ -40,7 +40,9 @@ async fn bytes_left(control: &Control) -> Option<[u64; 2]> {
     let draining = pool.members.iter().filter(|(_, it)| it.state == NodeState::Draining);
     // A node that holds nothing may still be waiting for its open transactions.
     let held = draining.map(|(id, _)| status.held_bytes.get(id).copied().unwrap_or(0).max(1));
-    Some([status.under_protected_bytes, held.sum()])
+    // Repair that waits for a reboot has not begun, and so cannot stall.
+    let exposed = status.repair_waits_s.map_or(status.under_protected_bytes, |_| 0);
+    Some([exposed, held.sum()])
 }
 
 /// One stretch of work, from when there was some until none is left. Pure.

@@ -90,6 +90,8 @@ pub enum Reason {
     NoBatch,
     /// The user has as many batches as one may.
     TooManyBatches,
+    /// The pool is starting, and still expects the nodes that hold some of the bytes.
+    Starting,
 }
 
 /// What has happened to something that a change relied on.
@@ -138,6 +140,7 @@ impl Reason {
             Self::TooLarge => "too_large",
             Self::NoBatch => "no_batch",
             Self::TooManyBatches => "too_many_batches",
+            Self::Starting => "starting",
         }
     }
 
@@ -184,9 +187,11 @@ impl Error {
             Reason::StageGone | Reason::IsGroup | Reason::IsArray | Reason::NoBatch => {
                 Self::NotFound(message)
             }
-            Reason::InDoubt | Reason::TornListing | Reason::NoChange | Reason::TooManyBatches => {
-                Self::Unavailable(message)
-            }
+            Reason::InDoubt
+            | Reason::TornListing
+            | Reason::NoChange
+            | Reason::TooManyBatches
+            | Reason::Starting => Self::Unavailable(message),
             Reason::Quota => Self::NoSpace(message),
             Reason::TooLarge => Self::BadValue(message),
         }

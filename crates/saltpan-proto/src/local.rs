@@ -257,6 +257,8 @@ pub enum Call {
     Resume(Resume),
     /// Records a stopped node's new address. For operators. Answers `Done`.
     MoveNode { node: NodeId, address: String },
+    /// Holds back the repair of these nodes' shards, or with 0 ends that. Answers `Done`.
+    Hold { nodes: Vec<NodeId>, for_s: u32 },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.

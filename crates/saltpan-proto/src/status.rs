@@ -106,6 +106,14 @@ pub struct DirectoryStatus {
     pub lost: Vec<(String, Range<u64>)>,
     /// The older versions that have lost bytes, and are still kept.
     pub lost_versions: Vec<LostVersion>,
+    /// The members that a starting pool still expects.
+    pub awaited: Vec<NodeId>,
+    /// Bytes that cannot be read until some of those are back. They count as under-protected, not as lost.
+    pub awaited_bytes: u64,
+    /// The nodes that an operator holds, each with the seconds that are left.
+    pub holds: BTreeMap<NodeId, u32>,
+    /// Set while all repair waits for nodes that may be back: the seconds until it gives the first up.
+    pub repair_waits_s: Option<u64>,
     /// How many changes a rebuild has left in doubt, which nobody has kept or undone yet.
     pub doubts: u64,
     /// The shard bytes that the directory lists on each node. A drain counts this down.

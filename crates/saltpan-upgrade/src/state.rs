@@ -36,6 +36,10 @@ fn with_new_fields(old: &[u8], catalog: &Catalog) -> Result<Directory> {
     let empty = encode(&Directory::default())?;
     let (empty, mut directory) = (Record::parse(&empty)?, Record::parse(old)?);
     directory.fill_from(&empty);
+    directory.edit("nodes", |it| {
+        it.fill_from(&empty.record("nodes")?);
+        Ok(())
+    })?;
     directory.edit("catalog", |it| {
         it.fill_from(&empty.record("catalog")?);
         it.set("snapshots", &catalog.snapshots)

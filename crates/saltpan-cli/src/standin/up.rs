@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use saltpan_node::{Config, FlashDir};
+use saltpan_proto::directory::RESTART_GRACE;
 use saltpan_proto::recovery::Resume;
 use saltpan_proto::{NodeId, PoolId, Size};
 
@@ -115,6 +116,7 @@ fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
             FlashDir::check(&node.dir, pool_id, node.id)?;
             stopped.push(node.id);
             *node = wanted;
+            node.repair_grace_s.get_or_insert(RESTART_GRACE.as_secs() as u32);
         } else {
             ensure!(
                 wanted == *node,

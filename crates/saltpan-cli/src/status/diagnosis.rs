@@ -8,11 +8,12 @@ use saltpan_proto::{NodeId, Size};
 
 use super::report::{Health, Node, Report};
 use crate::accounts::user_name;
-use crate::words::{count, list};
+use crate::words::{count, duration, list};
 
 impl Report {
     /// Fills in `health`, `problems` and `notes`.
     pub(super) fn diagnosed(mut self) -> Self {
+        self.diagnose_absences();
         self.diagnose_directory();
         self.diagnose_addresses();
         self.diagnose_nodes();
@@ -50,6 +51,31 @@ impl Report {
             format!("{place}user {} ({uid}) has reached {}", user_name(uid), limit.describe())
         };
         reached.into_iter().map(line).collect()
+    }
+
+    fn diagnose_absences(&mut self) {
+        let Some(directory) = &self.directory else { return };
+        let is_away =
+            |&id: &NodeId| !self.node(id).is_some_and(|it| it.state.serves() && it.answering);
+        let awaited = Vec::from_iter(directory.awaited.iter().copied().filter(is_away));
+        if !awaited.is_empty() {
+            let readers = match directory.awaited_bytes {
+                0 => String::new(),
+                bytes => format!(", as do the readers of {}", Size(bytes)),
+            };
+            self.problems.push(format!(
+                "the pool is starting, and waits for {}{readers}: if they will not come, run \
+                 `saltpan hold --cancel`",
+                list("node", &awaited)
+            ));
+        }
+        let mut by_time = BTreeMap::<_, Vec<_>>::new();
+        for (&node, &left_s) in &directory.holds {
+            by_time.entry(left_s).or_default().push(node);
+        }
+        self.notes.extend(by_time.into_iter().map(|(left_s, nodes)| {
+            format!("{} on hold for {} more", list("node", &nodes), duration(left_s.into()))
+        }));
     }
 
     fn diagnose_directory(&mut self) {

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::words::{duration, percent};
 
-/// Repair starts 10 s after a loss, and one step of it may take as long again.
+/// A task that is lost is handed out again after 15 s, and may then take as long again.
 const STALLED_AFTER_S: u64 = 30;
 
 #[derive(Clone, Copy, Serialize)]
@@ -21,6 +21,8 @@ pub struct Progress {
     /// When it should end, in seconds from now.
     ends_in_s: Option<u64>,
     pub is_stalled: bool,
+    /// For how long it will not begin, because the nodes that are away may be back.
+    pub waits_s: Option<u64>,
 }
 
 impl Progress {
@@ -32,12 +34,15 @@ impl Progress {
             });
         let is_stalled = idle_s >= STALLED_AFTER_S;
         let ends_in_s = (bytes_per_s > 0 && !is_stalled).then(|| left_bytes.div_ceil(bytes_per_s));
-        Self { done_bytes, left_bytes, bytes_per_s, idle_s, ends_in_s, is_stalled }
+        Self { done_bytes, left_bytes, bytes_per_s, idle_s, ends_in_s, is_stalled, waits_s: None }
     }
 }
 
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(seconds) = self.waits_s {
+            return write!(f, "waits up to {} for the nodes that are away", duration(seconds));
+        }
         let done =
             percent(self.done_bytes as f64 / (self.done_bytes + self.left_bytes).max(1) as f64);
         match self.ends_in_s {

@@ -199,7 +199,10 @@ impl Report {
         let nodes = Vec::from_iter(nodes.into_values());
         let leader = nodes.iter().find(|node| node.leader).map(|node| &node.counters);
         let exposed = directory.as_ref().map(|it| it.under_protected_bytes).filter(|&it| it > 0);
-        let repair = exposed.map(|left_bytes| Progress::of(leader, "repair", left_bytes));
+        let mut repair = exposed.map(|left_bytes| Progress::of(leader, "repair", left_bytes));
+        if let Some((repair, directory)) = repair.as_mut().zip(directory.as_ref()) {
+            repair.waits_s = directory.repair_waits_s;
+        }
         let draining = nodes.iter().filter(|node| node.state == NodeState::Draining);
         let held =
             draining.filter_map(|node| directory.as_ref()?.held_bytes.get(&node.id).copied());

@@ -345,8 +345,11 @@ impl Replica {
     /// Proposes what may be proposed, and carries out all that Raft then decides.
     fn drive_raft(&mut self) {
         if let Some(leader) = &mut self.leadership {
-            if leader.scheduler.is_some() {
-                leader::log_branch(&self.cx, &mut self.raft, &self.state, self.is_resumed);
+            if leader.scheduler.is_some()
+                && let Some(wait) =
+                    leader::log_branch(&self.cx, &mut self.raft, &self.state, self.is_resumed)
+            {
+                leader.pipeline.stage(wait);
             }
             leader.pipeline.propose(
                 self.cx.now(),

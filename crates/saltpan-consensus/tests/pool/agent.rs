@@ -90,6 +90,7 @@ impl Agent {
                 membership: self.control.last_membership().changed,
                 most_extent_bytes: u64::MAX,
                 flash_latency: Duration::ZERO,
+                repair_grace: saltpan_proto::directory::RESTART_GRACE,
                 tasks_wanted: 0,
                 tasks_done: Vec::new(),
             };

@@ -94,6 +94,7 @@ impl Directory {
 
     pub(crate) fn drained(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.nodes.last_incarnation(node) == incarnation && self.is_emptied(node) {
+            self.stop_awaiting(&[node]);
             self.change_member(node, |state, record| {
                 *state = NodeState::Drained;
                 // Without a lease, it may have a process that is starting.
@@ -102,7 +103,7 @@ impl Directory {
         }
     }
 
-    fn managed(&self, node: NodeId, user: &User) -> Result<(NodeState, &NodeRecord)> {
+    pub(super) fn managed(&self, node: NodeId, user: &User) -> Result<(NodeState, &NodeRecord)> {
         if !user.operator {
             let advice = "only an operator may drain a node or put it back in service";
             return Err(Error::PermissionDenied(advice.into()));

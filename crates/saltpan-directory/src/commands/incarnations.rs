@@ -91,6 +91,7 @@ impl Directory {
     }
 
     pub(crate) fn put_in_service(&mut self, node: NodeId) {
+        self.stop_awaiting(&[node]);
         let empty_at = (self.series.held_bytes(node) == 0).then_some(self.version);
         self.change_member(node, |state, record| {
             *state = if record.drain.is_some() { NodeState::Draining } else { NodeState::Up };

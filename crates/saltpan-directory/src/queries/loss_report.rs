@@ -1,11 +1,11 @@
 //! Which bytes cannot be read, in any version that is kept, and who keeps those versions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use saltpan_proto::directory::Pin;
 use saltpan_proto::status::LostVersion;
-use saltpan_proto::{Grid, Tile, Version};
+use saltpan_proto::{Grid, NodeId, Tile, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -49,7 +49,8 @@ impl LossReport {
 }
 
 impl Directory {
-    pub(super) fn loss_report(&self) -> LossReport {
+    /// What would be lost even if the `awaited` nodes came back.
+    pub(super) fn loss_report(&self, awaited: &BTreeSet<NodeId>) -> LossReport {
         let (mut report, damaged) = (LossReport::default(), &self.series.health().unreadable);
         if damaged.is_empty() {
             return report;
@@ -61,7 +62,7 @@ impl Directory {
         for array in damaged.keys().filter_map(|&id| self.arrays.get(id)) {
             let (grid, mut most_bytes) = (array.map.live.grid(), 0);
             if !array.is_deleted() {
-                let layers = self.unreadable_at(array, self.version, &newest);
+                let layers = self.unreadable_at(array, self.version, awaited, &newest);
                 most_bytes = bytes_in(&layers, grid);
                 for (runs, tiles) in layers {
                     report.list(
@@ -71,7 +72,8 @@ impl Directory {
                 }
             }
             for (version, held_by) in keepers(array, &snapshots, &older) {
-                let lost_bytes = bytes_in(&self.unreadable_at(array, version, &older), grid);
+                let lost_bytes =
+                    bytes_in(&self.unreadable_at(array, version, awaited, &older), grid);
                 most_bytes = most_bytes.max(lost_bytes);
                 if lost_bytes > 0 && report.lost_versions.len() < MAX_LISTED {
                     let array = self.arrays.name(array.id);
@@ -90,10 +92,11 @@ impl Directory {
         &self,
         array: &Array,
         version: Version,
+        awaited: &BTreeSet<NodeId>,
         budget: &StepBudget,
     ) -> [Unreadable; 2] {
         array.layers().map(|map| {
-            let serves = |node| self.series.liveness().serves(node);
+            let serves = |node| self.series.liveness().serves(node) || awaited.contains(&node);
             let (runs, tiles) =
                 self.losses().unreadable((array.id, map), version, 0..u64::MAX, serves, budget);
             (runs.collect(), tiles)

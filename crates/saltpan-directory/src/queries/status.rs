@@ -1,7 +1,7 @@
 //! The directory's account of the pool, from totals that are kept as it changes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::Pin;
 use saltpan_proto::status::{DirectoryStatus, LockCursor, LockPage, LockStatus, OldVersion};
@@ -15,7 +15,10 @@ const MAX_SERIES_NAMED: usize = 32 << 10;
 impl Directory {
     pub(crate) fn status(&self) -> DirectoryStatus {
         let users = self.shares().user_statuses();
-        let LossReport { lost_bytes, lost, lost_versions } = self.loss_report();
+        let awaited = &self.membership().awaited;
+        let LossReport { lost_bytes, lost, lost_versions } = self.loss_report(awaited);
+        let unreadable = awaited.first().map(|_| self.loss_report(&BTreeSet::new()).lost_bytes);
+        let awaited_bytes = unreadable.unwrap_or(0).saturating_sub(lost_bytes);
         let members = self.membership().members.keys();
         DirectoryStatus {
             version: self.version,
@@ -23,11 +26,15 @@ impl Directory {
             map_entries: self.arrays.map_entries(),
             extents: self.series.extent_count(),
             stored_bytes: users.values().map(|user| user.stored_bytes).sum(),
-            under_protected_bytes: self.series.health().under_protected_bytes,
+            under_protected_bytes: self.series.health().under_protected_bytes + awaited_bytes,
             under_protected: self.under_protected(),
             lost_bytes,
             lost,
             lost_versions,
+            awaited: awaited.iter().copied().collect(),
+            awaited_bytes,
+            holds: self.nodes.held_for_s.clone(),
+            repair_waits_s: None,
             doubts: self.arrays.doubts.count(),
             held_bytes: members.map(|&node| (node, self.series.held_bytes(node))).collect(),
             locks: self.lock_page(LockCursor::default()).locks,

@@ -6,7 +6,7 @@ use itertools::{Either, Itertools};
 use rangemap::RangeSet;
 use saltpan_proto::directory::{LossCursor, NodeState};
 use saltpan_proto::{
-    ArrayId, Error, Grid, NodeId, Piece, Result, Selection, Source, Tile, Version,
+    ArrayId, Error, Grid, NodeId, Piece, Reason, Result, Selection, Source, Tile, Version,
 };
 
 use crate::arrays::{Arrays, MapAt, VersionedMap};
@@ -93,6 +93,15 @@ fn too_many_away(name: &str) -> Error {
     ))
 }
 
+/// How far a node's shards can be counted on.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Presence {
+    Gone,
+    /// It is joining, or a pool that is starting awaits it.
+    Expected,
+    Serving,
+}
+
 /// The parts of the directory that say which bytes can be read.
 #[derive(Clone, Copy)]
 pub(crate) struct Losses<'a> {
@@ -111,8 +120,8 @@ impl<'a> Losses<'a> {
         budget: &StepBudget,
     ) -> Result<()> {
         for (place, (layer, version)) in map.layers().enumerate() {
-            self.judge(map, place, selection, budget, |counts| {
-                let reachable = move |node| self.nodes.state(node).is_some_and(counts);
+            self.judge(map, place, selection, budget, |least| {
+                let reachable = move |node| self.presence(node) >= least;
                 match self.unreadable_in_box(layer, version, selection, reachable, budget) {
                     Some((runs, tiles)) => (Either::Left(runs.into_iter()), tiles),
                     None => {
@@ -169,8 +178,8 @@ impl<'a> Losses<'a> {
                 return Ok(Some(entry.span.start));
             }
             let work = StepBudget::full(PUBLISHING);
-            self.judge(map, layer, selection, &work, |counts| {
-                let reachable = move |node| self.nodes.state(node).is_some_and(counts);
+            self.judge(map, layer, selection, &work, |least| {
+                let reachable = move |node| self.presence(node) >= least;
                 let lost = self.unreadable_in_tile(grid, entry, reachable);
                 (std::iter::empty(), lost.take_while(|_| work.try_spend(8)).collect())
             })?;
@@ -181,20 +190,20 @@ impl<'a> Losses<'a> {
     }
 
     /// Fails if a selected byte shows of what `find` gives: the runs and tiles of one layer that the nodes
-    /// in some states cannot supply.
+    /// of at least some presence cannot supply.
     fn judge<R: Iterator<Item = Range<u64>>>(
         self,
         map: &MapAt,
         layer: usize,
         selection: &Selection,
         budget: &StepBudget,
-        find: impl Fn(fn(NodeState) -> bool) -> (R, Vec<Tile>),
+        find: impl Fn(Presence) -> (R, Vec<Tile>),
     ) -> Result<()> {
         let (array, grid) = (map.array.0, map.array.0.map.live.grid());
         let mut upper = map.layers().skip(layer + 1);
         let may_be_hidden = upper.any(|((_, it), _)| it.live.entries() + it.retired.entries() > 0);
-        let first_lost = |counts| {
-            let (runs, tiles) = find(counts);
+        let first_lost = |least| {
+            let (runs, tiles) = find(least);
             if !may_be_hidden {
                 return first_selected(runs, &tiles, grid, selection, budget);
             }
@@ -205,17 +214,30 @@ impl<'a> Losses<'a> {
             let shown = lost.flat_map(|it| shown_of(map, layer, it, budget)).filter(is_selected);
             first_selected(std::iter::empty(), &Vec::from_iter(shown), grid, selection, budget)
         };
-        if first_lost(NodeState::serves).is_none() {
+        if first_lost(Presence::Serving).is_none() {
             return Ok(());
         }
         let name = self.arrays.name(array.id);
-        Err(match first_lost(|state| state.serves() || state == NodeState::Joining) {
+        let is_starting = !self.nodes.membership.awaited.is_empty();
+        Err(match first_lost(Presence::Expected) {
             Some(bytes) => Error::RangeLost { array: name, bytes },
             None if budget.is_spent() => return Ok(()),
+            None if is_starting => Reason::Starting.error(format!(
+                "the pool is starting, and the nodes that hold part of array {name:?} are not back yet; see `saltpan status`"
+            )),
             None => Error::Unavailable(format!(
                 "the nodes that hold part of array {name:?} are still joining; try again"
             )),
         })
+    }
+
+    fn presence(self, node: NodeId) -> Presence {
+        match self.nodes.state(node) {
+            Some(state) if state.serves() => Presence::Serving,
+            Some(NodeState::Joining) => Presence::Expected,
+            _ if self.nodes.membership.awaited.contains(&node) => Presence::Expected,
+            _ => Presence::Gone,
+        }
     }
 
     /// As [`Self::unreadable`], for a narrow range among very many losses: looks at what the map has in

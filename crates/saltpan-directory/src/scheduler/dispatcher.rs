@@ -90,6 +90,7 @@ impl Dispatcher {
             }
             self.assignments.reclaim(now, directory);
             self.passed_on.retain(|&task, _| self.assignments.is_assigned(task));
+            self.repair.grace = leases.repair_grace();
             self.rebalancing.survey(directory);
             self.recutting.survey(now, directory, &self.assignments, leases.narrowest_coding());
             self.recutting.find_narrow(directory, self.version_aged(now, SETTLED));
@@ -109,6 +110,16 @@ impl Dispatcher {
         }
     }
 
+    /// See [`Repair::waits`].
+    pub fn repair_waits(
+        &self,
+        now: Duration,
+        directory: &Directory,
+        start_left: Duration,
+    ) -> Option<Duration> {
+        self.repair.waits(now, directory, start_left)
+    }
+
     /// The newest version that is known to be at least `age` old.
     fn version_aged(&self, now: Duration, age: Duration) -> Version {
         let old_enough = self.history.iter().rev().find(|&&(then, _)| now >= then + age);
@@ -125,7 +136,7 @@ impl Dispatcher {
             is_tight && arrays.get(id).is_some_and(is_in_batch)
         };
         match target {
-            Target::Move(id) => self.repair.due(now, directory, &self.recutting, id).is_some(),
+            Target::Move(id) => self.repair.due(directory, &self.recutting, id).is_some(),
             Target::Defragment(id, number) => {
                 // One that fills the directory cannot wait for repacking.
                 let quiet = if self.repacking.has_claimed(id) { Version(0) } else { quiet };
@@ -135,7 +146,7 @@ impl Dispatcher {
                 let number = id.number();
                 match record.series.get(number) {
                     Some(extent) if directory.series.liveness().spares_left(extent.set) < 0 => {
-                        record.live_bytes > 0 && self.repair.is_given_up(now, extent.set)
+                        record.live_bytes > 0 && self.repair.is_given_up(extent.set)
                     }
                     _ => {
                         (record.is_worth_rewriting(number, quiet)

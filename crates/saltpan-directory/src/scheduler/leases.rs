@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Coding, FlashNeed, Heartbeat, Maintenance, Pin, PinReport};
+use saltpan_proto::directory::{
+    Coding, FlashNeed, Heartbeat, Maintenance, Pin, PinReport, REBOOT_GRACE,
+};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 
@@ -185,6 +187,12 @@ impl Leases {
     /// The least [`Heartbeat::most_extent_bytes`]. Nothing until every node with a lease has reported.
     pub fn most_extent_bytes(&self) -> Option<u64> {
         self.leases.values().map(|lease| Some(lease.report.as_ref()?.most_extent_bytes)).min()?
+    }
+
+    /// The least [`Heartbeat::repair_grace`]. Without a report there is nobody to repair, and so no hurry.
+    pub fn repair_grace(&self) -> Duration {
+        let reports = self.leases.values().filter_map(|lease| lease.report.as_ref());
+        reports.map(|it| it.repair_grace).min().unwrap_or(REBOOT_GRACE)
     }
 
     pub fn count(&self) -> usize {

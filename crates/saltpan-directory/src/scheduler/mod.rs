@@ -5,6 +5,7 @@ mod absences;
 mod assignments;
 mod compaction;
 mod dispatcher;
+mod holds;
 mod lapses;
 mod leases;
 mod overtaking;
@@ -23,6 +24,7 @@ use saltpan_proto::{ArrayId, NodeId, Version};
 
 pub use self::absences::Absences;
 use self::dispatcher::Dispatcher;
+use self::holds::Holds;
 use self::lapses::Lapses;
 use self::leases::{Leases, Probed};
 use self::overtaking::Overtaking;
@@ -64,6 +66,7 @@ pub struct Scheduler {
     most_extent_bytes: Option<u64>,
     leases: Leases,
     lapses: Lapses,
+    holds: Holds,
     overtaking: Overtaking,
     dispatcher: Dispatcher,
     slow_disks: SlowDisks,
@@ -87,6 +90,7 @@ impl Scheduler {
             most_extent_bytes: None,
             leases,
             lapses: Lapses::default(),
+            holds: Holds::default(),
             overtaking: Overtaking::default(),
             dispatcher: Dispatcher::new(directory),
             slow_disks: SlowDisks::default(),
@@ -190,6 +194,7 @@ impl Scheduler {
         let clock = self.advance(now, directory);
         let mut maintenance = self.leases.poll(clock, directory);
         maintenance.extend(self.releases(clock, directory));
+        maintenance.extend(self.holds.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.most_extent_bytes = self.leases.most_extent_bytes();
         self.dispatcher.poll(clock, directory, &self.leases);
@@ -265,8 +270,11 @@ impl Scheduler {
         })
     }
 
-    /// Adds what only the leader knows: which processes hold old versions.
+    /// Adds what only the leader knows: which processes hold old versions, and what repair waits for.
     pub fn annotate(&self, directory: &Directory, status: &mut DirectoryStatus) {
+        let start_left = self.holds.wait_left(self.clock, &self.leases);
+        let waits = self.dispatcher.repair_waits(self.clock, directory, start_left);
+        status.repair_waits_s = waits.map(|it| it.as_secs());
         let readers = self.leases.pins().filter_map(|(node, pin, pid)| {
             directory.old_version(pin, || format!("process {pid} on node {node}"))
         });

@@ -111,6 +111,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             coding: node.config.coding(),
             most_extent_bytes: node.config.most_extent_bytes(),
             flash_latency: node.store.latency(),
+            repair_grace: node.config.repair_grace,
             tasks_wanted: tasks.wanted(),
             tasks_done: tasks_done.clone(),
         };

@@ -139,8 +139,10 @@ impl Roster {
         self.state(node).is_some_and(NodeState::serves)
     }
 
-    pub fn has_lease(&self, node: NodeId) -> bool {
+    /// Whether the node has a lease, or a pool that is starting still expects it.
+    pub fn may_answer(&self, node: NodeId) -> bool {
         self.state(node).is_some_and(|state| state != NodeState::Down)
+            || self.membership.borrow().awaited.contains(&node)
     }
 
     pub fn suspect(&self, node: NodeId, now: Duration) {

@@ -168,6 +168,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             Ok(Reply::Jobs(engine.jobs(user, name).await))
         }
         Call::Drain { node } => engine.drain(user, node).await.map(|()| Reply::Done),
+        Call::Hold { nodes, for_s } => engine.hold(user, nodes, for_s).await.map(|()| Reply::Done),
         Call::Undrain { node } => engine.undrain(user, node).await.map(|()| Reply::Done),
         Call::AcceptRebuild { destroyed } => {
             engine.accept_rebuild(user, destroyed).await.map(Reply::Accepted)

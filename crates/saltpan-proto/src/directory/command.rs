@@ -85,6 +85,9 @@ pub enum Command {
     PublishRevised { txn: TxnId, revised: Box<Revised> },
     /// Changes nothing. Once it is answered, all that the leader had proposed before has been applied.
     Barrier,
+    /// These nodes will be back: for this long, their shards are made anew only for extents that have no
+    /// loss to spare. With 0 their hold ends, and a pool that is starting no longer awaits them.
+    Hold { nodes: Vec<NodeId>, for_s: u32, user: User },
 }
 
 /// The revision that comes with a commit.
@@ -131,6 +134,13 @@ pub enum Maintenance {
     /// Records a member's new address, on an operator's word. The process that it had can no longer
     /// join. An empty address is none.
     Move { node: NodeId, address: String },
+    /// Takes this much off every hold.
+    AgeHolds { elapsed_s: u32 },
+    /// The directory has restarted. Every member that holds shards is
+    /// [awaited](super::Membership::awaited), unless an operator has declared it lost.
+    AwaitMembers { lost: Vec<NodeId> },
+    /// These nodes have been heard from, or awaited for long enough.
+    StopAwaiting { nodes: Vec<NodeId> },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

@@ -11,6 +11,11 @@ use crate::{ArrayId, Extent, ExtentId, Garbage, Incarnation, Layout, NodeId, Ver
 /// A disk that serves its calls sooner than this is never called slow.
 pub const SLOW_FLASH_LATENCY: Duration = Duration::from_millis(100);
 
+/// How long repair waits by default for a machine, which may be rebooting. See journal/repair-grace.md.
+pub const REBOOT_GRACE: Duration = Duration::from_secs(600);
+/// Likewise for a stand-in, of which only a process can restart.
+pub const RESTART_GRACE: Duration = Duration::from_secs(10);
+
 /// A version of an array that something is reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pin {
@@ -93,6 +98,8 @@ pub struct Heartbeat {
     pub most_extent_bytes: u64,
     /// How long its disk takes for a call.
     pub flash_latency: Duration,
+    /// How long it would have repair wait for a node that is away. The pool goes by the least.
+    pub repair_grace: Duration,
     /// How many more tasks it would take now.
     pub tasks_wanted: u32,
     /// The numbers of the tasks that it has finished or given up since its last answered heartbeat.

@@ -56,6 +56,9 @@ pub struct Membership {
     pub members: BTreeMap<NodeId, Member>,
     /// The users' quotas, in bytes. Every node needs them, to bound what is not committed yet.
     pub quotas: BTreeMap<u32, u64>,
+    /// The members that a starting pool still expects. Neither repair nor a reader gives their shards up.
+    #[serde(default)]
+    pub awaited: BTreeSet<NodeId>,
 }
 
 impl Membership {

@@ -97,7 +97,7 @@ impl Pipeline {
         }
     }
 
-    pub(super) fn stage(&mut self, maintenance: Maintenance) {
+    pub fn stage(&mut self, maintenance: Maintenance) {
         let command = Command::Maintenance(maintenance);
         let allowance = first_allowance(&command);
         self.staged.push((entry_of(&Record::Command(command, allowance)), Waiter::default()));

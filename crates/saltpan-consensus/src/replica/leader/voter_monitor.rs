@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use raft::ProgressState;
 use raft::prelude::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
+use saltpan_proto::directory::Maintenance;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::{NodeId, codec};
 
@@ -135,13 +136,13 @@ impl VoterMonitor {
 
 /// Logs a branch if this replica `is_resumed` by a recovery poll and there has been none since, or if
 /// it holds a consent that has not been used. The entry makes the leader a voter, which changes
-/// nothing but the lineage and the addresses.
+/// nothing but the lineage and the addresses. Gives the entry that should follow it.
 pub(in crate::replica) fn log_branch(
     cx: &Context,
     raft: &mut RaftNode,
     state: &StateMachine,
     is_resumed: bool,
-) {
+) -> Option<Maintenance> {
     let voter_set = &state.voter_set;
     let lost = cx.shared.consent.lock().lost(&voter_set.lineage).cloned();
     let has_restarted = is_resumed && voter_set.lineage.last_after() <= Some(raft.min_last.index);
@@ -149,9 +150,12 @@ pub(in crate::replica) fn log_branch(
         || voter_set.is_joint()
         || raft.raw.raft.has_pending_conf()
     {
-        return;
+        return None;
     }
     let (mut next, voters) = (voter_set.clone(), voter_set.voters.len());
+    // A rebuild has heard from every member, or has an operator's word that the others are destroyed.
+    let is_rebuilt = voters == 1 && voter_set.lineage.ends_with_rebuild();
+    let wait = Maintenance::AwaitMembers { lost: lost.iter().flatten().copied().collect() };
     let cause = match lost {
         Some(lost) if !lost.is_empty() => Cause::Resume { voters, term: raft.term(), lost },
         _ => Cause::Restart { voters },
@@ -172,6 +176,7 @@ pub(in crate::replica) fn log_branch(
     if raft.raw.propose_conf_change(codec::encode(&next).into(), change).is_ok() {
         cx.shared.consent.lock().withdraw();
     }
+    (!is_rebuilt).then_some(wait)
 }
 
 /// The same change, in Raft's terms. An empty one ends a joint change.
