@@ -57,6 +57,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
 | [pco](pco.md) | Should a library replace our codec? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
+| [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
 | [storm](storm.md) | What happens when 1,000 writers end at once? |
 | [storm-tails](storm-tails.md) | Why was a storm uneven, and why were its slowest end calls long? |

@@ -74,18 +74,20 @@ fn only_data_with_no_loss_to_spare_is_repaired_during_a_grace_or_a_hold() {
         World::run(1, async |world| {
             let grace = if is_held { Duration::from_secs(10) } else { REBOOT_GRACE };
             let configure = move |it| Config { repair_grace: grace, ..it };
-            let (_pool, nodes) = Pool::found(world, 16, configure).await;
+            let (_pool, nodes) = Pool::found(world, 20, configure).await;
             fill(&nodes).await;
             let on = |node: usize| nodes[node].store.keys().into_iter().map(|it| it.name.extent);
-            let shared = |other| on(15).filter(|id| on(other).any(|it| it == *id)).count();
-            let other = (1..15).filter(|&it| shared(it) > 0).min_by_key(|&it| shared(it)).unwrap();
+            let shared = |other| on(19).filter(|id| on(other).any(|it| it == *id)).count();
+            let other = (1..19)
+                .find(|&it| (1..on(19).count().max(on(it).count())).contains(&shared(it)))
+                .unwrap();
             let on_both = shared(other);
-            let on_one = on(15).count() + on(other).count() - 2 * on_both;
+            let on_one = on(19).count() + on(other).count() - 2 * on_both;
             assert!(on_one > 0);
-            for node in [other, 15].into_iter().filter(|_| is_held) {
+            for node in [other, 19].into_iter().filter(|_| is_held) {
                 nodes[0].engine.hold(&operator(), vec![NodeId(node as u32)], 600).await.unwrap();
             }
-            [other, 15].iter().for_each(|&node| nodes[node].host.kill());
+            [other, 19].iter().for_each(|&node| nodes[node].host.kill());
             for seconds in [9, 60] {
                 wait_s(seconds).await;
                 assert_eq!(total(&nodes, "repaired_bytes"), (on_both * SLAB_BYTES) as u64);
