@@ -12,19 +12,20 @@ use tokio::time::{Instant, sleep};
 
 use crate::pool::{Node, Pool, begin, create, operator, read, total, user};
 
-const SLAB_BYTES: usize = 2 << 20;
+const STRIPE_BYTES: usize = 2 << 20;
+const SLAB_BYTES: usize = 2 * STRIPE_BYTES;
 
 fn contents(nodes: usize) -> Vec<u8> {
     (0..nodes * SLAB_BYTES).map(|at| (at % 251) as u8).collect()
 }
 
-/// Each node writes one stripe.
+/// Each node writes a stripe to two of its copysets.
 async fn fill(nodes: &[Node]) {
     let data = contents(nodes.len());
     create(&nodes[0].engine, data.len()).await;
-    for (node, start) in nodes.iter().zip((0..).step_by(SLAB_BYTES)) {
-        let txn = begin(&node.engine, Intent::Write, start..start + SLAB_BYTES).await.unwrap();
-        txn.write(0, &[(0, &data[start..][..SLAB_BYTES])]).await.unwrap();
+    for (node, start) in nodes.iter().chain(nodes).zip((0..).step_by(STRIPE_BYTES)) {
+        let txn = begin(&node.engine, Intent::Write, start..start + STRIPE_BYTES).await.unwrap();
+        txn.write(0, &[(0, &data[start..][..STRIPE_BYTES])]).await.unwrap();
         txn.commit(Duration::from_secs(9)).await.unwrap();
     }
 }
@@ -90,9 +91,12 @@ fn only_data_with_no_loss_to_spare_is_repaired_during_a_grace_or_a_hold() {
             [other, 19].iter().for_each(|&node| nodes[node].host.kill());
             for seconds in [9, 60] {
                 wait_s(seconds).await;
-                assert_eq!(total(&nodes, "repaired_bytes"), (on_both * SLAB_BYTES) as u64);
+                assert_eq!(total(&nodes, "repaired_bytes"), (on_both * STRIPE_BYTES) as u64);
             }
-            assert_eq!(status(&nodes[0]).await.under_protected_bytes, (on_one * SLAB_BYTES) as u64);
+            assert_eq!(
+                status(&nodes[0]).await.under_protected_bytes,
+                (on_one * STRIPE_BYTES) as u64
+            );
         });
     }
 }
