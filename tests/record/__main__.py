@@ -35,6 +35,7 @@ from .log import Record
 from .mutations import mutate
 from .resumption import Resumption
 from .run import record
+from .slowness import HARMS
 
 
 def main():
@@ -58,7 +59,7 @@ def main():
     option(
         "--faults",
         help="none, or only these: "
-        + ", ".join(dict.fromkeys(Resumption.EPISODES + Resumption.SINGLE)),
+        + ", ".join(dict.fromkeys(Resumption.EPISODES + Resumption.SINGLE + tuple(HARMS))),
     )
     option(
         "--first",

@@ -83,6 +83,12 @@ class Cluster:
         shell(inside, "nsenter", "--net", f"--target={space.pid}")
         return space
 
+    def remove_spaces(self):
+        """So that another cluster can be made in this namespace."""
+        for n, space in enumerate(self.spaces):
+            shell(f"ip link delete to{n}")
+            space.communicate()
+
     def block(self, *directions, verdict="drop"):
         """Each direction is (senders, receivers). Returns what mends it."""
         table = f"ip cut{next(self.tables)}"

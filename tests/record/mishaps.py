@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -10,6 +11,7 @@ from pathlib import Path
 from .log import now
 from .nemesis import RECOVERY_S
 from .operations import Operator
+from .slowness import HARMS
 
 DUPLICATE_NODE = 17
 
@@ -18,6 +20,7 @@ class Mishaps(Operator):
     EPISODES = (
         *Operator.EPISODES,
         *("lull", "lock-pause", "no-quorum", "clone", "lost-files", "rot", "old-key"),
+        "slow-node",
     )
     BEYOND = (*Operator.BEYOND, "no-quorum")
 
@@ -80,6 +83,22 @@ class Mishaps(Operator):
         self.expect(not self.commits(via), 63, f"it resumed by itself without voters {gone[1:]}")
         has_resumed = self.within(60, lambda: self.cluster.resume(via, gone) and self.commits(via))
         self.expect(has_resumed, 63, f"no commit for a minute after the first of {gone} was back")
+
+    def slow_node(self):
+        """One node is slow or cannot be dialled, for long enough that `status` must say so."""
+        kind = self.draw.choice([k for k in self.singles if k in HARMS] or self.slow)
+        self.strike(kind, n := self.aim())
+        via, words = self.aim("any"), HARMS[kind][2]
+
+        def is_named():
+            problems = (self.cluster.status(via) or {}).get("problems", [])
+            return any(re.search(rf"[( ]{n}(, \d+)*\) {words}", each) for each in problems)
+
+        self.expect(self.within(60, is_named), 95, f"status did not name {n}, for its {kind}")
+        self.hold()
+        self.mend()
+        is_cleared = self.within(RECOVERY_S, lambda: not is_named())
+        self.expect(is_cleared, 95, f"status still names {n}, after its {kind}")
 
     def clone(self):
         """A running node's copy starts elsewhere, and then an empty node that knows of no pool."""

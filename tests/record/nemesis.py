@@ -15,6 +15,7 @@ from pathlib import Path
 from .cluster import Trouble, shell
 from .log import now
 from .roles import KILLABLE
+from .slowness import HARMS, NEED_NETWORK
 
 RECOVERY_S = 150
 
@@ -33,7 +34,8 @@ class Nemesis:
         self.cluster, self.crew, self.log, self.draw = cluster, crew, log, random.Random(args.seed)
         wanted = set(args.faults.split(",")) if args.faults else set()
         singles = [k for k in self.SINGLE if cluster.has_net or k not in self.NETWORK]
-        self.singles = [k for k in singles if k in wanted] or singles
+        self.slow = [k for k in HARMS if cluster.has_net or k not in NEED_NETWORK]
+        self.singles = [k for k in singles + self.slow if k in wanted] or singles + self.slow
         episodes = [k for k in self.EPISODES if k in wanted] or self.EPISODES
         self.deck = (
             k for _ in itertools.count() for k in self.draw.sample(episodes, len(episodes))
@@ -109,6 +111,9 @@ class Nemesis:
         elif kind in ("bad-bits", "read-errors"):
             cluster.spoil_disk(n, errno.EIO * (kind == "read-errors"), kind == "bad-bits")
             self.menders.append(lambda: cluster.spoil_disk(n))
+        elif kind in HARMS:
+            harm, degrees, _ = HARMS[kind]
+            self.menders.append(harm(cluster, n, draw.choice(degrees)))
         elif kind == "slow-link":
             rate = draw.choice([8, 24, 80])
             shell(f"tc qdisc add dev to{n} root tbf rate {rate}mbit burst 64k latency 20ms")

@@ -159,6 +159,11 @@ impl Pool {
         unpack!(self.call(Call::Jobs { name: name.map(Into::into) })?, Reply::Jobs(jobs) => jobs)
     }
 
+    /// Fails if this program's node is out of service because the others cannot connect to it.
+    pub fn check_diallable(&self) -> Result<()> {
+        unpack!(self.call(Call::CheckDiallable)?, Reply::Done => ())
+    }
+
     /// Starts draining a node. [`Self::status`] shows the progress.
     pub fn drain(&self, node: NodeId) -> Result<()> {
         unpack!(self.call(Call::Drain { node })?, Reply::Done => ())

@@ -24,10 +24,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{Backoff, unexpected, unpack};
 use crate::maintenance::{drain_room, flatten};
-use crate::membership::{Issued, Job, keep_lease};
+use crate::membership::{Issued, Job, dial_back, keep_lease};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
 use crate::shards::{PeerHandler, peer};
+use crate::slowness::watch::watch;
 use crate::{BeginRequest, Config, Transaction, maintenance, status, transaction};
 
 /// How often a question is asked again while a batch is being published.
@@ -66,6 +67,9 @@ impl Engine {
         let node = Arc::new(Node::new(host, network, control, store, config));
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
         node.host.spawn(keep_lease(node.clone()));
+        if node.config.avoids_slow_nodes {
+            node.host.spawn(watch(node.clone()));
+        }
         maintenance::start(&node);
         Self(node)
     }
@@ -73,6 +77,11 @@ impl Engine {
     /// Waits until the node has joined and reported what it holds.
     pub async fn ready(&self) {
         self.0.lease.ready().await;
+    }
+
+    /// Fails if the node is out of service because the others cannot connect to it.
+    pub fn check_diallable(&self) -> Result<()> {
+        dial_back::problem(&self.0).map_or(Ok(()), |why| Err(Error::Unavailable(why)))
     }
 
     /// This node's number.

@@ -18,6 +18,7 @@ mod outbox;
 mod programs;
 mod refusals;
 mod shards;
+mod slowness;
 mod status;
 mod stranded;
 mod throughput;

@@ -82,6 +82,7 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
         ages_ms: node.ids.ages_ms(MAX_AGES),
         written_by: Vec::from_iter(node.written_by.lock().clone()),
         misplaced: node.control.misplaced_callers(),
+        undiallable: node.roster.undiallable(node.host.now()),
         at_limit: node.refusals.at_limit(node.host.now()),
     }
 }

@@ -16,7 +16,7 @@ use crate::key::PoolKey;
 use crate::link::Link;
 use crate::peer::Peer;
 use crate::shared::Shared;
-use crate::{inbound, liveness};
+use crate::{handshake, inbound, liveness};
 
 const BACKLOG: u32 = 4096;
 
@@ -126,6 +126,10 @@ impl Network for TcpNetwork {
             return Err(Unreachable::NotSent);
         }
         self.link(to, lane).ok_or(Unreachable::NotSent)?.call(service, request).await
+    }
+
+    async fn can_dial(&self, to: &str) -> bool {
+        handshake::probe(to, &self.shared.current_key()).await.is_ok()
     }
 
     async fn has_exited(&self, to: &str) -> bool {

@@ -201,6 +201,7 @@ fn is_level(name: &str) -> bool {
             "nodes_known_up",
             "quarantined_shards",
             "flash_slow",
+            "answers_slow",
             "flash_files_unreadable",
         ]
         .contains(&name)

@@ -199,6 +199,8 @@ pub enum Call {
     WaitForChange { array: ArrayId, index: Index, since: Version, timeout_ms: Option<u64> },
     /// This connection's hits by tier, and the like. Answers `Account`.
     Account,
+    /// Answers `Done`, or `Unavailable` if the other nodes cannot connect to this one.
+    CheckDiallable,
     /// Answers `Status`.
     Status,
     /// The user's own job of this name, or its latest ones; for an operator, anyone's. Answers `Jobs`.

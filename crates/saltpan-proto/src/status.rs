@@ -60,6 +60,8 @@ pub struct NodeReport {
     pub written_by: Vec<(Payer, u64)>,
     /// The members that have lately called it from other addresses than those on record.
     pub misplaced: Vec<(NodeId, String)>,
+    /// The members that have lately called it, and to which it could not open a connection.
+    pub undiallable: Vec<NodeId>,
 }
 
 /// What a program has done on one connection, from its start.

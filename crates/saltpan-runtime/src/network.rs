@@ -106,6 +106,10 @@ pub trait Network: Send + Sync + 'static {
     /// order, but any may be dropped.
     fn send(&self, to: &str, service: Service, message: Message);
 
+    /// Whether a node of the pool takes a new connection at an address. Calls may still get through on
+    /// older ones. It may take any time.
+    async fn can_dial(&self, to: &str) -> bool;
+
     /// Whether it is certain that nothing listens at an address. A refused connection does not show
     /// that, since a firewall may answer for a running node. It may take any time.
     async fn has_exited(&self, _to: &str) -> bool {

@@ -23,7 +23,7 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 11] = [
+const COUNTERS: [&str; 12] = [
     "commits_topped_up",
     "compacted_bytes",
     "damaged_shards",
@@ -34,6 +34,7 @@ const COUNTERS: [&str; 11] = [
     "laggards_replaced",
     "leases_lost",
     "repaired_bytes",
+    "slow_peers_found",
     "topped_up_bytes",
 ];
 

@@ -26,6 +26,8 @@ pub const FIRST_REVISION_SEED: u64 = 9_000_000;
 pub const FIRST_HISTORY_SEED: u64 = 30_000_000;
 /// Seeds below this have no voter that is declared lost after a power cut.
 pub const FIRST_RESUME_SEED: u64 = 50_000_000;
+/// A million seeds from this one have nodes that are slow, stutter or cannot be dialled.
+pub const FIRST_SLOW_NODE_SEED: u64 = 70_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -64,6 +66,8 @@ pub struct Scenario {
     pub has_histories: bool,
     /// Whether the directory is resumed without nodes that return late from a power cut.
     pub has_resumes: bool,
+    /// Whether most of its faults leave a node running, but slow or not to be dialled.
+    pub has_slow_nodes: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -97,6 +101,7 @@ impl Scenario {
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,
             has_resumes: seed >= FIRST_RESUME_SEED,
+            has_slow_nodes: seed / 1_000_000 == FIRST_SLOW_NODE_SEED / 1_000_000,
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };

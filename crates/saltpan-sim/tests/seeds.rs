@@ -7,7 +7,7 @@ use saltpan_proto::planted::Bug;
 use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
     FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_RESUME_SEED,
-    FIRST_REVISION_SEED, Promise, Summary, run, run_all, run_with,
+    FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, Promise, Summary, run, run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -153,6 +153,18 @@ fn every_promise_holds_when_voters_are_declared_lost_and_return() {
     let summary = run_all((FIRST_RESUME_SEED..).take(30), threads(), run);
     assert_all_pass(&summary);
     assert!(summary.counts().get("faults: ResumeWithoutSome").is_some_and(|&count| count > 0));
+}
+
+#[test]
+fn every_promise_holds_when_nodes_are_slow_or_cannot_be_dialled() {
+    let summary = run_all((FIRST_SLOW_NODE_SEED..).take(30), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in
+        ["faults: BlockDialling", "faults: SlowLink", "faults: Stutter", "nodes: slow_peers_found"]
+    {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
 }
 
 #[test]

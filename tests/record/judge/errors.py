@@ -5,6 +5,7 @@ import math
 import re
 
 from ..nemesis import Nemesis
+from ..slowness import NEED_NETWORK
 from .races import OUTGROWN, outgrowth
 from .trees import Trees
 
@@ -115,7 +116,7 @@ class Errors(Trees):
         return first + [op.get("after", {}) for op in during]
 
     def is_cut_off(self, op):
-        span, silent = (op["t0"], op["t1"]), (*Nemesis.NETWORK, "pause")
+        span, silent = (op["t0"], op["t1"]), (*Nemesis.NETWORK, *NEED_NETWORK, "pause", "stutter")
         return self.excused(None, *span) or self.excused(op["node"], *span, silent)
 
     def is_in_lull(self, op):

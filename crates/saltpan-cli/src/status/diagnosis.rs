@@ -123,31 +123,44 @@ impl Report {
     }
 
     fn diagnose_nodes(&mut self) {
-        let mut complain = |affected: fn(&Node) -> bool, what: &str| {
+        let undiallable = BTreeSet::from_iter(self.nodes.iter().flat_map(|it| &it.undiallable));
+        let is_blocked = |node: &Node| !node.state.serves() && undiallable.contains(&node.id);
+        let mut complain = |affected: &dyn Fn(&Node) -> bool, what: &str| {
             let ids = Vec::from_iter(self.nodes.iter().filter(|it| affected(it)).map(|it| it.id));
             if !ids.is_empty() {
                 self.problems.push(format!("{} {what}", list("node", &ids)));
             }
         };
-        complain(|node| node.state == NodeState::Joining, "still joining: give them a moment");
         complain(
-            |node| node.state == NodeState::Down,
+            &is_blocked,
+            "running, but down because the others cannot connect to them: open the port in the firewall, and check `address` and `listen`",
+        );
+        complain(
+            &|node| node.state == NodeState::Joining && !is_blocked(node),
+            "still joining: give them a moment",
+        );
+        complain(
+            &|node| node.state == NodeState::Down && !is_blocked(node),
             "down: start with `saltpan up`, or on real machines `systemctl start saltpan`",
         );
         complain(
-            |node| node.state.serves() && !node.answering,
+            &|node| node.state.serves() && !node.answering,
             "not answering: frozen, cut off or overloaded",
         );
         complain(
-            |node| node.counter("flash_slow") > 0,
+            &|node| node.counter("flash_slow") > 0,
             "with a slow disk, which reads and writes go round: if it lasts, `saltpan drain` and replace it",
         );
         complain(
-            |node| node.counter("quarantined_shards") + node.counter("flash_files_unreadable") > 0,
+            &|node| node.counter("answers_slow") > 0,
+            "with a slow link or processor, which reads and writes go round: if it lasts, `saltpan drain` and look at the machine",
+        );
+        complain(
+            &|node| node.counter("quarantined_shards") + node.counter("flash_files_unreadable") > 0,
             "with shards that are damaged, unreadable or deleted: repair replaces them; look at the disk",
         );
         complain(
-            |node| node.counter("key_file_unusable") > 0,
+            &|node| node.counter("key_file_unusable") > 0,
             "with a key file that a restart could not use: copy it from another machine",
         );
         let rotating = self.nodes.iter().filter(|node| node.counter("key_has_previous") > 0);

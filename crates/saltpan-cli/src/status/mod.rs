@@ -43,6 +43,7 @@ pub fn print(target: &Target, json: bool) -> Result<()> {
 /// node but a voter, so every machine of a job may run it at once.
 pub fn ping(target: &Target) -> Result<()> {
     let pool = target.connect()?;
+    pool.check_diallable()?;
     match pool.open("ping") {
         Ok(_) | Err(Error::NotFound(_) | Error::PermissionDenied(_)) => {}
         Err(error) => return Err(error.into()),

@@ -81,6 +81,9 @@ pub struct Node {
     /// The members that call it from other addresses than those on record.
     #[serde(skip)]
     pub misplaced: Vec<(NodeId, String)>,
+    /// The members that call it, and to which it cannot connect.
+    #[serde(skip)]
+    pub undiallable: Vec<NodeId>,
     /// What its flash has taken for each payer, over all its starts.
     pub written_by: Vec<(Payer, u64)>,
     #[serde(flatten)]
@@ -120,6 +123,7 @@ impl Node {
             processes: report.processes,
             ages_ms: report.ages_ms,
             misplaced: report.misplaced,
+            undiallable: report.undiallable,
             written_by: report.written_by,
             counters: report.counters,
         }

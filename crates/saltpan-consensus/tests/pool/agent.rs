@@ -90,6 +90,7 @@ impl Agent {
                 membership: self.control.last_membership().changed,
                 most_extent_bytes: u64::MAX,
                 flash_latency: Duration::ZERO,
+                peers: Default::default(),
                 tasks_wanted: 0,
                 tasks_done: Vec::new(),
             };

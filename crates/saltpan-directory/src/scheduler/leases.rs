@@ -38,6 +38,13 @@ struct NodeReport {
     garbage: VecDeque<(Version, Garbage)>,
 }
 
+impl NodeReport {
+    fn has_lapsed(&self, now: Duration) -> bool {
+        let is_undiallable = self.report.as_ref().is_some_and(|it| it.peers.is_undiallable);
+        self.probed.is_some() || now >= self.heard + LEASE || is_undiallable
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Leases {
     leases: BTreeMap<NodeId, NodeReport>,
@@ -126,7 +133,7 @@ impl Leases {
             };
             let decision = if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
                 Maintenance::Expire { node, incarnation }
-            } else if lease.is_some_and(|it| it.probed.is_some() || now >= it.heard + LEASE) {
+            } else if lease.is_some_and(|it| it.has_lapsed(now)) {
                 Maintenance::Lapse { node, incarnation }
             } else if directory.is_emptied(node)
                 && lease.map_or_else(needs_no_word, |it| it.report.as_ref().is_some_and(is_idle))

@@ -12,7 +12,7 @@ mod rebalancing;
 mod recutting;
 mod repacking;
 mod repair;
-mod slow_disks;
+mod slow_nodes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,7 +26,7 @@ use self::dispatcher::Dispatcher;
 use self::lapses::Lapses;
 use self::leases::{Leases, Probed};
 use self::overtaking::Overtaking;
-use self::slow_disks::SlowDisks;
+use self::slow_nodes::SlowNodes;
 use crate::queries::loss_report::MAX_LISTED;
 use crate::{Directory, Effects};
 
@@ -66,7 +66,7 @@ pub struct Scheduler {
     lapses: Lapses,
     overtaking: Overtaking,
     dispatcher: Dispatcher,
-    slow_disks: SlowDisks,
+    slow_nodes: SlowNodes,
 }
 
 impl Scheduler {
@@ -89,7 +89,7 @@ impl Scheduler {
             lapses: Lapses::default(),
             overtaking: Overtaking::default(),
             dispatcher: Dispatcher::new(directory),
-            slow_disks: SlowDisks::default(),
+            slow_nodes: SlowNodes::default(),
         }
     }
 
@@ -133,8 +133,8 @@ impl Scheduler {
             membership: (membership.changed > heartbeat.membership)
                 .then(|| directory.nodes.changes_since(known)),
             garbage: Vec::new(),
-            slow_disks: Vec::new(),
-            stalled_disks: Vec::new(),
+            slow_nodes: BTreeMap::new(),
+            peers_to_time: Vec::new(),
             most_extent_bytes: self.most_extent_bytes,
             spare_directory_bytes: (directory.nodes.room_bytes / 2)
                 .saturating_sub(directory.footprint_bytes())
@@ -142,8 +142,10 @@ impl Scheduler {
             tasks: Vec::new(),
         };
         if leased {
-            reply.slow_disks = self.slow_disks.handle_report(clock, node, heartbeat.flash_latency);
-            reply.stalled_disks = self.slow_disks.stalled(clock);
+            let slow = &mut self.slow_nodes;
+            slow.handle_latency(clock, node, heartbeat.flash_latency);
+            reply.peers_to_time = slow.handle_report(clock, membership, node, &heartbeat.peers);
+            reply.slow_nodes = slow.named(clock);
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
             reply.knows_pins = self.leases.renew(clock, heartbeat);
@@ -178,6 +180,11 @@ impl Scheduler {
     /// The node's process is known to have ended. Its lease ends, and nothing is kept for its programs.
     pub fn handle_unreachable(&mut self, now: Duration, node: NodeId) {
         self.leases.note_probed(self.clock_at(now), node, Probed::Exited);
+    }
+
+    /// Whether a node's peers have found its link or its processor slow.
+    pub fn answers_slowly(&self, node: NodeId) -> bool {
+        self.slow_nodes.answers_slowly(node)
     }
 
     /// The nodes whose heartbeats are overdue: worth trying to connect to.

@@ -79,6 +79,7 @@ impl Leader {
             coding: Coding { most_data_shards: 6, least_coded_bytes: 512 << 10 },
             most_extent_bytes: u64::MAX,
             flash_latency: Duration::ZERO,
+            peers: Default::default(),
             tasks_wanted: 2,
             tasks_done: self.done.remove(&node).unwrap_or_default(),
         }

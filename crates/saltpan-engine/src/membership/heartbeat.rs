@@ -5,15 +5,19 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltpan_consensus::Freshness;
-use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Membership, NodeState, Query};
+use saltpan_proto::directory::{
+    Answer, Applied, Command, Heartbeat, Membership, NodeState, PeerReport, Query,
+};
 use saltpan_proto::{Incarnation, NodeId, Result};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
+use super::dial_back;
 use super::pin_reports::PinReports;
 use crate::calls::{Backoff, unpack};
 use crate::maintenance::{self, TaskRunner};
 use crate::node::Node;
+use crate::slowness::watch;
 
 const INTERVAL: Duration = Duration::from_millis(400);
 const HURRIED: Duration = Duration::from_millis(30);
@@ -21,8 +25,6 @@ const HURRIED: Duration = Duration::from_millis(30);
 const COLLECTING: Duration = Duration::from_millis(10);
 /// A beat that takes longer is overtaken by the next, well inside the lease.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-/// A disk is avoided at its first stall, but one stall is nothing to tell an operator about.
-const NAMED_SLOW_AFTER: Duration = Duration::from_secs(4);
 
 pub(crate) async fn keep_lease(node: Arc<Node>) {
     loop {
@@ -36,6 +38,9 @@ pub(crate) async fn keep_lease(node: Arc<Node>) {
         node.lease.set_incarnation(None);
         warn!(%incarnation, "this node's lease has ended; joining again");
         node.count("leases_lost", 1);
+        if dial_back::problem(&node).is_some() {
+            dial_back::until_diallable(&node).await;
+        }
     }
 }
 
@@ -79,12 +84,13 @@ pub(crate) async fn refresh_membership(node: &Node) -> Result<()> {
 /// A node cannot know that its disk is current, so it says what it lacks before it counts as a copy.
 /// Never returns.
 async fn enter_service(node: &Arc<Node>, incarnation: Incarnation) {
-    retry(|| maintenance::audit(node, Freshness::Newest)).await;
+    let audit = retry(|| maintenance::audit(node, Freshness::Newest));
+    futures::join!(audit, dial_back::until_diallable(node));
     retry(|| node.submit(Command::Ready { node: node.config.node, incarnation })).await;
     retry(|| refresh_membership(node)).await;
     node.lease.set_incarnation(Some(incarnation));
     info!(%incarnation, "in service");
-    std::future::pending().await
+    dial_back::keep_checking(node).await
 }
 
 async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
@@ -96,6 +102,9 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
         let (horizon, pins) = node.pins.report();
         let tasks_done = tasks.done();
         let membership = node.roster.membership();
+        let is_undiallable = node.lease.is_undiallable.load(Ordering::Relaxed);
+        let peers = PeerReport { is_undiallable, ..node.roster.findings.lock().report() };
+        let findings = peers.findings.clone();
         let heartbeat = Heartbeat {
             node: node.config.node,
             incarnation,
@@ -111,6 +120,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             coding: node.config.coding(),
             most_extent_bytes: node.config.most_extent_bytes(),
             flash_latency: node.store.latency(),
+            peers,
             tasks_wanted: tasks.wanted(),
             tasks_done: tasks_done.clone(),
         };
@@ -135,10 +145,9 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             node.roster.set_most_extent_bytes(bytes);
         }
         node.lease.spare_directory_bytes.store(reply.spare_directory_bytes, Ordering::Relaxed);
-        if node.config.avoids_slow_disks {
-            node.roster.slow_disks.update(reply.slow_disks, reply.stalled_disks, node.host.now());
+        if node.config.avoids_slow_nodes {
+            watch::handle_answer(node, &findings, reply.slow_nodes, reply.peers_to_time);
         }
-        publish_flash_health(node);
         maintenance::delete_in_background(node, reply.garbage);
         tasks.forget(&tasks_done);
         tasks.start(reply.tasks);
@@ -174,17 +183,6 @@ fn holds_writes_of(node: &Node, membership: &Membership) -> Option<Vec<(NodeId, 
         let writers = node.garbage_candidates.writers().into_iter();
         writers.filter(|&(id, _)| !state(id).is_some_and(NodeState::serves)).collect()
     })
-}
-
-fn publish_flash_health(node: &Node) {
-    let slow_for = node.roster.slow_disks.slow_for(node.config.node, node.host.now());
-    let (metrics, latency) = (node.host.metrics(), node.store.latency());
-    let (was_slow, is_slow) = (metrics.counter("flash_slow"), slow_for >= Some(NAMED_SLOW_AFTER));
-    if is_slow && was_slow.get() == 0 {
-        warn!(?latency, "this node's disk is far slower than the others'; the pool is avoiding it");
-    }
-    was_slow.set(is_slow.into());
-    metrics.counter("flash_latency_ms").set(latency.as_millis() as u64);
 }
 
 /// Even when every node hurries, the leader hears no more than 2,500 beats a second.

@@ -210,6 +210,9 @@ async fn wait_for_aborts(node: &Node, uid: u32) -> Result<()> {
 }
 
 async fn why_not_in_service(node: &Node) -> Error {
+    if let Some(problem) = super::dial_back::problem(node) {
+        return Error::Unavailable(problem);
+    }
     let asked = node.control.ask(Query::Membership, Freshness::Newest, Duration::from_millis(500));
     asked.await.err().unwrap_or_else(|| {
         Error::Unavailable(format!(

@@ -2,7 +2,7 @@
 //! checks the incarnation named in every commit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use saltpan_proto::directory::{FlashNeed, LockOwner};
@@ -16,6 +16,8 @@ const SHORT_OF_FLASH_FOR: Duration = Duration::from_secs(1);
 pub(crate) struct Lease {
     /// Set once the node has reported what it holds, and cleared when it learns that its incarnation ended.
     incarnation: watch::Sender<Option<Incarnation>>,
+    /// Its peers cannot open connections to it, so it wants no lease.
+    pub is_undiallable: AtomicBool,
     /// How many jobs that could commit are open.
     pub open_writers: AtomicU32,
     /// As of the last answer to a heartbeat.

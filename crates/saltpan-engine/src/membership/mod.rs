@@ -1,6 +1,7 @@
 //! This node's state in the pool, and its picture of the others.
 
 pub(crate) mod aborts;
+pub(crate) mod dial_back;
 mod heartbeat;
 pub(crate) mod ids;
 mod job;
@@ -9,7 +10,7 @@ pub(crate) mod open_writes;
 mod pin_reports;
 pub(crate) mod pins;
 pub(crate) mod roster;
-mod slow_disks;
+mod slow_nodes;
 
 pub(crate) use heartbeat::{keep_lease, refresh_membership};
 pub(crate) use ids::Issued;

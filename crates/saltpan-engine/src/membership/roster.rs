@@ -11,11 +11,15 @@ use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::slow_disks::SlowDisks;
+use super::slow_nodes::SlowNodes;
 use crate::shards::placement::{Candidates, Load, Rings};
+use crate::slowness::findings::Findings;
+use crate::slowness::waits::Waits;
 
 /// How long a peer that failed a call is passed over. A dead one loses its lease meanwhile.
 const SUSPECT_FOR: Duration = Duration::from_secs(3);
+/// A node that cannot be dialled asks again well within this time, for as long as it runs.
+const UNDIALLABLE_FOR: Duration = Duration::from_secs(6);
 /// A holder that was waited for in vain may stay full, so it is not waited for again for this long.
 const FULL_FOR: Duration = Duration::from_secs(60);
 /// From here on, an array might no longer be rewritten if its stripes took more flash than they need.
@@ -29,9 +33,13 @@ pub(crate) struct Roster {
     peers: Mutex<BTreeMap<NodeId, Peer>>,
     /// With the version of the membership that they were laid out for.
     rings: Mutex<(Version, Arc<Rings>)>,
+    /// The callers that could not be dialled, each with until when that is reported.
+    undiallable: Mutex<BTreeMap<NodeId, Duration>>,
     placements: AtomicU64,
     most_extent_bytes: AtomicU64,
-    pub slow_disks: SlowDisks,
+    pub slow_nodes: SlowNodes,
+    pub waits: Mutex<Waits>,
+    pub findings: Mutex<Findings>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -55,9 +63,12 @@ impl Roster {
             membership: watch::Sender::new(Arc::new(membership)),
             peers: Mutex::default(),
             rings: Mutex::default(),
+            undiallable: Mutex::default(),
             placements: AtomicU64::new(0),
             most_extent_bytes: AtomicU64::new(u64::MAX),
-            slow_disks: SlowDisks::default(),
+            slow_nodes: SlowNodes::default(),
+            waits: Mutex::default(),
+            findings: Mutex::default(),
         }
     }
 
@@ -147,9 +158,9 @@ impl Roster {
         self.peers.lock().entry(node).or_default().suspect_until = now + SUSPECT_FOR;
     }
 
-    /// Whether the node has just failed a call, or has a slow disk.
+    /// Whether the node has just failed a call, or is slow.
     pub fn is_suspect(&self, node: NodeId, now: Duration) -> bool {
-        self.slow_disks.contains(node)
+        self.slow_nodes.contains(node)
             || self.peers.lock().get(&node).is_some_and(|peer| now < peer.suspect_until)
     }
 
@@ -162,21 +173,34 @@ impl Roster {
         self.peers.lock().get(&node).is_some_and(|peer| now < peer.unreachable_until)
     }
 
-    /// The nodes that have just failed a call. One whose disk is slow counts until that recovers.
+    /// Notes how it went to dial a node that asked for it.
+    pub fn note_dialled(&self, node: NodeId, has_failed: bool, now: Duration) {
+        let mut undiallable = self.undiallable.lock();
+        undiallable.retain(|&id, until| id != node && now < *until);
+        undiallable.extend(has_failed.then_some((node, now + UNDIALLABLE_FOR)));
+    }
+
+    pub fn undiallable(&self, now: Duration) -> Vec<NodeId> {
+        self.undiallable.lock().iter().filter(|it| now < *it.1).map(|(&id, _)| id).collect()
+    }
+
+    /// The nodes that have just failed a call. One that is slow counts until it recovers.
     pub fn failing(&self, now: Duration) -> BTreeSet<NodeId> {
         let has_failed = |&(&id, peer): &(&NodeId, &Peer)| {
-            now - self.slow_disks.slow_for(id, now).unwrap_or_default() < peer.suspect_until
+            now - self.slow_nodes.slow_for(id, now).unwrap_or_default() < peer.suspect_until
         };
         self.peers.lock().iter().filter(has_failed).map(|(&id, _)| id).collect()
     }
 
     /// The [`Self::failing`] nodes, less the slow disks that stripes cannot afford to go without: the
-    /// others would fill up while those stood half empty.
+    /// others would fill up while those stood half empty. A node that answers slowly is given up as a
+    /// dead one is, however full the others are.
     pub fn given_up(&self, now: Duration) -> BTreeSet<NodeId> {
         let mut failing = self.failing(now);
         if !failing.is_empty() && self.has_peer_as_full_as(RETRY_SLOW_DISKS_PERCENT) {
-            failing.retain(|&id| !self.slow_disks.may_retry(id) || self.is_unreachable(id, now));
+            failing.retain(|&id| !self.slow_nodes.may_retry(id) || self.is_unreachable(id, now));
         }
+        failing.extend(self.slow_nodes.answering_slowly());
         failing
     }
 

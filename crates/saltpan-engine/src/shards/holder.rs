@@ -18,6 +18,7 @@ use super::placement::RINGS;
 use super::referrals::Sharing;
 use super::{ShardUse, admit, check_room};
 use crate::budget::Reservation;
+use crate::membership::dial_back;
 use crate::node::Node;
 use crate::status;
 
@@ -55,6 +56,13 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
         Request::Discard { key } => {
             node.delete_shard(key);
             Reply::Discarded
+        }
+        Request::Echo(padding) => {
+            node.count("echo_sent_bytes", padding.len() as u64);
+            Reply::Echo(padding)
+        }
+        Request::DialBack { caller, address } => {
+            Reply::Dialled(Box::pin(dial_back::witness(node, caller, &address)).await)
         }
         Request::Report => Reply::Report(status::own_report(node)),
         Request::Jobs(query) => {

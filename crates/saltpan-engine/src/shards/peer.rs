@@ -65,6 +65,10 @@ pub(super) enum Request {
     /// From a repair. The body is the part from `offset` on of a shard of `len` bytes; they come in order.
     /// Answered by `PartWritten` or `Failed`, and the last as `Put` is.
     PutPart { key: ShardKey, len: u64, offset: u64, credit: u64 },
+    /// Answered by `Echo`, with the same bytes.
+    Echo(Bytes),
+    /// Asks for a new connection to be made to the caller, and closed again. Answered by `Dialled`.
+    DialBack { caller: NodeId, address: String },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -91,6 +95,17 @@ pub(super) enum Reply {
     /// The shard is too large to come whole.
     InParts,
     PartWritten,
+    Echo(Bytes),
+    Dialled(Dialled),
+}
+
+/// How it went to dial a node that asked for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Dialled {
+    Reached,
+    /// It could not be dialled, though another node could.
+    Failed,
+    CannotTell,
 }
 
 /// Why a holder is of no use just now.
@@ -291,7 +306,7 @@ pub(super) async fn read_many(
     if holder == node.config.node {
         // Not through the holder's side, whose budget must never wait on this node's own readers.
         let reads = timeout(DISK_WITHIN, read_own(node, parts));
-        let reads = node.roster.slow_disks.unless_found(holder, reads).await.and_then(Result::ok);
+        let reads = node.roster.slow_nodes.unless_found(holder, reads).await.and_then(Result::ok);
         return reads.map_or_else(|| failed(Failure::Unresponsive), ReadReply::Parts);
     }
     let is_small = bytes <= SMALL_BYTES;
@@ -361,6 +376,44 @@ pub(crate) async fn whose(node: &Node, txn: TxnId) -> Option<Issued> {
     }
 }
 
+/// Sends a peer some bytes, and says whether they came back. It waits for a slow peer too.
+pub(crate) async fn echo(node: &Node, peer: NodeId, padding: Bytes) -> bool {
+    node.count("echo_sent_bytes", padding.len() as u64);
+    matches!(probe(node, peer, &Request::Echo(padding)).await, Some(Reply::Echo(_)))
+}
+
+/// Has a peer dial this node.
+pub(crate) async fn dial_back(node: &Node, peer: NodeId) -> Dialled {
+    let (caller, address) = (node.config.node, node.config.address.clone());
+    match probe(node, peer, &Request::DialBack { caller, address }).await {
+        Some(Reply::Dialled(dialled)) => dialled,
+        _ => Dialled::CannotTell,
+    }
+}
+
+/// A call whose time and outcome are not held against the peer.
+async fn probe(node: &Node, peer: NodeId, request: &Request) -> Option<Reply> {
+    let address = address_of(node, peer)?;
+    let call = node.network.call(&address, Lane::Urgent, Service::Engine, Message::new(request));
+    timeout(DISK_WITHIN, call).await.ok()?.ok()?.decode().ok()
+}
+
+/// Counts as a wait for a peer, for as long as it lives.
+struct Waiting<'a>(&'a Node, NodeId);
+
+impl<'a> Waiting<'a> {
+    fn begin(node: &'a Node, peer: NodeId) -> Self {
+        node.roster.waits.lock().handle_call(node.host.now(), peer);
+        Self(node, peer)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.roster.waits.lock().handle_end(self.0.host.now(), self.1);
+    }
+}
+
 fn address_of(node: &Node, peer: NodeId) -> Option<String> {
     if peer == node.config.node {
         Some(node.config.address.clone())
@@ -376,8 +429,9 @@ async fn call(
     request: Message,
 ) -> Result<(Reply, Bytes), Failure> {
     let address = address_of(node, peer).ok_or(Failure::Unresponsive)?;
+    let _waiting = (peer != node.config.node).then(|| Waiting::begin(node, peer));
     let answer = timeout(DISK_WITHIN, node.network.call(&address, lane, Service::Engine, request));
-    let answer = node.roster.slow_disks.unless_found(peer, answer).await;
+    let answer = node.roster.slow_nodes.unless_found(peer, answer).await;
     let answer = answer.ok_or(Failure::Unresponsive)?;
     if matches!(answer, Ok(Err(_))) {
         node.roster.note_unreachable(peer, node.host.now());

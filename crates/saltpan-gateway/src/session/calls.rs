@@ -155,6 +155,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Snapshots { after } => engine.snapshots(after).await.map(Reply::Snapshots),
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
         Call::Account => Ok(Reply::Account(session.account.read())),
+        Call::CheckDiallable => engine.check_diallable().map(|()| Reply::Done),
         Call::Status => Ok(Reply::Status(engine.status().await)),
         Call::Locks { from } => engine.locks(from).await.map(Reply::Locks),
         Call::Written { array, index } => {

@@ -129,7 +129,7 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
     let store = ShardStore::open(host.clone(), disk("shards"), store).await.expect("a store");
     // A busy machine makes disks slow by turns, and reads that go round them would spoil the counts.
     let config = saltpan_engine::Config {
-        avoids_slow_disks: false,
+        avoids_slow_nodes: false,
         ..saltpan_engine::Config::new(node, address, MEMORY_BYTES)
     };
     let engine = Engine::start(host, network, control, store, config);

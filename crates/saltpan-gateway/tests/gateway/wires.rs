@@ -78,6 +78,10 @@ impl Network for Plug {
         Ok(reply)
     }
 
+    async fn can_dial(&self, to: &str) -> bool {
+        self.handler(to, Service::Directory).is_some()
+    }
+
     fn send(&self, to: &str, service: Service, message: Message) {
         if let Some(handler) = self.handler(to, service) {
             tokio::spawn(handler.handle(message));

@@ -1,11 +1,12 @@
 //! The regular exchange between each node and the leader. None of it is logged.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Membership;
+use super::{Membership, PeerReport, Slowness};
 use crate::{ArrayId, Extent, ExtentId, Garbage, Incarnation, Layout, NodeId, Version};
 
 /// A disk that serves its calls sooner than this is never called slow.
@@ -93,6 +94,8 @@ pub struct Heartbeat {
     pub most_extent_bytes: u64,
     /// How long its disk takes for a call.
     pub flash_latency: Duration,
+    /// How well it and its peers reach each other.
+    pub peers: PeerReport,
     /// How many more tasks it would take now.
     pub tasks_wanted: u32,
     /// The numbers of the tasks that it has finished or given up since its last answered heartbeat.
@@ -115,10 +118,10 @@ pub struct HeartbeatReply {
     pub membership: Option<Membership>,
     /// Shards that the node may delete. Best effort: nodes also ask.
     pub garbage: Vec<Garbage>,
-    /// The nodes whose disks are far slower than the others', and should be avoided.
-    pub slow_disks: Vec<NodeId>,
-    /// Those of them that are too slow to wait for, even when flash is short.
-    pub stalled_disks: Vec<NodeId>,
+    /// The nodes that are far slower than the others, and should be avoided.
+    pub slow_nodes: BTreeMap<NodeId, Slowness>,
+    /// The peers that the node should time, and report on.
+    pub peers_to_time: Vec<NodeId>,
     /// The least of the nodes' [`Heartbeat::most_extent_bytes`], once all have said. No new extent
     /// may be larger.
     pub most_extent_bytes: Option<u64>,

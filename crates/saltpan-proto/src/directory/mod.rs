@@ -7,6 +7,7 @@ mod command;
 mod heartbeat;
 mod membership;
 mod query;
+mod slowness;
 
 pub use command::{
     Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, Revised,
@@ -20,3 +21,4 @@ pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, Query, SeriesVerdict,
     Verdict,
 };
+pub use slowness::{Finding, PeerReport, Slowness};

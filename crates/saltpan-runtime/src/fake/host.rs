@@ -76,6 +76,14 @@ impl FakeHost {
         self.world.stir(self.vitals.clone());
     }
 
+    /// Freezes it for `stopped`, and then lets it run for `running`.
+    pub async fn stutter(&self, stopped: Duration, running: Duration) {
+        self.pause();
+        tokio::time::sleep(stopped).await;
+        self.resume();
+        tokio::time::sleep(running).await;
+    }
+
     /// Ends it for good, as SIGKILL does: no task is polled again, and whatever their destructors
     /// try to spawn, send or write is ignored.
     pub fn kill(&self) {

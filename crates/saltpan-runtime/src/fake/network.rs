@@ -22,6 +22,8 @@ const RECHECK: Duration = Duration::from_millis(200);
 const STALL_MS: Range<u64> = 200..1000;
 /// How long a request may linger in some buffer after its caller gave up.
 const LINGER_MS: Range<u64> = 0..30_000;
+/// How much of a message a narrow link carries before it turns to the next.
+const PACKET_BYTES: usize = 8 << 10;
 
 /// How well the wires work. Chances are for each message.
 #[derive(Clone, Debug)]
@@ -53,6 +55,10 @@ struct Wires {
     ports: BTreeMap<String, Arc<Port>>,
     /// For each sender, those that cannot hear it.
     cuts: BTreeMap<String, BTreeSet<String>>,
+    /// These take no calls or notices, though their own calls are answered.
+    undiallable: BTreeSet<String>,
+    /// The bytes a second of each narrow link, and when it will have carried all that it has been given.
+    narrow_links: BTreeMap<String, (u64, Instant)>,
     conditions: Conditions,
     conditions_at: BTreeMap<String, Conditions>,
     bytes_per_s_to: BTreeMap<String, u64>,
@@ -116,6 +122,47 @@ impl FakeNetwork {
     pub fn isolate(&self, address: &str) {
         let all: Vec<_> = self.wires.lock().ports.keys().cloned().collect();
         all.iter().for_each(|other| self.cut(address, other));
+    }
+
+    /// Puts a firewall before `address` that turns away whoever dials it, or takes that away.
+    pub fn set_undiallable(&self, address: &str, is_undiallable: bool) {
+        let all = &mut self.wires.lock().undiallable;
+        if is_undiallable {
+            all.insert(address.into())
+        } else {
+            all.remove(address)
+        };
+    }
+
+    /// Has all the traffic to and from `address` share a link of this speed, or ends that.
+    pub fn set_narrow_link(&self, address: &str, bytes_per_s: Option<u64>) {
+        let links = &mut self.wires.lock().narrow_links;
+        match bytes_per_s {
+            Some(bytes_per_s) => links.insert(address.into(), (bytes_per_s, Instant::now())),
+            None => links.remove(address),
+        };
+    }
+
+    /// Takes a message over any narrow link between two addresses. Messages share it packet by packet.
+    async fn cross_narrow_link(&self, ends: [&str; 2], message: &Message) {
+        let mut left = message.head.len() + message.body.len();
+        while left > 0 && ends[0] != ends[1] {
+            let bytes = left.min(PACKET_BYTES);
+            let crossed_at = ends.iter().find_map(|&end| {
+                let mut wires = self.wires.lock();
+                let (bytes_per_s, free_at) = wires.narrow_links.get_mut(end)?;
+                let time = Duration::from_secs_f64(bytes as f64 / *bytes_per_s as f64);
+                *free_at = Instant::now().max(*free_at) + time;
+                Some(*free_at)
+            });
+            let Some(crossed_at) = crossed_at else { return };
+            sleep_until(crossed_at).await;
+            left -= bytes;
+        }
+    }
+
+    fn is_turned_away(&self, from: &str, to: &str) -> bool {
+        from != to && self.wires.lock().undiallable.contains(to)
     }
 
     /// Heals every cut.
@@ -240,6 +287,7 @@ impl Parcel {
         if let Some(time) = network.time_on_wire(&self.to.address, &self.message) {
             sleep(time).await;
         }
+        network.cross_narrow_link([&self.from.address, &self.to.address], &self.message).await;
         let patience = SILENCE_LIMIT.saturating_sub(sent.elapsed());
         if network.await_way(&self.from, &self.to, patience).await {
             return self.deliver(Some(behind));
@@ -279,6 +327,9 @@ struct Endpoint {
 
 impl Endpoint {
     fn find(&self, address: &str) -> Option<Arc<Port>> {
+        if self.network.is_turned_away(&self.port.address, address) {
+            return None;
+        }
         self.network.wires.lock().ports.get(address).filter(|port| !port.host.is_dead()).cloned()
     }
 
@@ -318,6 +369,9 @@ impl Endpoint {
         if !transit.is_zero() {
             sleep(transit).await;
         }
+        if let Some(answer) = &answer {
+            self.network.cross_narrow_link([&peer.address, &self.port.address], answer).await;
+        }
         let patience = SILENCE_LIMIT.saturating_sub(heard.elapsed());
         let arrived = self.network.await_way(peer, &self.port, patience).await;
         answer.filter(|_| arrived)
@@ -349,6 +403,21 @@ impl Network for Endpoint {
         let (from, reply) = (self.port.clone(), Some(reply));
         self.post(lane, Parcel { from, to: peer.clone(), service, message, reply });
         self.await_reply(&peer, replied).await.ok_or(Unreachable::Lost)
+    }
+
+    async fn can_dial(&self, to: &str) -> bool {
+        let (network, own) = (&self.network, &*self.port);
+        let Some(peer) = self.find(to) else { return false };
+        for (from, to) in [(own, &*peer), (&*peer, own)] {
+            let Some(transit) = network.draw_transit(&from.address, &to.address) else {
+                return false;
+            };
+            sleep(transit).await;
+            if !network.await_way(from, to, SILENCE_LIMIT).await {
+                return false;
+            }
+        }
+        true
     }
 
     fn send(&self, to: &str, service: Service, message: Message) {

@@ -42,6 +42,12 @@ pub enum Fault {
     LoseFiles,
     /// Its reads fail or are garbled for a while, and it may restart meanwhile.
     BadReads,
+    /// All its traffic shares a narrow link.
+    SlowLink,
+    /// It runs only for moments, too often to count as frozen.
+    Stutter,
+    /// It can call others, but they cannot call it.
+    BlockDialling,
 }
 
 /// What happens to a stopped node's disk.
@@ -104,6 +110,14 @@ impl Fault {
 
     pub const OF_FILES: [Self; 5] =
         [Self::LoseFiles, Self::LoseFiles, Self::BadReads, Self::BadReads, Self::SlowDisk];
+
+    pub const OF_SLOWNESS: [Self; 5] = [
+        Self::SlowLink,
+        Self::Stutter,
+        Self::SlowDisk,
+        Self::LoseAndDelayPackets,
+        Self::BlockDialling,
+    ];
 }
 
 pub fn draw_bad_conditions(rng: &SeededRng) -> Conditions {
@@ -163,6 +177,22 @@ impl Strike<'_> {
                 .await;
                 // Calls that are under way keep their latency.
                 sleep(Duration::from_millis(slow.end)).await;
+            }
+            Fault::SlowLink => {
+                let bytes_per_s = [30_000, 125_000, 1_250_000][rng.index(3)];
+                let link = |on: bool| on.then_some(bytes_per_s);
+                self.during(|on| cluster.network.set_narrow_link(&address(node), link(on))).await;
+            }
+            Fault::Stutter => {
+                let (stopped, until) = (rng.millis(90..700), cluster.world.now() + self.length);
+                cluster.excuse(Excuse::Frozen(node));
+                while cluster.world.now() < until {
+                    host.stutter(stopped, Duration::from_millis(10)).await;
+                }
+                cluster.withdraw(|excuse| excuse == Excuse::Frozen(node));
+            }
+            Fault::BlockDialling => {
+                self.during(|on| cluster.network.set_undiallable(&address(node), on)).await;
             }
             Fault::HangDisk => self.during(|on| disk.set_hung(on)).await,
             Fault::LoseFiles => self.lose_files().await,

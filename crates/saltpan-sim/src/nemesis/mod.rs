@@ -121,6 +121,10 @@ impl Nemesis {
             if self.cluster.scenario.has_hung_flash && self.rng.percent(50) {
                 return self.strike(node, Fault::HangDisk, 2 * length).await;
             }
+            if self.cluster.scenario.has_slow_nodes && self.rng.percent(70) {
+                let fault = Fault::OF_SLOWNESS[self.rng.index(Fault::OF_SLOWNESS.len())];
+                return self.strike(node, fault, 2 * length).await;
+            }
             let is_of_files = self.cluster.scenario.has_file_faults && self.rng.percent(60);
             let faults: &[_] = if is_of_files { &Fault::OF_FILES } else { &Fault::ALL };
             self.strike(node, faults[self.rng.index(faults.len())], length).await

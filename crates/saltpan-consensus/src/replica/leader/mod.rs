@@ -258,7 +258,8 @@ impl Leadership {
         transport: &Transport,
         hand_over: &mut HandOver,
     ) {
-        self.slowness.tick(cx, raft, &state.voter_set, transport, hand_over);
+        let is_named = |node| self.scheduler.as_ref().is_some_and(|it| it.answers_slowly(node));
+        self.slowness.tick(cx, raft, (&state.voter_set, &is_named), transport, hand_over);
         if !raft.leads() {
             return;
         }

@@ -1,11 +1,12 @@
 //! Slow-leader detection.
 //!
 //! A leader whose own flash or own link is slow makes every commit slow, yet Raft keeps it for as
-//! long as its heartbeats get through. So it watches itself, and gives way.
+//! long as its heartbeats get through. So it watches itself, and gives way. It counts time in ticks,
+//! which stop when its process does. So it is for its peers to find that it stutters.
 
 use std::time::Duration;
 
-use saltpan_proto::VOTERS;
+use saltpan_proto::{NodeId, VOTERS};
 
 use crate::replica::context::Context;
 use crate::replica::hand_over::HandOver;
@@ -39,6 +40,7 @@ const RESPITE_TICKS: u64 = 600;
 enum Complaint {
     SlowLink,
     SlowFlash,
+    Named,
 }
 
 impl Complaint {
@@ -46,6 +48,7 @@ impl Complaint {
         match self {
             Self::SlowLink => "its messages are slow",
             Self::SlowFlash => "its flash is slower than the other voters'",
+            Self::Named => "its peers find that it answers slowly",
         }
     }
 }
@@ -145,12 +148,12 @@ impl SlowLeaderDetector {
         slow_since.filter(|since| now - since > MAX_SLOW_LINK_TICKS).map(|_| Complaint::SlowLink)
     }
 
-    /// Hands the lead over if this node is slow.
+    /// Hands the lead over if this node is slow. A node `is_named` if its peers have found it so.
     pub fn tick(
         &mut self,
         cx: &Context,
         raft: &mut RaftNode,
-        voter_set: &VoterSet,
+        (voter_set, is_named): (&VoterSet, &dyn Fn(NodeId) -> bool),
         transport: &Transport,
         hand_over: &mut HandOver,
     ) {
@@ -170,14 +173,19 @@ impl SlowLeaderDetector {
         let is_rested = hand_over.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS);
         let is_fitful = faltered > VOTERS / 2 || self.recent_slow_ticks(now) > MAX_SLOW_LINK_TICKS;
         let complaint = complaint.or((is_rested && is_fitful).then_some(Complaint::SlowLink));
-        if let Some(why) = complaint.filter(|_| self.has_been_quick || is_rested)
-            && let successors = raft.successors(voter_set)
-            && let Some(&successor) = successors.last()
+        let complaint = complaint.filter(|_| self.has_been_quick || is_rested);
+        let Some(why) = complaint.or(is_named(cx.node()).then_some(Complaint::Named)) else {
+            return;
+        };
+        let mut successors = raft.successors(voter_set);
+        successors.sort_by_key(|&node| !is_named(node));
+        if let Some(&successor) = successors.last()
+            && (why != Complaint::Named || !is_named(successor))
         {
             tracing::warn!(node = %cx.node(), "the leader gives way, because {}", why.describe());
             (self.giving_way_since, hand_over.gave_way_at) = (Some(now), Some(now));
             raft.raw.transfer_leader(raft_id(successor));
-            if why == Complaint::SlowLink {
+            if why != Complaint::SlowFlash {
                 hand_over.start(raft, successors);
             }
         }

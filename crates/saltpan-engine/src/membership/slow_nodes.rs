@@ -1,4 +1,5 @@
-//! The nodes whose disks the leader has found to be slow. Writes and reads go round them.
+//! The nodes that are slow, by the leader's word or this node's own finding. Writes and reads go
+//! round them, and calls to them that are under way are given up.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -6,20 +7,20 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::NodeId;
+use saltpan_proto::directory::Slowness;
 use tokio::sync::Notify;
 
 #[derive(Default)]
-pub(crate) struct SlowDisks {
-    since: Mutex<BTreeMap<NodeId, Duration>>,
-    /// Those of them that would not store a shard before the call timed out.
-    stalled: Mutex<Vec<NodeId>>,
+pub(crate) struct SlowNodes {
+    /// Each with since when it has been slow.
+    nodes: Mutex<BTreeMap<NodeId, (Slowness, Duration)>>,
     /// How many stores and end calls are running out of time.
     late: AtomicU32,
     added: Notify,
 }
 
 /// Work that has no more time for slow disks.
-pub(crate) struct Late<'a>(&'a SlowDisks);
+pub(crate) struct Late<'a>(&'a SlowNodes);
 
 impl Drop for Late<'_> {
     fn drop(&mut self) {
@@ -27,19 +28,23 @@ impl Drop for Late<'_> {
     }
 }
 
-impl SlowDisks {
-    pub fn update(&self, slow: Vec<NodeId>, stalled: Vec<NodeId>, now: Duration) {
-        *self.stalled.lock() = stalled;
-        let mut since = self.since.lock();
-        let has_news = slow.iter().any(|node| !since.contains_key(node));
-        *since = slow.into_iter().map(|node| (node, *since.get(&node).unwrap_or(&now))).collect();
+impl SlowNodes {
+    pub fn update(&self, slow: BTreeMap<NodeId, Slowness>, now: Duration) {
+        let mut nodes = self.nodes.lock();
+        let has_news = slow.keys().any(|node| !nodes.contains_key(node));
+        let since = |node| nodes.get(&node).map_or(now, |&(_, since)| since);
+        *nodes = slow.into_iter().map(|(node, why)| (node, (why, since(node)))).collect();
         if has_news {
             self.added.notify_waiters();
         }
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
-        self.since.lock().contains_key(&node)
+        self.why(node).is_some()
+    }
+
+    pub fn why(&self, node: NodeId) -> Option<Slowness> {
+        self.nodes.lock().get(&node).map(|&(why, _)| why)
     }
 
     /// No disk that was given up is tried again while the result lives.
@@ -50,17 +55,21 @@ impl SlowDisks {
 
     /// Whether a disk is slow but gets its work done, and there is time to wait for it.
     pub fn may_retry(&self, node: NodeId) -> bool {
-        self.contains(node)
-            && !self.stalled.lock().contains(&node)
-            && self.late.load(Ordering::Relaxed) == 0
+        self.why(node) == Some(Slowness::Disk) && self.late.load(Ordering::Relaxed) == 0
     }
 
     pub fn all(&self) -> Vec<NodeId> {
-        self.since.lock().keys().copied().collect()
+        self.nodes.lock().keys().copied().collect()
+    }
+
+    /// Those that are slow for their [`Slowness::Answers`].
+    pub fn answering_slowly(&self) -> Vec<NodeId> {
+        let nodes = self.nodes.lock();
+        nodes.iter().filter(|(_, it)| it.0 == Slowness::Answers).map(|(&node, _)| node).collect()
     }
 
     pub fn slow_for(&self, node: NodeId, now: Duration) -> Option<Duration> {
-        self.since.lock().get(&node).map(|&since| now.saturating_sub(since))
+        self.nodes.lock().get(&node).map(|&(_, since)| now.saturating_sub(since))
     }
 
     /// Gives a call up if its `holder` turns out meanwhile to be slow. One that was known to be slow

@@ -1,0 +1,142 @@
+"""What one slow holder costs a job whose ranks meet at a barrier after every sweep.
+
+    sudo python bench/slow_node.py [--nodes 8] [--ranks 4] [--leader] [HARM:DEGREE ...]
+
+A harm is narrow-link:MBIT_PER_S, lost-packets:PERCENT, stutter:MS, slow-disk:MS, firewall:drop,
+dead or none. Each gets a new pool, with every node in a network namespace of its own. In a sweep,
+each rank checks all of its neighbour's slab of noise, and writes its own anew. No rank runs on the
+harmed node, unless there are as many ranks as nodes. It measures the saltpan beside the interpreter.
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import shutil
+import sys
+import tempfile
+import time
+from itertools import count, pairwise
+from pathlib import Path
+from statistics import mean
+
+import numpy as np
+
+import saltpan
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+from tests.record.cluster import Cluster
+from tests.record.slowness import HARMS, Mender
+
+WARM_UP_S = 3
+SETTLED_AFTER_S = 5
+COUNTERS = ["data_sent_bytes", "echo_sent_bytes", "slowness_trials", "slow_peers_found"]
+
+
+def rank(number: int, socket: str, options: argparse.Namespace, barrier, ends) -> None:
+    os.environ["SALTPAN_SOCKET"] = socket
+    field = saltpan.connect().open("field")
+    noise = np.random.default_rng(0).integers(1 << 63, size=field.shape[1], dtype="u8")
+    neighbour = (number + 1) % options.ranks
+    for sweep in count():
+        with field.write(number) as slab:
+            np.add(noise, sweep * options.ranks + number, out=slab)
+        barrier.wait()
+        with field.read(neighbour) as slab:
+            assert np.array_equal(slab, noise + (sweep * options.ranks + neighbour)), "wrong bytes"
+        if barrier.wait() == 0:
+            ends.put(time.monotonic())
+
+
+def create(socket: str, options: argparse.Namespace) -> None:
+    os.environ["SALTPAN_SOCKET"] = socket
+    saltpan.connect().create("field", (options.ranks, options.slab_mib << 17), "u8")
+
+
+def strike(cluster: Cluster, node: int, harm: str) -> Mender:
+    kind, _, degree = harm.partition(":")
+    others = [each for each in cluster.nodes if each != node]
+    if kind == "dead":
+        return cluster.block(([node], others), (others, [node]))
+    if kind == "none":
+        return lambda: None
+    return HARMS[kind][0](cluster, node, int(degree) if degree.isdigit() else degree)
+
+
+def measure(cluster: Cluster, harm: str, options: argparse.Namespace) -> dict:
+    cluster.start(*cluster.nodes)
+    cluster.await_resume(0)
+    while not (status := cluster.status(0)) or sum(
+        node["state"] == "up" for node in status["nodes"]
+    ) < options.nodes or status["health"] != "healthy":
+        time.sleep(0.2)
+    victim = max(node["id"] for node in status["nodes"] if node["leader"] == options.leader)
+    homes = sorted(cluster.nodes, key=lambda node: node == victim)[: options.ranks]
+    sockets = [f"{cluster.dir}/run/node-{node}.sock" for node in homes]
+    (creator := multiprocessing.Process(target=create, args=(sockets[0], options))).start()
+    creator.join()
+    barrier, queue = multiprocessing.Barrier(options.ranks), multiprocessing.SimpleQueue()
+    ranks = [
+        multiprocessing.Process(target=rank, args=(*each, options, barrier, queue), daemon=True)
+        for each in enumerate(sockets)
+    ]
+    started = time.monotonic()
+    for each in ranks:
+        each.start()
+    time.sleep(WARM_UP_S + options.seconds)
+    mend, struck = strike(cluster, victim, harm), time.monotonic()
+    time.sleep(SETTLED_AFTER_S + options.seconds)
+    over, status = time.monotonic(), cluster.status(homes[0])
+    ends = [queue.get()]
+    while ends[-1] < over:
+        while queue.empty():
+            assert all(each.is_alive() for each in ranks), "a rank has failed"
+            time.sleep(0.1)
+        ends.append(queue.get())
+    for each in ranks:
+        each.kill()
+    mend()
+    sweeps = [(end, end - start) for start, end in pairwise(ends)]
+    usual = mean(took for end, took in sweeps if started + WARM_UP_S < end < struck)
+    settled = mean(took for end, took in sweeps if end > struck + SETTLED_AFTER_S)
+    figures = {"usual_s": usual, "settled_ratio": settled / usual}
+    figures["longest_s"] = max(took for end, took in sweeps if end > struck)
+    totals = {name: sum(node.get(name) or 0 for node in status["nodes"]) for name in COUNTERS}
+    figures = {name: round(value, 2) for name, value in figures.items()}
+    return {"harm": harm} | figures | totals | {"status": [each[:48] for each in status["problems"]]}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    usual = "none dead narrow-link:10 narrow-link:100 lost-packets:10 stutter:190 slow-disk:300"
+    parser.add_argument("harms", nargs="*", default=usual.split())
+    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--ranks", type=int, default=4)
+    parser.add_argument("--slab-mib", type=int, default=24)
+    parser.add_argument("--memory", default="256MiB")
+    parser.add_argument("--seconds", type=float, default=8, help="of timing, before and after")
+    parser.add_argument("--leader", action="store_true", help="harm the directory's leader")
+    parser.add_argument("--logs", type=Path, help="keep the nodes' logs here")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    parser.set_defaults(command=None, flash="4GiB", flash_cache="0B", layout="auto")
+    options = parser.parse_args()
+    if not options.isolated:
+        os.execvp("unshare", ["unshare", "--net", *sys.orig_argv, "--isolated"])
+    for harm in options.harms:
+        with tempfile.TemporaryDirectory(prefix="slow-node-", dir="/var/tmp") as dir:
+            for folder in ("conf", "run", "log"):
+                Path(dir, folder).mkdir()
+            cluster = Cluster(options, Path(dir), lambda **_: None)
+            try:
+                print(json.dumps(measure(cluster, harm, options)), flush=True)
+            finally:
+                cluster.kill(*cluster.processes)
+                cluster.remove_spaces()
+                if options.logs:
+                    shutil.copytree(Path(dir, "log"), options.logs / harm, dirs_exist_ok=True)
+
+
+if __name__ == "__main__":
+    main()
