@@ -5,7 +5,8 @@
 A harm is narrow-link:MBIT_PER_S, lost-packets:PERCENT, stutter:MS, slow-disk:MS, firewall:drop,
 dead or none. Each gets a new pool, with every node in a network namespace of its own. In a sweep,
 each rank checks all of its neighbour's slab of noise, and writes its own anew. No rank runs on the
-harmed node, unless there are as many ranks as nodes. It measures the saltpan beside the interpreter.
+harmed node, unless there are as many ranks as nodes.
+It measures the saltpan beside the interpreter.
 """
 
 import argparse
@@ -66,9 +67,11 @@ def strike(cluster: Cluster, node: int, harm: str) -> Mender:
 def measure(cluster: Cluster, harm: str, options: argparse.Namespace) -> dict:
     cluster.start(*cluster.nodes)
     cluster.await_resume(0)
-    while not (status := cluster.status(0)) or sum(
-        node["state"] == "up" for node in status["nodes"]
-    ) < options.nodes or status["health"] != "healthy":
+    while (
+        not (status := cluster.status(0))
+        or sum(node["state"] == "up" for node in status["nodes"]) < options.nodes
+        or status["health"] != "healthy"
+    ):
         time.sleep(0.2)
     victim = max(node["id"] for node in status["nodes"] if node["leader"] == options.leader)
     homes = sorted(cluster.nodes, key=lambda node: node == victim)[: options.ranks]
@@ -103,7 +106,9 @@ def measure(cluster: Cluster, harm: str, options: argparse.Namespace) -> dict:
     figures["longest_s"] = max(took for end, took in sweeps if end > struck)
     totals = {name: sum(node.get(name) or 0 for node in status["nodes"]) for name in COUNTERS}
     figures = {name: round(value, 2) for name, value in figures.items()}
-    return {"harm": harm} | figures | totals | {"status": [each[:48] for each in status["problems"]]}
+    return (
+        {"harm": harm} | figures | totals | {"status": [each[:48] for each in status["problems"]]}
+    )
 
 
 def main() -> None:

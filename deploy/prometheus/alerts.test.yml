@@ -29,6 +29,7 @@ tests:
       - {series: 'saltpan_flash_capacity_bytes{instance="a"}', values: 100x60}
       - {series: 'saltpan_damaged_shards_total{instance="a"}', values: 0x10 1x50}
       - {series: 'saltpan_flash_slow{instance="a"}', values: 1x60}
+      - {series: 'saltpan_answers_slow{instance="a"}', values: 1x60}
       - {series: 'saltpan_rejected_connections_total{instance="a"}', values: 0+50x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -42,6 +43,7 @@ tests:
           - {labels: '{alertname="SaltpanFlashNearlyFull"}', value: 1}
           - {labels: '{alertname="SaltpanDamagedShards"}', value: 1}
           - {labels: '{alertname="SaltpanSlowDisk"}', value: 1}
+          - {labels: '{alertname="SaltpanSlowNode"}', value: 1}
           - {labels: '{alertname="SaltpanUnauthenticatedPeers"}', value: 1}
 
   - name: a pool with no quorum pages once, not once for each node

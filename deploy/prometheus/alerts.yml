@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is far slower than the others'. The pool is avoiding it."
 
+      - alert: SaltpanSlowNode
+        expr: saltpan_answers_slow == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The link or processor of {{ $labels.instance }} is far slower than the others'. The pool is avoiding it."
+
       - alert: SaltpanUnauthenticatedPeers
         expr: increase(saltpan_rejected_connections_total[10m]) > 100
         labels: {severity: ticket}
