@@ -107,15 +107,22 @@ async fn start_retired(world: World, case: Case, is_cancelled: bool) -> (usize, 
 }
 
 /// They heal as much as if their drains were called off, and can then be switched off again.
+///
+/// Whether they hold anything that is lost depends on which nodes became voters, and so are spared.
+/// Every world must pass, up to the first in which they do.
 fn check(case: Case) {
-    let run = |is_cancelled| {
+    let run = |seed, is_cancelled| {
         let outcome = Cell::new((0, 0));
-        World::run(0, async |world| outcome.set(start_retired(world, case, is_cancelled).await));
+        World::run(seed, async |world| outcome.set(start_retired(world, case, is_cancelled).await));
         outcome.get()
     };
-    let ((before, in_service), (_, drained)) = (run(true), run(false));
-    assert!(in_service < before, "they hold none of the {before} MiB that are lost");
-    assert!(drained <= in_service, "{drained} of {before} MiB stay lost, and not {in_service}");
+    let have_healed = |seed| {
+        let ((before, in_service), (_, drained)) = (run(seed, true), run(seed, false));
+        assert!(in_service <= before, "{in_service} MiB are lost, and only {before} were");
+        assert!(drained <= in_service, "{drained} of {before} MiB stay lost, and not {in_service}");
+        in_service < before
+    };
+    assert!((0..4).any(have_healed), "they never hold any of what is lost");
 }
 
 #[test]
