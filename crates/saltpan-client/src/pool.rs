@@ -159,6 +159,11 @@ impl Pool {
         unpack!(self.call(Call::Jobs { name: name.map(Into::into) })?, Reply::Jobs(jobs) => jobs)
     }
 
+    /// Fails if this program's node is out of service because the others cannot connect to it.
+    pub fn check_diallable(&self) -> Result<()> {
+        unpack!(self.call(Call::CheckDiallable)?, Reply::Done => ())
+    }
+
     /// Starts draining a node. [`Self::status`] shows the progress.
     pub fn drain(&self, node: NodeId) -> Result<()> {
         unpack!(self.call(Call::Drain { node })?, Reply::Done => ())
@@ -167,6 +172,11 @@ impl Pool {
     /// Puts a draining or drained node back in service.
     pub fn undrain(&self, node: NodeId) -> Result<()> {
         unpack!(self.call(Call::Undrain { node })?, Reply::Done => ())
+    }
+
+    /// Holds back the repair of these nodes' shards for some seconds, or with 0 ends that.
+    pub fn hold(&self, nodes: Vec<NodeId>, for_s: u32) -> Result<()> {
+        unpack!(self.call(Call::Hold { nodes, for_s })?, Reply::Done => ())
     }
 
     /// Lets a rebuild go on without these members, and returns once a directory runs. For operators.

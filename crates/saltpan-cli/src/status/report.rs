@@ -81,6 +81,9 @@ pub struct Node {
     /// The members that call it from other addresses than those on record.
     #[serde(skip)]
     pub misplaced: Vec<(NodeId, String)>,
+    /// The members that call it, and to which it cannot connect.
+    #[serde(skip)]
+    pub undiallable: Vec<NodeId>,
     /// What its flash has taken for each payer, over all its starts.
     pub written_by: Vec<(Payer, u64)>,
     #[serde(flatten)]
@@ -120,6 +123,7 @@ impl Node {
             processes: report.processes,
             ages_ms: report.ages_ms,
             misplaced: report.misplaced,
+            undiallable: report.undiallable,
             written_by: report.written_by,
             counters: report.counters,
         }
@@ -199,7 +203,10 @@ impl Report {
         let nodes = Vec::from_iter(nodes.into_values());
         let leader = nodes.iter().find(|node| node.leader).map(|node| &node.counters);
         let exposed = directory.as_ref().map(|it| it.under_protected_bytes).filter(|&it| it > 0);
-        let repair = exposed.map(|left_bytes| Progress::of(leader, "repair", left_bytes));
+        let mut repair = exposed.map(|left_bytes| Progress::of(leader, "repair", left_bytes));
+        if let Some((repair, directory)) = repair.as_mut().zip(directory.as_ref()) {
+            repair.waits_s = directory.repair_waits_s;
+        }
         let draining = nodes.iter().filter(|node| node.state == NodeState::Draining);
         let held =
             draining.filter_map(|node| directory.as_ref()?.held_bytes.get(&node.id).copied());

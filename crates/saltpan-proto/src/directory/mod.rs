@@ -7,16 +7,19 @@ mod command;
 mod heartbeat;
 mod membership;
 mod query;
+mod slowness;
 
 pub use command::{
     Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, Revised,
     SeenLength, Stage,
 };
 pub use heartbeat::{
-    Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, Rewrite, SLOW_FLASH_LATENCY, Task,
+    Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, REBOOT_GRACE, RESTART_GRACE,
+    Rewrite, SLOW_FLASH_LATENCY, Task,
 };
 pub use membership::{Member, Membership, NodeState};
 pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, Query, SeriesVerdict,
     Verdict,
 };
+pub use slowness::{Finding, PeerReport, Slowness};
