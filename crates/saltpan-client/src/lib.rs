@@ -46,6 +46,7 @@ pub mod preload;
 mod remote;
 mod session;
 mod signals;
+mod slot_pairs;
 pub mod spill;
 mod transaction;
 mod trap;

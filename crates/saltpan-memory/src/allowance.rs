@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 /// Every program gets this many, however tight memory is, so that none is stuck for ever.
 const FLOOR_SLOTS: u32 = 4;
+/// The most that views which are wholly mapped leave of the room.
+const MAX_MARGIN_SLOTS: u32 = 2048;
 
 /// What one program asks for, in slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,7 +64,8 @@ pub fn allowances(room: u32, programs: &[(Want, u32)]) -> Vec<u32> {
     for at in order {
         // The gap between the two limits stops a view at the edge from being mapped and unmapped
         // with every measurement. What neither reaches is for a newcomer's least.
-        let limit = room - if is_resident(at) { room / 16 } else { room / 8 };
+        let margin = (room / 8).min(MAX_MARGIN_SLOTS);
+        let limit = room - if is_resident(at) { margin / 2 } else { margin };
         let extra = programs[at].0.most.saturating_sub(granted[at]);
         if total(&granted) + u64::from(extra) <= u64::from(limit) {
             granted[at] += extra;

@@ -150,6 +150,11 @@ impl<T> Cache<T> {
         Some((id, &entry.value))
     }
 
+    /// A block's value, if it is cached. Its place in the queues stays the same.
+    pub fn peek(&self, key: &Key) -> Option<&T> {
+        Some(&self.entries.get(self.by_key.get(key)?)?.value)
+    }
+
     /// Adds a hold on a block that is held already.
     pub fn hold_again(&mut self, id: EntryId) {
         if let Some(entry) = self.entries.get_mut(&id) {

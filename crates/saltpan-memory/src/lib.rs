@@ -5,6 +5,7 @@
 //! - [`Cache`] indexes blocks, and evicts the one whose next use is furthest away. It predicts
 //!   that with a [`ReusePredictor`] for each range, from its hints and the accesses so far. Blocks
 //!   that are read in no repeating order are ranked by how often they are read instead.
+//! - [`SlotMap`] gives neighbouring blocks neighbouring slots, so that they share huge pages and mappings.
 
 mod allowance;
 mod block;
@@ -14,9 +15,11 @@ mod frequency;
 mod predictor;
 mod queues;
 mod scan;
+mod slot_map;
 
 pub use allowance::{Want, allowances, allowances_by_user};
 pub use block::{Access, BlockAddress, EntryId, Key, Owner, Priority};
 pub use budget::{CacheSizer, Usage, heap_room_bytes};
 pub use cache::Cache;
 pub use predictor::{Direction, ReusePredictor, ScanId};
+pub use slot_map::{Position, SlotMap, Surplus, Taken};

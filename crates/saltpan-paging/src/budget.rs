@@ -21,13 +21,14 @@ pub struct Budget {
 }
 
 impl Budget {
-    /// For a node with this much memory, and a process that can map this much.
-    pub fn new(node_bytes: u64, mappable_bytes: u64) -> Self {
+    /// For a node with this much memory.
+    pub fn new(node_bytes: u64) -> Self {
         Self {
             ahead_bytes: (node_bytes / 16).clamp(4 * BLOCK_BYTES, 2048 * BLOCK_BYTES),
-            trail_bytes: (node_bytes / 8).min(mappable_bytes / 2),
+            trail_bytes: node_bytes / 8,
             piece_bytes: (node_bytes / 3).min(MOST_DIRTY_BYTES),
-            keep_bytes: (node_bytes * 2 / 3).min(mappable_bytes),
+            keep_bytes: (node_bytes * 2 / 3)
+                .max((node_bytes / 8 * 7).saturating_sub(MOST_DIRTY_BYTES)),
         }
     }
 }
@@ -39,6 +40,8 @@ pub struct Room {
     pub bytes: u64,
     /// How many separate runs.
     pub runs: u64,
+    /// How many whole blocks.
+    pub blocks: u64,
     /// How many programs share the node's read-ahead.
     pub programs: u64,
     /// How much of what they hold may have to be sent by end calls.

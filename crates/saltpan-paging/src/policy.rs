@@ -97,6 +97,11 @@ impl Policy {
         self.views.get(id).expect_reuse();
     }
 
+    /// Takes in a block that costs nothing to have. Returns its page set, unless some of it is held.
+    pub fn handle_cached(&mut self, id: ViewId, block: Range<u64>) -> Option<PageSetId> {
+        self.views.adopt(id, block)
+    }
+
     /// Takes in where the program says that it will go next in a view.
     pub fn handle_forecast(&mut self, id: ViewId, forecast: Forecast) {
         self.views.get(id).forecast = forecast;
@@ -371,6 +376,12 @@ impl Policy {
     /// Whether a view is small, and kept whole as a matter of course.
     pub fn is_resident(&self, id: ViewId) -> bool {
         self.views.all[&id].is_small() && self.views.all[&id].is_kept_whole()
+    }
+
+    /// For a large view of which all is to be kept: whether there is room for that.
+    pub fn keeps_whole(&self, id: ViewId) -> Option<bool> {
+        let view = &self.views.all[&id];
+        (!view.is_small() && view.reuse_bytes >= view.bytes()).then(|| view.is_kept_whole())
     }
 
     /// Why a view makes the program slow, once that has cost it seconds.

@@ -64,6 +64,8 @@ pub(crate) struct Residency {
     pub guess_bytes: u64,
     pub current_bytes: u64,
     pub passed_bytes: u64,
+    /// How many of the page sets are whole blocks.
+    pub blocks: u64,
     passed_piece_bytes: u64,
     evicted: Distance,
     /// For evicted pages: what had been evicted before, less what was held. The newer generation is first.
@@ -171,6 +173,7 @@ impl Residency {
 
     fn enlist(&mut self, id: PageSetId, page_set: PageSet) {
         *self.bytes_in(page_set.state) += page_set.bytes;
+        self.blocks += u64::from(page_set.is_block);
         match page_set.state {
             State::Guess(tick) => drop(self.guesses.insert(id, tick)),
             State::Passed(place) => {
@@ -185,6 +188,7 @@ impl Residency {
     fn delist(&mut self, id: PageSetId) -> Option<PageSet> {
         let page_set = self.page_sets.remove(&id)?;
         *self.bytes_in(page_set.state) -= page_set.bytes;
+        self.blocks -= u64::from(page_set.is_block);
         self.guesses.remove(&id);
         if let State::Passed(place) = page_set.state {
             self.queue.remove(&place);

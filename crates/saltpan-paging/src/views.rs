@@ -58,6 +58,7 @@ impl Views {
     pub fn are_over(&self, room: Room) -> bool {
         self.sum(|view| view.held.bytes()) > room.bytes
             || self.sum(|view| view.held.runs()) > room.runs
+            || self.sum(|view| view.held.blocks) > room.blocks
     }
 
     /// Shows the program some runs, but for probes, and returns the page sets that it did not have yet.
@@ -129,6 +130,21 @@ impl Views {
             serial
         };
         page_sets.into_iter().map(add).collect()
+    }
+
+    /// Makes a page set of a block that has come unasked, unless some of it is held.
+    pub fn adopt(&mut self, id: ViewId, block: Range<u64>) -> Option<PageSetId> {
+        self.serial += 1;
+        let (serial, held) = (self.serial, &mut self.get(id).held);
+        if held.overlapping(block.clone()).next().is_some() {
+            return None;
+        }
+        let (runs, state) = (vec![block], State::Passed(serial));
+        held.insert(
+            serial,
+            PageSet { runs, is_block: true, state, probe_bytes: None, bytes: BLOCK_BYTES },
+        );
+        Some(serial)
     }
 
     /// Puts page sets at the back of their view's queue for eviction. They go by offset, since only bytes

@@ -42,6 +42,15 @@ pub const MAX_FRAME_BYTES: usize = 16 << 20;
 /// The size of the cache's and the workspace's address space. Only slots in use take memory.
 pub const ARENA_BYTES: u64 = 1 << 40;
 
+/// Two slots can share a huge page, of this size.
+pub const HUGE_PAGE_BYTES: u64 = 2 * BLOCK_BYTES;
+
+/// A node with less memory uses no huge pages, of which some are always half empty.
+pub const LEAST_NODE_FOR_HUGE_PAGES: u64 = 1 << 30;
+
+/// The most blocks in one [`Call::PinCached`].
+pub const MAX_BLOCKS_OF_CALL: u64 = 64;
+
 /// The most runs in one [`Call::Gather`] or [`Call::Scatter`].
 pub const MAX_RUNS_OF_CALL: usize = 256;
 
@@ -273,6 +282,8 @@ pub enum Call {
     MoveNode { node: NodeId, address: String },
     /// Holds back the repair of these nodes' shards, or with 0 ends that. Answers `Done`.
     Hold { nodes: Vec<NodeId>, for_s: u32 },
+    /// Pins those of some blocks of a read-only range that are cached, and fetches none. Answers `PinnedRun`.
+    PinCached { range: RangeRef, blocks: Range<u64> },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -363,4 +374,6 @@ pub enum Reply {
     Doubts(Vec<Doubt>),
     Accepted(Accepted),
     Resumed(Resumed),
+    /// The slot of each block, as in `Pinned`. The list ends early where blocks are not cached.
+    PinnedRun(Vec<Option<u32>>),
 }

@@ -62,7 +62,7 @@ pub(super) struct Backing {
     pub(super) range: RemoteRange,
     pub(super) view: ViewId,
     opened: Option<Opened>,
-    hints: Hints,
+    pub(super) hints: Hints,
     /// The least that it can be given. Without write-protection, a piece could lose a store.
     grain_bytes: u64,
     events: Sender<Event>,

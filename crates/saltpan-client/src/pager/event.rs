@@ -8,6 +8,7 @@ use saltpan_paging::{Forecast, PageSetId};
 use saltpan_proto::local::{Handle, Reply};
 
 use super::PinUser;
+use super::fault_around::Probe;
 use crate::memory::Slot;
 use crate::trap::{Fault, Span};
 use crate::view_spec::ViewSpec;
@@ -31,6 +32,13 @@ pub(super) enum Event {
         batch: PageSetId,
         reply: Result<Reply>,
         slot: Option<Slot>,
+    },
+    /// The answer to a [`Probe`], which counted as the load `number`.
+    Probed {
+        view: u64,
+        number: PageSetId,
+        probe: Probe,
+        reply: Result<Reply>,
     },
     Stored {
         view: u64,

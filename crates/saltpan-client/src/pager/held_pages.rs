@@ -13,6 +13,7 @@ use saltpan_proto::local::{Call, Reply};
 use super::backing::{Backing, InSlot, must};
 use super::event::Event;
 use crate::changes::Baseline;
+use crate::mapping::HUGE_PAGE;
 use crate::memory::Slot;
 use crate::trap::{Shown, SpillPages};
 use crate::wire::unexpected;
@@ -63,6 +64,22 @@ impl HeldPages {
         if self.is_block { BLOCK_BYTES } else { self.runs.iter().map(len).sum::<usize>() as u64 }
     }
 
+    /// The block that it starts in.
+    pub(super) fn block(&self) -> u64 {
+        self.runs[0].start / BLOCK_BYTES
+    }
+
+    /// A slot for its bytes. One that will be mapped shares a huge page with its neighbour's, if it can.
+    fn take_slot(&self, backing: &Backing) -> Result<Slot> {
+        let (memory, span) = (&backing.link().memory, backing.span.addresses());
+        let address = backing.addresses(&self.runs[0]).start;
+        let page = address - address % HUGE_PAGE;
+        let is_mapped = self.is_block && backing.span.spill().is_none();
+        let is_paired = is_mapped && span.start <= page && page + HUGE_PAGE <= span.end;
+        let paired = is_paired.then(|| memory.take_paired_slot(address)).flatten();
+        paired.map_or_else(|| memory.take_slot(), Ok)
+    }
+
     pub(super) fn overlaps(&self, offsets: &Range<u64>) -> bool {
         self.runs.iter().any(|run| run.start < offsets.end && offsets.start < run.end)
     }
@@ -99,7 +116,7 @@ impl HeldPages {
             let block = self.runs[0].start / BLOCK_BYTES;
             (Call::Pin { range, block, ahead }, None)
         } else {
-            let slot = backing.link().memory.take_slot()?;
+            let slot = self.take_slot(backing)?;
             let call = match self.is_block {
                 true => Call::Load { range, packed: packed.remove(0), slot: slot.number },
                 false => Call::Gather { range, packed, slot: slot.number },
@@ -250,7 +267,7 @@ impl HeldPages {
         unsafe {
             match &mut self.contents {
                 Contents::Blank if backing.is_writable() || !blank.is_zeros() => {
-                    let mut slot = must_have(backing.link().memory.take_slot());
+                    let mut slot = must_have(self.take_slot(backing));
                     if !(slot.fresh && blank.is_zeros()) {
                         slot.visit(|bytes| blank.paint(&mut bytes[in_slot]));
                     }

@@ -7,8 +7,10 @@
 mod allowance;
 mod backing;
 mod event;
+mod fault_around;
 mod held_pages;
 mod hold;
+mod joins;
 mod load_control;
 mod map_share;
 mod overflow;
@@ -26,6 +28,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use saltpan_paging::Forecast;
+use saltpan_proto::PAGE_BYTES;
 
 pub(crate) use self::allowance::private_bytes;
 use self::event::Event;
@@ -80,10 +83,13 @@ impl Pager {
         let lead = (spec.range.grid.lead - pages.start) as usize;
         let fenced = inherited.map(|it| Inherited { address: it.address - lead, ..it });
         let (is_temporary, bytes) = (spec.opened.is_none(), (pages.end - pages.start) as usize);
+        let selection =
+            spec.opened.as_ref().map(|it| &it.selection).filter(|it| it.is_contiguous());
+        let place = (selection.map_or(0, |it| it.span().start / PAGE_BYTES * PAGE_BYTES), bytes);
         let reserve = || {
             let faults = self.events.clone();
             let route = move |fault| drop(faults.send(Event::Fault { view, fault }));
-            Span::reserve(self.trap, self.empty.clone(), is_temporary, bytes, fenced, rights, route)
+            Span::reserve(self.trap, self.empty.clone(), is_temporary, place, fenced, rights, route)
         };
         // A vast view that was dropped a moment ago may not have given up its addresses yet.
         let span = reserve().or_else(|error| {

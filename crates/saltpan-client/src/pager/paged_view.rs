@@ -10,8 +10,10 @@ use saltpan_paging::{PageSetId, Policy, Runs};
 use saltpan_proto::local::{Reply, ToNode};
 
 use super::backing::{Backing, InSlot, must};
+use super::fault_around::FaultAround;
 use super::held_pages::{self, Contents, HeldPages};
 use super::hold::Hold;
+use super::joins::Joins;
 use super::{PinUser, parallel};
 use crate::memory::Slot;
 use crate::trap::SpillPages;
@@ -31,6 +33,8 @@ const VACATED_BLOCKS_OF_SPILL: usize = 64;
 const COPIES_OF_THREAD: usize = 2;
 const SCANS_OF_THREAD: usize = 4;
 const UNMAPS_OF_THREAD: usize = 32;
+/// More than a stream reads ahead.
+const MOST_SKIPPED_BLOCKS: usize = 256;
 
 /// The memory that a view has taken, in bytes.
 #[derive(Clone, Copy, Default)]
@@ -48,6 +52,8 @@ pub(super) struct PagedView {
     pub(super) backing: Backing,
     pub(super) batches: BTreeMap<PageSetId, HeldPages>,
     pub(super) usage: Usage,
+    pub(super) joins: Joins,
+    pub(super) around: FaultAround,
     /// The batches that are wanted and have come, but are not shown yet.
     pub(super) ready: BTreeSet<PageSetId>,
     /// Blocks that were mapped and have no page-table entries yet.
@@ -78,6 +84,8 @@ impl PagedView {
             pins,
             unsaved,
             savers,
+            joins: Joins::default(),
+            around: FaultAround::default(),
             hold: None,
             has_ended: false,
         }
@@ -107,6 +115,28 @@ impl PagedView {
 
     pub(super) fn add(&mut self, id: PageSetId, runs: Runs) {
         self.batches.insert(id, HeldPages::new(&self.backing, runs));
+    }
+
+    /// Adds a block that the node has pinned already, to be shown.
+    pub(super) fn add_cached(&mut self, id: PageSetId, block: Range<u64>, slot: u32) {
+        let (runs, contents) = (vec![block], Contents::Cached(slot));
+        self.batches.insert(
+            id,
+            HeldPages { runs, is_block: true, contents, is_wanted: true, is_shown: false },
+        );
+        self.usage.blocks += BLOCK_BYTES;
+        self.usage.cached += BLOCK_BYTES;
+        self.ready.insert(id);
+    }
+
+    /// The first blocks from one on of which it holds nothing, unless those are far off.
+    pub(super) fn gap_from(&self, block: u64, policy: &Policy) -> Option<Range<u64>> {
+        let (id, end) = (self.backing.view, self.backing.range.grid.blocks());
+        let is_free =
+            |&block: &u64| policy.page_sets_in(id, self.backing.block(block)).next().is_none();
+        let start = (block..end).take(MOST_SKIPPED_BLOCKS).find(is_free)?;
+        let gap = policy.gap_around(id, &self.backing.block(start));
+        Some(start..if gap.end == self.backing.pages().end { end } else { gap.end / BLOCK_BYTES })
     }
 
     /// Lets the program have a batch, once it has come.
@@ -155,6 +185,7 @@ impl PagedView {
         }
         self.usage.cached -= batch.cache_slot().map_or(0, |_| BLOCK_BYTES);
         self.usage.installed -= if batch.is_block { batch.private_bytes() } else { 0 };
+        batch.cache_slot().inspect(|&slot| self.joins.remove(batch.block(), slot));
         self.ready.remove(&id);
         self.unsaved.remove(&(batch.runs[0].start, id));
         batch
@@ -211,6 +242,9 @@ impl PagedView {
             return;
         }
         ids.retain(|id| self.ready.remove(id));
+        for batch in ids.iter().map(|id| &self.batches[id]) {
+            batch.cache_slot().inspect(|&slot| self.joins.insert(batch.block(), slot));
+        }
         let (blocks, is_spill) =
             (ids.iter().filter(|id| self.batches[id].is_block), self.is_spill());
         match is_spill {
@@ -499,6 +533,7 @@ impl PagedView {
         let mut lost = Vec::new();
         for (id, slot, is_pinned) in cached.collect::<Vec<_>>() {
             let batch = self.batches.get_mut(&id).expect("it is held");
+            self.joins.remove(batch.block(), slot);
             match (is_resident || is_pinned) && batch.copy_cached(&self.backing, slot) {
                 true => self.usage.cached -= BLOCK_BYTES,
                 false => lost.push(id),

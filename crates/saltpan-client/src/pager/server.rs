@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 
 use saltpan_paging::{Access, Action, PageSetId, Policy, Runs, ViewId};
 use saltpan_proto::PAGE_BYTES;
-use saltpan_proto::local::{Handle, Reply, ToNode};
+use saltpan_proto::local::{Call, Handle, Reply, ToNode};
 
 use super::PinUser;
 use super::allowance::Allowance;
 use super::backing::Backing;
 use super::event::Event;
+use super::fault_around::Probe;
 use super::held_pages::Contents;
 use super::load_control::LoadControl;
 use super::paged_view::PagedView;
@@ -124,6 +125,9 @@ impl Server {
             Event::Fault { view, fault } => self.handle_fault(view, fault),
             Event::Loaded { view, batch, reply, slot } => {
                 self.handle_loaded(view, batch, reply, slot)
+            }
+            Event::Probed { view, number, probe, reply } => {
+                self.handle_probed(view, number, &probe, reply)
             }
             Event::Stored { view, number, reply } => self.handle_stored(view, number, reply),
             Event::Stranded { txn, error } => self.fail_writers(txn, &error),
@@ -285,6 +289,72 @@ impl Server {
         }
     }
 
+    /// Asks for the cached blocks around new faults. Those threads wait for the answer before the policy
+    /// hears of them.
+    fn fault_around(&mut self) {
+        let mut probes = Vec::new();
+        for waiter in self.waiters.iter_mut().filter(|it| !it.has_asked && it.thread().is_some()) {
+            let (id, offset) = (waiter.view, waiter.bytes.start);
+            let view = self.views.get_mut(&id).expect("it is open");
+            let is_read =
+                !view.backing.is_writable() && !view.has_ended && self.link.check().is_ok();
+            let has_room = self.policy.keeps_whole(id).filter(|_| is_read);
+            let block = offset / BLOCK_BYTES;
+            if has_room == Some(true) && !std::mem::replace(&mut waiter.has_probed, true) {
+                let before = offset.saturating_sub(PAGE_BYTES);
+                let is_sweep = view.backing.hints.sweeps > 1
+                    || self.policy.page_sets_in(id, before..offset).next().is_some();
+                let gap = view.gap_from(block, &self.policy);
+                probes.extend(gap.and_then(|gap| Some((id, view.around.start(gap, is_sweep)?))));
+            }
+            waiter.awaits_probe = view.around.is_pending(block)
+                || has_room == Some(false) && self.allowance.is_in_doubt();
+        }
+        probes.into_iter().for_each(|(id, probe)| self.probe(id, probe));
+    }
+
+    fn probe(&mut self, id: ViewId, probe: Probe) {
+        // Batches are numbered from the other end.
+        let (backing, number) = (&self.views[&id].backing, PageSetId::MAX - self.link.fresh_id());
+        self.loads.insert(number, 0);
+        let call = Call::PinCached { range: backing.range.name(), blocks: probe.blocks.clone() };
+        backing.call(call, move |view, reply| Event::Probed { view, number, probe, reply });
+    }
+
+    /// An error counts as a miss. The ordinary load that follows deals with its cause.
+    fn handle_probed(
+        &mut self,
+        id: ViewId,
+        number: PageSetId,
+        probe: &Probe,
+        reply: Result<Reply>,
+    ) {
+        self.loads.remove(&number);
+        let mut slots = if let Ok(Reply::PinnedRun(slots)) = reply { slots } else { Vec::new() };
+        if let Some(view) = self.views.get_mut(&id) {
+            let goes_on = view.around.handle_answer(probe, &slots)
+                && self.policy.keeps_whole(id) == Some(true)
+                && !self.policy.is_over_room();
+            for (block, slot) in probe.blocks.clone().zip(&mut slots) {
+                let offsets = view.backing.block(block);
+                if let Some(pinned) = *slot
+                    && let Some(batch) = self.policy.handle_cached(id, offsets.clone())
+                {
+                    view.add_cached(batch, offsets, pinned);
+                    *slot = None;
+                }
+            }
+            let gap = goes_on.then(|| view.gap_from(probe.blocks.end, &self.policy)).flatten();
+            if let Some(next) = gap.and_then(|gap| view.around.after(probe, gap)) {
+                self.probe(id, next);
+            }
+        }
+        let slots = Vec::from_iter(slots.into_iter().flatten());
+        if !slots.is_empty() {
+            self.link.tell(&ToNode::UnpinUnused { slots });
+        }
+    }
+
     /// Forgets a batch that did not come. A waiter for which it was more than it needs asks again for
     /// just its own bytes, so that a guess harms nobody. The others try for a while, and then fail: a
     /// pin with the error, and a thread with SIGBUS.
@@ -337,6 +407,7 @@ impl Server {
         let has_unsettled_drops = spills.filter(|pages| pages.settle()).count() > 0;
         self.wake();
         self.allowance.update(&mut self.policy, &self.views);
+        self.fault_around();
         let is_held_back = self.ask();
         self.allowance.update(&mut self.policy, &self.views);
         self.load();
@@ -396,7 +467,7 @@ impl Server {
         let is_waiting = |thread| self.waiters.iter().any(|waiter| waiter.thread() == Some(thread));
         self.load_control.poll(self.policy.threads_that_fit(), is_waiting, now);
         let mut is_held_back = false;
-        for waiter in &mut self.waiters {
+        for waiter in self.waiters.iter_mut().filter(|it| !it.awaits_probe) {
             let backing = &self.views[&waiter.view].backing;
             if waiter.is_backing_off(now)
                 || waiter.thread().is_some_and(|it| self.load_control.holds_back(it))

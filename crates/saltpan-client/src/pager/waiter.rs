@@ -25,13 +25,25 @@ pub(super) struct Waiter {
     pub(super) who: Who,
     /// The predictor has heard of it.
     pub(super) has_asked: bool,
+    /// The cache has been asked for the blocks around it.
+    pub(super) has_probed: bool,
+    /// That may yet bring its bytes.
+    pub(super) awaits_probe: bool,
     /// When fetching its bytes first failed, and when it last did.
     failed: Option<(Instant, Instant)>,
 }
 
 impl Waiter {
     pub(super) fn new(view: ViewId, bytes: Range<u64>, who: Who) -> Self {
-        Self { view, bytes, who, has_asked: false, failed: None }
+        Self {
+            view,
+            bytes,
+            who,
+            has_asked: false,
+            has_probed: false,
+            awaits_probe: false,
+            failed: None,
+        }
     }
 
     pub(super) fn thread(&self) -> Option<u32> {

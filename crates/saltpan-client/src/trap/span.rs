@@ -36,12 +36,13 @@ pub(crate) struct Span {
 }
 
 impl Span {
-    /// Reserves whole pages, whose faults go to `route`. That must not block.
+    /// Reserves whole pages, whose faults go to `route`. That must not block. They lie on huge pages as
+    /// they would in a mapping of their whole array, in which they start at `offset`.
     pub(crate) fn reserve(
         trap: &'static Trap,
         empty: Option<Arc<PrivateFd>>,
         is_temporary: bool,
-        bytes: usize,
+        (offset, bytes): (u64, usize),
         inherited: Option<Inherited<'_>>,
         rights: Rights,
         route: impl Fn(Fault) + Send + 'static,
@@ -74,7 +75,8 @@ impl Span {
             Some(Inherited { address: start, .. }) => unsafe {
                 mapping::forbid(start..start + bytes).map(|()| Mapping::adopt(start..start + bytes))
             },
-            None => Mapping::reserve(bytes),
+            None if is_temporary || bytes < mapping::HUGE_PAGE => Mapping::reserve(bytes),
+            None => Mapping::reserve_like(bytes, offset),
         };
         let mapping = mapping.and_then(|mapping| match &empty {
             // SAFETY: the addresses are the new mapping's.

@@ -277,6 +277,7 @@ impl Connection {
             Call::Pin { .. } | Call::Gather { .. } if state.cut_off => {
                 return Err(Error::Unavailable("cut off".into()));
             }
+            Call::PinCached { .. } => return Ok(Reply::PinnedRun(Vec::new())),
             Call::Pin { ahead: true, .. } if state.declines => return Ok(Reply::Declined),
             Call::Pin { range, block, .. } => {
                 let txn = &self.txns[&range.txn];

@@ -129,8 +129,13 @@ impl BlockRead {
         range.place(self.block).map(|place| (place, range.fills(&place, &self.in_slot)))
     }
 
+    /// Whether a block of just these bytes is in memory.
+    pub fn is_cached(&self, session: &Session) -> bool {
+        session.gateway.blocks.has(&self.key(session))
+    }
+
     /// A cached block that has these bytes, or is about to.
-    fn find(&self, session: &Session) -> Option<PinnedBlock> {
+    pub fn find(&self, session: &Session) -> Option<PinnedBlock> {
         let blocks = &session.gateway.blocks;
         blocks.find(self.key(session), self.access).or_else(|| {
             let (place, _) = self.place().filter(|&(_, whole)| !whole)?;
@@ -141,12 +146,15 @@ impl BlockRead {
     pub fn reserve(&self, session: &Session, priority: Priority) -> Option<PinnedBlock> {
         self.find(session).or_else(|| {
             let place = self.place().filter(|&(_, whole)| whole);
+            let is_swept =
+                self.access != Access::Random || matches!(priority, Priority::Prefetch(_));
             let wanted = NewBlock {
                 arena: &session.arena,
                 key: self.key(session),
                 len: self.plan.len(),
                 shape: Shape::for_len(self.plan.len()),
                 place: place.map(|(place, _)| (place, &self.plan)),
+                position: is_swept.then(|| self.range().position(self.block)),
                 access: self.access,
                 most_bytes: session.most_cached_bytes(),
             };

@@ -52,6 +52,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::BeginBatch { txn, thread } => beginning::begin_batch(shared, txn, thread),
         Call::BeginSpill { txn, bytes } => beginning::begin_spill(&shared, txn, bytes),
         Call::Inherit { txn, from, range } => beginning::inherit(&shared, txn, from, range),
+        Call::PinCached { range, blocks } => reading::pin_cached(shared, range, blocks),
         Call::Pin { range, block, ahead } => reading::pin(shared, range, block, ahead),
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
         Call::Locate { range, from } => reading::locate(shared, range, from),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_memory::{Access, BlockAddress, Direction, ScanId};
+use saltpan_memory::{Access, BlockAddress, Direction, Position, ScanId};
 use saltpan_proto::local::{BlockGrid, Hints, MAX_RUNS_OF_CALL};
 use saltpan_proto::{BLOCK_BYTES, Error, Opened, Result};
 
@@ -93,6 +93,16 @@ impl OpenRange {
 
     pub fn place(&self, block: u64) -> Option<BlockAddress> {
         self.first_address.map(|first| BlockAddress { block: first.block + block, ..first })
+    }
+
+    /// Where a block lies among those that programs will map beside it.
+    pub fn position(&self, block: u64) -> Position {
+        let Some(place) = self.place(block) else {
+            return Position { sequence: self.identity, block };
+        };
+        let mut hasher = DefaultHasher::new();
+        place.array.hash(&mut hasher);
+        Position { sequence: hasher.finish(), block: place.block }
     }
 
     /// Whether these bytes of a slot are all that the array has at `place`.

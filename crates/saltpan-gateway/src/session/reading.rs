@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use saltpan_engine::Urgency;
 use saltpan_memory::{Direction, Priority};
-use saltpan_proto::local::{RangeRef, Reply};
+use saltpan_proto::local::{MAX_BLOCKS_OF_CALL, RangeRef, Reply};
 use saltpan_proto::{Error, Result};
 
 use super::block_read::BlockRead;
@@ -15,6 +15,7 @@ use super::small_reads;
 use super::state::Session;
 use super::work::Work;
 use crate::account::Metric;
+use crate::block_cache::PinnedBlock;
 
 /// A program may be this far over its allowance, which it may not have heard of yet.
 const GRACE_SLOTS: u32 = 4;
@@ -56,6 +57,45 @@ pub(super) fn pin(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) 
         Ok(Reply::Pinned { slot })
     };
     Ok(txn.unless_forgotten(work.boxed()))
+}
+
+pub(super) fn pin_cached(session: Arc<Session>, at: RangeRef, blocks: Range<u64>) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    if txn.ranges[range].writable || blocks.end.saturating_sub(blocks.start) > MAX_BLOCKS_OF_CALL {
+        let problem =
+            format!("one call pins up to {MAX_BLOCKS_OF_CALL} blocks, of a read-only range");
+        return Err(Error::BadValue(problem));
+    }
+    let shared = txn.clone();
+    let work = async move {
+        let _turn = session.share.loads.acquire().await;
+        let mut found = Vec::new();
+        for block in blocks {
+            let packed = shared.ranges[range].grid.packed(block);
+            let mut read = BlockRead::plan(&session, shared.clone(), range, packed).await?;
+            found.push(hold_cached(&session, &mut read).await?);
+            // One miss may be the range's first block, which is often only part of a cached one.
+            if let [.., None, None] = found[..] {
+                break;
+            }
+        }
+        // Only now, so that a call that fails or is dropped leaves nothing pinned.
+        let slots = found.into_iter().map(|it| it.map(|(pending, pinned)| pending.map(pinned)));
+        Ok(Reply::PinnedRun(slots.collect()))
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+async fn hold_cached<'a>(
+    session: &'a Session,
+    read: &mut BlockRead,
+) -> Result<Option<(PendingSlot<'a>, PinnedBlock)>> {
+    let room = read.is_cached(session).then(|| session.mapped.reserve_slot(session.allowance()));
+    let Some(pending) = room.flatten() else { return Ok(None) };
+    read.visit(session, Direction::Reading);
+    let Some(pinned) = read.find(session) else { return Ok(None) };
+    read.fill(session, &pinned, Urgency::Ahead).await?;
+    Ok(Some((pending, pinned)))
 }
 
 async fn map_ahead(session: &Session, read: &mut BlockRead) -> Result<Option<u32>> {

@@ -1,13 +1,18 @@
 //! A writable shared mapping of part of a file.
 
+use std::ffi::c_void;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::ptr;
 
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+use saltpan_proto::PAGE_BYTES;
+use saltpan_proto::local::HUGE_PAGE_BYTES;
 
 pub(super) struct Mapping {
+    /// Where its addresses start, which are one huge page longer than it.
+    reserved: *mut c_void,
     start: *mut u8,
     len: u64,
 }
@@ -19,18 +24,28 @@ unsafe impl Send for Mapping {}
 unsafe impl Sync for Mapping {}
 
 impl Mapping {
+    /// It starts on a huge page, so that the file's huge pages are mapped whole.
     pub fn new(file: &File, bytes: Range<u64>) -> io::Result<Self> {
-        let len = bytes.end - bytes.start;
-        let protection = ProtFlags::READ | ProtFlags::WRITE;
-        let flags = MapFlags::SHARED | MapFlags::NORESERVE;
+        let (len, padded) = (bytes.end - bytes.start, bytes.end - bytes.start + HUGE_PAGE_BYTES);
         // SAFETY: a fresh mapping at an address of the kernel's choice aliases nothing of ours.
-        let start = unsafe {
-            mm::mmap(ptr::null_mut(), len as usize, protection, flags, file, bytes.start)
+        let reserved = unsafe {
+            mm::mmap_anonymous(
+                ptr::null_mut(),
+                padded as usize,
+                ProtFlags::empty(),
+                MapFlags::PRIVATE,
+            )
         }?;
+        let start = reserved.map_addr(|it| it.next_multiple_of(HUGE_PAGE_BYTES as usize));
+        let mapping = Self { reserved, start: start.cast(), len };
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        let flags = MapFlags::SHARED | MapFlags::NORESERVE | MapFlags::FIXED;
+        // SAFETY: the addresses lie within those that were just reserved.
+        unsafe { mm::mmap(start, len as usize, protection, flags, file, bytes.start) }?;
         // Users' data has no place in a core file.
         // SAFETY: this advice changes no contents.
         let _ = unsafe { mm::madvise(start, len as usize, Advice::LinuxDontDump) };
-        Ok(Self { start: start.cast(), len })
+        Ok(mapping)
     }
 
     /// Some of its bytes, valid for as long as the mapping lives.
@@ -46,11 +61,20 @@ impl Mapping {
         // SAFETY: the pages are within the mapping, and this advice changes no contents.
         let _ = unsafe { mm::madvise(pages.cast(), pages.len(), Advice::LinuxPopulateWrite) };
     }
+
+    /// Makes one huge page of the bytes from `start` on, and says whether it could. That needs no
+    /// privilege or setting, but Linux 6.1, and one page that is there already.
+    pub fn collapse(&self, start: u64) -> bool {
+        self.populate(start..start + PAGE_BYTES);
+        let page = self.bytes(start..start + HUGE_PAGE_BYTES);
+        // SAFETY: the page is within the mapping, and this advice changes no contents.
+        unsafe { libc::madvise(page.cast(), page.len(), libc::MADV_COLLAPSE) == 0 }
+    }
 }
 
 impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: `new` mapped exactly this, and every slice of it borrows from the mapping's owner.
-        let _ = unsafe { mm::munmap(self.start.cast(), self.len as usize) };
+        let _ = unsafe { mm::munmap(self.reserved, (self.len + HUGE_PAGE_BYTES) as usize) };
     }
 }

@@ -1,6 +1,7 @@
 //! The memory that the node shares with programs. The crate's raw pointers all live here.
 
 mod arena;
+mod huge_slots;
 mod mapping;
 mod reclaimer;
 mod workspace;

@@ -37,15 +37,15 @@ struct State {
 }
 
 impl Reclaimer {
-    /// Queues a slot. If that starts the thread, it frees this and later ones with `reclaim`.
+    /// Queues slots. If that starts the thread, it frees these and later ones with `reclaim`.
     pub fn push(
         self: &Arc<Self>,
-        dropped: Dropped,
+        dropped: Vec<Dropped>,
         reclaim: impl Fn(Vec<Dropped>) + Send + 'static,
     ) {
         let mut state = self.state.lock();
-        state.bytes += dropped.bytes;
-        state.queue.push(dropped);
+        state.bytes += dropped.iter().map(|it| it.bytes).sum::<u64>();
+        state.queue.extend(dropped);
         state.busy_since.get_or_insert_with(Instant::now);
         self.changed.notify_all();
         if !state.has_thread {

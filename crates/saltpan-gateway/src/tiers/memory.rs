@@ -52,6 +52,7 @@ impl MemoryCopies {
             len,
             shape,
             place: None,
+            position: None,
             access,
             most_bytes: u64::MAX,
         };

@@ -68,6 +68,7 @@ impl RemoteCacheServer {
             len,
             shape: Shape::for_copy(len),
             place: None,
+            position: None,
             access,
             most_bytes: u64::MAX,
         };

@@ -41,9 +41,14 @@ fn bytes_of(runs: &Runs) -> u64 {
 
 impl Pager {
     fn new(nest: &LoopNest, pages: u64, memory_bytes: u64, grain_bytes: u64) -> Self {
-        let room =
-            Room { bytes: memory_bytes, runs: u64::MAX, programs: 1, unsent_bytes: u64::MAX };
-        let mut policy = Policy::new(Budget::new(memory_bytes * 3 / 2, u64::MAX), room);
+        let room = Room {
+            bytes: memory_bytes,
+            runs: u64::MAX,
+            blocks: u64::MAX,
+            programs: 1,
+            unsent_bytes: u64::MAX,
+        };
+        let mut policy = Policy::new(Budget::new(memory_bytes * 3 / 2), room);
         for (id, shape) in (0..).zip(nest.shapes()) {
             let strides = strides_of(&shape).into_iter().map(|it| it * ITEM_BYTES);
             let is_written = id == 1 || nest.body == Body::Update;
