@@ -46,26 +46,24 @@ impl Baseline {
             }
             Self::Hashes(before) => hash(page) != before[nth],
         };
-        for (nth, page) in
-            bytes.chunks(PAGE).enumerate().filter(|&(nth, page)| has_changed(nth, page))
-        {
+        let changed = bytes.chunks(PAGE).enumerate().filter(|&(nth, page)| has_changed(nth, page));
+        let mut changed_bytes = 0;
+        for (nth, page) in changed {
             let at = start + (nth * PAGE) as u64;
-            match runs.last_mut() {
-                Some(run) if run.end == at => run.end += page.len() as u64,
-                _ => runs.push(at..at + page.len() as u64),
+            let from = runs.pop_if(|run| run.end == at).map_or(at, |run| run.start);
+            runs.push(from..at + page.len() as u64);
+            changed_bytes += page.len();
+            // Data with some pages that stay as they were, such as land, is best kept in one run, which
+            // then continues its neighbours' entry in the map. Over blank bytes, only a page here and
+            // there is not: it is probably one column of many, and the bytes between would have to be
+            // fetched again.
+            let is_dense = match self {
+                Self::Blank(_) => at - from >= 2 * PAGE_BYTES,
+                Self::Hashes(_) => 2 * changed_bytes > bytes.len(),
+            };
+            if is_dense {
+                return std::iter::once(start..start + bytes.len() as u64).collect();
             }
-        }
-        // Data with some pages that stay as they were, such as land, is best kept in one run, which then
-        // continues its neighbours' entry in the map. Over blank bytes, only a page here and there is
-        // not: it is probably one column of many, and the bytes between would have to be fetched again.
-        let lengths = || runs.iter().map(|run| run.end - run.start);
-        let is_dense = match self {
-            Self::Blank(_) => lengths().any(|len| len > 2 * PAGE_BYTES),
-            Self::Hashes(_) => 2 * lengths().sum::<u64>() > bytes.len() as u64,
-        };
-        if is_dense {
-            runs.truncate(1);
-            runs[0] = start..start + bytes.len() as u64;
         }
         if runs.len() > MAX_RUNS {
             runs[0].end = runs[runs.len() - 1].end;

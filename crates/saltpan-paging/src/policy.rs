@@ -212,9 +212,9 @@ impl Policy {
         // A thread needs its window of each view, and some of the one before.
         let (threads, streams) = self.predictor.threads_and_views(&stream, self.now);
         let unsent_bytes = self.views.all[&id].unsent_share_bytes;
-        let most_bytes = ((self.room.bytes * 2 / 5).min(credit_bytes.min(unsent_bytes) / 2)
-            / streams)
-            .max(if takes_block { BLOCK_BYTES } else { PAGE_BYTES });
+        let afforded_bytes =
+            (self.room.bytes * 2 / 5).min(credit_bytes.min(unsent_bytes) / 2) / streams;
+        let most_bytes = afforded_bytes.max(if takes_block { BLOCK_BYTES } else { PAGE_BYTES });
         let (index_bytes, stride) = (stream.nest.bytes_per_index(level), stream.nest.stride(level));
         // The least step, such as the next page of every row, may take more than that.
         let most_of_least = (self.room.bytes * 3 / 4 / threads).min(credit_bytes).max(most_bytes);
@@ -238,7 +238,10 @@ impl Policy {
             last_extent: view.strides.last_extent(stride),
         };
         let offsets = view.info.offsets.clone();
-        let runs = stream.advance(heading, offset, reach, &offsets);
+        let mut runs = stream.advance(heading, offset, reach, &offsets);
+        if let ([window], true) = (&mut runs[..], is_sweep && afforded_bytes >= BLOCK_BYTES) {
+            view.end_on_huge_page(window, heading.backwards);
+        }
         let ground = if is_sweep && !is_lost { Ground::Trusted } else { Ground::Probed };
         stream.current = self.give(id, offset, runs, ground);
         stream.probes = self.probes_in(id, &stream.current);

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use saltpan_proto::local::Hints;
+use saltpan_proto::local::{HUGE_PAGE_BYTES, Hints};
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::budget::{Budget, MOST_DIRTY_BYTES};
@@ -54,6 +54,8 @@ pub struct ViewInfo {
     pub kind: ViewKind,
     /// The least that it can be given: a page, or else a block.
     pub grain_bytes: u64,
+    /// If its blocks lie on huge pages in pairs: how far into one its offset zero is.
+    pub huge_page_lead: Option<u64>,
 }
 
 /// Why a program is slow, where no pager could help it.
@@ -171,6 +173,20 @@ impl View {
     pub fn around(&self, bytes: &Range<u64>, unit: u64) -> Range<u64> {
         let (all, unit) = (&self.info.offsets, unit.max(self.info.grain_bytes));
         (bytes.start / unit * unit).max(all.start)..bytes.end.next_multiple_of(unit).min(all.end)
+    }
+
+    /// Lengthens a sweep's window that ends between the two blocks of a huge page. One that is mapped in
+    /// halves takes a fault for each small page.
+    pub fn end_on_huge_page(&self, window: &mut Range<u64>, backwards: bool) {
+        let edge = if backwards { window.start } else { window.end };
+        if self.info.huge_page_lead.is_some_and(|it| (it + edge) % HUGE_PAGE_BYTES == BLOCK_BYTES) {
+            match backwards {
+                true => {
+                    window.start = edge.saturating_sub(BLOCK_BYTES).max(self.info.offsets.start)
+                }
+                false => window.end = (edge + BLOCK_BYTES).min(self.info.offsets.end),
+            }
+        }
     }
 
     /// Keeps all of it, if that can be done.

@@ -128,6 +128,11 @@ impl Backing {
             hints: self.hints,
             kind,
             grain_bytes: self.grain_bytes,
+            huge_page_lead: (self.link().memory.has_huge_pages() && self.span.spill().is_none())
+                .then(|| {
+                    (self.span.addresses().start as u64 - self.pages().start)
+                        % mapping::HUGE_PAGE as u64
+                }),
         }
     }
 

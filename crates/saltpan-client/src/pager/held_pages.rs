@@ -312,6 +312,11 @@ impl HeldPages {
         true
     }
 
+    /// Whether the node has nothing for a block that can be written.
+    pub(super) fn was_blank(&self) -> bool {
+        matches!(self.contents, Contents::Own(_, Some(Baseline::Blank(_))))
+    }
+
     /// Whether the program may have changed it since the node last heard.
     pub(super) fn may_differ(&self) -> bool {
         match &self.contents {

@@ -31,7 +31,7 @@ const VAST_VACATED_BLOCKS: usize = 8;
 const VACATED_BLOCKS_OF_SPILL: usize = 64;
 /// How many blocks are worth a thread: to copy, to hash or clear, and to take out of the page tables.
 const COPIES_OF_THREAD: usize = 2;
-const SCANS_OF_THREAD: usize = 4;
+const SCANS_OF_THREAD: usize = 2;
 const UNMAPS_OF_THREAD: usize = 32;
 /// More than a stream reads ahead.
 const MOST_SKIPPED_BLOCKS: usize = 256;
@@ -567,7 +567,10 @@ fn store_blocks(backing: &mut Backing, batches: &mut [HeldPages], is_writing: bo
     let changed = batches.iter_mut().filter(|batch| batch.is_block && batch.may_differ());
     let mut blocks: Vec<_> = changed.map(|block| (block, Ok(None))).collect();
     blocks.sort_unstable_by_key(|(block, _)| block.runs[0].start);
-    parallel::for_each(&mut blocks, SCANS_OF_THREAD, |(block, changes)| {
+    // A blank page that was written shows that in its first bytes.
+    let is_light = !is_writing && blocks.iter().all(|(block, _)| block.was_blank());
+    let scans = if is_light { 8 * SCANS_OF_THREAD } else { SCANS_OF_THREAD };
+    parallel::for_each(&mut blocks, scans, |(block, changes)| {
         *changes = block.block_changes(backing, is_writing);
     });
     for (_, changes) in blocks {

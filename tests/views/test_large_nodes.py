@@ -1,0 +1,110 @@
+"""Views on a node that is large enough for huge pages."""
+
+import mmap
+import os
+from collections.abc import Iterator
+
+import pytest
+
+from standins import MIB, StandIns, running
+
+PRELUDE = """
+from concurrent.futures import ThreadPoolExecutor
+ROW = (1 << 17) + 3  # Rows and blocks are out of step.
+def row(at, salt=0):
+    return np.arange(at * ROW, (at + 1) * ROW, dtype="u8") * np.uint64(0x9E3779B97F4A7C15 + salt)
+def in_threads(rows, work):
+    with ThreadPoolExecutor(6) as threads:
+        assert all(threads.map(lambda part: all(map(work, part)), np.array_split(rows, 6)))
+def fill(name, rows, salt=0):
+    array = pool.open(name) if salt else pool.create(name, (rows, ROW), "u8")
+    with array.write() as y:
+        in_threads(range(rows), lambda at: np.copyto(y[at], row(at, salt)) is None)
+    return array
+def mappings_and_huge_mib(view):
+    start, count, kib = view.ctypes.data, 0, 0
+    for line in open("/proc/self/smaps"):
+        if not line[0].isupper():
+            low, high = (int(it, 16) for it in line.split()[0].split("-"))
+            count += (is_inside := low < start + view.nbytes and start < high)
+        elif is_inside and line.startswith("ShmemPmdMapped"):
+            kib += int(line.split()[1])
+    return count, kib >> 10
+"""
+
+
+def can_collapse() -> bool:
+    with open(os.memfd_create("probe"), "r+b") as file:
+        file.truncate(8 * MIB)
+        with mmap.mmap(file.fileno(), 0) as memory:
+            memory.write(b"1" * 8 * MIB)
+            try:
+                memory.madvise(25)  # MADV_COLLAPSE
+            except OSError:
+                return False
+    return True
+
+
+@pytest.fixture(scope="module")
+def large() -> Iterator[StandIns]:
+    with running(1, "--flash", "4GiB", memory="4GiB") as stand_ins:
+        yield stand_ins
+
+
+@pytest.mark.parametrize("faults", ["userfaultfd", "signal"])
+def test_a_cached_view_takes_few_faults_and_mappings(large, unprivileged, monkeypatch, faults):
+    monkeypatch.setenv("SALTPAN_FAULTS", faults)
+    code = """
+array = fill(sys.argv[1], 300)
+with array.read(sweeps=2) as x:
+    in_threads(range(300), lambda at: (x[at] == row(at)).all())
+before = pool.account()["faults"]
+with array.read(np.s_[7:], sweeps=2) as x:
+    in_threads(range(293), lambda at: (x[at] == row(7 + at)).all())
+    print(pool.account()["faults"] - before, *mappings_and_huge_mib(x))
+"""
+    printed = large.run(0, PRELUDE + code, faults, uid=unprivileged)
+    fault_count, mappings, huge_mib = map(int, printed.split())
+    assert fault_count < 150
+    assert mappings < 100
+    assert huge_mib > 200 or not can_collapse()
+
+
+def test_blocks_that_share_a_huge_page_are_stored_and_blanked_apart(large, unprivileged):
+    code = """
+fill("used", 100)
+array = pool.create("sparse", (200, ROW), "u8")
+expected = np.zeros(200, "u8")
+for step, declare in ((3, array.write), (2, array.update), (1, array.update)):
+    with declare(np.s_[1:]) as y:
+        in_threads(range(0, 199, step), lambda at: np.add(y[at], step, out=y[at]) is not None)
+        expected[1::step] += np.uint64(step)
+        if not (child := os.fork()):
+            os._exit(int((y[:, -1] != expected[1:]).any()))
+        assert os.waitpid(child, 0)[1] == 0
+        y[1] += np.uint64(5)
+        expected[2] += np.uint64(5)
+    with array.read() as x:
+        assert (x.min(1) == expected).all() and (x.max(1) == expected).all()
+"""
+    large.run(0, PRELUDE + code, uid=unprivileged)
+
+
+def test_hazard_1_a_mapped_version_outlasts_the_reuse_and_freeing_of_all_other_slots(
+    start_pool, unprivileged
+):
+    stand_ins = start_pool(1, "--flash", "4GiB", memory="1GiB")
+    code = """
+array = fill("a", 300)
+with array.read(np.s_[33:90], sweeps=2) as x:
+    is_right = lambda at: (x[at] == row(33 + at)).all()
+    in_threads(range(57), is_right)
+    for salt in (2, 4, 6):
+        fill("a", 300, salt)
+    assert np.ones(600 << 20, "u1").all()  # The cache has to make way.
+    in_threads(range(57), is_right)
+with array.read() as x:
+    in_threads(range(300), lambda at: (x[at] == row(at, 6)).all())
+"""
+    stand_ins.run(0, PRELUDE + code, uid=unprivileged)
+    assert stand_ins.total("oom_kills") == 0
