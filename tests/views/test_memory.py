@@ -41,7 +41,7 @@ def create(stand_ins, name, size_mib, node=0):
 
 
 def flash_bytes(account):
-    return account["hit_local_flash_bytes"] + account["hit_peer_flash_bytes"]
+    return sum(account[f"hit_{it}_bytes"] for it in ("local_flash", "flash_cache", "peer_flash"))
 
 
 def sweep_in_step(stand_ins, program, sweeps):

@@ -27,7 +27,7 @@ use crate::maintenance::{drain_room, flatten};
 use crate::membership::{Issued, Job, dial_back, keep_lease};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
-use crate::shards::{PeerHandler, peer};
+use crate::shards::{PeerHandler, Sources, peer, rereads};
 use crate::slowness::watch::watch;
 use crate::{BeginRequest, Config, Transaction, maintenance, status, transaction};
 
@@ -121,6 +121,12 @@ impl Engine {
         roster
             .address(node)
             .filter(|_| roster.serves(node) && !roster.is_suspect(node, self.0.host.now()))
+    }
+
+    /// Notes that what came from these `sources` will be fetched several more times, each within `ttl`
+    /// of the last. Its shards are cached on this node's flash, if that is measured to pay.
+    pub fn expect_rereads(&self, sources: &Sources, ttl: Duration) {
+        rereads::expect(&self.0, sources, ttl);
     }
 
     /// Begins a transaction, waiting for its locks for as long as it takes. Dropping the future

@@ -29,5 +29,5 @@ pub use config::{Config, LayoutPolicy};
 pub use engine::{Engine, Ticket};
 pub use programs::Programs;
 pub use saltpan_consensus::on_behalf_of;
-pub use shards::{Encoded, Urgency};
+pub use shards::{Encoded, Sources, Urgency};
 pub use transaction::{BeginRequest, Fetched, Outline, Plan, Transaction, WrittenBlock};

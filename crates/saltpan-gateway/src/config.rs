@@ -16,8 +16,6 @@ pub struct GatewayConfig {
     /// The cgroup in which the kernel enforces that budget. Without one, the gateway adds up the
     /// resident memory of the node and of the programs that are connected.
     pub cgroup: Option<PathBuf>,
-    /// The most flash to spend on disposable copies of other nodes' blocks. Zero makes none.
-    pub flash_cache_bytes: u64,
     /// Whether blocks that do not all fit in memory are kept there compressed.
     pub compress: bool,
 }

@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 
 use saltpan_engine::Engine;
-use saltpan_runtime::Disk;
 
 use crate::account::Account;
 use crate::admission::Admission;
@@ -32,16 +31,12 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub async fn start(
-        engine: Engine,
-        cache_disk: Arc<dyn Disk>,
-        config: GatewayConfig,
-    ) -> io::Result<Self> {
+    pub fn start(engine: Engine, config: GatewayConfig) -> io::Result<Self> {
         let host = engine.host().clone();
         let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
         let programs = Arc::new(Programs::new(config.memory_bytes, engine.most_unsent_bytes()));
         let governor = Governor::start(&config, host.clone(), blocks.clone(), programs.clone())?;
-        let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await?;
+        let tiers = Tiers::start(&engine, &blocks, &config)?;
         let account = Arc::new(Account::of_node(host.metrics()));
         let admission = Admission::new(engine.clone(), config.memory_bytes);
         let jobs = Jobs::start(&engine, &programs, config.memory_bytes);

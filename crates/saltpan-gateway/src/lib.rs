@@ -30,7 +30,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_engine::Engine;
-use saltpan_runtime::Disk;
 use tokio::net::UnixListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -47,10 +46,9 @@ const UNCHARGED_CONNECTIONS: usize = 256;
 pub async fn serve(
     engine: Engine,
     listener: UnixListener,
-    cache_disk: Arc<dyn Disk>,
     config: GatewayConfig,
 ) -> io::Result<()> {
-    let gateway = Arc::new(Gateway::start(engine, cache_disk, config).await?);
+    let gateway = Arc::new(Gateway::start(engine, config)?);
     let mut sessions = JoinSet::new();
     let uncharged = Arc::new(Semaphore::new(UNCHARGED_CONNECTIONS));
     loop {

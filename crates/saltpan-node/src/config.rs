@@ -52,7 +52,7 @@ pub struct Config {
     pub memory: Size,
     /// How much flash it may use. By default nine tenths of the file system.
     pub flash: Option<Size>,
-    /// The part of `flash` that keeps disposable copies of other nodes' blocks.
+    /// The most of `flash` that goes to copies of other nodes' shards, for sweeps that read them again.
     pub flash_cache: Option<Size>,
     /// A memory cgroup that the node shares with its programs. It is only ever read.
     // Off by default: only the site can put the node and its programs in one cgroup. It lets the

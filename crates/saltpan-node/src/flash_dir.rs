@@ -23,7 +23,8 @@ pub const REPLICA: &str = "directory";
 /// The subdirectory in which an upgrade keeps the old one.
 pub const KEPT: &str = "directory-0.2";
 pub const SHARDS: &str = "shards";
-pub const CACHE: &str = "cache";
+/// Release 0.2 kept disposable copies of blocks here.
+const CACHE: &str = "cache";
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node's directory, which no other process can claim while this lives.
@@ -77,7 +78,10 @@ impl FlashDir {
                 dir.stage_of_unmarked()?.map_or(Ok(()), mark::check_is_done)?;
                 mark::write(&dir.path, pool, node, Stage::Done)?;
             }
-            for part in [REPLICA, SHARDS, CACHE] {
+            if dir.path.join(CACHE).exists() {
+                fs::remove_dir_all(dir.path.join(CACHE))?;
+            }
+            for part in [REPLICA, SHARDS] {
                 create_private(&dir.path.join(part))?;
             }
             dir.lock.sync_all()?;

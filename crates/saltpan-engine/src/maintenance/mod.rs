@@ -28,4 +28,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.host.spawn(handoff::hand_off_while_draining(node.clone()));
     node.host.spawn(salvage::salvage_for_ever(node.clone()));
     node.host.spawn(scrub::scrub_for_ever(node.clone()));
+    if node.config.flash_cache_bytes > 0 {
+        node.host.spawn(crate::shards::rereads::expire_for_ever(node.clone()));
+    }
 }

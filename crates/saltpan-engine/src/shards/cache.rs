@@ -1,17 +1,20 @@
-//! Disposable copies, on a writer's flash, of the data shards that it has sent to other nodes.
+//! Disposable copies, on this node's flash, of shards that other nodes hold.
 //!
-//! They let it read its own writes back without the network. The directory knows nothing of them,
-//! and they protect nothing. They are kept beside the shard that this node holds of the same
-//! extent, and go when that goes, when flash is needed, or when the node restarts.
+//! They spare the network. A writer keeps the data shards of its stripes beside the one that it holds,
+//! until that goes. A reader keeps those that it [reads again and again](super::rereads), until it
+//! stops. The directory knows nothing of them, and they protect nothing. All go when flash is needed,
+//! or when the node restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use saltpan_flash::{Durability, ShardStore};
-use saltpan_proto::{ExtentId, Incarnation, ShardKey, ShardName, TxnId};
+use saltpan_proto::{Incarnation, ShardKey, ShardName, TxnId};
 use saltpan_runtime::{Counter, Host, Metrics};
 use tokio::sync::oneshot;
 
@@ -27,15 +30,26 @@ pub(crate) struct ShardCache {
     store: ShardStore,
     /// Read-only, like a temporary's, so the shards are never reported, and a restart deletes them.
     placed_by: TxnId,
-    entries: Arc<Mutex<BTreeMap<ExtentId, Entry>>>,
+    entries: Arc<Mutex<BTreeMap<ShardName, Entry>>>,
     bytes: Counter,
+    /// Of the entries that are kept [`Keep::WhileRead`].
+    reread_bytes: Counter,
+    most_reread_bytes: u64,
 }
 
 struct Entry {
-    /// The shard that this node holds.
-    own: ShardKey,
-    names: Vec<ShardName>,
+    keep: Keep,
     bytes: u64,
+    used_at: Duration,
+}
+
+/// How long a shard stays cached.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Keep {
+    /// For as long as this node holds that shard, of the same extent.
+    Beside(ShardKey),
+    /// Until it has not been read for this long.
+    WhileRead(Duration),
 }
 
 impl ShardCache {
@@ -47,6 +61,8 @@ impl ShardCache {
             placed_by,
             entries: Arc::default(),
             bytes: metrics.counter("shard_cache_bytes"),
+            reread_bytes: metrics.counter("flash_cache_bytes"),
+            most_reread_bytes: config.flash_cache_bytes,
         }
     }
 
@@ -64,34 +80,45 @@ impl ShardCache {
         self.bytes() > 0 && self.store.contains(&self.key(name))
     }
 
-    /// Starts to write `shards`, if there is room, to be kept for as long as `own` is. The receiver
-    /// is woken when that is over.
+    pub fn note_read(&self, name: ShardName, now: Duration) {
+        self.entries.lock().entry(name).and_modify(|entry| entry.used_at = now);
+    }
+
+    /// A full cache keeps what it has: on a cyclic sweep, a fixed part is the best there is.
+    pub fn has_room(&self, keep: Keep, bytes: u64) -> bool {
+        let is_within_bound = matches!(keep, Keep::Beside(_))
+            || self.reread_bytes.get() + bytes <= self.most_reread_bytes;
+        is_within_bound && !self.exceeds(INSERT_BELOW_PERCENT, bytes)
+    }
+
+    /// Starts to write `shards`, if there is room. The receiver is woken when that is over.
     pub fn insert(
         &self,
         host: &Host,
-        own: ShardKey,
-        shards: Vec<(ShardName, Bytes)>,
+        keep: Keep,
+        mut shards: Vec<(ShardName, Bytes)>,
     ) -> oneshot::Receiver<()> {
         let (done, written) = oneshot::channel();
-        let bytes = shards.iter().map(|(_, shard)| shard.len() as u64).sum();
         let mut entries = self.entries.lock();
-        if bytes == 0
-            || self.exceeds(INSERT_BELOW_PERCENT, bytes)
-            || entries.contains_key(&own.name.extent)
-        {
+        shards.retain(|(name, _)| !entries.contains_key(name));
+        let bytes = shards.iter().map(|(_, shard)| shard.len() as u64).sum();
+        if bytes == 0 || !self.has_room(keep, bytes) {
             return written;
         }
-        let names: Vec<_> = shards.iter().map(|&(name, _)| name).collect();
-        entries.insert(own.name.extent, Entry { own, names: names.clone(), bytes });
-        self.bytes.add(bytes);
+        for (name, shard) in &shards {
+            entries.insert(*name, Entry { keep, bytes: shard.len() as u64, used_at: host.now() });
+        }
+        self.counters(keep).for_each(|counter| counter.add(bytes));
         let this = self.clone();
         host.spawn(async move {
-            let put = |(name, shard)| this.store.put(this.key(name), shard, Durability::Unsynced);
+            let put = async |(name, shard)| {
+                let _ = this.store.put(this.key(name), shard, Durability::Unsynced).await;
+                // It may have been removed while there was nothing to delete.
+                if !this.entries.lock().contains_key(&name) {
+                    this.store.delete(this.key(name));
+                }
+            };
             join_all(shards.into_iter().map(put)).await;
-            // It may have been removed while there was nothing to delete.
-            if this.entries.lock().get(&own.name.extent).is_none_or(|entry| entry.own != own) {
-                names.into_iter().for_each(|name| this.store.delete(this.key(name)));
-            }
             drop(done);
         });
         written
@@ -99,17 +126,21 @@ impl ShardCache {
 
     /// Removes what is kept beside this shard.
     pub fn remove_beside(&self, own: ShardKey) {
-        let mut entries = self.entries.lock();
-        let id = own.name.extent;
-        entries
-            .extract_if(id..=id, |_, entry| entry.own == own)
-            .for_each(|(_, it)| self.delete(it));
+        let name = |edge| ShardName { extent: own.name.extent, data: edge, index: edge };
+        self.remove(name(0)..=name(u8::MAX), |entry| entry.keep == Keep::Beside(own));
     }
 
-    /// Removes a cached shard that is damaged, with the others of its extent. Nothing repairs them.
+    /// Removes what its readers have stopped reading.
+    pub fn remove_unread(&self, now: Duration) {
+        if self.reread_bytes.get() > 0 {
+            self.remove(.., |it| matches!(it.keep, Keep::WhileRead(ttl) if now > it.used_at + ttl));
+        }
+    }
+
+    /// Removes a cached shard that is damaged. Nothing repairs it.
     pub fn remove_damaged(&self, key: ShardKey) {
         if self.owns(&key) {
-            self.entries.lock().remove(&key.name.extent).into_iter().for_each(|it| self.delete(it));
+            self.remove(key.name..=key.name, |_| true);
             self.store.delete(key);
         }
     }
@@ -117,9 +148,9 @@ impl ShardCache {
     /// Removes what has been left without its own shard, as when a file was lost, and what has come
     /// back from an earlier process. `keys` is all that the store has.
     pub fn reconcile(&self, keys: &BTreeSet<ShardKey>) {
-        let mut entries = self.entries.lock();
-        entries.extract_if(.., |_, it| !keys.contains(&it.own)).for_each(|(_, it)| self.delete(it));
-        let is_stray = |key: &&ShardKey| self.owns(key) && !entries.contains_key(&key.name.extent);
+        self.remove(.., |entry| matches!(entry.keep, Keep::Beside(own) if !keys.contains(&own)));
+        let entries = self.entries.lock();
+        let is_stray = |key: &&ShardKey| self.owns(key) && !entries.contains_key(&key.name);
         keys.iter().filter(is_stray).for_each(|&key| self.store.delete(key));
     }
 
@@ -128,7 +159,7 @@ impl ShardCache {
     pub fn make_room(&self, bytes: u64) {
         while self.bytes() > 0
             && self.exceeds(EVICT_ABOVE_PERCENT, bytes)
-            && let Some((_, entry)) = self.entries.lock().pop_first()
+            && let Some(entry) = self.entries.lock().pop_first()
         {
             self.delete(entry);
         }
@@ -137,12 +168,23 @@ impl ShardCache {
     /// Evicts everything, and says whether there was anything.
     pub fn clear(&self) -> bool {
         let entries = std::mem::take(&mut *self.entries.lock());
-        entries.into_values().map(|entry| self.delete(entry)).count() > 0
+        entries.into_iter().map(|entry| self.delete(entry)).count() > 0
     }
 
-    fn delete(&self, entry: Entry) {
-        entry.names.into_iter().for_each(|name| self.store.delete(self.key(name)));
-        self.bytes.sub(entry.bytes);
+    fn remove(&self, names: impl RangeBounds<ShardName>, goes: impl Fn(&Entry) -> bool) {
+        let mut entries = self.entries.lock();
+        entries.extract_if(names, |_, entry| goes(entry)).for_each(|entry| self.delete(entry));
+    }
+
+    fn delete(&self, (name, entry): (ShardName, Entry)) {
+        self.store.delete(self.key(name));
+        self.counters(entry.keep).for_each(|counter| counter.sub(entry.bytes));
+    }
+
+    /// Those in which an entry's bytes count.
+    fn counters(&self, keep: Keep) -> impl Iterator<Item = &Counter> {
+        let reread = matches!(keep, Keep::WhileRead(_)).then_some(&self.reread_bytes);
+        std::iter::once(&self.bytes).chain(reread)
     }
 
     fn exceeds(&self, percent: u64, more_bytes: u64) -> bool {

@@ -1,11 +1,19 @@
-//! Whether a writer should cache its next stripe. Pure.
+//! Which shards are worth caching. Pure.
 //!
-//! A cached shard costs a write to this node's flash, and saves a transfer if it is read back. So it
+//! A cached shard costs a write to this node's flash, and saves a transfer if it is read. So a new stripe
 //! pays only while both hold: the node reads back what it writes, and not from memory; and shards
 //! wait longer for the network than for its flash. Caching lengthens the flash's queue, so the
 //! share of stripes that are cached settles where both are busy.
+//!
+//! Another node's shard also costs one more transfer. It pays only while remote reads take longer than
+//! local ones, and once sweeps have fetched a good part of it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use saltpan_proto::{BLOCK_BYTES, ShardName};
+
+use crate::calls::SMALL_BYTES;
 
 /// At least this part of what is written must be read back.
 const MIN_READ_BACK: f64 = 0.2;
@@ -14,6 +22,10 @@ const MIN_READ_BACK: f64 = 0.2;
 const MIN_SLOWDOWN: f64 = 2.0;
 /// The weight of a new time in the averages. A disk that is the limit has lulls of dozens of shards.
 const SMOOTHING: f64 = 1.0 / 128.0;
+/// What is left of the time of local reads after each remote one. A node that reads nothing locally
+/// thus tries caching again in the end, and so learns whether its flash is still slow.
+const LOCAL_READ_FADING: f64 = 1.0 - 1.0 / 1024.0;
+const MAX_COUNTED_SHARDS: usize = 4096;
 
 pub(crate) struct CachePolicy {
     /// Past reads and writes count half once this many bytes have been written since.
@@ -23,6 +35,11 @@ pub(crate) struct CachePolicy {
     /// What a shard takes, with its time in queues.
     network_s: f64,
     flash_s: f64,
+    /// Likewise for a read of up to a block.
+    remote_read_s: f64,
+    local_read_s: f64,
+    /// How much sweeps have fetched of each shard since it was last found worth caching.
+    reread_bytes: BTreeMap<ShardName, u64>,
 }
 
 impl CachePolicy {
@@ -34,6 +51,9 @@ impl CachePolicy {
             read_back_bytes: 0.0,
             network_s: 0.0,
             flash_s: 0.0,
+            remote_read_s: 0.0,
+            local_read_s: 0.0,
+            reread_bytes: BTreeMap::new(),
         }
     }
 
@@ -65,6 +85,36 @@ impl CachePolicy {
     pub fn handle_flash_write(&mut self, took: Duration) {
         self.flash_s += SMOOTHING * (took.as_secs_f64() - self.flash_s);
     }
+
+    pub fn handle_remote_read(&mut self, took: Duration, bytes: u64) {
+        self.remote_read_s += SMOOTHING * (block_s(took, bytes) - self.remote_read_s);
+        self.local_read_s *= LOCAL_READ_FADING;
+    }
+
+    pub fn handle_local_read(&mut self, took: Duration, bytes: u64) {
+        self.local_read_s += SMOOTHING * (block_s(took, bytes) - self.local_read_s);
+    }
+
+    /// Notes that a sweep has fetched `bytes` of another node's shard and will again, and says whether
+    /// to cache the shard.
+    pub fn handle_reread(&mut self, name: ShardName, bytes: u64, shard_bytes: u64) -> bool {
+        if shard_bytes <= SMALL_BYTES || self.remote_read_s <= MIN_SLOWDOWN * self.local_read_s {
+            return false;
+        }
+        let so_far = self.reread_bytes.remove(&name).unwrap_or(0) + bytes;
+        let pays = 2 * so_far > shard_bytes;
+        if !pays {
+            if self.reread_bytes.len() == MAX_COUNTED_SHARDS {
+                self.reread_bytes.clear();
+            }
+            self.reread_bytes.insert(name, so_far);
+        }
+        pays
+    }
+}
+
+fn block_s(took: Duration, bytes: u64) -> f64 {
+    took.as_secs_f64() / bytes.div_ceil(BLOCK_BYTES) as f64
 }
 
 #[cfg(test)]
@@ -96,5 +146,21 @@ mod tests {
         assert!((40..60).contains(&cached(policy, 70, 50, [5, 45])));
         assert!(cached(policy, 70, 5, [50, 50]) <= 1);
         assert!(cached(policy, 0, 50, [5, 5]) <= 3);
+    }
+
+    #[test]
+    fn a_shard_that_is_swept_is_cached_once_most_of_it_has_come_over_a_slow_network() {
+        let name =
+            ShardName { extent: saltpan_proto::SeriesId([1; 3]).extent(0), data: 6, index: 0 };
+        let cached_at = |remote_ms, local_ms| {
+            let mut policy = CachePolicy::new(1000);
+            Vec::from_iter((1..=10).filter(|_| {
+                policy.handle_local_read(Duration::from_millis(local_ms), BLOCK_BYTES);
+                policy.handle_remote_read(Duration::from_millis(remote_ms), BLOCK_BYTES);
+                policy.handle_reread(name, BLOCK_BYTES, 10 * BLOCK_BYTES)
+            }))
+        };
+        assert_eq!(cached_at(9, 2), [6]);
+        assert!(cached_at(3, 2).is_empty());
     }
 }

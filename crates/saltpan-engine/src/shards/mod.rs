@@ -25,6 +25,7 @@ pub(crate) mod placement;
 mod protect;
 mod reader;
 pub(crate) mod referrals;
+pub(crate) mod rereads;
 mod room;
 #[cfg(test)]
 mod samples;
@@ -43,6 +44,7 @@ pub use peer::Urgency;
 pub(crate) use placed::{Placed, has_lapsed, incarnations_of};
 pub(crate) use placement::Protection;
 pub(crate) use protect::{Contents, Protector, finish, planned_extent_bytes};
+pub use read_queue::Sources;
 pub(crate) use read_queue::{ReadQueue, Route};
 pub(crate) use reader::refresh;
 pub(crate) use room::{ShardUse, admit, check_room};

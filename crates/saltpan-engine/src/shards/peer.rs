@@ -312,8 +312,12 @@ pub(super) async fn read_many(
     let is_small = bytes <= SMALL_BYTES;
     let lane = if is_small && urgency == Urgency::Demand { Lane::Urgent } else { Lane::Read };
     node.count("read_requests_sent", 1);
+    let started = node.host.now();
     match call(node, holder, lane, Message::new(&Request::Read { parts, sharing })).await {
         Ok((Reply::Parts(results), mut body)) if results.len() == lens.len() => {
+            if !is_small {
+                node.cache_policy.lock().handle_remote_read(node.host.now() - started, bytes);
+            }
             if results.contains(&Err(Failure::Unresponsive)) {
                 node.roster.suspect(holder, node.host.now());
             }
@@ -331,8 +335,12 @@ pub(super) async fn read_many(
 
 /// Parts of the shards on this node's own flash.
 pub(super) async fn read_own(node: &Node, parts: Vec<ShardPart>) -> Vec<Result<Bytes, Failure>> {
-    let reads = parts.into_iter().map(|(name, bytes)| node.store.read(name, bytes));
-    join_all(reads).await.into_iter().map(|read| read.map_err(Failure::from)).collect()
+    let (bytes, started) = (parts.iter().map(|(_, it)| it.end - it.start).sum(), node.host.now());
+    let reads = join_all(parts.into_iter().map(|(name, it)| node.store.read(name, it))).await;
+    if bytes > SMALL_BYTES {
+        node.cache_policy.lock().handle_local_read(node.host.now() - started, bytes);
+    }
+    reads.into_iter().map(|read| read.map_err(Failure::from)).collect()
 }
 
 /// Frees a shard early. If this is lost, the directory has it collected later.

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -31,22 +30,52 @@ pub(crate) struct Route<'a> {
     reads: Option<&'a ReadQueue>,
     /// Whether they are of the wanted bytes themselves, as opposed to an index.
     is_data: bool,
-    is_remote: AtomicBool,
+    sources: Mutex<Sources>,
+}
+
+/// Where a fetch found its bytes, other than in the shards that this node holds.
+#[derive(Default)]
+pub struct Sources {
+    pub(super) remote: Vec<RemoteRead>,
+    pub(super) has_cached: bool,
+}
+
+/// Some `bytes` of another node's shard.
+pub(super) struct RemoteRead {
+    pub holder: NodeId,
+    pub name: ShardName,
+    pub shard_bytes: u64,
+    pub bytes: u64,
+}
+
+impl Sources {
+    /// Whether any came from another node.
+    pub fn has_remote(&self) -> bool {
+        !self.remote.is_empty()
+    }
+
+    /// Whether any came from this node's shard cache.
+    pub fn has_cached(&self) -> bool {
+        self.has_cached
+    }
 }
 
 impl Route<'_> {
     /// Each read is sent at once, on its own.
     pub fn direct(urgency: Urgency) -> Self {
-        Self { urgency, reads: None, is_data: true, is_remote: false.into() }
+        Self { urgency, reads: None, is_data: true, sources: Mutex::default() }
     }
 
     pub(super) fn for_index(&self) -> Self {
-        Self { is_data: false, is_remote: false.into(), ..*self }
+        Self { is_data: false, sources: Mutex::default(), ..*self }
     }
 
-    /// Whether any read went to another node.
-    pub fn is_remote(&self) -> bool {
-        self.is_remote.load(Ordering::Relaxed)
+    pub(super) fn note_source(&self, note: impl FnOnce(&mut Sources)) {
+        note(&mut self.sources.lock());
+    }
+
+    pub fn into_sources(self) -> Sources {
+        self.sources.into_inner()
     }
 
     /// Part of a shard, checked by its holder. A reader that `has_room` has reserved it already, and
@@ -59,7 +88,6 @@ impl Route<'_> {
         bytes: Range<u64>,
         has_room: bool,
     ) -> Result<Bytes, Failure> {
-        self.is_remote.fetch_or(holder != node.config.node, Ordering::Relaxed);
         let Some(reads) = self.reads else {
             return peer::read(node, holder, name, bytes, self.urgency).await;
         };

@@ -231,3 +231,32 @@ fn compressed_stripes_of_unequal_lengths_are_rebuilt_after_any_two_losses() {
         });
     }
 }
+
+#[test]
+fn shards_that_are_read_again_are_cached_up_to_a_bound_and_for_as_long_as_they_are_read() {
+    const BYTES: usize = 12 << 20;
+    World::run(0, async |world| {
+        let configure = |config| Config { flash_cache_bytes: 4 << 20, ..config };
+        let (pool, nodes) = Pool::found(world, 8, configure).await;
+        create(&nodes[1].engine, BYTES).await;
+        let data = Vec::from_iter((0..BYTES).map(|at| (at % 251) as u8));
+        let txn = begin(&nodes[1].engine, Intent::Write, 0..BYTES).await.unwrap();
+        txn.write(0, &[(0, &data)]).await.unwrap();
+        txn.commit(Duration::from_secs(9)).await.unwrap();
+
+        pool.set_delay_ms(0, 10..11);
+        let (reader, used_bytes) = (&nodes[0], nodes[0].store.used_bytes());
+        let txn = begin(&reader.engine, Intent::Read, 0..BYTES).await.unwrap();
+        let plan = txn.plan(0, 0..BYTES as u64).await.unwrap();
+        let fetched = txn.fetch(&plan, saltpan_engine::Urgency::Demand).await.unwrap();
+        reader.engine.expect_rereads(&fetched.sources, Duration::from_secs(3));
+        for sweep in 1..=4 {
+            sleep(Duration::from_secs(20)).await;
+            assert!(read(&txn).await.unwrap() == data);
+            assert_eq!(total(&nodes, "shard_cache_read_bytes"), sweep * (4 << 20));
+        }
+        sleep(Duration::from_secs(40)).await;
+        assert_eq!(total(&nodes, "shard_cache_bytes"), 0);
+        assert_eq!(reader.store.used_bytes(), used_bytes);
+    });
+}

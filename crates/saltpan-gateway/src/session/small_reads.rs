@@ -77,7 +77,7 @@ pub(super) async fn read(
     }
     let plans: Vec<_> = missing.iter().map(|unit| unit.plan.clone()).collect();
     let take = |at: usize, fetched| {
-        let Found { encoded, metric, .. } = Found::at_holders(fetched, Default::default());
+        let Found { encoded, metric, .. } = Found::at_holders(fetched);
         session.account.add(metric, missing[at].fill_from(&encoded)?);
         // In a writable range, a run that is fetched is about to change. Its neighbours may not be.
         let is_wider = missing[at].runs.iter().all(|(_, out)| out.len() < encoded.len());

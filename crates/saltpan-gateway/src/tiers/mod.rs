@@ -1,12 +1,11 @@
 //! The tiers between this node's cache and the durable copies.
 //!
 //! A range that will be swept again and does not fit in memory gets disposable copies of its
-//! blocks, compressed as they arrived: in this node's memory, in the memory of idle peers, or failing
-//! both on local flash. Copies are named by content, and those that leave this process are checksummed
-//! by it. So one that is missing, damaged or on a dead peer costs a read from the next tier and nothing
-//! else.
+//! blocks, compressed as they arrived: in this node's memory, or in the memory of idle peers. Copies
+//! are named by content, and those that leave this process are checksummed by it. So one that is
+//! missing, damaged or on a dead peer costs a read from the next tier and nothing else. Where no tier
+//! has room, the engine may cache the block's shards on local flash.
 
-mod flash;
 mod memory;
 mod messages;
 mod peers;
@@ -18,13 +17,12 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use saltpan_engine::{Encoded, Engine, Fetched, Plan, Transaction, Urgency};
+use saltpan_engine::{Encoded, Engine, Fetched, Plan, Sources, Transaction, Urgency};
 use saltpan_memory::{Access, Key, Priority};
 use saltpan_proto::{Error, Result};
-use saltpan_runtime::{Counter, Disk, Service};
+use saltpan_runtime::{Counter, Service};
 use tokio::sync::Semaphore;
 
-use self::flash::FlashCopies;
 use self::memory::MemoryCopies;
 use self::peers::PeerCopies;
 use self::server::RemoteCacheServer;
@@ -32,6 +30,9 @@ use self::tier::{Offer, Reuse, Tier, is_compact, open_copy};
 use crate::account::Metric;
 use crate::block_cache::{BlockCache, PinnedBlock};
 use crate::config::GatewayConfig;
+
+/// Caching a shard on flash costs a transfer and a write, so it takes this many more sweeps to pay.
+const MIN_SWEEPS_FOR_FLASH: u32 = 3;
 
 pub(crate) struct Tiers {
     engine: Engine,
@@ -49,38 +50,40 @@ pub(crate) struct Found {
     pub encoded: Encoded,
     /// Where from.
     pub metric: Metric,
-    /// How long they took, if they came from other nodes' flash.
-    remote_read: Option<Duration>,
+    /// Empty unless they came from flash.
+    sources: Sources,
 }
 
 impl Found {
-    pub fn at_holders(Fetched { encoded, is_remote }: Fetched, took: Duration) -> Self {
-        let metric = if is_remote { Metric::PeerFlashHitBytes } else { Metric::LocalFlashHitBytes };
-        Self { encoded, metric, remote_read: is_remote.then_some(took) }
+    pub fn at_holders(Fetched { encoded, sources }: Fetched) -> Self {
+        let metric = match (sources.has_remote(), sources.has_cached()) {
+            (true, _) => Metric::PeerFlashHitBytes,
+            (false, true) => Metric::FlashCacheHitBytes,
+            (false, false) => Metric::LocalFlashHitBytes,
+        };
+        Self { encoded, metric, sources }
+    }
+
+    fn in_memory(encoded: Encoded, metric: Metric) -> Self {
+        Self { encoded, metric, sources: Sources::default() }
     }
 }
 
 impl Tiers {
     /// Also starts serving this node's spare memory to peers, as a remote cache.
-    pub async fn start(
+    pub fn start(
         engine: &Engine,
         blocks: &Arc<BlockCache>,
-        cache_disk: Arc<dyn Disk>,
         config: &GatewayConfig,
     ) -> io::Result<Self> {
         let host = engine.host();
         engine.network().serve(Service::Cache, Arc::new(RemoteCacheServer::new(blocks)?));
         let memory = Arc::new(MemoryCopies::new(blocks)?);
-        // Each copy that is on its way to a peer or to flash holds up to a block of memory.
+        // Each copy that is on its way to a peer holds up to a block of memory.
         let in_flight =
             Arc::new(Semaphore::new((config.memory_bytes >> 28).clamp(8, 256) as usize));
-        let peers =
-            Arc::new(PeerCopies::new(engine.clone(), config.memory_bytes, in_flight.clone()));
-        let mut tiers: Vec<Arc<dyn Tier>> = vec![memory.clone(), peers];
-        match FlashCopies::open(host.clone(), cache_disk, config, in_flight).await {
-            Ok(flash) => tiers.extend(flash.map(|flash| flash as Arc<dyn Tier>)),
-            Err(error) => tracing::warn!(%error, "cannot keep disposable copies on flash"),
-        }
+        let peers = Arc::new(PeerCopies::new(engine.clone(), config.memory_bytes, in_flight));
+        let tiers: Vec<Arc<dyn Tier>> = vec![memory.clone(), peers];
         let expanded_bytes = host.metrics().counter("cache_expanded_bytes");
         let (engine, blocks, compress) = (engine.clone(), blocks.clone(), config.compress);
         Ok(Self { engine, blocks, tiers, memory, compress, expanded_bytes })
@@ -99,24 +102,22 @@ impl Tiers {
         for tier in &self.tiers {
             let copy = tier.get(content, access, ttl).await;
             if let Some(encoded) = copy.and_then(|copy| self.open(copy, plan)) {
-                return Ok(Found { encoded, metric: tier.metric(), remote_read: None });
+                return Ok(Found::in_memory(encoded, tier.metric()));
             }
         }
-        let started = self.engine.host().now();
         let fetched = match cached_as.and_then(|key| Some((key, relay::name(key)?))) {
             None => txn.fetch(plan, urgency).await,
             Some((key, name)) => match txn.fetch_shared(plan, urgency, name).await {
                 Ok(fetched) => fetched,
                 Err(source) => match relay::fetch(&self.engine, source, key, plan.len()).await {
                     Some(encoded) => {
-                        let metric = Metric::PeerMemoryHitBytes;
-                        return Ok(Found { encoded, metric, remote_read: None });
+                        return Ok(Found::in_memory(encoded, Metric::PeerMemoryHitBytes));
                     }
                     None => txn.fetch(plan, urgency).await,
                 },
             },
         };
-        Ok(Found::at_holders(fetched?, self.engine.host().now().saturating_sub(started)))
+        fetched.map(Found::at_holders)
     }
 
     /// Offers the tiers a copy of a cached block, if it will be wanted again and cannot stay. It has
@@ -138,17 +139,21 @@ impl Tiers {
             }
             return;
         };
-        let remote_read = found.as_ref().and_then(|found| found.remote_read);
-        let arrived =
-            found.map(|found| found.encoded).filter(|frames| self.compress && is_compact(frames));
+        let (arrived, sources) = found.map(|found| (found.encoded, found.sources)).unzip();
+        let arrived = arrived.filter(|frames| self.compress && is_compact(frames));
         if arrived.is_some() || !self.compress {
             block.shrinks.get_or_init(|| arrived.is_some());
         }
         let frames = arrived.map_or_else(OnceLock::new, |frames| Some(frames).into());
-        let offer = Offer { block, access, reuse, remote_read, frames, compress };
+        let offer = Offer { block, access, reuse, frames, compress };
         let mut copied = false;
         for tier in &self.tiers {
             copied |= tier.clone().offer(&offer, copied).await;
+        }
+        if let Some(sources) =
+            sources.filter(|_| !copied && reuse.sweeps_left >= MIN_SWEEPS_FOR_FLASH)
+        {
+            self.engine.expect_rereads(&sources, reuse.ttl);
         }
         // Kept uncompressed, a block that shrinks would in time push out several compressed copies.
         if copied || block.shrinks.get() == Some(&true) {

@@ -40,8 +40,6 @@ pub(super) struct Offer<'a> {
     pub block: &'a PinnedBlock,
     pub access: Access,
     pub reuse: Reuse,
-    /// How long it took, if it has just come from other nodes' flash.
-    pub remote_read: Option<Duration>,
     /// Its frames if they are [compact](is_compact), once that is known.
     pub frames: OnceLock<Option<Encoded>>,
     /// For a block that did not arrive as frames, or was in the cache already.

@@ -72,8 +72,9 @@ impl Pool {
         self.nodes[node].dir.join("socket")
     }
 
-    pub fn flash_cache_file(&self, node: usize) -> PathBuf {
-        self.nodes[node].dir.join("cache/copies")
+    pub fn shard_files(&self, node: usize) -> impl Iterator<Item = PathBuf> {
+        let files = fs::read_dir(self.nodes[node].dir.join("shards")).expect("a store");
+        files.map(|file| file.expect("it is ours").path())
     }
 
     pub fn connect(&self, node: usize) -> Program {
@@ -130,6 +131,7 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
     // A busy machine makes disks slow by turns, and reads that go round them would spoil the counts.
     let config = saltpan_engine::Config {
         avoids_slow_nodes: false,
+        flash_cache_bytes,
         ..saltpan_engine::Config::new(node, address, MEMORY_BYTES)
     };
     let engine = Engine::start(host, network, control, store, config);
@@ -144,9 +146,8 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
         socket: dir.join("socket"),
         memory_bytes: MEMORY_BYTES,
         cgroup,
-        flash_cache_bytes,
         compress: true,
     };
-    let serve = saltpan_gateway::serve(engine.clone(), listener, disk("cache"), config);
+    let serve = saltpan_gateway::serve(engine.clone(), listener, config);
     Node { gateway: tokio::spawn(serve), dir, engine }
 }

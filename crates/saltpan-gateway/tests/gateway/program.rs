@@ -252,6 +252,9 @@ impl Program {
 
     /// How many blocks this connection has had from durable copies.
     pub fn flash_blocks(&mut self) -> u64 {
-        (self.metric("hit_local_flash_bytes") + self.metric("hit_peer_flash_bytes")) / MIB
+        (self.metric("hit_local_flash_bytes")
+            + self.metric("hit_flash_cache_bytes")
+            + self.metric("hit_peer_flash_bytes"))
+            / MIB
     }
 }

@@ -142,16 +142,23 @@ fn over_a_slow_network_remote_blocks_are_copied_to_flash_and_checked_when_read()
     assert!(remote_blocks(&mut program, range) > BLOCKS / 4);
     wait_until("no remote reads", || remote_blocks(&mut program, range) == 0);
 
-    let file = File::options().write(true).open(pool.flash_cache_file(0)).unwrap();
-    (0..BLOCKS).for_each(|slot| file.write_all_at(b"rot", slot * MIB + 999).unwrap());
-    file.sync_all().unwrap();
+    assert!(program.metric("hit_flash_cache_bytes") > BLOCKS / 4 * MIB);
+
+    for path in pool.shard_files(0) {
+        let file = File::options().write(true).open(path).unwrap();
+        let places = (MIB..file.metadata().unwrap().len()).step_by(MIB as usize / 4);
+        places.for_each(|at| file.write_all_at(b"rot", at + 999).unwrap());
+        file.sync_all().unwrap();
+    }
+    let cached = program.metric("hit_flash_cache_bytes");
     assert!(remote_blocks(&mut program, range) > BLOCKS / 4);
+    assert_eq!(program.metric("hit_flash_cache_bytes"), cached);
 }
 
 #[test]
 fn copies_on_flash_need_several_more_sweeps_and_keep_to_their_bound() {
     let (pool, mut program, array) = start_striped(4);
-    let copies_bytes = || pool.flash_cache_file(0).metadata().unwrap().len();
+    let copies_bytes = || pool.counter(0, "flash_cache_bytes");
     let range = program.read(array, 2);
     remote_blocks(&mut program, range);
     assert_eq!(copies_bytes(), 0);
