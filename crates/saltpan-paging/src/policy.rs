@@ -11,11 +11,13 @@ use crate::nest::Heading;
 use crate::predictor::Predictor;
 use crate::residency::{PageSet, PageSetId, Runs, State};
 use crate::stream::{Reach, Stream};
-use crate::view::{Diagnosis, RESIDENT_BLOCKS, View, ViewId, ViewInfo};
+use crate::view::{Diagnosis, RESIDENT_BLOCKS, View, ViewId, ViewInfo, ViewKind};
 use crate::views::{Action, Ground, Views};
 
 /// A guess that the program has not reached after this many faults was wrong.
 const GUESS_TICKS: u64 = 128;
+/// What writable views read ahead goes to the program's own memory. This covers 20 ms at 100 Gbit/s.
+const MOST_COPIED_AHEAD_BYTES: u64 = 256 * BLOCK_BYTES;
 
 /// What a thread needs.
 #[derive(Clone, Debug)]
@@ -181,7 +183,7 @@ impl Policy {
         let window = passed
             .filter(|_| has_credit && view.refault_at(offset).is_none())
             .and_then(|it| it.window_at(offset, &view.info.offsets));
-        let is_new = window.is_none() && !view.info.hints.random;
+        let is_new = window.is_none();
         let (runs, ground) = match window {
             Some(runs) => (runs, Ground::Probed),
             None => {
@@ -262,13 +264,18 @@ impl Policy {
     /// How large a stream's windows should be, and how much it should read ahead.
     fn wanted_bytes(&self, stream: &Stream, level: usize, is_remote: bool) -> (u64, u64) {
         let others = self.predictor.active(self.now).filter(|it| it.is_remote == is_remote).count();
-        let depth = self.budget.ahead_bytes / self.room.programs / (others as u64 + 1);
+        let info = &self.views.all[&stream.view].info;
+        let is_copied = is_remote && info.kind != ViewKind::ReadOnly;
+        let most_bytes = if is_copied { MOST_COPIED_AHEAD_BYTES } else { u64::MAX };
+        let depth =
+            (self.budget.ahead_bytes / self.room.programs).min(most_bytes) / (others as u64 + 1);
         let depth = depth.clamp(2 * BLOCK_BYTES, 128 * BLOCK_BYTES);
         // Each fault costs a thread's waking, and each row of a window a read of its own.
         let window = if is_remote { depth / 4 } else { (depth / 8).max(2 * BLOCK_BYTES) };
         let of_rows = if level == 0 { stream.nest.rows() * BLOCK_BYTES } else { BLOCK_BYTES };
         let window = window.max(of_rows).min(self.budget.keep_bytes * 2 / 5);
-        (window, if is_remote { depth.max(window) } else { 0 })
+        // In no order, a stream is one patch. Its windows save faults, but what lies beyond is of no use.
+        (window, if is_remote && !info.hints.random { depth.max(window) } else { 0 })
     }
 
     /// Shows the program some runs for a fault, and takes those for used that have no probes.

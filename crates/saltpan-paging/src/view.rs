@@ -129,6 +129,13 @@ impl View {
         } else if view.info.kind == ViewKind::Temporary || view.info.hints.sweeps > 1 {
             view.expect_reuse();
         }
+        // On a large node, the blocks that are cached can then be mapped instead of copied from.
+        if view.info.hints.random
+            && view.info.kind == ViewKind::ReadOnly
+            && view.info.huge_page_lead.is_some()
+        {
+            view.expect_reuse();
+        }
         view
     }
 

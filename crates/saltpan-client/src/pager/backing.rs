@@ -11,7 +11,7 @@ use std::sync::mpsc::Sender;
 
 use rangemap::RangeSet;
 use saltpan_paging::{Diagnosis, Runs, ViewId, ViewInfo, ViewKind};
-use saltpan_proto::local::{BlockGrid, Call, Reply, ToNode};
+use saltpan_proto::local::{BlockGrid, Call, HUGE_PAGE_BYTES, Reply, ToNode};
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES, Size};
 
 use super::event::Event;
@@ -128,12 +128,20 @@ impl Backing {
             hints: self.hints,
             kind,
             grain_bytes: self.grain_bytes,
-            huge_page_lead: (self.link().memory.has_huge_pages() && self.span.spill().is_none())
-                .then(|| {
-                    (self.span.addresses().start as u64 - self.pages().start)
-                        % mapping::HUGE_PAGE as u64
-                }),
+            huge_page_lead: self.huge_page_lead(),
         }
+    }
+
+    fn huge_page_lead(&self) -> Option<u64> {
+        let lead = (self.span.addresses().start as u64 - self.pages().start) % HUGE_PAGE_BYTES;
+        (self.link().memory.has_huge_pages() && self.span.spill().is_none()).then_some(lead)
+    }
+
+    /// Some offsets, rounded out to the huge pages that they may lie in.
+    pub(super) fn huge_pages_of(&self, offsets: &Range<u64>) -> Range<u64> {
+        let Some(lead) = self.huge_page_lead() else { return offsets.clone() };
+        offsets.start.saturating_sub((lead + offsets.start) % HUGE_PAGE_BYTES)
+            ..(lead + offsets.end).next_multiple_of(HUGE_PAGE_BYTES) - lead
     }
 
     pub(super) fn link(&self) -> &Link {

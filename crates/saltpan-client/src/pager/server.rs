@@ -303,7 +303,8 @@ impl Server {
             if has_room == Some(true) && !std::mem::replace(&mut waiter.has_probed, true) {
                 let before = offset.saturating_sub(PAGE_BYTES);
                 let is_sweep = view.backing.hints.sweeps > 1
-                    || self.policy.page_sets_in(id, before..offset).next().is_some();
+                    || !view.backing.hints.random
+                        && self.policy.page_sets_in(id, before..offset).next().is_some();
                 let gap = view.gap_from(block, &self.policy);
                 probes.extend(gap.and_then(|gap| Some((id, view.around.start(gap, is_sweep)?))));
             }
@@ -519,6 +520,15 @@ impl Server {
 
     /// Lets the threads and pins go on whose bytes have come.
     fn wake(&mut self) {
+        // All at once, so that helpers can share the work.
+        for (&id, view) in self.views.iter_mut().filter(|(_, view)| !view.ready.is_empty()) {
+            let waiters = self.waiters.iter().filter(|waiter| waiter.view == id);
+            let pages = waiters.map(|waiter| view.backing.huge_pages_of(&waiter.bytes));
+            let needed = pages.flat_map(|bytes| self.policy.page_sets_in(id, bytes));
+            view.show(
+                needed.map(|(_, batch)| batch).filter(|it| view.batches[it].is_block).collect(),
+            );
+        }
         for waiter in std::mem::take(&mut self.waiters) {
             let (needed, is_all) = self.needs_of(&waiter);
             let view = self.view(waiter.view);
@@ -633,7 +643,8 @@ impl Server {
                 // Newer batches do not go in the place of one that only waits for its turn to be stored.
                 let mut backed_up = backed_up.borrow_mut();
                 backed_up.extend(
-                    (it.may_differ() && stores >= self.allowance.most_stores).then_some(id),
+                    (it.may_differ() && !self.allowance.may_store(view.backing.stores(), stores))
+                        .then_some(id),
                 );
                 !backed_up.contains(&id) && (backed_up.is_empty() || !is_needed)
             };

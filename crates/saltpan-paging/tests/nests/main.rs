@@ -17,12 +17,8 @@ use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 use self::generator::{Body, ITEM_BYTES, LoopNest, Scale, log_uniform, page_accesses, strides_of};
 use self::lru::Lru;
 
-const SCALE: Scale = Scale {
-    array_bytes: 16 << 20..2 << 30,
-    most_accesses: 1_000_000,
-    huge_page_lead: None,
-    grain_bytes: PAGE_BYTES,
-};
+const SCALE: Scale =
+    Scale { array_bytes: 16 << 20..2 << 30, most_accesses: 1_000_000, grain_bytes: PAGE_BYTES };
 /// How many accesses a thread makes in its turn, unless it faults first.
 const QUANTUM: usize = 64;
 
@@ -57,6 +53,7 @@ impl Pager {
             let strides = strides_of(&shape).into_iter().map(|it| it * ITEM_BYTES);
             let is_written = id == 1 || nest.body == Body::Update;
             let info = ViewInfo {
+                huge_page_lead: None,
                 offsets: 0..pages * PAGE_BYTES,
                 first_byte: 0,
                 strides: strides.filter(|_| !nest.flat).collect(),
