@@ -110,6 +110,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [write-views-start-as-fill](write-views-start-as-fill.md) | How is what a program leaves untouched committed as the fill value, at any size? |
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |
 | [stand-ins-and-status](stand-ins-and-status.md) | How do `up` and `status` avoid hopeful answers? |
+| [drains-and-programs](drains-and-programs.md) | Which programs does a drain wait for, and which may go on writing? |
 | [slurm](slurm.md) | What did the Slurm files do under a real Slurm? |
 | [job-reports](job-reports.md) | How does a user learn what a job cost, and an operator whose lock it is? |
 | [key-rotation](key-rotation.md) | How does the key change while the pool runs? |

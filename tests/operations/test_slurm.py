@@ -55,7 +55,12 @@ _BAD_FAN = " State=IDLE+DRAIN\n Reason=bad fan [root@now]"
         (1, " State=IDLE", " State=IDLE", [f"State=DRAIN Reason={_SILENT}"]),
         (1, " State=IDLE", _BAD_FAN, []),
         (0, *[_BAD_FAN.replace("bad fan", _SILENT)] * 2, ["State=RESUME"]),
-        (0, _BAD_FAN.replace("bad fan", _SILENT), _BAD_FAN.replace("IDLE", "MIXED"), []),
+        (
+            0,
+            _BAD_FAN.replace("bad fan", _SILENT),
+            _BAD_FAN.replace("IDLE", "MIXED"),
+            ["Comment=saltpan: KEEP ON: node 3"],
+        ),
     ],
 )
 def test_the_hook_keeps_a_drain_that_is_ordered_during_its_ping(
@@ -64,6 +69,26 @@ def test_the_hook_keeps_a_drain_that_is_ordered_during_its_ping(
     tools = _TOOLS | {"saltpan": f"cp later facts; echo node 3; exit {status}"}
     updates = _run_hook(tmp_path, tools, facts, later)
     assert updates == [f"update NodeName=m3 {each}" for each in written]
+
+
+@pytest.mark.parametrize(
+    ("state", "option"),
+    [
+        ("IDLE+DRAIN", "--no-wait"),
+        ("ALLOCATED+DRAIN", "--prepare"),
+        ("IDLE+COMPLETING+DRAIN", "--prepare"),
+        ("MIXED", None),
+        ("DOWN+DRAIN", None),
+    ],
+)
+def test_the_hook_prepares_a_drain_at_once_and_completes_it_when_the_machine_is_idle(
+    tmp_path: Path, state: str, option: str | None
+) -> None:
+    facts = f" State={state}\n Reason=see /IDLE DRAIN [root@now]"
+    updates = _run_hook(tmp_path, _TOOLS | {"saltpan": 'echo node 3 "$2"'}, facts, facts)
+    assert updates == [f"update NodeName=m3 Comment=saltpan: KEEP ON: node 3 {option}"] * bool(
+        option
+    )
 
 
 def _run_hook(tmp_path, tools, facts, later) -> list[str]:

@@ -143,6 +143,19 @@ class Nemesis:
             else:
                 self.menders.append(lambda: cluster.start(n))
 
+    def drain(self, via, n):
+        """As an operator would: it is forced only once it says that it waits for programs alone."""
+        deadline = now() + RECOVERY_S
+        while now() < deadline:
+            if done := self.cluster.run(via, "drain", n, timeout=min(10, deadline - now())):
+                return done
+            said = self.cluster.run(via, "drain", "--no-wait", n)
+            if said and said.returncode:
+                break
+            if said and "--force" in said.stdout:
+                self.cluster.run(via, "drain", "--no-wait", "--force", n)
+        return self.cluster.run(via, "drain", n, timeout=max(1, deadline - now()))
+
     def undrain(self, n):
         for via in self.cluster.nodes * 3:
             if (done := self.cluster.run(via, "drain", "--cancel", n)) and done.returncode == 0:
@@ -321,7 +334,7 @@ class Nemesis:
             return self.repair()
         n = self.aim()
         self.harms.append({"kind": "drain", "node": n, "t": now()})
-        done = self.cluster.run(self.aim("any"), "drain", n, timeout=RECOVERY_S)
+        done = self.drain(self.aim("any"), n)
         if not done or done.returncode:
             self.log(
                 trouble=64, text=f"drain {n} did not finish: {done and done.stderr[-300:]}", t=now()

@@ -75,7 +75,7 @@ class Operator(Nemesis):
             self.menders.append(lambda n=n: self.undrain(n))
             cluster.run(via, "drain", "--no-wait", n)
         for n in drained:
-            done = cluster.run(via, "drain", n, timeout=RECOVERY_S)
+            done = self.drain(via, n)
             if not done or done.returncode:
                 text = f"drain {n} did not finish: {done and done.stderr[-300:]}"
                 return self.log(trouble=64, text=text, t=now())
@@ -205,11 +205,11 @@ class Operator(Nemesis):
 
         On flash that is too tight: `--nodes 5 --flash 128MiB --ballast 210 --roles weigher`.
         """
-        cluster, n = self.cluster, self.aim("any")
+        n = self.aim("any")
         self.harm("drain", n)
         self.menders.append(lambda: self.undrain(n))
         before = self.fullest(n)
-        done = cluster.run(self.aim("any"), "drain", n, timeout=RECOVERY_S)
+        done = self.drain(self.aim("any"), n)
         after = self.fullest(n)
         self.log(drain=n, said=done and done.stderr[-300:], full=[before, after], t=now())
         if not done:

@@ -9,6 +9,7 @@ use saltpan_proto::{NodeId, TxnId};
 
 use crate::catalog::CatalogCommand;
 use crate::doubts::DoubtsCommand;
+use crate::drain::DrainArgs;
 use crate::founding::RebuildArgs;
 use crate::hold::HoldArgs;
 use crate::job::JobArgs;
@@ -128,21 +129,8 @@ pub enum Command {
     Demo(Delegated),
     /// Measure the pool: on its main job, the campaign, and at scale
     Bench(Delegated),
-    /// Return once a node can be switched off with no loss of protection
-    Drain {
-        /// The node
-        #[arg(value_name = "K", value_parser = node_id)]
-        node: NodeId,
-        /// Start the drain if need be, say in one line how far it is, and return
-        #[arg(long, conflicts_with = "cancel")]
-        // Off by default, since operators take a return to mean that the node can be switched off.
-        // It spares the caller the whole drain's wait; the gain was not measured. Use it in scripts
-        // that poll, as Slurm's hook does. See journal/slurm.md.
-        no_wait: bool,
-        /// Put the node back in service instead
-        #[arg(long)]
-        cancel: bool,
-    },
+    /// Return once a node can be switched off with no loss of protection, and no harm to a program
+    Drain(DrainArgs),
     /// Say that nodes will be back, so that their shards are not repaired meanwhile
     Hold(HoldArgs),
     /// Rotate the pool's key while it runs

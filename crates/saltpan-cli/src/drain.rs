@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
-use saltpan_proto::directory::NodeState;
+use saltpan_proto::directory::{DrainMode, NodeState};
+use saltpan_proto::status::Dependant;
 use saltpan_proto::{MAX_DRAIN_FILL_PERCENT, NodeId, Size, TOLERATED_LOSSES};
 
+use crate::accounts::user_name;
 use crate::status::{self, Report};
 use crate::target::Target;
-use crate::words::count;
+use crate::words::{count, node_id};
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
 /// Where there is no terminal for a bar, as in a scheduler's log, a line is written this often.
@@ -20,6 +23,43 @@ const NO_PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// One for each full copy.
 const MIN_DOMAINS: usize = TOLERATED_LOSSES as usize + 1;
 const DRAINED: &str = "is drained, and can be switched off";
+const MAX_PROGRAMS_NAMED: usize = 4;
+
+#[derive(Args)]
+pub struct DrainArgs {
+    /// The node
+    #[arg(value_name = "K", value_parser = node_id)]
+    node: NodeId,
+    /// Start the drain if need be, say in one line how far it is, and return
+    #[arg(long)]
+    // Off by default, since operators take a return to mean that the node can be switched off.
+    // It spares the caller the whole drain's wait; the gain was not measured. Use it in scripts
+    // that poll, as Slurm's hook does. See journal/slurm.md.
+    no_wait: bool,
+    /// Do not wait for the node's own programs. Switching it off ends their transactions, views and spills
+    #[arg(long)]
+    // Off by default, since it harms those programs. It bounds a drain that a notebook would hold up
+    // for days. Use it when the machine cannot wait. See journal/drains-and-programs.md.
+    force: bool,
+    /// Start moving data and teams away, and return. Other programs work on, until a `drain` without this
+    #[arg(long, conflicts_with = "force")]
+    // Off by default, since the drain does not end. It moves the data while the last job still runs.
+    // Use it where a scheduler lets jobs finish, as Slurm's hook does. See journal/drains-and-programs.md.
+    prepare: bool,
+    /// Put the node back in service instead
+    #[arg(long, conflicts_with_all = ["no_wait", "force", "prepare"])]
+    cancel: bool,
+}
+
+pub fn run(target: &Target, args: &DrainArgs) -> Result<()> {
+    let mode = if args.force { DrainMode::Force } else { DrainMode::Wait };
+    match *args {
+        DrainArgs { node, cancel: true, .. } => cancel(target, node),
+        DrainArgs { node, prepare: true, .. } => start(target, node, DrainMode::Prepare),
+        DrainArgs { node, no_wait: true, .. } => start(target, node, mode),
+        DrainArgs { node, .. } => drain(target, node, mode),
+    }
+}
 
 enum Progress {
     Done,
@@ -32,8 +72,8 @@ enum Progress {
     Stuck(String),
 }
 
-pub fn drain(target: &Target, node: NodeId) -> Result<()> {
-    target.connect()?.drain(node)?;
+fn drain(target: &Target, node: NodeId, mode: DrainMode) -> Result<()> {
+    target.connect()?.drain(node, mode)?;
     let stand_ins = target.stand_ins()?;
     let style = ProgressStyle::with_template("draining {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
@@ -87,17 +127,22 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
     Ok(())
 }
 
-pub fn start(target: &Target, node: NodeId) -> Result<()> {
-    target.connect()?.drain(node)?;
+fn start(target: &Target, node: NodeId, mode: DrainMode) -> Result<()> {
+    target.connect()?.drain(node, mode)?;
     match confirmed_progress(target, &status::gather(target.stand_ins()?.as_ref())?, node, 0)? {
         Progress::Done => println!("node {node} {DRAINED}"),
+        Progress::Waiting { held_bytes: 0, .. } if mode == DrainMode::Prepare => {
+            println!(
+                "node {node} holds no data, and serves its programs until `saltpan drain {node}`"
+            );
+        }
         Progress::Waiting { what, .. } => println!("node {node} is draining: {what}"),
         Progress::Stuck(why) => bail!("node {node} is not drained: {why}"),
     }
     Ok(())
 }
 
-pub fn cancel(target: &Target, node: NodeId) -> Result<()> {
+fn cancel(target: &Target, node: NodeId) -> Result<()> {
     target.connect()?.undrain(node)?;
     println!("node {node} is back in service");
     Ok(())
@@ -120,7 +165,7 @@ fn confirmed_progress(
     let process = |report: &Report| report.node(id).filter(|node| node.has_joined())?.pid;
     let second = process(report).and_then(|pid| look().ok().filter(|it| process(it) == Some(pid)));
     let ask_again = || {
-        target.connect()?.drain(id)?;
+        target.connect()?.drain(id, DrainMode::Wait)?;
         look()
     };
     match second.map_or_else(ask_again, Ok) {
@@ -160,6 +205,7 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
             let what = "it has started, and has not joined the pool yet".into();
             return Ok(Progress::Waiting { held_bytes, what, is_progress: last_held_bytes > 0 });
         }
+        _ if !node.dependants.is_empty() => waiting_for_programs(report, id, &node.dependants),
         _ => {
             let locks = count(locks, "lock");
             let is_down = report.nodes.iter().any(|it| it.state == NodeState::Down);
@@ -171,6 +217,23 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
     };
     let is_progress = held_bytes == 0 || held_bytes < last_held_bytes;
     Ok(Progress::Waiting { held_bytes, what, is_progress })
+}
+
+fn waiting_for_programs(report: &Report, id: NodeId, programs: &[Dependant]) -> String {
+    let describe = |&Dependant { uid, pid, transactions, spills, is_rank }: &Dependant| {
+        let needs = [
+            is_rank.then(|| "its team's present step".into()),
+            (transactions > 0).then(|| "open transactions or kept views".into()),
+            (spills > 0).then(|| count(spills as usize, "spilled array")),
+        ];
+        let [job, command] = report.job_of(id, pid);
+        let needs = Vec::from_iter(needs.into_iter().flatten()).join(", ");
+        format!("process {pid} of {}, {command:?} in job {job:?} ({needs})", user_name(uid))
+    };
+    let named = Vec::from_iter(programs.iter().take(MAX_PROGRAMS_NAMED).map(describe)).join("; ");
+    let more = if programs.len() > MAX_PROGRAMS_NAMED { "; ..." } else { "" };
+    let all = count(programs.len(), "program");
+    format!("waiting for {all}, unless you add --force: {named}{more}")
 }
 
 /// Why copies may have nowhere to go: since the drain began, other nodes may have died or filled up.

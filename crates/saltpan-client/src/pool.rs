@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use saltpan_proto::directory::DrainMode;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
@@ -165,8 +166,8 @@ impl Pool {
     }
 
     /// Starts draining a node. [`Self::status`] shows the progress.
-    pub fn drain(&self, node: NodeId) -> Result<()> {
-        unpack!(self.call(Call::Drain { node })?, Reply::Done => ())
+    pub fn drain(&self, node: NodeId, mode: DrainMode) -> Result<()> {
+        unpack!(self.call(Call::Drain { node, mode })?, Reply::Done => ())
     }
 
     /// Puts a draining or drained node back in service.

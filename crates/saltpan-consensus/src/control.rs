@@ -312,6 +312,7 @@ impl Control {
             }
             membership.members.extend(news.members);
             (membership.quotas, membership.awaited) = (news.quotas, news.awaited);
+            membership.drain_modes = news.drain_modes;
             self.shared.learn_membership(&membership);
         }
         membership

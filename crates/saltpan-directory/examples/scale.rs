@@ -104,6 +104,7 @@ impl Bench {
         let owner = LockOwner { pid: 1, thread: txn.sequence };
         self.apply(Command::Lock(LockRequest {
             may_wait: false,
+            despite_drain: false,
             txn,
             user: operator(),
             owner,

@@ -243,7 +243,7 @@ impl Directory {
                 Ok(Applied::Done)
             }
             Command::Ready { node, incarnation } => self.ready(node, incarnation).map(done),
-            Command::Drain { node, user } => self.drain(node, &user).map(done),
+            Command::Drain { node, mode, user } => self.drain(node, mode, &user).map(done),
             Command::Undrain { node, user } => self.undrain(node, &user).map(done),
             Command::Catalog { txn, user, change, fresh_id } => {
                 self.decide_catalog_change(txn, &user, change, fresh_id, budget)

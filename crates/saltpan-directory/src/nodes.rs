@@ -93,6 +93,7 @@ impl Nodes {
             members,
             quotas: self.membership.quotas.clone(),
             awaited: self.membership.awaited.clone(),
+            drain_modes: self.membership.drain_modes.clone(),
         }
     }
 

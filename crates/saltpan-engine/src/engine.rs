@@ -6,7 +6,7 @@ use std::time::Duration;
 use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
-    Answer, Applied, Command, LockOwner, Maintenance, NodeState, Query,
+    Answer, Applied, Command, DrainMode, LockOwner, Maintenance, NodeState, Query,
 };
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
@@ -393,12 +393,17 @@ impl Engine {
             .await
     }
 
-    /// Starts draining a node.
+    /// Starts a drain that waits for the node's programs.
     pub async fn drain(&self, user: &User, node: NodeId) -> Result<()> {
+        self.drain_in(DrainMode::Wait, user, node).await
+    }
+
+    /// Starts draining a node, or makes its drain stricter.
+    pub async fn drain_in(&self, mode: DrainMode, user: &User, node: NodeId) -> Result<()> {
         if user.operator {
             drain_room::check(&self.0, node).await?;
         }
-        self.change_member(Command::Drain { node, user: user.clone() }).await
+        self.change_member(Command::Drain { node, mode, user: user.clone() }).await
     }
 
     /// Puts a draining or drained node back in service.

@@ -11,8 +11,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_consensus::{Control, Freshness};
 use saltpan_flash::{Durability, ShardStore, StoreError};
-use saltpan_proto::directory::{Answer, Applied, Command, Query};
+use saltpan_proto::directory::{Answer, Applied, Command, Membership, NodeState, Query};
 use saltpan_proto::share::Payer;
+use saltpan_proto::status::Dependant;
 use saltpan_proto::{Error, Result, SeriesId, ShardKey, TxnId};
 use saltpan_runtime::{Counter, Host, Network, Shares};
 use tokio::sync::Notify;
@@ -156,6 +157,13 @@ impl Node {
             control,
             store,
         }
+    }
+
+    /// The programs that a drain waits for, if this node is draining in `membership`.
+    pub fn dependants(&self, membership: &Membership) -> Vec<Dependant> {
+        let own = membership.members.get(&self.config.node);
+        let is_draining = own.is_some_and(|it| it.state == NodeState::Draining);
+        self.programs.get().filter(|_| is_draining).map_or(Vec::new(), |it| it.dependants())
     }
 
     /// Asks the directory, as of now.

@@ -19,6 +19,7 @@ use crate::shards::peer;
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
 const REPORT_WITHIN: Duration = Duration::from_secs(1);
 const MAX_AGES: usize = 256;
+const MAX_DEPENDANTS: usize = 1000;
 const MAX_LISTED_JOBS: usize = 200;
 
 pub(crate) async fn gather(node: &Node) -> PoolStatus {
@@ -79,6 +80,7 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
         counters,
         programs: node.programs.get().map_or(Vec::new(), |programs| programs.busiest()),
         processes: node.programs.get().map_or(Vec::new(), |programs| programs.processes()),
+        dependants: node.dependants(&membership).into_iter().take(MAX_DEPENDANTS).collect(),
         ages_ms: node.ids.ages_ms(MAX_AGES),
         written_by: Vec::from_iter(node.written_by.lock().clone()),
         misplaced: node.control.misplaced_callers(),

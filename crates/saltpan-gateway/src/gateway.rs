@@ -14,6 +14,7 @@ use crate::config::GatewayConfig;
 use crate::governor::Governor;
 use crate::jobs::Jobs;
 use crate::programs::Programs;
+use crate::session::dependants::Sessions;
 use crate::session::inheritance::Inheritable;
 use crate::tiers::Tiers;
 
@@ -23,6 +24,7 @@ pub(crate) struct Gateway {
     pub blocks: Arc<BlockCache>,
     pub tiers: Tiers,
     pub programs: Arc<Programs>,
+    pub sessions: Arc<Sessions>,
     pub jobs: Arc<Jobs>,
     pub admission: Admission,
     pub blocklist: Blocklist,
@@ -44,7 +46,8 @@ impl Gateway {
         let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await?;
         let account = Arc::new(Account::of_node(host.metrics()));
         let admission = Admission::new(engine.clone(), config.memory_bytes);
-        let jobs = Jobs::start(&engine, &programs, config.memory_bytes);
+        let sessions = Arc::default();
+        let jobs = Jobs::start(&engine, &programs, &sessions, config.memory_bytes);
         let inheritable = Inheritable::default();
         Ok(Self {
             blocklist: Blocklist::new(config.socket.clone()),
@@ -53,6 +56,7 @@ impl Gateway {
             blocks,
             tiers,
             programs,
+            sessions,
             jobs,
             admission,
             inheritable,

@@ -8,10 +8,11 @@ use parking_lot::Mutex;
 use saltpan_engine::Engine;
 use saltpan_proto::NodeId;
 use saltpan_proto::job::{Activity, JobProcesses, JobQuery, JobRecord, MAX_LABEL_CHARS};
-use saltpan_proto::status::{Counters, ProgramStatus};
+use saltpan_proto::status::{Counters, Dependant, ProgramStatus};
 
 use crate::account::Account;
 use crate::programs::Programs;
+use crate::session::dependants::Sessions;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// A record takes up to about 16 KiB.
@@ -76,11 +77,16 @@ impl Connection {
 
 impl Jobs {
     /// Samples for as long as the result lives, and answers the engine's questions about programs.
-    pub fn start(engine: &Engine, programs: &Arc<Programs>, memory_bytes: u64) -> Arc<Self> {
+    pub fn start(
+        engine: &Engine,
+        programs: &Arc<Programs>,
+        sessions: &Arc<Sessions>,
+        memory_bytes: u64,
+    ) -> Arc<Self> {
         let max_records = (memory_bytes / MEMORY_PER_RECORD).clamp(32, 4096) as usize;
         let jobs = Arc::new(Self { node: engine.node(), max_records, state: Mutex::default() });
         let weak = Arc::downgrade(&jobs);
-        engine.report_programs_of(Source(Arc::downgrade(programs), weak.clone()));
+        engine.report_programs_of(Source(Arc::downgrade(programs), weak.clone(), sessions.clone()));
         engine.host().spawn(async move {
             while weak.upgrade().map(|jobs| jobs.sample_all()).is_some() {
                 tokio::time::sleep(SAMPLE_EVERY).await;
@@ -153,11 +159,15 @@ impl Drop for Enrolment {
 }
 
 /// Weak, because the gateway holds the engine.
-struct Source(Weak<Programs>, Weak<Jobs>);
+struct Source(Weak<Programs>, Weak<Jobs>, Arc<Sessions>);
 
 impl saltpan_engine::Programs for Source {
     fn busiest(&self) -> Vec<ProgramStatus> {
         self.0.upgrade().map_or(Vec::new(), |programs| programs.busiest())
+    }
+
+    fn dependants(&self) -> Vec<Dependant> {
+        self.2.dependants()
     }
 
     fn processes(&self) -> Vec<JobProcesses> {

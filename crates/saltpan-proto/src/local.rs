@@ -19,6 +19,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::directory::DrainMode;
 use crate::job::JobRecord;
 use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
@@ -218,7 +219,7 @@ pub enum Call {
     /// The user's own job of this name, or its latest ones; for an operator, anyone's. Answers `Jobs`.
     Jobs { name: Option<String> },
     /// Starts draining a node. Answers `Done`; watch the status for progress.
-    Drain { node: NodeId },
+    Drain { node: NodeId, mode: DrainMode },
     /// Puts a draining or drained node back in service. Answers `Done`.
     Undrain { node: NodeId },
     /// Draws the id of a catalog change, so that the program can ask for its outcome if the node is

@@ -54,6 +54,8 @@ pub struct NodeReport {
     pub programs: Vec<ProgramStatus>,
     /// The job and the command of each process that has begun a transaction there.
     pub processes: Vec<JobProcesses>,
+    /// While it is draining, the programs that the drain waits for: the first thousand.
+    pub dependants: Vec<Dependant>,
     /// The age of its oldest open write transactions, in milliseconds.
     pub ages_ms: Vec<(TxnId, u64)>,
     /// The shard bytes that it has written to flash for each payer, also before its last start.
@@ -62,6 +64,21 @@ pub struct NodeReport {
     pub misplaced: Vec<(NodeId, String)>,
     /// The members that have lately called it, and to which it could not open a connection.
     pub undiallable: Vec<NodeId>,
+}
+
+/// A process that would be harmed if its node were switched off.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dependant {
+    /// The user.
+    pub uid: u32,
+    /// The process.
+    pub pid: u32,
+    /// Its open transactions, and those whose views it has kept.
+    pub transactions: u32,
+    /// Its allocations that spill to the node's flash.
+    pub spills: u32,
+    /// Whether it is a rank of a team, which leaves after its present step.
+    pub is_rank: bool,
 }
 
 /// What a program has done on one connection, from its start.

@@ -6,7 +6,9 @@ use saltpan_node::{Config, Presence};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::job::JobProcesses;
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::status::{Counters, DirectoryStatus, NodeStatus, PoolStatus, ProgramStatus};
+use saltpan_proto::status::{
+    Counters, Dependant, DirectoryStatus, NodeStatus, PoolStatus, ProgramStatus,
+};
 use saltpan_proto::{NodeId, TxnId, VOTERS};
 use serde::{Serialize, Serializer};
 
@@ -76,6 +78,8 @@ pub struct Node {
     pub programs: Vec<ProgramStatus>,
     /// The jobs and commands of its programs.
     pub processes: Vec<JobProcesses>,
+    /// The programs that its drain waits for.
+    pub dependants: Vec<Dependant>,
     #[serde(skip)]
     pub ages_ms: Vec<(TxnId, u64)>,
     /// The members that call it from other addresses than those on record.
@@ -121,6 +125,7 @@ impl Node {
             at_limit: report.at_limit,
             programs: report.programs,
             processes: report.processes,
+            dependants: report.dependants,
             ages_ms: report.ages_ms,
             misplaced: report.misplaced,
             undiallable: report.undiallable,

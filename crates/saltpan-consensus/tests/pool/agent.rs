@@ -83,6 +83,7 @@ impl Agent {
                     most_data_shards: 1,
                     least_coded_bytes: 1,
                 },
+                has_dependants: false,
                 has_lapsed_writers: false,
                 flash_need: None,
                 holds_writes_of: Some(Vec::new()),

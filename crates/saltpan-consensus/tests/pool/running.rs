@@ -179,7 +179,7 @@ fn a_drain_ends_only_after_the_vote_and_the_lead_have_moved() {
             let (leader, other) =
                 pool.leader().map(|leader| (leader, (leader + 1) % size)).unwrap();
             let node = NodeId(leader as u32);
-            let drain = Command::Drain { node, user: operator() };
+            let drain = Command::Drain { node, mode: Default::default(), user: operator() };
             let submit = async |agent: Agent| agent.control.submit(drain, seconds(5)).await;
             pool.on(other, submit).await.unwrap().unwrap();
             let control = pool.agent(other).unwrap().control;
@@ -204,7 +204,7 @@ fn a_drain_waits_for_a_replacement_that_is_slow_to_catch_up() {
         let (voter, spare) = (pool.choose(1, pool.voters())[0], pool.all_but(&pool.voters())[0]);
         pool.nodes[spare].disk.set_latency_ms(100..150);
         let node = NodeId(voter as u32);
-        let drain = Command::Drain { node, user: operator() };
+        let drain = Command::Drain { node, mode: Default::default(), user: operator() };
         let submit = async |agent: Agent| agent.control.submit(drain, seconds(5)).await;
         pool.on(voter, submit).await.unwrap().unwrap();
         let control = pool.agent(voter).unwrap().control;
@@ -246,6 +246,7 @@ fn a_watch_returns_as_soon_as_its_answer_changes() {
                     ranges,
                     batch: None,
                     may_wait: false,
+                    despite_drain: false,
                 };
                 control.submit(Command::Lock(request), seconds(1)).await.unwrap().unwrap()
             };

@@ -217,7 +217,15 @@ fn a_writer_is_not_told_of_a_deletion_that_three_nodes_alone_have_recorded() {
         submit(delete).await.unwrap_err();
         let ranges = vec![Declared { array, intent: Intent::Write(Index::default()) }];
         let (txn, owner) = (next_txn(), LockOwner { pid: 1, thread: 1 });
-        let lock = LockRequest { txn, user, owner, ranges, batch: None, may_wait: false };
+        let lock = LockRequest {
+            txn,
+            user,
+            owner,
+            ranges,
+            batch: None,
+            may_wait: false,
+            despite_drain: false,
+        };
         submit(Command::Lock(lock.clone())).await.unwrap_err();
         pool.nodes[frozen[0]].host.resume();
         assert!(matches!(submit(Command::Lock(lock)).await, Ok(Err(Error::NotFound(_)))));

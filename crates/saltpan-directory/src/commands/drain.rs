@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use saltpan_proto::directory::NodeState;
+use saltpan_proto::directory::{DrainMode, NodeState};
 use saltpan_proto::{Error, Incarnation, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User};
 
 use crate::Directory;
@@ -12,7 +12,7 @@ impl Directory {
     /// A node that is down may be drained too: that is how one is retired for good.
     ///
     /// One that is drained already is kept out: its next process may have started before this was asked.
-    pub(crate) fn drain(&mut self, node: NodeId, user: &User) -> Result<()> {
+    pub(crate) fn drain(&mut self, node: NodeId, mode: DrainMode, user: &User) -> Result<()> {
         let (state, record) = self.managed(node, user)?;
         if record.drain.is_none() {
             if state != NodeState::Drained {
@@ -25,7 +25,13 @@ impl Directory {
                     *state = NodeState::Draining;
                 }
             });
+        } else if mode <= self.membership().drain_mode(node) {
+            return Ok(());
         }
+        let membership = &mut self.nodes.membership;
+        membership.drain_modes.insert(node, mode);
+        membership.drain_modes.retain(|_, mode| *mode != DrainMode::default());
+        membership.changed = self.version;
         Ok(())
     }
 
@@ -89,7 +95,8 @@ impl Directory {
         self.nodes.records.get(&node).is_some_and(|record| record.drain.is_some())
             && self.nodes.state(node) != Some(NodeState::Drained)
             && self.series.held_bytes(node) == 0
-            && self.locks.of_node(node).next().is_none()
+            && (self.locks.of_node(node).next().is_none()
+                || self.membership().drain_mode(node) == DrainMode::Force)
     }
 
     pub(crate) fn drained(&mut self, node: NodeId, incarnation: Incarnation) {

@@ -1,6 +1,6 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
-use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest, NodeState};
+use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest};
 use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, check_ranges};
 
 use crate::Directory;
@@ -132,7 +132,7 @@ impl Directory {
 
     fn admit(&self, asked: LockRequest, budget: &StepBudget) -> Result<Placement> {
         let node = asked.txn.node;
-        if matches!(self.nodes.state(node), Some(NodeState::Draining | NodeState::Drained)) {
+        if self.membership().turns_writer_away(node, || asked.despite_drain) {
             return Err(Error::Unavailable(format!(
                 "node {node} is being drained and takes no new writes; use another node"
             )));

@@ -53,7 +53,8 @@ impl Directory {
     }
 
     fn check_may_open(&self, txn: TxnId, user: &User) -> Result<()> {
-        if matches!(self.nodes.state(txn.node), Some(NodeState::Draining | NodeState::Drained)) {
+        // A draining node decides for itself, and its drain waits for the batch.
+        if self.nodes.state(txn.node) == Some(NodeState::Drained) {
             let node = txn.node;
             return Err(Error::Unavailable(format!("node {node} is being drained; use another")));
         } else if self.arrays.holds.count_of(user.uid) >= MAX_BATCHES_PER_USER {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::{
-    Coding, FlashNeed, Heartbeat, Maintenance, Pin, PinReport, REBOOT_GRACE,
+    Coding, DrainMode, FlashNeed, Heartbeat, Maintenance, Pin, PinReport, REBOOT_GRACE,
 };
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
@@ -122,7 +122,12 @@ impl Leases {
                 (self.leases.get(&node), directory.nodes.last_incarnation(node));
             // Only a node that knows of its drain has stopped taking transactions.
             let is_idle = |report: &Heartbeat| {
-                report.open_writers == 0
+                let is_free = match directory.membership().drain_mode(node) {
+                    DrainMode::Prepare => false,
+                    DrainMode::Wait => report.open_writers == 0 && !report.has_dependants,
+                    DrainMode::Force => true,
+                };
+                is_free
                     && Some(report.membership) >= record.drain
                     && !self.may_hold_kept_writes(node, Some(report), directory)
             };

@@ -69,10 +69,11 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         pool.join_command(1),
         Command::Missing { node, shards: vec![key] },
         Command::Found { node, shards: vec![key] },
-        Command::Drain { node, user: user(0) },
+        Command::Drain { node, mode: Default::default(), user: user(0) },
         Command::Undrain { node, user: user(0) },
         Command::Lock(LockRequest {
             may_wait: false,
+            despite_drain: false,
             txn: waiter,
             user: user(1),
             owner,

@@ -110,6 +110,7 @@ fn one_users_locks_take_a_bounded_memory_and_leave_room_for_others() {
             ranges,
             batch: None,
             may_wait: false,
+            despite_drain: false,
         }))
     };
     let taken = [1, 2, 3].map(|uid| (0..).take_while(|_| lock(uid, 4096).is_ok()).count());
@@ -210,7 +211,7 @@ proptest! {
                     let (txn, owner) = (pool.txn(0), LockOwner { pid: 1, thread });
                     asked.push((txn, index.clone()));
                     let ranges = vec![Declared { array, intent: Intent::Write(index) }];
-                    Command::Lock(LockRequest { txn, user: user(1), owner, ranges, batch: None, may_wait: false })
+                    Command::Lock(LockRequest { txn, user: user(1), owner, ranges, batch: None, may_wait: false, despite_drain: false })
                 }
             };
             let mut restarted: Directory = codec::decode(&codec::encode(&pool.directory)).unwrap();

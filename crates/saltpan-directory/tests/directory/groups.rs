@@ -197,8 +197,15 @@ fn a_groups_lock_is_for_those_who_may_write_it_or_its_arrays_and_saves_nothing()
     let (group, temp) = (pool.create_group("d"), pool.create(spec("d/temp", &[9])));
     let lock_as_other = |pool: &mut Pool| {
         let (txn, owner, ranges) = (pool.txn(0), LockOwner::default(), vec![lock_of(group)]);
-        let request =
-            LockRequest { txn, user: user(2), owner, ranges, batch: None, may_wait: false };
+        let request = LockRequest {
+            txn,
+            user: user(2),
+            owner,
+            ranges,
+            batch: None,
+            may_wait: false,
+            despite_drain: false,
+        };
         pool.apply(Command::Lock(request)).map(|_| txn)
     };
     assert!(matches!(lock_as_other(&mut pool), Err(Error::PermissionDenied(_))));

@@ -68,6 +68,7 @@ impl Leader {
             },
             open_writers: self.open_writers,
             membership: self.pool.directory.membership().changed,
+            has_dependants: false,
             has_lapsed_writers: self.has_lapsed_writers,
             flash_need: None,
             holds_writes_of: Some(Vec::new()),

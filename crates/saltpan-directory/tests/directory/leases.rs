@@ -171,7 +171,8 @@ fn hazard_4_a_drain_waits_for_writers_and_moves_pinned_versions_too() {
 #[test]
 fn a_drain_needs_an_operator_and_room() {
     let mut pool = Pool::new(4);
-    let denied = pool.apply(Command::Drain { node: NodeId(3), user: user(1) });
+    let denied =
+        pool.apply(Command::Drain { node: NodeId(3), mode: Default::default(), user: user(1) });
     assert!(matches!(denied, Err(Error::PermissionDenied(_))));
     let array = pool.create(spec("a", &[1 << 30]));
     pool.write(array, 0..1000 << 20);

@@ -549,6 +549,7 @@ impl Origins {
                         ranges,
                         batch,
                         may_wait: false,
+                        despite_drain: false,
                     }))
                     .expect("it is valid");
                 txn

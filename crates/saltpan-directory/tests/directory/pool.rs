@@ -177,7 +177,7 @@ impl Pool {
     }
 
     pub fn drain(&mut self, node: u32) -> Result<Applied> {
-        self.apply(Command::Drain { node: NodeId(node), user: user(0) })
+        self.apply(Command::Drain { node: NodeId(node), mode: Default::default(), user: user(0) })
     }
 
     pub fn txn(&mut self, node: u32) -> TxnId {
@@ -214,6 +214,7 @@ impl Pool {
         let owner = LockOwner { pid: 7, thread };
         self.apply(Command::Lock(LockRequest {
             may_wait: false,
+            despite_drain: false,
             txn,
             user: user(1),
             owner,
@@ -246,6 +247,7 @@ impl Pool {
             ranges,
             batch,
             may_wait: false,
+            despite_drain: false,
         }));
         txn
     }

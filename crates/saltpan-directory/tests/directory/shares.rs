@@ -308,6 +308,7 @@ fn an_old_version_that_overfills_the_flash_stops_no_user_who_holds_little() {
         let (txn, bytes) = (pool.txn(0), at * MIB..(at + 1) * MIB);
         pool.must(Command::Lock(LockRequest {
             may_wait: false,
+            despite_drain: false,
             txn,
             user: user(uid),
             owner: LockOwner { pid: 7, thread: txn.sequence },

@@ -168,7 +168,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
             Ok(Reply::Jobs(engine.jobs(user, name).await))
         }
-        Call::Drain { node } => engine.drain(user, node).await.map(|()| Reply::Done),
+        Call::Drain { node, mode } => engine.drain_in(mode, user, node).await.map(|()| Reply::Done),
         Call::Hold { nodes, for_s } => engine.hold(user, nodes, for_s).await.map(|()| Reply::Done),
         Call::Undrain { node } => engine.undrain(user, node).await.map(|()| Reply::Done),
         Call::AcceptRebuild { destroyed } => {

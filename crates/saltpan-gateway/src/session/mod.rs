@@ -8,6 +8,7 @@ mod beginning;
 mod block_read;
 mod calls;
 mod credentials;
+pub(crate) mod dependants;
 mod dispatcher;
 pub(crate) mod ending;
 pub(crate) mod inheritance;
@@ -87,7 +88,9 @@ pub(crate) async fn run(
 
 async fn serve(session: Arc<Session>, socket: &mut UnixStream) {
     let share = session.share.clone();
+    session.gateway.sessions.insert(&session);
     let error = share.threads.run(dispatcher::run(&session, socket)).await;
+    session.gateway.sessions.remove(&session);
     if error.kind() == io::ErrorKind::InvalidData {
         tracing::warn!(pid = session.pid, %error, "hanging up on a program that sent garbage");
     }

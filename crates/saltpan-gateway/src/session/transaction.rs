@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use saltpan_engine::{Transaction, WrittenBlock};
 use saltpan_proto::local::{Handle, RangeRef, Reply};
-use saltpan_proto::{Error, Opened, Result};
+use saltpan_proto::{ArrayId, Error, Opened, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::range::OpenRange;
@@ -199,6 +199,14 @@ impl Transactions {
         open.filter(|txn| !txn.committing.load(Ordering::Relaxed))
             .filter(|txn| txn.ranges.iter().any(|range| range.writable))
             .for_each(|txn| txn.poison(error));
+    }
+
+    /// How many handles are taken, and how many of those are of spills.
+    pub fn count_with_spills(&self) -> (u32, u32) {
+        let entries = self.entries.lock();
+        let open =
+            entries.values().filter_map(|entry| entry.open.as_ref()?.engine.ranges().first());
+        (entries.len() as u32, open.filter(|range| range.array.id == ArrayId(0)).count() as u32)
     }
 
     pub fn forget_all(&self) {

@@ -47,7 +47,11 @@ fn a_second_user_can_neither_read_a_private_array_nor_find_its_bytes_in_shared_m
         let denied = |error| matches!(error, Error::PermissionDenied(_));
         assert!(other.begin(private, Intent::Read(Index::default())).is_err_and(denied));
         assert!(other.begin(public, Intent::Write(Index::default())).is_err_and(denied));
-        assert!(other.call(Call::Drain { node: NodeId(0) }).is_err_and(denied));
+        assert!(
+            other
+                .call(Call::Drain { node: NodeId(0), mode: Default::default() })
+                .is_err_and(denied)
+        );
         assert!(other.call(Call::Pin { range, block: 0, ahead: false }).is_err());
 
         // Half blocks, so that a slot taken over from the owner would show its other half.

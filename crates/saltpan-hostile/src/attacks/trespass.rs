@@ -66,7 +66,7 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
             let intent = [Intent::Write(whole()), Intent::Update(whole()), Intent::Append(1)];
             let kind = attacker.dice.below(if sends_revisions() { 18 } else { 10 });
             let answer = match kind {
-                0 => node.call(Call::Drain { node: NodeId(0) }),
+                0 => node.call(Call::Drain { node: NodeId(0), mode: Default::default() }),
                 1 => node.call(Call::Undrain { node: NodeId(0) }),
                 2 => node.call(calls::begin(fresh(), vec![(rows, attacker.dice.pick(&intent))])),
                 3 => node.change(CatalogChange::SetQuota { uid, bytes: None }),

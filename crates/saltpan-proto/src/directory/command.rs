@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Pin;
+use super::{DrainMode, Pin};
 use crate::{
     ArrayId, Axis, CatalogChange, Committed, Declared, Extent, Grid, Incarnation, Index, NodeId,
     Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version,
@@ -35,7 +35,7 @@ pub enum Command {
     Ready { node: NodeId, incarnation: Incarnation },
     /// Starts a drain, unless it would leave too few nodes or too little flash. A node that is drained
     /// already, or has no lease when its drain ends, stays drained through restarts until `Undrain`.
-    Drain { node: NodeId, user: User },
+    Drain { node: NodeId, mode: DrainMode, user: User },
     /// Calls a drain off, or puts a drained node that is still running back in service.
     Undrain { node: NodeId, user: User },
     /// Changes the catalog. The ids of what it creates come from `fresh_id`. `NoSpace` if
@@ -163,6 +163,8 @@ pub struct LockRequest {
     pub batch: Option<TxnId>,
     /// Whether it may be answered [`Applied::Crowded`], to let compaction go first.
     pub may_wait: bool,
+    /// Its node knows that it is draining, and has let this program write all the same.
+    pub despite_drain: bool,
 }
 
 /// The record of one transaction.

@@ -30,6 +30,18 @@ impl NodeState {
     }
 }
 
+/// What a drain does about the node's own programs. A drain that is under way only ever gets stricter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DrainMode {
+    /// Data and teams move away, but programs may go on writing, and the drain does not end.
+    Prepare,
+    /// Only a team's ranks may begin writes. The drain ends once no program needs the node.
+    #[default]
+    Wait,
+    /// Likewise, but it ends whatever programs there are.
+    Force,
+}
+
 /// One node, as the directory knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -59,9 +71,25 @@ pub struct Membership {
     /// The members that a starting pool still expects. Neither repair nor a reader gives their shards up.
     #[serde(default)]
     pub awaited: BTreeSet<NodeId>,
+    /// The mode of each node's last drain.
+    #[serde(default)]
+    pub drain_modes: BTreeMap<NodeId, DrainMode>,
 }
 
 impl Membership {
+    /// The mode of a node's drain, if one is under way.
+    pub fn drain_mode(&self, node: NodeId) -> DrainMode {
+        self.drain_modes.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Whether a node's drain keeps a program on it from beginning a write.
+    pub fn turns_writer_away(&self, node: NodeId, is_rank: impl FnOnce() -> bool) -> bool {
+        match self.members.get(&node).map(|member| member.state) {
+            Some(NodeState::Draining) => self.drain_mode(node) > DrainMode::Prepare && !is_rank(),
+            state => state == Some(NodeState::Drained),
+        }
+    }
+
     /// Whether only two failure domains are up, for want of no more nodes than the pool promises to
     /// carry on without.
     pub fn has_lost_third_domain(&self) -> bool {

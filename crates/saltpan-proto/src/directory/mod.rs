@@ -17,7 +17,7 @@ pub use heartbeat::{
     Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, REBOOT_GRACE, RESTART_GRACE,
     Rewrite, SLOW_FLASH_LATENCY, Task,
 };
-pub use membership::{Member, Membership, NodeState};
+pub use membership::{DrainMode, Member, Membership, NodeState};
 pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, Query, SeriesVerdict,
     Verdict,
