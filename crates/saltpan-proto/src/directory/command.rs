@@ -164,6 +164,7 @@ pub struct LockRequest {
     /// Whether it may be answered [`Applied::Crowded`], to let compaction go first.
     pub may_wait: bool,
     /// Its node knows that it is draining, and has let this program write all the same.
+    #[serde(default)]
     pub despite_drain: bool,
 }
 
