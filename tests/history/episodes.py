@@ -204,7 +204,7 @@ class Nemesis:
         """A drained node is no loss, so it and two others may go at once."""
         [(node, aim)] = self._aim(1)
         self._note("drain", node, aim)
-        with self._cluster.launch(node, "drain", node) as draining:
+        with self._cluster.launch(node, "drain", "--force", node) as draining:
             if not wait_until(lambda: draining.poll() is not None, _RECOVERY_LIMIT_S):
                 draining.kill()
             if draining.wait():

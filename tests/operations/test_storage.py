@@ -547,7 +547,7 @@ def test_lost_scratch_bytes_do_not_cost_an_aborted_transaction_its_other_view(st
         """,
     )
     assert program.hear() == "ended"
-    stand_ins.command("drain", 7)
+    stand_ins.command("drain", "--force", 7)
     used = stand_ins.counters("flash_used_bytes")
     *_, first, second, fullest = sorted(range(7), key=used.__getitem__)
     stand_ins.kill(fullest)
@@ -566,6 +566,7 @@ def test_switching_a_drained_node_off_does_not_refuse_an_open_update(start_pool,
     stand_ins = start_pool(8)
     with stand_ins.connect(7).create("a", (400, MIB), "u1", scratch=True).write() as y:
         y[:] = noise(0, MIB)
+    del y  # The drain would wait for this view.
     row = np.empty(MIB, "u1")
     with stand_ins.connect(0).open("a").update().copying() as transaction:
         transaction.read_into(row)
@@ -601,7 +602,7 @@ def test_damaged_scratch_bytes_do_not_cost_an_aborted_transaction_its_other_view
         """,
     )
     assert program.hear() == "ended"
-    stand_ins.command("drain", 7)
+    stand_ins.command("drain", "--force", 7)
     used = stand_ins.counters("flash_used_bytes")
     leaving = sorted(range(7), key=used.__getitem__, reverse=True)[:3]
     if is_damaged:
