@@ -96,6 +96,11 @@ impl Engine {
         &self.0.network
     }
 
+    /// Every node, as this one last heard.
+    pub fn membership(&self) -> Arc<saltpan_proto::directory::Membership> {
+        self.0.roster.membership()
+    }
+
     /// The other nodes that are in service, with their addresses.
     pub fn peers(&self) -> Vec<(NodeId, String)> {
         let membership = self.0.roster.membership();

@@ -15,6 +15,7 @@ use crate::governor::Governor;
 use crate::jobs::Jobs;
 use crate::programs::Programs;
 use crate::session::inheritance::Inheritable;
+use crate::teams::Teams;
 use crate::tiers::Tiers;
 
 pub(crate) struct Gateway {
@@ -24,6 +25,7 @@ pub(crate) struct Gateway {
     pub tiers: Tiers,
     pub programs: Arc<Programs>,
     pub jobs: Arc<Jobs>,
+    pub teams: Arc<Teams>,
     pub admission: Admission,
     pub blocklist: Blocklist,
     pub inheritable: Inheritable,
@@ -48,6 +50,7 @@ impl Gateway {
         let inheritable = Inheritable::default();
         Ok(Self {
             blocklist: Blocklist::new(config.socket.clone()),
+            teams: Teams::start(&engine, config.memory_bytes),
             config,
             engine,
             blocks,

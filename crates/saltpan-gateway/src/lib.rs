@@ -22,6 +22,7 @@ mod session;
 mod shared_memory;
 mod slots;
 mod suspects;
+mod teams;
 mod threads;
 mod tiers;
 

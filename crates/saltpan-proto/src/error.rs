@@ -90,6 +90,10 @@ pub enum Reason {
     NoBatch,
     /// The user has as many batches as one may.
     TooManyBatches,
+    /// A rank or a node of the team is gone, or its ranks disagree.
+    TeamBroken,
+    /// A restart of the job would make this change twice.
+    NotRepeatable,
 }
 
 /// What has happened to something that a change relied on.
@@ -138,6 +142,8 @@ impl Reason {
             Self::TooLarge => "too_large",
             Self::NoBatch => "no_batch",
             Self::TooManyBatches => "too_many_batches",
+            Self::TeamBroken => "team_broken",
+            Self::NotRepeatable => "not_repeatable",
         }
     }
 
@@ -188,7 +194,8 @@ impl Error {
                 Self::Unavailable(message)
             }
             Reason::Quota => Self::NoSpace(message),
-            Reason::TooLarge => Self::BadValue(message),
+            Reason::TeamBroken => Self::Unavailable(message),
+            Reason::TooLarge | Reason::NotRepeatable => Self::BadValue(message),
         }
     }
 }

@@ -21,6 +21,7 @@ mod series;
 pub mod share;
 mod size;
 pub mod status;
+pub mod team;
 mod tile;
 mod transaction;
 

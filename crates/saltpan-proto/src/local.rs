@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::job::JobRecord;
 use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
+use crate::team::{TeamCall, TeamReply};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
     Doubt, Error, GroupInfo, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision,
@@ -269,6 +270,8 @@ pub enum Call {
     Resume(Resume),
     /// Records a stopped node's new address. For operators. Answers `Done`.
     MoveNode { node: NodeId, address: String },
+    /// A call of a job's rank or launcher. Answers `Team`.
+    Team(TeamCall),
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -359,4 +362,5 @@ pub enum Reply {
     Doubts(Vec<Doubt>),
     Accepted(Accepted),
     Resumed(Resumed),
+    Team(TeamReply),
 }

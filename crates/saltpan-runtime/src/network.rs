@@ -18,6 +18,8 @@ pub enum Service {
     Engine,
     /// Blocks in a peer's memory.
     Cache,
+    /// The collective calls of jobs.
+    Team,
 }
 
 /// Each lane has its own connection, so that nothing urgent queues behind bulk.

@@ -23,6 +23,7 @@ use crate::jobs::Enrolment;
 use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
 use crate::slots::{Exposure, SlotReservation, UserMappings};
+use crate::teams::Seat;
 
 /// How long a call waits for its user's programs to give slots back.
 const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
@@ -49,6 +50,7 @@ pub(super) struct Session {
     enrolment: OnceLock<Enrolment>,
     pub mapped: MappedSlots,
     pub tickets: Tickets,
+    pub seat: Seat,
     pub transactions: Transactions,
     /// What the program is told unasked: at most one message for each transaction.
     pub notices: OnceLock<UnboundedSender<ToProgram>>,
@@ -85,6 +87,7 @@ impl Session {
             notices: OnceLock::new(),
             mapped: MappedSlots::new(slots.clone()),
             tickets: Tickets::default(),
+            seat: Seat::default(),
             transactions: Transactions::new(share.clone()),
             charge: Mutex::new(share.open()),
             waiting: tokio::sync::Mutex::default(),

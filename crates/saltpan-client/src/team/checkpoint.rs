@@ -1,0 +1,84 @@
+//! The bytes of a job's record: its progress, and the state of each rank.
+//!
+//! They are little-endian `u64`s: the three counts of [`Progress`], and then the offset and the length
+//! of each rank's state. The states follow. All zeros is a job that has committed nothing.
+
+use std::collections::BTreeMap;
+
+use saltpan_proto::codec;
+use saltpan_proto::team::Progress;
+
+use crate::{
+    ArrayId, Axis, BeginOptions, Declared, Error, Hints, Index, Intent, Pool, Result, Transaction,
+    TxnId, Version,
+};
+
+/// What one rank keeps from step to step.
+pub type State = BTreeMap<String, Vec<u8>>;
+
+/// The most that one rank's [`State`] may take.
+pub const MAX_STATE_BYTES: usize = 1 << 20;
+const HEAD_BYTES: u64 = 24;
+const ENTRY_BYTES: u64 = 16;
+
+/// The size of the array. Only what is written takes room.
+pub(super) fn capacity_bytes(ranks: u32) -> u64 {
+    HEAD_BYTES + u64::from(ranks) * (ENTRY_BYTES + MAX_STATE_BYTES as u64)
+}
+
+/// Adds a checkpoint to a step's batch, given each rank's encoded state.
+pub(super) fn stage(
+    pool: &Pool,
+    (array, batch): (ArrayId, TxnId),
+    progress: Progress,
+    states: &[&[u8]],
+) -> Result<()> {
+    let mut words = vec![progress.loops, progress.steps, progress.total_steps];
+    let mut end = HEAD_BYTES + ENTRY_BYTES * states.len() as u64;
+    for state in states {
+        words.extend([end, state.len() as u64]);
+        end += state.len() as u64;
+    }
+    let mut bytes = Vec::from_iter(words.into_iter().flat_map(u64::to_le_bytes));
+    states.iter().for_each(|state| bytes.extend_from_slice(state));
+    let index = Index([Axis::Slice { start: None, stop: Some(end as i64), step: 1 }].into_iter().collect());
+    let range = (Declared { array, intent: Intent::Write(index) }, Hints::default());
+    let part = pool.begin(&[range], BeginOptions { batch: Some(batch), ..Default::default() })?;
+    part.write_from(0, 0, &bytes)?;
+    part.commit().map(drop)
+}
+
+/// The newest checkpoint, open for reading.
+pub(super) struct Checkpoint(Transaction);
+
+impl Checkpoint {
+    pub fn open(pool: &Pool, array: ArrayId) -> Result<Self> {
+        let whole = Declared { array, intent: Intent::Read(Index::default()) };
+        let hints = Hints { random: true, ..Hints::default() };
+        pool.begin(&[(whole, hints)], BeginOptions::default()).map(Self)
+    }
+
+    pub fn version(&self) -> Version {
+        self.0.version()
+    }
+
+    pub fn progress(&self) -> Result<Progress> {
+        self.words(0).map(|[loops, steps, total_steps]| Progress { loops, steps, total_steps })
+    }
+
+    pub fn state(&self, rank: u32) -> Result<State> {
+        let [start, len] = self.words(HEAD_BYTES + ENTRY_BYTES * u64::from(rank))?;
+        if len > MAX_STATE_BYTES as u64 {
+            return Err(Error::BadValue("the job's record has been overwritten".into()));
+        }
+        let mut bytes = vec![0; len as usize];
+        self.0.read_into(0, start, &mut bytes)?;
+        if bytes.is_empty() { Ok(State::new()) } else { codec::decode(&bytes) }
+    }
+
+    fn words<const N: usize>(&self, at: u64) -> Result<[u64; N]> {
+        let mut words = [[0; 8]; N];
+        self.0.read_into(0, at, words.as_flattened_mut())?;
+        Ok(words.map(u64::from_le_bytes))
+    }
+}

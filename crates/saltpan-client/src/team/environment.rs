@@ -1,0 +1,130 @@
+//! Which rank of which team a process is, by the variables that its launcher has set.
+
+use std::os::fd::BorrowedFd;
+use std::str::FromStr;
+
+use saltpan_proto::team::TeamSpec;
+
+use super::record::Fence;
+use crate::{ArrayId, Error, PoolId, Result, Version, trust};
+
+const JOIN_WAIT_S: u64 = 14;
+/// From this id on, Slurm's steps are batch scripts and shells, which have all tasks' variables.
+const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
+
+/// Where a job's progress is kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Keeping {
+    /// Nothing can start the job again.
+    Nowhere,
+    /// In the record that `saltpan run` has claimed.
+    Launcher(Fence),
+    /// In a record that rank 0 claims, since Slurm may requeue the job.
+    Slurm { job: String, requeues: u32 },
+}
+
+impl Keeping {
+    pub fn has_launcher(&self) -> bool {
+        matches!(self, Self::Launcher(_))
+    }
+}
+
+pub(super) struct Origin {
+    pub rank: u32,
+    pub team: TeamSpec,
+    pub keeping: Keeping,
+}
+
+/// What `saltpan run` gives a rank.
+pub fn rank_variables(team: &TeamSpec, rank: u32, fence: Fence) -> [(&'static str, String); 4] {
+    let Fence { pool, record, version, is_restart } = fence;
+    let fence = format!("{}:{}:{}:{}", pool.0, record.0, version.0, u8::from(is_restart));
+    [
+        ("SALTPAN_TEAM", team.key.clone()),
+        ("SALTPAN_RANK", rank.to_string()),
+        ("SALTPAN_RANKS", team.size.to_string()),
+        ("SALTPAN_FENCE", fence),
+    ]
+}
+
+/// That of a process under `saltpan run`, whether or not it has joined the team.
+pub(super) fn fence() -> Option<Fence> {
+    let numbers: Option<Vec<u64>> = text("SALTPAN_FENCE")?.split(':').map(|it| it.parse().ok()).collect();
+    let [pool, record, version, is_restart] = numbers?.try_into().ok()?;
+    let (pool, record, version) = (PoolId(pool), ArrayId(record), Version(version));
+    Some(Fence { pool, record, version, is_restart: is_restart != 0 })
+}
+
+impl Origin {
+    pub fn of_this_process() -> Result<Self> {
+        if let (Some(key), Some(fence)) = (text("SALTPAN_TEAM"), fence()) {
+            let (rank, size) = place("SALTPAN_RANK", "SALTPAN_RANKS")?;
+            let team = TeamSpec { key, size, join_timeout_ms: None };
+            return Ok(Self { rank, team, keeping: Keeping::Launcher(fence) });
+        }
+        let ((rank, size), key) = from_scheduler()?;
+        let wait_s: u64 = number("SALTPAN_JOIN_WAIT")?.unwrap_or(JOIN_WAIT_S);
+        let team = TeamSpec { key, size, join_timeout_ms: Some(wait_s.saturating_mul(1000)) };
+        let requeues = number("SLURM_RESTART_COUNT")?.unwrap_or(0);
+        let keeping =
+            text("SLURM_JOB_ID").map_or(Keeping::Nowhere, |job| Keeping::Slurm { job, requeues });
+        Ok(Self { rank, team, keeping })
+    }
+}
+
+/// The rank and the size, and a key that all ranks share. MPI comes first, because `mpiexec` starts
+/// its daemons with `srun`, whose variables the ranks then inherit.
+fn from_scheduler() -> Result<((u32, u32), String)> {
+    let values = |names: &[&str]| {
+        let slurm = ["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"];
+        Vec::from_iter(slurm.iter().chain(names).filter_map(|name| text(name))).join(".")
+    };
+    if text("OMPI_COMM_WORLD_RANK").is_some() {
+        // The second is random. Ranks on the machine of `mpiexec` are in no step of Slurm's.
+        let names = ["PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"];
+        let key = format!("ompi:{}", names.map(|name| text(name).unwrap_or_default()).join("."));
+        return Ok((place("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE")?, key));
+    }
+    if text("PMI_RANK").is_some() {
+        let (rank, size) = place("PMI_RANK", "PMI_SIZE")?;
+        let proxy = proxy_pid().filter(|_| number("MPI_LOCALNRANKS") == Ok(Some(size)));
+        let key = values(&["PMI_JOBID", "PMI_KVSNAME", "PBS_JOBID", "SALTPAN_JOB"]);
+        if key.is_empty() && proxy.is_none() && size > 1 {
+            let problem = "this mpiexec does not name its job; set SALTPAN_JOB to a name of its own";
+            return Err(Error::BadValue(problem.into()));
+        }
+        return Ok(((rank, size), format!("pmi:{key}:{}", proxy.unwrap_or_default())));
+    }
+    if number("SLURM_STEP_ID")?.is_some_and(|step: i64| (0..FIRST_SPECIAL_STEP.into()).contains(&step)) {
+        let has_own = text("SLURM_STEP_NUM_TASKS").is_some();
+        let size = if has_own { "SLURM_STEP_NUM_TASKS" } else { "SLURM_NTASKS" };
+        return Ok((place("SLURM_PROCID", size)?, format!("srun:{}", values(&[]))));
+    }
+    Ok(((0, 1), String::new()))
+}
+
+/// Names the process of MPICH that started the ranks on this machine.
+fn proxy_pid() -> Option<String> {
+    let descriptor = number::<u16>("PMI_FD").ok()??;
+    // SAFETY: the call only reads an option, and fails if the number is not an open socket.
+    let socket = unsafe { BorrowedFd::borrow_raw(descriptor.into()) };
+    let pid = rustix::net::sockopt::socket_peercred(socket).ok()?.pid;
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{}.{}", boot.trim(), pid.as_raw_pid()))
+}
+
+fn place(rank: &str, size: &str) -> Result<(u32, u32)> {
+    let found = number(rank)?.zip(number(size)?).filter(|(rank, size)| rank < size);
+    found.ok_or_else(|| Error::BadValue(format!("{rank} must be set, and be less than {size}")))
+}
+
+fn text(name: &str) -> Option<String> {
+    trust::variable(name).map(|value| value.to_string_lossy().into())
+}
+
+fn number<T: FromStr>(name: &str) -> Result<Option<T>> {
+    let parse = |text: String| {
+        text.parse().map_err(|_| Error::BadValue(format!("{name} is {text:?}; give a whole number")))
+    };
+    text(name).map(parse).transpose()
+}

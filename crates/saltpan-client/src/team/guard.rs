@@ -1,0 +1,247 @@
+//! Keeps a job from changing the pool in ways that a restart would repeat, and keeps the ranks of an
+//! earlier attempt from changing it at all. Every begin, commit and change of the process passes here.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use saltpan_proto::team::{Break, Note, TeamCall};
+
+use super::channel::call_while_alive;
+use super::environment;
+use super::record::Fence;
+use crate::per_process::PerProcess;
+use crate::session::Session;
+use crate::{
+    ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Pool, Reason, Result, Revision,
+    Transaction, TxnId, lock,
+};
+
+// These are atomic, so that a forked child inherits the rules and no lock.
+static HAS_TEAM: AtomicBool = AtomicBool::new(false);
+static USES_STEPS: AtomicBool = AtomicBool::new(false);
+static HAS_CHANGED_OUTSIDE: AtomicBool = AtomicBool::new(false);
+static REPEATABLE_DEPTH: AtomicU32 = AtomicU32::new(0);
+/// The [`digest`] of the open step's batch.
+static STEP: AtomicU64 = AtomicU64::new(0);
+/// That of a job that claimed its own record.
+static FENCE: OnceLock<Fence> = OnceLock::new();
+
+thread_local! {
+    /// The thread is keeping a job's own books.
+    static IS_EXEMPT: Cell<bool> = const { Cell::new(false) };
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Writer {
+    PartOfStep,
+    Fenced(Fence),
+}
+
+#[derive(Default)]
+struct Local {
+    writers: HashMap<TxnId, Writer>,
+    seat: Option<Arc<Session>>,
+}
+
+fn local() -> MutexGuard<'static, Local> {
+    static LOCAL: PerProcess<Mutex<Local>> = PerProcess::new();
+    lock(LOCAL.get(|_| true, Mutex::default))
+}
+
+fn digest(batch: TxnId) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(batch) | 1
+}
+
+/// Until [`end_repeatable`], the program vouches that its changes do no harm if they are made twice.
+/// It applies to all threads, and may be nested.
+pub fn begin_repeatable() {
+    REPEATABLE_DEPTH.fetch_add(1, SeqCst);
+}
+
+/// Ends the latest [`begin_repeatable`].
+pub fn end_repeatable() {
+    let _ = REPEATABLE_DEPTH.fetch_update(SeqCst, SeqCst, |depth| depth.checked_sub(1));
+}
+
+pub(super) fn note_team() {
+    HAS_TEAM.store(true, SeqCst);
+}
+
+pub(super) fn exempt<T>(work: impl FnOnce() -> T) -> T {
+    let was_exempt = IS_EXEMPT.replace(true);
+    let result = work();
+    IS_EXEMPT.set(was_exempt);
+    result
+}
+
+/// From now on, changes outside a step are refused. Fails if there has been one.
+pub(super) fn start_steps(seat: Option<Arc<Session>>) -> Result<()> {
+    USES_STEPS.store(true, SeqCst);
+    local().seat = seat;
+    match HAS_CHANGED_OUTSIDE.load(SeqCst) {
+        true => Err(not_repeatable("this program changed the pool before its first step")),
+        false => Ok(()),
+    }
+}
+
+pub(super) fn set_step(batch: Option<TxnId>) {
+    STEP.store(batch.map_or(0, digest), SeqCst);
+}
+
+/// Whether a transaction of the step has yet to end. The step would commit without its writes.
+pub(super) fn has_open_part() -> bool {
+    local().writers.values().any(|&writer| writer == Writer::PartOfStep)
+}
+
+fn not_repeatable(what: &str) -> Error {
+    Reason::NotRepeatable.error(format!(
+        "{what}, and a restart of the job would do that again; use a step's own transaction, as in \
+         `team.once()`, or `team.repeatable()` if doing it twice does no harm"
+    ))
+}
+
+fn admit(what: &str) -> Result<()> {
+    if REPEATABLE_DEPTH.load(SeqCst) == 0 && !IS_EXEMPT.get() {
+        if USES_STEPS.load(SeqCst) {
+            return Err(not_repeatable(&format!("this {what} is no part of a step")));
+        }
+        HAS_CHANGED_OUTSIDE.store(true, SeqCst);
+    }
+    Ok(())
+}
+
+fn any_fence() -> Option<Fence> {
+    static INHERITED: PerProcess<Option<Fence>> = PerProcess::new();
+    FENCE.get().copied().or(*INHERITED.get(|_| true, environment::fence))
+}
+
+fn fence(pool: &Pool) -> Option<Fence> {
+    any_fence().filter(|fence| fence.pool == pool.id() && !IS_EXEMPT.get())
+}
+
+pub(super) fn set_fence(fence: Fence) {
+    FENCE.get_or_init(|| fence);
+}
+
+/// Runs a begin call.
+pub(crate) fn begin(
+    pool: &Pool,
+    ranges: &[(Declared, Hints)],
+    options: BeginOptions,
+    call: impl FnOnce(BeginOptions) -> Result<Transaction>,
+) -> Result<Transaction> {
+    let writes = ranges.iter().any(|(range, _)| range.intent.writes());
+    if options.batch.is_some_and(|batch| digest(batch) == STEP.load(SeqCst)) {
+        let txn = call(options).map_err(explain)?;
+        local().writers.extend(writes.then_some((txn.id(), Writer::PartOfStep)));
+        return Ok(txn);
+    }
+    if writes {
+        admit("write")?;
+    }
+    if !writes || options.batch.is_some() || fence(pool).is_none() {
+        return call(options);
+    }
+    call(BeginOptions { may_defer_lock: false, ..options }).inspect(|txn| fence_in(pool, txn.id()))
+}
+
+/// Makes the commit of a transaction or a batch conditional on the job's record.
+pub(crate) fn fence_in(pool: &Pool, id: TxnId) {
+    if let Some(fence) = fence(pool) {
+        local().writers.insert(id, Writer::Fenced(fence));
+    }
+}
+
+/// Runs an end call that commits.
+pub(crate) fn commit<T>(
+    id: TxnId,
+    mut revision: Option<Revision>,
+    call: impl FnOnce(Option<Revision>) -> Result<T>,
+) -> Result<T> {
+    if revision.as_ref().is_some_and(|it| !only_makes(it)) {
+        admit("change to the catalog")?;
+    }
+    let writer = is_job().then(|| local().writers.get(&id).copied()).flatten();
+    if let Some(Writer::Fenced(fence)) = writer {
+        revision.get_or_insert_default().expected.push(fence.condition());
+    }
+    let result = call(revision);
+    forget(id);
+    result.map_err(if writer == Some(Writer::PartOfStep) { explain } else { Fence::explain })
+}
+
+/// A transaction has ended.
+pub(crate) fn forget(id: TxnId) {
+    if is_job() {
+        local().writers.remove(&id);
+    }
+}
+
+/// Runs a change to the catalog.
+pub(crate) fn change<T>(
+    pool: &Pool,
+    mut change: CatalogChange,
+    call: impl Fn(CatalogChange) -> Result<T>,
+) -> Result<T> {
+    if !matches!(&change, CatalogChange::Revise { revision, .. } if only_makes(revision)) {
+        admit("change to the catalog")?;
+    }
+    match (fence(pool).map(Fence::condition), &mut change) {
+        (None, _) => {}
+        (Some(condition), CatalogChange::Revise { revision, .. }) => revision.expected.push(condition),
+        // The other kinds take no conditions, so the fence is tried just before.
+        (Some(condition), _) => {
+            let trial = Revision { expected: vec![condition], ..Revision::default() };
+            call(trial.into()).map_err(Fence::explain)?;
+        }
+    }
+    call(change).map_err(Fence::explain)
+}
+
+fn only_makes(revision: &Revision) -> bool {
+    !revision.has_edits() && revision.moved_bytes.is_empty()
+}
+
+/// Whether all ranks, and all attempts, may make the same array or group.
+pub(crate) fn is_job() -> bool {
+    HAS_TEAM.load(SeqCst) || any_fence().is_some()
+}
+
+/// Whether an array that exists is the one that a job asks for. Its steps may have appended to it,
+/// and repeatable changes may have given it other attributes.
+pub(crate) fn is_as_asked(found: &ArraySpec, asked: &ArraySpec) -> bool {
+    let is_restart = any_fence().is_some_and(|fence| fence.is_restart);
+    let mut found = found.clone();
+    if let (Some(rows), Some(&asked_rows)) = (found.shape.first_mut(), asked.shape.first())
+        && (is_restart || asked_rows == 0)
+    {
+        *rows = asked_rows.min(*rows);
+    }
+    if is_restart || asked.attrs == "{}" {
+        found.attrs.clone_from(&asked.attrs);
+    }
+    if is_restart || asked.dims.is_none() {
+        found.dims.clone_from(&asked.dims);
+    }
+    found == *asked
+}
+
+/// Tells the launcher if the pool has failed a call of a step. If the team is broken, that is why.
+pub(super) fn explain(error: Error) -> Error {
+    let may_pass = error.reason() == Some(Reason::NoBatch)
+        || matches!(
+            error.clone().without_reason(),
+            Error::Unavailable(_) | Error::Refused(_) | Error::OutcomeUnknown(_)
+        );
+    let seat = local().seat.clone().filter(|_| may_pass);
+    match seat {
+        _ if error.reason() == Some(Reason::TeamBroken) => error,
+        Some(seat) if seat.link.check().is_err() => Break::NodeLost(seat.link.node).into(),
+        Some(seat) => call_while_alive(&seat, TeamCall::Note(Note::Disturbed)).err().unwrap_or(error),
+        None => error,
+    }
+}

@@ -1,0 +1,154 @@
+//! The ranks of one job: their collective calls, and their steps.
+//!
+//! A step is a batch. Rank 0 commits it together with a `checkpoint`: the job's progress and every
+//! rank's state. That commit is conditional on the job's `record`, which a launcher changes before it
+//! starts the ranks again. So the ranks of an earlier attempt can commit nothing. The `guard` refuses
+//! what a restart would do twice.
+
+mod channel;
+mod checkpoint;
+mod environment;
+mod exit;
+pub(crate) mod guard;
+pub mod record;
+mod steps;
+
+use std::sync::{Mutex, MutexGuard, TryLockError};
+
+use saltpan_proto::local::{Call, Reply};
+use saltpan_proto::team::{Op, TeamCall, TeamReply};
+pub use saltpan_proto::team::{Element, Number, Reduction};
+
+use self::channel::Channel;
+pub use self::checkpoint::{MAX_STATE_BYTES, State};
+pub use self::environment::rank_variables;
+use self::environment::Origin;
+pub use self::guard::{begin_repeatable, end_repeatable};
+pub use self::steps::Step;
+use self::steps::Steps;
+use crate::per_process::PerProcess;
+use crate::wire::unpack;
+use crate::{Error, Pool, Result, lock};
+
+/// This process, as one of the ranks of a job.
+///
+/// All ranks must make the same collective calls in the same order, each from one thread at a time.
+/// Once a rank or its node is gone, they fail with [`Reason::TeamBroken`](crate::Reason::TeamBroken).
+pub struct Team {
+    rank: u32,
+    size: u32,
+    pid: u32,
+    calls: Mutex<(Channel, Steps)>,
+}
+
+impl Team {
+    /// Joins the team that the environment names, or else makes a team of one. Later calls give the
+    /// same. `pool` is the program's connection, if it has one; `saltpan run` chooses the node itself.
+    pub fn join(pool: Option<&Pool>) -> Result<&'static Self> {
+        static JOINED: PerProcess<Mutex<Option<&'static Team>>> = PerProcess::new();
+        let mut joined = lock(JOINED.get(|_| true, Mutex::default));
+        if let Some(team) = *joined {
+            return Ok(team);
+        }
+        let Origin { rank, team, keeping } = Origin::of_this_process()?;
+        let size = team.size;
+        let mut channel = Channel::join(pool.filter(|_| !keeping.has_launcher()), team, rank)?;
+        let steps = Steps::new(&mut channel, keeping)?;
+        guard::note_team();
+        let team = Self { rank, size, pid: std::process::id(), calls: (channel, steps).into() };
+        Ok(joined.insert(Box::leak(Box::new(team))))
+    }
+
+    /// This process's number, from 0.
+    pub fn rank(&self) -> u32 {
+        self.rank
+    }
+
+    /// The number of ranks.
+    pub fn size(&self) -> u32 {
+        self.size
+    }
+
+    /// Returns once every rank has called it.
+    pub fn barrier(&self) -> Result<()> {
+        self.calls()?.0.exchange(Op::Barrier, &[]).map(drop)
+    }
+
+    /// Gives every rank the bytes of rank `root`.
+    pub fn broadcast(&self, bytes: &[u8], root: u32) -> Result<Vec<u8>> {
+        if root >= self.size {
+            let size = self.size;
+            return Err(Error::BadValue(format!("there is no rank {root} in a team of {size}")));
+        }
+        let own = if root == self.rank { bytes } else { &[] };
+        Ok(self.calls()?.0.exchange(Op::Broadcast { root }, own)?.remove(&root).unwrap_or_default())
+    }
+
+    /// Combines all ranks' values, element by element. The result's bits do not depend on where the
+    /// ranks run.
+    pub fn allreduce(&self, values: &[u8], element: Element, how: Reduction) -> Result<Vec<u8>> {
+        let count = (values.len() / element.bytes()) as u64;
+        let op = Op::Reduce { reduction: how, element, count };
+        Ok(self.calls()?.0.exchange(op, values)?.remove(&0).unwrap_or_default())
+    }
+
+    /// Gives every rank the bytes of all, in the order of their ranks.
+    pub fn allgather(&self, bytes: &[u8]) -> Result<Vec<Vec<u8>>> {
+        let mut parts = self.calls()?.0.exchange(Op::Allgather, bytes)?;
+        Ok((0..self.size).map(|rank| parts.remove(&rank).unwrap_or_default()).collect())
+    }
+
+    /// Enters the program's next loop, of `count` steps. True if the job has been in it before: the
+    /// state is then the committed one again. `pool` is for a team of one that had none when it joined.
+    pub fn begin_loop(&self, pool: Option<&Pool>, count: u64) -> Result<bool> {
+        let (channel, steps) = &mut *self.calls()?;
+        channel.offer(pool);
+        steps.begin_loop(channel, count)
+    }
+
+    /// Whether a loop has begun, and [`Self::next_step`] has not yet ended it.
+    pub fn is_in_loop(&self) -> Result<bool> {
+        Ok(self.calls()?.1.is_in_loop())
+    }
+
+    /// Commits the open step, if any, and begins the next. `None` ends the loop.
+    pub fn next_step(&self) -> Result<Option<Step>> {
+        let (channel, steps) = &mut *self.calls()?;
+        steps.next(channel)
+    }
+
+    /// Commits the open step, and ends its loop for good, on every rank.
+    pub fn finish(&self) -> Result<()> {
+        let (channel, steps) = &mut *self.calls()?;
+        steps.finish(channel)
+    }
+
+    /// The program has left its loop. If a step is open, that is aborted, and the process will fail.
+    pub fn leave_loop(&self) -> Result<()> {
+        let (channel, steps) = &mut *self.calls()?;
+        steps.leave_loop(channel);
+        Ok(())
+    }
+
+    /// Reads or changes what this rank commits with each step.
+    pub fn with_state<T>(&self, access: impl FnOnce(&mut State) -> T) -> Result<T> {
+        Ok(access(&mut self.calls()?.1.state))
+    }
+
+    fn calls(&self) -> Result<MutexGuard<'_, (Channel, Steps)>> {
+        let refuse = |problem: &str| Err(Error::BadValue(problem.into()));
+        match self.calls.try_lock() {
+            _ if self.pid != std::process::id() => refuse("a forked child is no rank of the team"),
+            Ok(calls) => Ok(calls),
+            Err(TryLockError::Poisoned(calls)) => Ok(calls.into_inner()),
+            Err(TryLockError::WouldBlock) => refuse("another thread is in a call of the team"),
+        }
+    }
+}
+
+impl Pool {
+    /// A launcher's call to its node.
+    pub fn team_call(&self, call: TeamCall) -> Result<TeamReply> {
+        unpack!(self.call(Call::Team(call))?, Reply::Team(reply) => reply)
+    }
+}

@@ -1,0 +1,251 @@
+//! What the pool keeps of a job: the private array `.jobs-UID/NAME`.
+//!
+//! Its bytes are the checkpoint. Its attributes are the [`Plan`], which changes only by
+//! compare-and-swap, and only when the ranks that are running must commit no more.
+
+use std::ffi::OsString;
+use std::time::SystemTime;
+
+use saltpan_proto::team::{Break, JOBS_PREFIX, Progress};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_128;
+
+use super::checkpoint::{self, Checkpoint};
+use super::guard::exempt;
+use crate::{
+    ArrayId, ArrayInfo, ArraySpec, Edit, Error, Expected, NodeId, Pool, PoolId, Reason, Result,
+    Revision, Version,
+};
+
+/// A user keeps this many records. Beyond that, the oldest go if they are finished or [`STALE_S`] old.
+const KEPT_RECORDS: usize = 256;
+const STALE_S: u64 = 30 * 86_400;
+
+/// A job, and who runs it where.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The [`digest`] of its command, whose arguments may be secret.
+    pub command: String,
+    /// How many ranks it has.
+    pub ranks: u32,
+    /// Names the launchers that were started together, and that now own the job.
+    pub launch: String,
+    /// How often Slurm had requeued the job by then.
+    pub requeues: u32,
+    /// How often the ranks have been started.
+    pub attempt: u32,
+    /// The node of each rank.
+    pub placement: Vec<NodeId>,
+    /// Whether it has been seen to use steps.
+    pub uses_steps: bool,
+    /// Its latest restarts.
+    pub restarts: Vec<Restart>,
+    /// The restarts in a row with no step committed between them.
+    pub fruitless_restarts: u32,
+    /// How it stands.
+    pub phase: Phase,
+}
+
+/// How a job stands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    /// Its launchers are finding each other.
+    #[default]
+    Starting,
+    /// Its ranks run, unless all its launchers have died.
+    Running,
+    /// Every rank has exited with success.
+    Finished,
+    /// It has ended early, and can be carried on.
+    Stopped {
+        /// The exit status.
+        status: u8,
+        /// What happened.
+        why: String,
+    },
+}
+
+/// One restart of a job's ranks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restart {
+    /// When, in seconds since 1970.
+    pub at_s: u64,
+    /// How many steps had been committed.
+    pub after_steps: u64,
+    /// What happened.
+    pub why: String,
+}
+
+/// The condition under which one attempt of a job may commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub(super) pool: PoolId,
+    pub(super) record: ArrayId,
+    /// A version at which the plan was this attempt's.
+    pub(super) version: Version,
+    pub(super) is_restart: bool,
+}
+
+impl Fence {
+    pub(super) fn condition(self) -> Expected {
+        Expected { id: self.record, entry: Some(self.version), ..Expected::default() }
+    }
+
+    /// Puts the cause in place of a conflict over a job's record, which trying again cannot help.
+    pub(super) fn explain(error: Error) -> Error {
+        match &error {
+            Error::Because { reason: Reason::Conflict(conflict), name: Some(name), .. }
+                if name.starts_with(JOBS_PREFIX) && *conflict != saltpan_proto::Conflict::Written =>
+            {
+                Break::Superseded.into()
+            }
+            _ => error,
+        }
+    }
+}
+
+/// Stands for a command line.
+pub fn digest(words: impl IntoIterator<Item = OsString>) -> String {
+    let words = Vec::from_iter(words.into_iter().map(OsString::into_encoded_bytes));
+    format!("{:016x}", XxHash3_128::oneshot(&words.join(&0)) as u64)
+}
+
+/// A job's record, as it was when it was read.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// What its attributes say.
+    pub plan: Plan,
+    array: ArrayInfo,
+}
+
+impl Record {
+    /// That of this user's job of this name.
+    pub fn read(pool: &Pool, name: &str) -> Result<Option<Self>> {
+        Self::read_of(pool, own_uid(), name)
+    }
+
+    /// That of any user's job.
+    pub fn read_of(pool: &Pool, uid: u32, name: &str) -> Result<Option<Self>> {
+        match pool.open(&format!("{JOBS_PREFIX}{uid}/{name}")).map_err(Error::without_reason) {
+            Ok(array) => Self::parse(array, uid).map(Some),
+            Err(Error::NotFound(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn parse(array: ArrayInfo, uid: u32) -> Result<Self> {
+        let name = &array.spec.name;
+        check_owner(name, array.access.owner, uid)?;
+        let plan = serde_json::from_str(&array.spec.attrs)
+            .map_err(|_| Error::BadValue(format!("{name:?} is no job's record; delete it")))?;
+        Ok(Self { plan, array })
+    }
+
+    /// Fails with [`Error::AlreadyExists`] if there is one.
+    pub fn create(pool: &Pool, name: &str, plan: &Plan) -> Result<()> {
+        let folder = format!("{JOBS_PREFIX}{}", own_uid());
+        let spec = ArraySpec {
+            name: format!("{folder}/{name}"),
+            shape: vec![checkpoint::capacity_bytes(plan.ranks)],
+            dtype: "|u1".into(),
+            item_bytes: 1,
+            scratch: false,
+            attrs: json(plan),
+            fill: Default::default(),
+            dims: None,
+            storage: String::new(),
+        };
+        exempt(|| {
+            let group = pool.create_group(&folder, ["{}", "{}"].map(Into::into), Some(0o700), true)?;
+            check_owner(&folder, group.access.owner, own_uid())?;
+            pool.change(Edit::CreateArray { spec, mode: Some(0o600) }.into())?;
+            // The next job tries again.
+            let _ = prune(pool, &folder);
+            Ok(())
+        })
+    }
+
+    /// Its name in the pool.
+    pub fn path(&self) -> &str {
+        &self.array.spec.name
+    }
+
+    /// Fails if the plan is no longer the one that was read.
+    pub fn replace(&self, pool: &Pool, plan: &Plan) -> Result<()> {
+        let ArraySpec { name, attrs, .. } = self.array.spec.clone();
+        let edit = Edit::SetAttrs { name, attrs: json(plan), replacing: Some(attrs) };
+        exempt(|| pool.change(edit.into()))
+    }
+
+    /// The fence for the plan's attempt. `None` if the plan has changed since it was read.
+    pub fn fence(&self, pool: &Pool) -> Result<Option<Fence>> {
+        let (version, is_restart) = (pool.version()?, self.plan.attempt > 1);
+        let now = pool.open(self.path())?;
+        let is_same = now.id == self.array.id && now.spec.attrs == self.array.spec.attrs;
+        Ok(is_same.then_some(Fence { pool: pool.id(), record: now.id, version, is_restart }))
+    }
+
+    /// What the job has committed.
+    pub fn progress(&self, pool: &Pool) -> Result<Progress> {
+        Checkpoint::open(pool, self.array.id)?.progress()
+    }
+}
+
+/// Claims the record of a program that Slurm has started with no launcher. A script may run one command
+/// many times: after a requeue, the n-th run carries on from the n-th before.
+pub(super) fn claim(pool: &Pool, job: &str, requeues: u32, ranks: u32) -> Result<Fence> {
+    let line = std::fs::read("/proc/self/cmdline")
+        .map_err(|error| crate::system_error("read the command line", error))?;
+    let folder = std::env::current_dir().unwrap_or_default();
+    let line = std::os::unix::ffi::OsStringExt::from_vec(line);
+    let command = digest([line, folder.into(), ranks.to_string().into()]);
+    let (mut run, phase) = (0, Phase::Running);
+    let mut plan = Plan { command, ranks, requeues, uses_steps: true, phase, ..Plan::default() };
+    loop {
+        let name = format!("{job}.{}.{run}", plan.command);
+        run += 1;
+        let found = Record::read(pool, &name)?;
+        plan.attempt = found.as_ref().map_or(1, |it| it.plan.attempt + 1);
+        let claimed = match found {
+            Some(record) if record.plan.requeues >= requeues => continue,
+            Some(record) => record.replace(pool, &plan),
+            None => Record::create(pool, &name, &plan),
+        };
+        if !matches!(claimed, Err(Error::AlreadyExists(_))) {
+            claimed?;
+            let record = Record::read(pool, &name)?.filter(|it| it.plan == plan);
+            return Ok(record.ok_or(Break::Superseded)?.fence(pool)?.ok_or(Break::Superseded)?);
+        }
+    }
+}
+
+fn prune(pool: &Pool, folder: &str) -> Result<()> {
+    let mut arrays = pool.list_tree(folder, false)?.arrays;
+    arrays.sort_by_key(|array| std::cmp::Reverse(array.position));
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let may_go = |array: &ArrayInfo| {
+        let record = || Record::parse(pool.open(&array.spec.name)?, own_uid());
+        array.modified_s + STALE_S < now_s || record().is_ok_and(|it| it.plan.phase == Phase::Finished)
+    };
+    // Each job adds one record, so a look at both ends of the surplus keeps up.
+    let surplus = arrays.get(KEPT_RECORDS..).unwrap_or_default();
+    let (newer, older) = surplus.split_at(surplus.len().min(4));
+    let going = newer.iter().chain(older.iter().rev().take(4)).filter(|it| may_go(it));
+    let edits = going.map(|it| Edit::Delete { name: it.spec.name.clone(), recursive: false });
+    let revision = Revision::of(edits);
+    if revision.edits.is_empty() { Ok(()) } else { pool.change(revision.into()) }
+}
+
+fn check_owner(name: &str, owner: u32, uid: u32) -> Result<()> {
+    let problem = || format!("{name:?} belongs to user {owner}; ask an operator to delete it");
+    (owner == uid).then_some(()).ok_or_else(|| Error::PermissionDenied(problem()))
+}
+
+fn json(plan: &Plan) -> String {
+    serde_json::to_string(plan).expect("a plan is plain data")
+}
+
+fn own_uid() -> u32 {
+    rustix::process::geteuid().as_raw()
+}

@@ -1,0 +1,293 @@
+//! Loops of steps. Between two steps every rank sends rank 0 its vote; rank 0 commits the one batch,
+//! opens the next, and announces that.
+
+use std::time::{Duration, Instant};
+
+use saltpan_proto::codec;
+use saltpan_proto::team::{Announcement, Break, Note, Op, Progress, Verdict};
+use serde::{Deserialize, Serialize};
+
+use super::channel::Channel;
+use super::checkpoint::{self, Checkpoint, MAX_STATE_BYTES, State};
+use super::environment::Keeping;
+use super::record::{self, Fence};
+use super::{exit, guard};
+use crate::interrupt::WaitLimit;
+use crate::{
+    Error, Expected, Outcome, Pool, Reason, Result, Revision, Transaction, TxnId, Version,
+};
+
+/// How long ranks wait for their launcher to move them off a draining node.
+const MOVED_WITHIN: Duration = Duration::from_secs(60);
+
+/// A step that has begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    /// Its place in its loop, from 0.
+    pub number: u64,
+    /// Its transactions are parts of this batch.
+    pub batch: TxnId,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Position {
+    Outside,
+    /// In a loop, before its first step.
+    Entered,
+    Open(Step),
+    /// In a loop that has no more steps.
+    Ended,
+    /// This step was not committed, so no later one may be.
+    Abandoned(u64),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Vote {
+    /// The loop's number and length, and the job's progress. All ranks must agree on these.
+    place: (u64, u64, Progress),
+    finishes: bool,
+    state: Vec<u8>,
+}
+
+pub(super) struct Steps {
+    pub state: State,
+    committed_state: State,
+    progress: Progress,
+    keeping: Keeping,
+    /// With the version of the checkpoint that this rank last read or, as rank 0, wrote.
+    fence: Option<(Fence, Version)>,
+    position: Position,
+    /// How many loops with steps this process has entered, and the length of the last.
+    loops: u64,
+    count: u64,
+    /// Rank 0 has the open step's.
+    batch: Option<Transaction>,
+}
+
+impl Steps {
+    pub fn new(channel: &mut Channel, keeping: Keeping) -> Result<Self> {
+        let may_have_run = !matches!(keeping, Keeping::Slurm { requeues: 0, .. });
+        let mut steps = Self {
+            state: State::new(),
+            committed_state: State::new(),
+            progress: Progress::default(),
+            keeping,
+            fence: None,
+            position: Position::Outside,
+            loops: 0,
+            count: 0,
+            batch: None,
+        };
+        if may_have_run {
+            steps.open_record(channel)?;
+            steps.state = steps.committed_state.clone();
+        }
+        Ok(steps)
+    }
+
+    fn open_record(&mut self, channel: &mut Channel) -> Result<()> {
+        let fence = match &self.keeping {
+            _ if self.fence.is_some() => return Ok(()),
+            Keeping::Nowhere => return Ok(()),
+            Keeping::Launcher(fence) => *fence,
+            Keeping::Slurm { job, requeues } => {
+                let (pool, size) = (channel.pool()?, channel.size);
+                let claim = || record::claim(&pool, job, *requeues, size);
+                from_rank_0(channel, Op::Broadcast { root: 0 }, claim)?
+            }
+        };
+        guard::set_fence(fence);
+        let mut version = fence.version;
+        if fence.is_restart {
+            let checkpoint = Checkpoint::open(&channel.pool()?, fence.record)?;
+            (self.progress, version) = (checkpoint.progress()?, checkpoint.version());
+            self.committed_state = checkpoint.state(channel.rank)?;
+        }
+        self.fence = Some((fence, version));
+        Ok(())
+    }
+
+    pub fn is_in_loop(&self) -> bool {
+        self.position != Position::Outside
+    }
+
+    pub fn begin_loop(&mut self, channel: &mut Channel, count: u64) -> Result<bool> {
+        match self.position {
+            Position::Outside => {}
+            Position::Ended => self.end_loop()?,
+            Position::Abandoned(step) => return Err(Error::BadValue(exit::abandoned(step))),
+            _ => return Err(Error::BadValue("loops of steps cannot be nested".into())),
+        }
+        guard::start_steps(channel.session())?;
+        if self.loops == 0 && count > 0 {
+            // If the team is broken, the next round says so.
+            let _ = channel.note(Note::UsesSteps);
+            self.open_record(channel)?;
+        }
+        let is_over = count == 0 || self.loops < self.progress.loops;
+        let has_run = count > 0 && (is_over || self.progress.steps > 0);
+        if has_run {
+            self.state = self.committed_state.clone();
+        }
+        (self.loops, self.count) = (self.loops + u64::from(count > 0), count);
+        self.position = if is_over { Position::Ended } else { Position::Entered };
+        Ok(has_run)
+    }
+
+    pub fn next(&mut self, channel: &mut Channel) -> Result<Option<Step>> {
+        if self.position != Position::Ended {
+            self.advance(channel, false)?;
+        }
+        match self.position {
+            Position::Open(step) => Ok(Some(step)),
+            _ => self.end_loop().map(|()| None),
+        }
+    }
+
+    pub fn finish(&mut self, channel: &mut Channel) -> Result<()> {
+        match self.position {
+            Position::Ended => Ok(()),
+            Position::Entered => Err(no_step()),
+            _ => self.advance(channel, true),
+        }
+    }
+
+    fn end_loop(&mut self) -> Result<()> {
+        self.position = Position::Outside;
+        if self.count > 0 && self.state != self.committed_state {
+            return Err(Reason::NotRepeatable.error(
+                "the state was changed after `finish`, which a restart would lose; change it before",
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn leave_loop(&mut self, channel: &mut Channel) {
+        match self.position {
+            Position::Open(step) => {
+                self.position = Position::Abandoned(step.number);
+                guard::set_step(None);
+                channel.leave(None);
+                self.batch = None;
+            }
+            Position::Abandoned(_) => {}
+            _ => self.position = Position::Outside,
+        }
+    }
+
+    fn advance(&mut self, channel: &mut Channel, finishes: bool) -> Result<()> {
+        let vote = codec::encode(&self.vote(finishes)?);
+        exit::flush_output();
+        let votes = channel.exchange(Op::Gather, &vote)?;
+        let (pool, must_leave) = (channel.pool()?, channel.is_draining && self.keeping.has_launcher());
+        let decide = || {
+            let votes = Result::<Vec<_>>::from_iter(votes.values().map(|it| codec::decode(it)))?;
+            guard::exempt(|| self.decide(&pool, &votes, must_leave)).map_err(guard::explain)
+        };
+        let verdict = from_rank_0(channel, Op::Announce, decide).inspect_err(|_| {
+            self.leave_loop(channel);
+        })?;
+        if verdict.progress != self.progress {
+            (self.progress, self.committed_state) = (verdict.progress, self.state.clone());
+        }
+        let step = verdict.batch.map(|batch| Step { number: self.progress.steps, batch });
+        self.position = step.map_or(Position::Ended, Position::Open);
+        guard::set_step(verdict.batch);
+        exit::set_uncommitted(step.map(|step| step.number));
+        if verdict.is_leaving {
+            self.position = Position::Abandoned(self.progress.steps);
+            let (started, mut interruption) = (Instant::now(), WaitLimit::interruptible(None));
+            while started.elapsed() < MOVED_WITHIN {
+                std::thread::sleep(interruption.next_sleep()?);
+            }
+            return Err(Break::Superseded.into());
+        }
+        Ok(())
+    }
+
+    fn vote(&self, finishes: bool) -> Result<Vote> {
+        let state = codec::encode(&self.state).to_vec();
+        let problem = match self.position {
+            Position::Outside => return Err(no_step()),
+            Position::Abandoned(step) => exit::abandoned(step),
+            _ if guard::has_open_part() => {
+                "a transaction of this step is still open; end it before the step".into()
+            }
+            _ if state.len() > MAX_STATE_BYTES => {
+                "a rank's state may take 1 MiB; keep larger things in an array".into()
+            }
+            _ => return Ok(Vote { place: (self.loops, self.count, self.progress), finishes, state }),
+        };
+        Err(Error::BadValue(problem))
+    }
+
+    /// Rank 0's work between two steps.
+    fn decide(&mut self, pool: &Pool, votes: &[Vote], must_leave: bool) -> Announcement {
+        if let Some(rank) = votes.iter().position(|vote| vote.place != votes[0].place) {
+            return Err(Reason::TeamBroken.error(format!(
+                "the team is broken: ranks 0 and {rank} are in different loops, of {} and {} steps",
+                votes[0].place.1, votes[rank].place.1
+            )));
+        }
+        let (mut progress, mut is_over) = (self.progress, false);
+        if let Some(batch) = self.batch.take() {
+            (progress.steps, progress.total_steps) = (progress.steps + 1, progress.total_steps + 1);
+            is_over = progress.steps >= self.count || votes.iter().any(|vote| vote.finishes);
+            if is_over {
+                (progress.loops, progress.steps) = (progress.loops + 1, 0);
+            }
+            self.commit(pool, &batch, progress, votes)?;
+        } else if progress.steps >= self.count {
+            return Err(Reason::NotRepeatable.error(format!(
+                "this loop has {} steps, but had more before the restart; keep its length the same",
+                self.count
+            )));
+        }
+        if !is_over && !must_leave {
+            self.batch = Some(pool.batch()?.into());
+        }
+        let batch = self.batch.as_ref().map(Transaction::id);
+        Ok(Verdict { progress, count: self.count, batch, is_leaving: !is_over && must_leave })
+    }
+
+    fn commit(
+        &mut self,
+        pool: &Pool,
+        batch: &Transaction,
+        progress: Progress,
+        votes: &[Vote],
+    ) -> Result<()> {
+        let mut revision = None;
+        if let Some((fence, seen)) = self.fence {
+            let states = Vec::from_iter(votes.iter().map(|vote| &vote.state[..]));
+            checkpoint::stage(pool, (fence.record, batch.id()), progress, &states)?;
+            // The last attempt's last commit may have been decided before the restart, and have
+            // become visible only after this attempt read the checkpoint.
+            let expected = vec![Expected { bytes: Some(seen), ..fence.condition() }];
+            revision = Some(Revision { expected, ..Revision::default() });
+        }
+        let version = match batch.commit_revised(revision) {
+            Err(Error::OutcomeUnknown(id)) => match pool.outcome(id)? {
+                Outcome::Committed => pool.version()?,
+                Outcome::Refused => return Err(Error::Refused("contact was lost".into())),
+            },
+            committed => committed?.version,
+        };
+        self.fence = self.fence.map(|(fence, _)| (fence, version));
+        Ok(())
+    }
+}
+
+/// Does some work on rank 0, and gives every rank its result.
+fn from_rank_0<T: Serialize + serde::de::DeserializeOwned>(
+    channel: &mut Channel,
+    op: Op,
+    work: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let own = (channel.rank == 0).then(|| codec::encode(&work())).unwrap_or_default();
+    codec::decode(&channel.exchange(op, &own)?.remove(&0).unwrap_or_default())?
+}
+
+fn no_step() -> Error {
+    Error::BadValue("no step is open".into())
+}

@@ -1,0 +1,101 @@
+//! Where the launchers of a job see each other: the latest post from each node, and its age.
+//!
+//! A post goes to all of the board's homes, so that the loss of two costs no time.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use saltpan_proto::team::Post;
+use saltpan_proto::{Error, NodeId, Result};
+use serde::{Deserialize, Serialize};
+
+use super::peers::{Peers, Request, Response};
+
+/// After one home has answered, the others get this long.
+const SLOW_HOME: Duration = Duration::from_millis(150);
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+const MEMORY_PER_POST: u64 = 256 << 10;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PostRequest {
+    pub uid: u32,
+    pub board: String,
+    pub from: NodeId,
+    pub post: Option<Bytes>,
+    pub fresh_ms: u64,
+}
+
+/// Posts at every home, and gives the freshest of what they have from each node.
+pub(super) async fn post(peers: &Peers, request: PostRequest) -> Result<Option<Vec<Post>>> {
+    let (uid, homes) = (request.uid, peers.homes(&(request.uid, &request.board)));
+    let request = Request::Post(request);
+    let mut calls = FuturesUnordered::from_iter(homes.iter().map(|&it| peers.call(uid, it, &request)));
+    let (mut boards, mut timeout) = (Vec::new(), FORGET_AFTER);
+    while let Ok(Some(response)) = tokio::time::timeout(timeout, calls.next()).await {
+        if let Some(Response::Board(posts)) = response {
+            boards.push(posts);
+            timeout = SLOW_HOME;
+        }
+    }
+    if boards.is_empty() {
+        return Err(Error::Unavailable("this node reaches no other; see `saltpan status`".into()));
+    }
+    Ok(Option::<Vec<_>>::from_iter(boards).map(|boards| {
+        let mut posts = boards.concat();
+        posts.sort_by_key(|post| (post.node, post.age_ms));
+        posts.dedup_by_key(|post| post.node);
+        posts
+    }))
+}
+
+struct Board {
+    posts: BTreeMap<NodeId, (Instant, Bytes)>,
+    used: Instant,
+}
+
+/// The boards of which this node is a home, by user and name.
+pub(super) struct Boards {
+    most_posts_of_user: usize,
+    boards: Mutex<HashMap<u32, HashMap<String, Board>>>,
+}
+
+impl Boards {
+    pub fn new(memory_bytes: u64) -> Self {
+        let most_posts_of_user = (memory_bytes / MEMORY_PER_POST).clamp(1024, 16_384) as usize;
+        Self { most_posts_of_user, boards: Mutex::default() }
+    }
+
+    pub fn post(&self, request: PostRequest) -> Option<Vec<Post>> {
+        let PostRequest { uid, board: name, from, post, fresh_ms } = request;
+        let (mut all, now) = (self.boards.lock(), Instant::now());
+        let (boards, is_posting) = (all.entry(uid).or_default(), post.is_some());
+        if let Some(post) = post {
+            let board = boards.entry(name.clone()).or_insert(Board { posts: [].into(), used: now });
+            board.used = now;
+            if board.posts.insert(from, (now, post)).is_none() {
+                self.make_room(boards);
+            }
+        }
+        let posts = || boards.get(&name).into_iter().flat_map(|board| &board.posts);
+        let age_ms = |at: &Instant| (now - *at).as_millis() as u64;
+        let first = posts().find(|(_, (at, _))| age_ms(at) <= fresh_ms).map(|(&node, _)| node);
+        let copy = |(&node, (at, bytes)): (_, &(_, Bytes))| Post {
+            node,
+            age_ms: age_ms(at),
+            bytes: bytes.clone(),
+        };
+        (!is_posting || first == Some(from)).then(|| posts().map(copy).collect())
+    }
+
+    fn make_room(&self, boards: &mut HashMap<String, Board>) {
+        boards.retain(|_, board| board.used.elapsed() < FORGET_AFTER);
+        if boards.values().map(|board| board.posts.len()).sum::<usize>() > self.most_posts_of_user {
+            let oldest = boards.values().map(|board| board.used).min();
+            boards.retain(|_, board| Some(board.used) != oldest);
+        }
+    }
+}

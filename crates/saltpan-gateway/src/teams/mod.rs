@@ -1,0 +1,98 @@
+//! The node's side of teams: see [`saltpan_proto::team`].
+//!
+//! A team's nodes find each other at a `meeting`, which gives each its place in a tree. In a
+//! `round`, a node combines the parts of its own ranks and of its children, and sends them to its
+//! parent, whose reply is the result. Launchers hear of each other through a `board`. None of this
+//! is stored, and none of it reaches the directory's log.
+
+mod board;
+mod meeting;
+mod peers;
+mod reduce;
+mod round;
+mod seat;
+mod team;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use saltpan_engine::Engine;
+use saltpan_runtime::{Handler, Message, Service};
+
+use self::board::Boards;
+use self::meeting::Meetings;
+use self::peers::{Peers, Request, Response, TeamId};
+pub(crate) use self::seat::Seat;
+use self::team::Team;
+
+pub(crate) struct Teams {
+    peers: Peers,
+    /// Those that some connection has a seat in.
+    by_id: Mutex<HashMap<TeamId, Weak<Held>>>,
+    /// Also those that are still telling their neighbours why they broke.
+    by_nonce: Mutex<HashMap<u64, Weak<Team>>>,
+    meetings: Meetings,
+    boards: Boards,
+}
+
+/// A team, for as long as it has a seat on this node. After that its key is free for another.
+struct Held(Arc<Team>);
+
+impl Teams {
+    pub fn start(engine: &Engine, memory_bytes: u64) -> Arc<Self> {
+        let teams = Arc::new(Self {
+            peers: Peers(engine.clone()),
+            by_id: Mutex::default(),
+            by_nonce: Mutex::default(),
+            meetings: Meetings::new(memory_bytes),
+            boards: Boards::new(memory_bytes),
+        });
+        engine.network().serve(Service::Team, Arc::new(Server(Arc::downgrade(&teams))));
+        teams
+    }
+
+    fn hold(&self, id: TeamId) -> Arc<Held> {
+        let mut by_id = self.by_id.lock();
+        if let Some(held) = by_id.get(&id).and_then(Weak::upgrade) {
+            return held;
+        }
+        let held = Arc::new(Held(Team::start(id.clone(), self.peers.clone())));
+        by_id.retain(|_, it| it.strong_count() > 0);
+        by_id.insert(id, Arc::downgrade(&held));
+        let mut by_nonce = self.by_nonce.lock();
+        by_nonce.retain(|_, it| it.strong_count() > 0);
+        by_nonce.insert(held.0.nonce, Arc::downgrade(&held.0));
+        held
+    }
+
+    async fn answer(&self, request: Request) -> Response {
+        let find = |nonce| self.by_nonce.lock().get(&nonce).and_then(Weak::upgrade);
+        match request {
+            Request::Register(id, entry) => self.meetings.register(id, entry).await,
+            Request::Ping { to, broken } => find(to).map_or(Response::Unknown, |it| it.ping(broken)),
+            Request::Up { to, from, number, partial } => match find(to) {
+                Some(team) => team.take_from_child(from, number, partial).await,
+                None => Response::Unknown,
+            },
+            Request::Post(request) => Response::Board(self.boards.post(request)),
+        }
+    }
+}
+
+/// Weak, because the teams hold the engine, which holds the network.
+struct Server(Weak<Teams>);
+
+impl Handler for Server {
+    fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message> {
+        async move {
+            match (self.0.upgrade(), request.decode()) {
+                (Some(teams), Ok(request)) => Message::new(&teams.answer(request).await),
+                _ => Message::default(),
+            }
+        }
+        .boxed()
+    }
+}

@@ -1,0 +1,100 @@
+//! A connection's part in a team, and what each of its calls does.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltpan_proto::team::{Break, MAX_RANKS, MAX_TEXT_BYTES, Op, TeamCall, TeamReply, TeamSpec};
+use saltpan_proto::{Error, Result};
+
+use super::board::{self, PostRequest};
+use super::peers::TeamId;
+use super::round::Partial;
+use super::team::Team;
+use super::{Held, Teams};
+
+/// An announcement may hold an error's message.
+const MAX_ANNOUNCEMENT_BYTES: usize = 8 << 10;
+
+/// Empty, until the connection joins or follows a team.
+#[derive(Default)]
+pub(crate) struct Seat(Mutex<Option<Taken>>);
+
+/// Dropping it breaks the team.
+struct Taken {
+    held: Arc<Held>,
+    /// A launcher has none.
+    rank: Option<u32>,
+}
+
+impl Drop for Taken {
+    fn drop(&mut self) {
+        self.held.0.fail(self.rank.map_or(Break::Superseded, Break::RankLeft));
+    }
+}
+
+impl Seat {
+    pub async fn call(&self, teams: &Teams, uid: u32, call: TeamCall) -> Result<TeamReply> {
+        match call {
+            TeamCall::Join { team, rank } => {
+                let mut seat = self.0.lock();
+                if seat.is_some() || rank >= team.size {
+                    return Err(Error::BadValue(format!("this connection cannot be rank {rank}")));
+                }
+                let held = teams.hold(checked(uid, team)?);
+                held.0.join(rank)?;
+                *seat = Some(Taken { held, rank: Some(rank) });
+                Ok(TeamReply::Done)
+            }
+            TeamCall::Form => Ok(TeamReply::Limits(self.rank(teams)?.0.form().await?.limits)),
+            TeamCall::Round { op, bytes, has_more } => {
+                let (team, rank) = self.rank(teams)?;
+                let most_bytes = match op {
+                    Op::Announce if rank == 0 => MAX_ANNOUNCEMENT_BYTES,
+                    Op::Announce | Op::Barrier => 0,
+                    Op::Broadcast { root } if root != rank => 0,
+                    _ => team.form().await?.limits.of(op),
+                };
+                if bytes.len() > most_bytes {
+                    return Err(Error::BadValue(format!("this round takes {most_bytes} bytes")));
+                }
+                let partial = Partial::of_rank(rank, op, bytes, has_more);
+                Ok(TeamReply::Round(team.take_from_rank(rank, partial).await?))
+            }
+            TeamCall::Note(note) => Ok(self.rank(teams)?.0.note(note).map(|()| TeamReply::Done)?),
+            TeamCall::Follow { team, exited } => {
+                let (held, mut seat) = (teams.hold(checked(uid, team)?), self.0.lock());
+                if !seat.as_ref().is_some_and(|it| Arc::ptr_eq(&it.held, &held)) {
+                    *seat = Some(Taken { held: held.clone(), rank: None });
+                }
+                if let Some(rank) = exited {
+                    held.0.fail(Break::RankLeft(rank));
+                }
+                Ok(TeamReply::Report(held.0.report()))
+            }
+            TeamCall::Post { board, post, fresh_ms } => {
+                check_length(board.len().max(post.as_ref().map_or(0, |post| post.len())))?;
+                let request = PostRequest { uid, board, from: teams.peers.0.node(), post, fresh_ms };
+                board::post(&teams.peers, request).await.map(TeamReply::Board)
+            }
+        }
+    }
+
+    /// A connection that has not joined belongs to a rank whose node has restarted.
+    fn rank(&self, teams: &Teams) -> Result<(Arc<Team>, u32), Break> {
+        let seat = self.0.lock();
+        let found = seat.as_ref().and_then(|it| Some((it.held.0.clone(), it.rank?)));
+        found.ok_or(Break::NodeLost(teams.peers.0.node()))
+    }
+}
+
+fn checked(uid: u32, spec: TeamSpec) -> Result<TeamId> {
+    if !(1..=MAX_RANKS).contains(&spec.size) {
+        return Err(Error::BadValue(format!("a team has 1 to {MAX_RANKS} ranks")));
+    }
+    check_length(spec.key.len()).map(|()| TeamId { uid, spec })
+}
+
+fn check_length(bytes: usize) -> Result<()> {
+    let problem = || Error::BadValue(format!("a key or a post has at most {MAX_TEXT_BYTES} bytes"));
+    (bytes <= MAX_TEXT_BYTES).then_some(()).ok_or_else(problem)
+}
