@@ -1,0 +1,74 @@
+//! Makes a job's record, or takes over that of a job which is to be carried on.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use saltpan_client::team::record::{Phase, Plan, Record, digest};
+use saltpan_client::{Error, Pool, Reason};
+use saltpan_proto::team::{TeamCall, TeamReply};
+
+use super::launch::Launch;
+use crate::words::now_s;
+
+/// A job none of whose launchers has posted for this long is not running.
+const DEAD_AFTER: Duration = Duration::from_secs(3);
+
+/// Gives the plan, once it names this launch.
+pub fn admit(launch: &Launch) -> Result<Plan> {
+    let (pool, name) = (launch.connect()?, &launch.name);
+    let (command, ranks) = (digest(launch.args.command.clone()), launch.args.ranks);
+    loop {
+        let changed = match Record::read(&pool, name)? {
+            None => {
+                let (command, launch) = (command.clone(), launch.id.clone());
+                Record::create(&pool, name, &Plan { command, ranks, launch, ..Plan::default() })
+            }
+            Some(record) => {
+                let mut plan = record.plan.clone();
+                let advice = format!("choose another --name, or `saltpan rm {}`", record.path());
+                ensure!(plan.command == command, "job {name} had another command; {advice}");
+                ensure!(plan.ranks == ranks, "job {name} had {} ranks; {advice}", plan.ranks);
+                match plan.phase {
+                    _ if plan.launch == launch.id => return Ok(plan),
+                    Phase::Finished => bail!("job {name} has finished; {advice}"),
+                    Phase::Starting | Phase::Running if is_running(&pool, &plan)? => {
+                        bail!("job {name} is running; stop it first, or choose another --name")
+                    }
+                    _ => {}
+                }
+                if plan.attempt > 0 {
+                    let steps = record.progress(&pool)?.total_steps;
+                    plan.note_restart(now_s(), steps, "it was run again".into());
+                    plan.uses_steps |= steps > 0;
+                }
+                let (launch, phase) = (launch.id.clone(), Phase::Starting);
+                record.replace(&pool, &Plan { launch, phase, fruitless_restarts: 0, ..plan })
+            }
+        };
+        match changed {
+            // Another launcher was first.
+            Err(Error::AlreadyExists(_) | Error::Because { reason: Reason::Conflict(_), .. }) => {}
+            Err(Error::OutcomeUnknown(_)) => {}
+            changed => changed?,
+        }
+    }
+}
+
+/// Whether any of a plan's launchers posts while this watches.
+fn is_running(pool: &Pool, plan: &Plan) -> Result<bool> {
+    let started = Instant::now();
+    loop {
+        let watched = started.elapsed();
+        let call = TeamCall::Post { board: plan.launch.clone(), post: None, fresh_ms: 0 };
+        let TeamReply::Board(Some(posts)) = pool.team_call(call)? else { return Ok(false) };
+        let age = posts.iter().map(|post| Duration::from_millis(post.age_ms)).min();
+        // The margin is for the last post of a launcher that has just been killed.
+        if age.is_some_and(|age| age + Duration::from_millis(200) < watched) {
+            return Ok(true);
+        }
+        if age.unwrap_or(watched) > DEAD_AFTER {
+            return Ok(false);
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -1,0 +1,241 @@
+//! The thread that follows a job's plan on one node.
+
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use saltpan_client::Pool;
+use saltpan_client::team::record::{Phase, Plan, Record, digest};
+use saltpan_proto::team::{Post, Report, TeamCall, TeamReply};
+use saltpan_proto::{Incarnation, codec};
+
+use super::decision::{Decider, Heard, Limits, Status};
+use super::launch::{Launch, Site};
+use super::output::Output;
+use super::ranks::Ranks;
+pub use super::decision::LOST_AFTER;
+
+/// What the agents of one process share.
+pub struct Job {
+    pub launch: Launch,
+    pub output: Arc<Output>,
+    /// The newest plan that any has read, and when that read began.
+    newest: Mutex<(Plan, Instant)>,
+    uses_steps: AtomicBool,
+}
+
+impl Job {
+    pub fn new(launch: Launch, plan: Plan) -> Self {
+        let (output, uses_steps) = (Arc::new(Output::new(launch.is_alone)), plan.uses_steps.into());
+        Self { launch, output, newest: Mutex::new((plan, Instant::now())), uses_steps }
+    }
+
+    /// With its age.
+    pub fn newest(&self) -> (Plan, Duration) {
+        let newest = self.newest.lock();
+        (newest.0.clone(), newest.1.elapsed())
+    }
+
+    pub fn uses_steps(&self) -> bool {
+        self.uses_steps.load(SeqCst)
+    }
+
+    fn read(&self, pool: &Pool) -> Result<Record> {
+        let asked = Instant::now();
+        let record = Record::read(pool, &self.launch.name)?;
+        let mut newest = self.newest.lock();
+        let Some(record) = record else {
+            newest.0.phase = Phase::Stopped { status: 1, why: "the job's record was deleted".into() };
+            bail!("no record");
+        };
+        // Reads through different nodes may be answered out of order.
+        let age = |plan: &Plan| {
+            let has_ended = !matches!(plan.phase, Phase::Starting | Phase::Running);
+            (has_ended || plan.launch != self.launch.id, plan.attempt)
+        };
+        if age(&record.plan) > age(&newest.0) && !age(&newest.0).0 {
+            newest.0 = record.plan.clone();
+        }
+        newest.1 = newest.1.max(asked);
+        Ok(record)
+    }
+
+    /// Follows the plan through other stand-ins while this process's own nodes are gone.
+    fn observe(&self) {
+        loop {
+            std::thread::sleep(self.launch.tick());
+            if self.newest().1 > self.launch.fresh() {
+                let _ = self.launch.connect().and_then(|pool| self.read(&pool));
+            }
+        }
+    }
+}
+
+pub struct Agent {
+    job: Arc<Job>,
+    site: Site,
+    ranks: Mutex<Option<Ranks>>,
+    is_retired: AtomicBool,
+    has_left: AtomicBool,
+    /// Keeps a second launcher from starting the same ranks.
+    _claim: UnixDatagram,
+}
+
+/// What an agent remembers from one tick to the next.
+struct Memory {
+    pool: Option<Pool>,
+    /// The attempt that it follows, and the node's epoch when that began.
+    following: Option<(u32, (u64, Option<Incarnation>))>,
+    total_steps: u64,
+    decider: Decider,
+}
+
+impl Agent {
+    pub fn start_all(job: &Arc<Job>) -> Result<Vec<Arc<Self>>> {
+        let agent = |site: &Site| {
+            let name = digest([job.launch.id.clone().into(), site.socket.clone().into()]);
+            let claim = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?);
+            let problem = || format!("node {} has two launchers; use --ntasks-per-node=1", site.node);
+            Ok(Arc::new(Self {
+                job: job.clone(),
+                site: site.clone(),
+                ranks: Mutex::default(),
+                is_retired: false.into(),
+                has_left: false.into(),
+                _claim: claim.with_context(problem)?,
+            }))
+        };
+        let agents = Result::<Vec<_>>::from_iter(job.launch.sites.iter().map(agent))?;
+        for agent in agents.iter().cloned() {
+            std::thread::Builder::new().spawn(move || agent.run())?;
+        }
+        if job.launch.stand_ins.is_some() {
+            let job = job.clone();
+            std::thread::Builder::new().spawn(move || job.observe())?;
+        }
+        Ok(agents)
+    }
+
+    pub fn kill_ranks_before(&self, attempt: u32) {
+        drop(self.ranks.try_lock().and_then(|mut it| it.take_if(|it| it.attempt < attempt)));
+    }
+
+    /// It starts and reports nothing more. Gives the ranks that it has.
+    pub fn retire(&self) -> Option<Ranks> {
+        self.is_retired.store(true, SeqCst);
+        self.ranks.lock().take()
+    }
+
+    /// Whether its node was last seen drained of the job, and so may have been switched off.
+    pub fn has_left(&self) -> bool {
+        self.has_left.load(SeqCst)
+    }
+
+    /// The thread never ends, because its ranks are killed when it does.
+    fn run(&self) {
+        let launch = &self.job.launch;
+        let limits = Limits {
+            expected_nodes: launch.expected_nodes,
+            max_restarts: launch.args.max_restarts,
+            fresh: launch.fresh(),
+        };
+        let decider = Decider::new(limits, Instant::now());
+        let mut memory = Memory { pool: None, following: None, total_steps: 0, decider };
+        loop {
+            // A tick that fails posts nothing, which is how the others learn of it.
+            if !matches!(self.tick(&mut memory), Ok(true)) {
+                std::thread::sleep(launch.tick());
+            }
+        }
+    }
+
+    /// True if it has changed the plan.
+    fn tick(&self, memory: &mut Memory) -> Result<bool> {
+        let launch = &self.job.launch;
+        let pool = memory.pool.take().map_or_else(|| Pool::connect_socket(&self.site.socket), Ok)?;
+        let pool = memory.pool.insert(pool).clone();
+        let record = self.job.read(&pool)?;
+        let is_open = matches!(record.plan.phase, Phase::Starting | Phase::Running);
+        if !is_open || record.plan.launch != launch.id {
+            return Ok(false);
+        }
+        let post = Some(codec::encode(&self.follow(&pool, &record, memory)?));
+        let (board, fresh_ms) = (launch.id.clone(), launch.fresh().as_millis() as u64);
+        let reply = pool.team_call(TeamCall::Post { board, post, fresh_ms })?;
+        memory.decider.note_contact(record.plan.attempt, Instant::now());
+        let TeamReply::Board(Some(posts)) = reply else { return Ok(false) };
+        let hear = |Post { node, age_ms, bytes }| {
+            let age = Duration::from_millis(age_ms);
+            codec::decode(&bytes).map(|status| (node, Heard { age, status }))
+        };
+        let heard = posts.into_iter().map(hear).collect::<Result<_, _>>()?;
+        let now = (Instant::now(), crate::words::now_s());
+        let Some(plan) = memory.decider.decide(&record.plan, &heard, now) else { return Ok(false) };
+        record.replace(&pool, &plan)?;
+        self.job.output.announce(&plan);
+        Ok(true)
+    }
+
+    /// Runs the plan's ranks, and gives how they stand.
+    fn follow(&self, pool: &Pool, record: &Record, memory: &mut Memory) -> Result<Status> {
+        let Plan { attempt, ref placement, .. } = record.plan;
+        self.kill_ranks_before(attempt);
+        // The ranks are looked at first, so that the report covers all that those who exited did.
+        let exited = self.ranks.lock().as_mut().filter(|it| it.attempt == attempt).and_then(|it| {
+            it.poll();
+            it.first_exited()
+        });
+        let call = TeamCall::Follow { team: self.job.launch.team(attempt), exited };
+        let TeamReply::Report(report) = pool.team_call(call)? else { bail!("no report") };
+        if memory.following.is_none_or(|(followed, _)| followed != attempt) {
+            if record.plan.phase == Phase::Running {
+                self.start_ranks(pool, record)?;
+            }
+            memory.following = Some((attempt, report.epoch));
+        }
+        let Report { is_draining, is_drained, verdict, .. } = report;
+        let has_ranks = placement.contains(&self.site.node);
+        self.has_left.store((is_draining || is_drained) && !has_ranks && attempt > 0, SeqCst);
+        self.job.uses_steps.fetch_or(report.uses_steps, SeqCst);
+        memory.total_steps = memory.total_steps.max(verdict.progress.total_steps);
+        if placement.first() == Some(&self.site.node) {
+            self.job.output.show(verdict);
+        }
+        let ranks = self.ranks.lock();
+        if self.is_retired.load(SeqCst) || self.job.newest().0.attempt != attempt {
+            bail!("the ranks have been taken away");
+        }
+        Ok(Status {
+            attempt,
+            is_disrupted: memory.following != Some((attempt, report.epoch)),
+            uses_steps: self.job.uses_steps(),
+            total_steps: memory.total_steps,
+            ranks: ranks.as_ref().map(|it| it.standing(report.broken.as_ref())).unwrap_or_default(),
+            report,
+        })
+    }
+
+    fn start_ranks(&self, pool: &Pool, record: &Record) -> Result<()> {
+        let placed = (0..).zip(&record.plan.placement);
+        let own = Vec::from_iter(placed.filter(|it| *it.1 == self.site.node).map(|it| it.0));
+        if own.is_empty() {
+            return Ok(());
+        }
+        let fence = record.fence(pool)?.context("the plan has changed")?;
+        let (Job { launch, output, .. }, mut ranks) = (&*self.job, self.ranks.lock());
+        if !self.is_retired.load(SeqCst) {
+            let team = launch.team(record.plan.attempt);
+            let command = |rank| {
+                let mut command = launch.rank_command(&self.site);
+                command.envs(saltpan_client::team::rank_variables(&team, rank, fence));
+                (rank, command)
+            };
+            *ranks = Some(Ranks::start(record.plan.attempt, own.into_iter().map(command), output));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,216 @@
+//! What is to become of a job, given what its agents have posted. Pure.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use saltpan_client::team::record::{Phase, Plan};
+use saltpan_proto::NodeId;
+use saltpan_proto::team::{Break, Report};
+use serde::{Deserialize, Serialize};
+
+use super::placement::place;
+use super::ranks::{Failure, Standing};
+
+/// A node that has been absent for this long is lost to the job.
+pub const LOST_AFTER: Duration = Duration::from_secs(5);
+/// After the decider's own contact has been broken, the others get this long to post again.
+const RECOVERY: Duration = Duration::from_secs(2);
+/// A rank's death is its own failure only if every node is still there this much later.
+const SETTLING: Duration = Duration::from_millis(500);
+/// How long ranks get to exit by themselves, or to show that the job uses steps.
+const GRACE: Duration = Duration::from_secs(10);
+
+/// An agent's post.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub attempt: u32,
+    /// The node has restarted, or lost its lease, during this attempt.
+    pub is_disrupted: bool,
+    pub uses_steps: bool,
+    pub total_steps: u64,
+    pub ranks: Standing,
+    pub report: Report,
+}
+
+pub struct Heard {
+    pub age: Duration,
+    pub status: Status,
+}
+
+type Board = BTreeMap<NodeId, Heard>;
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub expected_nodes: usize,
+    pub max_restarts: u32,
+    pub fresh: Duration,
+}
+
+pub struct Decider {
+    limits: Limits,
+    last_contact: Instant,
+    in_contact_since: Instant,
+    attempt_since: (u32, Instant),
+    trouble_since: Option<Instant>,
+}
+
+/// The nodes whose ranks have not all exited with success.
+#[derive(Default)]
+struct Survey<'a> {
+    lost: Vec<NodeId>,
+    /// The posts about this attempt from the others.
+    posts: Vec<(NodeId, &'a Status)>,
+    /// The longest that one of those others has been silent.
+    silence: Option<Duration>,
+}
+
+impl Decider {
+    pub fn new(limits: Limits, now: Instant) -> Self {
+        let attempt_since = (0, now);
+        Self { limits, last_contact: now, in_contact_since: now, attempt_since, trouble_since: None }
+    }
+
+    /// The agent has read the plan and posted.
+    pub fn note_contact(&mut self, attempt: u32, now: Instant) {
+        if now - std::mem::replace(&mut self.last_contact, now) > self.limits.fresh {
+            self.in_contact_since = now;
+        }
+        if attempt != self.attempt_since.0 {
+            (self.attempt_since, self.trouble_since) = ((attempt, now), None);
+        }
+    }
+
+    /// The next plan, if this one is to change. The time is also given in seconds since 1970.
+    pub fn decide(&mut self, plan: &Plan, board: &Board, (now, now_s): (Instant, u64)) -> Option<Plan> {
+        let mut plan = plan.clone();
+        plan.uses_steps |= board.values().any(|it| it.status.uses_steps);
+        if plan.phase == Phase::Starting {
+            let is_time =
+                board.len() >= self.limits.expected_nodes || now - self.attempt_since.1 > LOST_AFTER;
+            return is_time.then(|| self.start(plan, board));
+        }
+        let survey = self.survey(&plan, board, now);
+        if survey.lost.is_empty() && survey.silence.is_none() {
+            return Some(finish(plan, board));
+        }
+        let (fault, failure) = (survey.fault(), survey.failure());
+        if failure.is_none() && survey.lost.is_empty() && !(plan.uses_steps && fault.is_some()) {
+            self.trouble_since = None;
+            return None;
+        }
+        let troubled = now - *self.trouble_since.get_or_insert(now);
+        let settling = if fault.is_some() { Duration::ZERO } else { SETTLING };
+        if survey.silence.is_some_and(|silence| silence + settling > troubled) {
+            return None;
+        }
+        let waits_for = |is_awaited: fn(&Standing) -> bool| {
+            troubled < GRACE && survey.posts.iter().any(|(_, it)| is_awaited(&it.ranks))
+        };
+        match (fault, failure) {
+            (Some(why), _) if plan.uses_steps => Some(self.restart(plan, board, why, now_s)),
+            (Some(_), _) if waits_for(|ranks| ranks.running > 0) => None,
+            (Some(why), _) => {
+                Some(stop(plan, 1, format!("{why}, and a job that has begun no step is not restarted")))
+            }
+            _ if waits_for(|ranks| ranks.is_culprit_running) => None,
+            (None, failure) => failure.map(|it| stop(plan, it.status, it.words.clone())),
+        }
+    }
+
+    fn survey<'a>(&self, plan: &Plan, board: &'a Board, now: Instant) -> Survey<'a> {
+        let mut survey = Survey::default();
+        for &node in BTreeSet::from_iter(&plan.placement) {
+            let heard = board.get(&node);
+            let age = heard.map_or(now - self.attempt_since.1, |it| it.age);
+            let status = heard.map(|it| &it.status).filter(|it| it.attempt == plan.attempt);
+            if status.is_some_and(|it| it.ranks.running == 0 && it.ranks.failure.is_none()) {
+                continue;
+            }
+            let is_absent = age >= LOST_AFTER && now - self.in_contact_since >= RECOVERY;
+            if is_absent || status.is_some_and(|it| it.report.is_drained && plan.uses_steps) {
+                survey.lost.push(node);
+            } else {
+                survey.posts.extend(status.map(|status| (node, status)));
+                survey.silence = survey.silence.max(Some(age));
+            }
+        }
+        survey
+    }
+
+    fn restart(&self, mut plan: Plan, board: &Board, why: String, now_s: u64) -> Plan {
+        let before = plan.restarts.last().map_or(0, |restart| restart.after_steps);
+        let steps = board.values().map(|it| it.status.total_steps).fold(before, u64::max);
+        plan.fruitless_restarts = if steps > before { 1 } else { plan.fruitless_restarts + 1 };
+        let most = self.limits.max_restarts;
+        if plan.fruitless_restarts > most {
+            return stop(plan, 1, format!("{why}, and --max-restarts is {most}"));
+        }
+        let mut plan = self.start(plan, board);
+        if plan.phase == Phase::Running {
+            plan.note_restart(now_s, steps, why);
+        }
+        plan
+    }
+
+    fn start(&self, plan: Plan, board: &Board) -> Plan {
+        let is_usable = |it: &Heard| it.age <= self.limits.fresh && it.status.report.is_up;
+        let nodes = Vec::from_iter(board.iter().filter(|it| is_usable(it.1)).map(|it| *it.0));
+        if nodes.is_empty() {
+            return stop(plan, 1, "none of the job's nodes is in service".into());
+        }
+        let placement = place(plan.ranks as usize, &nodes, &plan.placement);
+        Plan { attempt: plan.attempt + 1, placement, phase: Phase::Running, ..plan }
+    }
+}
+
+impl Survey<'_> {
+    /// What has happened to the job that is not its own doing.
+    fn fault(&self) -> Option<String> {
+        let nodes = |has: fn(&Status) -> bool| {
+            Vec::from_iter(self.posts.iter().filter(|it| has(it.1)).map(|it| it.0))
+        };
+        let unreachable = self.posts.iter().find_map(|(_, it)| match it.report.broken {
+            Some(Break::NodeLost(node)) => Some(node),
+            _ => None,
+        });
+        let is_leaving = !nodes(|it| it.report.verdict.is_leaving).is_empty();
+        let draining = nodes(|it| it.report.is_draining);
+        let is_disturbed = !nodes(|it| it.report.is_disturbed).is_empty();
+        (said(&self.lost, "lost").or_else(|| said(&nodes(|it| it.is_disrupted), "restarted")))
+            .or_else(|| said(unreachable.as_slice(), "out of reach"))
+            .or_else(|| is_leaving.then(|| said(&draining, "drained").unwrap_or("a drain began".into())))
+            .or_else(|| self.failure().filter(|_| is_disturbed).map(|it| it.words.clone()))
+    }
+
+    /// That of the rank which broke the team, or else the earliest.
+    fn failure(&self) -> Option<&Failure> {
+        let failures = self.posts.iter().filter_map(|(_, it)| it.ranks.failure.as_ref());
+        failures.max_by_key(|it| (it.is_culprit, it.age_ms))
+    }
+}
+
+/// `node 3 was lost`, `nodes 3, 5 were lost`.
+fn said(nodes: &[NodeId], what: &str) -> Option<String> {
+    let listed = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ");
+    match nodes {
+        [] => None,
+        [_] => Some(format!("node {listed} was {what}")),
+        _ => Some(format!("nodes {listed} were {what}")),
+    }
+}
+
+fn stop(plan: Plan, status: u8, why: String) -> Plan {
+    Plan { phase: Phase::Stopped { status, why }, ..plan }
+}
+
+/// Every rank has exited with success.
+fn finish(plan: Plan, board: &Board) -> Plan {
+    let posts = board.values().map(|it| &it.status).filter(|it| it.attempt == plan.attempt);
+    match posts.map(|it| it.report.verdict).find(|verdict| verdict.batch.is_some()) {
+        Some(open) => {
+            let step = open.progress.steps;
+            stop(plan, 1, format!("step {step} was aborted, because the program exited inside it"))
+        }
+        None => Plan { phase: Phase::Finished, ..plan },
+    }
+}

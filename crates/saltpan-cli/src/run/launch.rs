@@ -1,0 +1,119 @@
+//! What one `saltpan run` process is: which job it runs, with which others, and on which nodes.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use saltpan_client::Pool;
+use saltpan_proto::NodeId;
+use saltpan_proto::team::TeamSpec;
+
+use super::RunArgs;
+use crate::standin::StandIns;
+use crate::target::{self, Target};
+
+/// The agents of a large job together ask the directory about 500 times a second.
+const TICK_PER_NODE: Duration = Duration::from_millis(2);
+const TICKS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+
+/// A node on which this process starts ranks.
+#[derive(Clone)]
+pub struct Site {
+    pub node: NodeId,
+    pub socket: PathBuf,
+    /// The ranks must enter this stand-in's memory cap.
+    is_stand_in: bool,
+}
+
+pub struct Launch {
+    pub name: String,
+    /// The same for all launchers that one `srun` has started.
+    pub id: String,
+    pub args: RunArgs,
+    pub sites: Vec<Site>,
+    /// How many nodes all the launchers have.
+    pub expected_nodes: usize,
+    pub is_alone: bool,
+    /// Through these, a launcher whose own node is gone still learns how the job ends.
+    pub stand_ins: Option<StandIns>,
+    environment: Vec<(&'static str, OsString)>,
+    program: PathBuf,
+}
+
+impl Launch {
+    pub fn of_this_process(target: &Target, args: RunArgs) -> Result<Self> {
+        let text = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let number = |name| text(name).and_then(|value| value.parse::<u32>().ok());
+        let step = saltpan_client::team::slurm_step()?.filter(|((_, tasks), _)| *tasks > 1);
+        let fresh = format!("{:016x}", rand::random::<u64>());
+        let name = args.name.clone().or_else(|| text("SLURM_JOB_ID"));
+        let name = name.unwrap_or_else(|| format!("run-{}", &fresh[..8]));
+        let ((task, tasks), id) = step.unwrap_or(((0, 1), fresh));
+        let mut stand_ins = target.stand_ins()?;
+        let is_attached = text("SALTPAN_SOCKET").or(text("SALTPAN_NODE")).is_some() && tasks > 1;
+        let (sites, expected_nodes) = match &stand_ins {
+            Some(pool) if !is_attached || text("SALTPAN_SOCKET").is_none() => {
+                let is_own = |node: u32| match is_attached {
+                    true => Some(node) == number("SALTPAN_NODE"),
+                    false => node % tasks == task,
+                };
+                let own = pool.nodes.iter().filter(|node| is_own(node.id.0));
+                let own = own.map(|it| Site { node: it.id, socket: it.socket.clone(), is_stand_in: true });
+                (own.collect(), if is_attached { tasks as usize } else { pool.running().count() })
+            }
+            _ => {
+                let pool = Pool::connect()?;
+                let dir = pool.socket().parent().and_then(Path::parent);
+                stand_ins = dir.and_then(|dir| StandIns::open(dir).ok());
+                let site = Site { node: pool.node(), socket: pool.socket().into(), is_stand_in: false };
+                (vec![site], tasks as usize)
+            }
+        };
+        Ok(Self {
+            id: format!("{name}/{id}"),
+            name,
+            args,
+            sites,
+            expected_nodes,
+            is_alone: tasks == 1,
+            stand_ins,
+            environment: target.environment(),
+            program: std::env::current_exe().context("cannot find the saltpan command")?,
+        })
+    }
+
+    /// Connects to any node that this process can reach.
+    pub fn connect(&self) -> Result<Pool> {
+        target::connect(self.stand_ins.as_ref())
+    }
+
+    /// How often an agent looks at the plan and posts.
+    pub fn tick(&self) -> Duration {
+        (TICK_PER_NODE * self.expected_nodes as u32).clamp(TICKS.0, TICKS.1)
+    }
+
+    /// An agent that has posted within this time is taken to be there.
+    pub fn fresh(&self) -> Duration {
+        Duration::from_millis(1500) + self.tick()
+    }
+
+    pub fn team(&self, attempt: u32) -> TeamSpec {
+        let key = format!("{}#{attempt}", self.id);
+        TeamSpec { key, size: self.args.ranks, join_timeout_ms: None }
+    }
+
+    /// What starts one rank, but for the variables that say which.
+    pub fn rank_command(&self, site: &Site) -> Command {
+        let mut command = Command::new(&self.program);
+        crate::preload::set_environment(command.arg("exec"), &self.environment);
+        if site.is_stand_in {
+            command.args(["--node", &site.node.to_string()]);
+        }
+        command.arg("--").args(&self.args.command).env("SALTPAN_JOB", &self.name);
+        // Output to a pipe would be held back, and lost if the rank is killed.
+        command.env("PYTHONUNBUFFERED", "1").env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
+        command
+    }
+}

@@ -1,0 +1,143 @@
+//! `saltpan run`: starts a job's ranks, and starts them again when a node is lost or drained.
+//!
+//! There is one `agent` for each node, in one process on stand-ins and in one on each real machine.
+//! An agent runs the `ranks` that the job's plan gives its node, and posts how they stand. Whichever
+//! agent the board picks takes the next `decision`, and changes the plan by compare-and-swap. So any
+//! of them may die, and two that decide at once do no harm.
+
+mod admission;
+mod agent;
+mod decision;
+mod launch;
+mod output;
+mod placement;
+mod ranks;
+
+use std::ffi::OsString;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use rustix::process::Signal;
+use saltpan_client::team::record::{Phase, Plan, Record};
+use saltpan_proto::job::MAX_LABEL_CHARS;
+use saltpan_proto::team::MAX_RANKS;
+
+use self::agent::{Agent, Job};
+use self::launch::Launch;
+use crate::exit::JobFailed;
+use crate::target::Target;
+
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// A launcher gives up once it has not reached the pool for this long.
+const CONTACT_LIMIT: Duration = Duration::from_secs(60);
+/// How long ranks get to exit after a signal.
+const EXIT_GRACE: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  saltpan run --ranks 8 -- python diffusion.py
+  srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 saltpan run --ranks 1024 -- ./model")]
+pub struct RunArgs {
+    /// How many processes the job has, on all nodes together
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_RANKS)))]
+    ranks: u32,
+    /// Lets a later run carry the job on [default: the Slurm job's id, or else a new name]
+    #[arg(long, value_parser = job_name)]
+    name: Option<String>,
+    /// End the job after this many restarts in a row with no step committed
+    #[arg(long, value_name = "N", default_value_t = 10)]
+    max_restarts: u32,
+    /// The program and its arguments
+    #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
+    pub command: Vec<OsString>,
+}
+
+fn job_name(text: &str) -> Result<String, String> {
+    let is_plain = text.starts_with(char::is_alphanumeric)
+        && text.chars().all(|it| it.is_alphanumeric() || "._-+".contains(it));
+    match is_plain && text.chars().count() <= MAX_LABEL_CHARS {
+        true => Ok(text.into()),
+        false => Err(format!("use up to {MAX_LABEL_CHARS} letters and digits, and ._-+ between them")),
+    }
+}
+
+pub fn run(target: &Target, args: RunArgs) -> Result<()> {
+    let launch = Launch::of_this_process(target, args)?;
+    let plan = admission::admit(&launch)?;
+    let signal = Arc::new(AtomicUsize::new(0));
+    for number in [libc::SIGINT, libc::SIGTERM] {
+        signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
+    }
+    let job = Arc::new(Job::new(launch, plan));
+    let agents = Agent::start_all(&job)?;
+    let ended = supervise(&job, &agents, &signal);
+    stop(&agents, Signal::TERM);
+    job.output.finish();
+    ended
+}
+
+/// Returns once the job has ended, or this launcher's part in it has.
+fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Result<()> {
+    let name = &job.launch.name;
+    loop {
+        let (plan, silence) = job.newest();
+        if plan.launch != job.launch.id {
+            bail!("another `saltpan run` has taken job {name} over; see `saltpan job {name}`");
+        }
+        match plan.phase {
+            Phase::Finished => return Ok(()),
+            Phase::Stopped { status, why } => return Err(stopped(name, plan.uses_steps, status, why)),
+            // An agent whose node is frozen cannot see to this itself.
+            _ => agents.iter().for_each(|agent| agent.kill_ranks_before(plan.attempt)),
+        }
+        if let Some(signal) = Signal::from_named_raw(signal.load(Ordering::SeqCst) as i32) {
+            stop(agents, signal);
+            let (status, why) = (128 + signal.as_raw() as u8, "the job was interrupted");
+            record_stop(job, Phase::Stopped { status, why: why.into() });
+            return Err(stopped(name, job.uses_steps(), status, why.into()));
+        }
+        if silence > agent::LOST_AFTER && agents.iter().all(|agent| agent.has_left()) {
+            return Ok(());
+        }
+        if silence > CONTACT_LIMIT {
+            bail!("this launcher has lost the pool; job {name} may go on elsewhere: see `saltpan job {name}`");
+        }
+        std::thread::sleep(LOOK_EVERY);
+    }
+}
+
+fn stopped(name: &str, uses_steps: bool, status: u8, why: String) -> anyhow::Error {
+    let advice = format!("; to carry the job on, run it again with --name {name}");
+    JobFailed { status, message: why + if uses_steps { &advice } else { "" } }.into()
+}
+
+/// Ends the agents and every rank.
+fn stop(agents: &[Arc<Agent>], signal: Signal) {
+    let mut ranks = Vec::from_iter(agents.iter().filter_map(|agent| agent.retire()));
+    ranks.iter().for_each(|it| it.signal(signal));
+    wait_for(|| ranks.iter_mut().all(|it| it.poll() == 0));
+}
+
+/// One launcher of many that is told to stop is only a loss to the job, as when its machine shuts down.
+fn record_stop(job: &Arc<Job>, phase: Phase) {
+    if job.launch.is_alone {
+        let job = job.clone();
+        let recording = std::thread::spawn(move || {
+            let pool = job.launch.connect().ok()?;
+            let record = Record::read(&pool, &job.launch.name).ok()??;
+            let is_own = record.plan.launch == job.launch.id && record.plan.phase != Phase::Finished;
+            let plan = Plan { phase, uses_steps: job.uses_steps(), ..record.plan.clone() };
+            is_own.then(|| record.replace(&pool, &plan))
+        });
+        wait_for(|| recording.is_finished());
+    }
+}
+
+fn wait_for(mut is_done: impl FnMut() -> bool) {
+    let started = std::time::Instant::now();
+    while !is_done() && started.elapsed() < EXIT_GRACE {
+        std::thread::sleep(LOOK_EVERY);
+    }
+}

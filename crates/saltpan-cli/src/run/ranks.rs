@@ -1,0 +1,165 @@
+//! The processes of one attempt on one node.
+
+use std::io;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+use saltpan_proto::team::Break;
+use serde::{Deserialize, Serialize};
+
+use super::output::{Output, Relay};
+
+/// It leads the ranks' process group, and kills the group once its input ends, as that does however
+/// the launcher dies.
+const WATCHDOG: &str = "trap '' HUP INT TERM; read _; kill -KILL 0";
+/// How long the last output of ranks that have ended is waited for.
+const OUTPUT_GRACE: Duration = Duration::from_secs(1);
+
+/// The launcher has two pipes for each rank, so it raises its limit. Ranks get the one that it had.
+static FILES_LIMIT: LazyLock<Rlimit> = LazyLock::new(|| {
+    let limit = process::getrlimit(Resource::Nofile);
+    let _ = process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    limit
+});
+
+/// How a node's ranks stand.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    pub running: usize,
+    /// The rank that broke the team is here, and has yet to exit.
+    pub is_culprit_running: bool,
+    pub failure: Option<Failure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    /// As a shell gives it.
+    pub status: u8,
+    pub words: String,
+    /// Its rank broke the team, which then made others fail.
+    pub is_culprit: bool,
+    pub age_ms: u64,
+}
+
+struct Rank {
+    number: u32,
+    process: Child,
+    relay: Relay,
+    exit: Option<(Instant, ExitStatus)>,
+}
+
+/// Dropping it kills the ranks and their children.
+pub struct Ranks {
+    pub attempt: u32,
+    watchdog: Option<Child>,
+    ranks: Vec<Rank>,
+    cannot_start: Option<io::Error>,
+}
+
+impl Ranks {
+    pub fn start(
+        attempt: u32,
+        commands: impl Iterator<Item = (u32, Command)>,
+        output: &Arc<Output>,
+    ) -> Self {
+        let mut ranks = Self { attempt, watchdog: None, ranks: Vec::new(), cannot_start: None };
+        ranks.cannot_start = ranks.spawn(commands, output).err();
+        ranks
+    }
+
+    fn spawn(
+        &mut self,
+        commands: impl Iterator<Item = (u32, Command)>,
+        output: &Arc<Output>,
+    ) -> io::Result<()> {
+        let (files_limit, mut watchdog) = (*FILES_LIMIT, Command::new("/bin/sh"));
+        watchdog.args(["-c", WATCHDOG]).stdin(Stdio::piped()).process_group(0);
+        let group = self.watchdog.insert(watchdog.spawn()?).id().cast_signed();
+        for (number, mut command) in commands {
+            command.process_group(group).stdin(Stdio::null());
+            let prepare = move || {
+                process::set_parent_process_death_signal(Some(Signal::KILL))?;
+                Ok(process::setrlimit(Resource::Nofile, files_limit)?)
+            };
+            // SAFETY: it makes two system calls, and allocates nothing.
+            unsafe { command.pre_exec(prepare) };
+            let relay = output.relay(&mut command)?;
+            self.ranks.push(Rank { number, process: command.spawn()?, relay, exit: None });
+        }
+        Ok(())
+    }
+
+    /// Notes which have exited, and gives how many have not.
+    pub fn poll(&mut self) -> usize {
+        for rank in self.ranks.iter_mut().filter(|rank| rank.exit.is_none()) {
+            rank.exit = rank.process.try_wait().ok().flatten().map(|it| (Instant::now(), it));
+        }
+        self.running().count()
+    }
+
+    fn running(&self) -> impl Iterator<Item = &Rank> {
+        self.ranks.iter().filter(|rank| rank.exit.is_none())
+    }
+
+    pub fn first_exited(&self) -> Option<u32> {
+        self.ranks.iter().filter_map(|it| Some((it.exit?.0, it.number))).min().map(|it| it.1)
+    }
+
+    /// As of the last [`Self::poll`].
+    pub fn standing(&self, broken: Option<&Break>) -> Standing {
+        let is_culprit = |rank: &Rank| broken == Some(&Break::RankLeft(rank.number));
+        let failure = |rank: &Rank| {
+            let (at, exit) = rank.exit.filter(|(_, exit)| !exit.success())?;
+            let (status, words) = describe(rank, exit);
+            let age_ms = at.elapsed().as_millis() as u64;
+            Some(Failure { status, words, is_culprit: is_culprit(rank), age_ms })
+        };
+        let unstarted = self.cannot_start.iter().map(|error| {
+            let words = format!("cannot start a rank: {error}");
+            Failure { status: 1, words, is_culprit: true, age_ms: u64::MAX }
+        });
+        let failures = self.ranks.iter().filter_map(failure).chain(unstarted);
+        Standing {
+            running: self.running().count(),
+            is_culprit_running: self.running().any(is_culprit),
+            failure: failures.max_by_key(|it| (it.is_culprit, it.age_ms)),
+        }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        // The watchdog has not been waited for, so the group's number is still its own.
+        if let Some(watchdog) = &self.watchdog {
+            let _ = process::kill_process_group(Pid::from_child(watchdog), signal);
+        }
+    }
+}
+
+fn describe(rank: &Rank, exit: ExitStatus) -> (u8, String) {
+    let (number, last_line) = (rank.number, rank.relay.last_error_line());
+    let said = if last_line.is_empty() { last_line } else { format!(": {last_line}") };
+    match (exit.signal(), exit.code().unwrap_or(1)) {
+        (Some(libc::SIGKILL), _) => {
+            (137, format!("rank {number} was killed (SIGKILL), as happens when memory runs out"))
+        }
+        (Some(signal), _) => {
+            let name = signal_hook::low_level::signal_name(signal).unwrap_or("a signal");
+            (128 + signal as u8, format!("rank {number} died of {name}{said}"))
+        }
+        (None, code) => (code as u8, format!("rank {number} exited with status {code}{said}")),
+    }
+}
+
+impl Drop for Ranks {
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+        for process in self.ranks.iter_mut().map(|it| &mut it.process).chain(&mut self.watchdog) {
+            // A rank may have left the group.
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+        let deadline = Instant::now() + OUTPUT_GRACE;
+        self.ranks.iter().for_each(|rank| rank.relay.finish(deadline));
+    }
+}

@@ -1,0 +1,108 @@
+//! This process's team.
+
+use pyo3::exceptions::{PyOverflowError, PyValueError};
+use pyo3::prelude::*;
+use saltpan_client::team::{self, Element, Number, Reduction};
+use serde::de::{DeserializeOwned, IntoDeserializer, value};
+
+use crate::call::{finishing, waiting};
+use crate::connection::Connection;
+
+/// The key under which Python keeps its whole pickled state.
+const STATE_KEY: &str = "python";
+
+/// The calls of `saltpan.Team`, on bytes.
+#[pyclass(frozen, module = "saltpan._native")]
+pub struct Team(&'static team::Team);
+
+#[derive(FromPyObject, IntoPyObject)]
+enum NumberArg {
+    Float(Py<pyo3::types::PyFloat>),
+    Integer(i128),
+}
+
+fn named<T: DeserializeOwned>(name: &str) -> PyResult<T> {
+    T::deserialize(name.into_deserializer())
+        .map_err(|error: value::Error| PyValueError::new_err(format!("bad reduction: {error}")))
+}
+
+#[pymethods]
+impl Team {
+    #[new]
+    fn new(py: Python<'_>, connection: Option<&Connection>) -> PyResult<Self> {
+        waiting(py, || team::Team::join(connection.map(|it| &it.pool))).map(Self)
+    }
+
+    #[getter]
+    fn rank(&self) -> u32 {
+        self.0.rank()
+    }
+
+    #[getter]
+    fn size(&self) -> u32 {
+        self.0.size()
+    }
+
+    fn barrier(&self, py: Python<'_>) -> PyResult<()> {
+        waiting(py, || self.0.barrier())
+    }
+
+    fn broadcast(&self, py: Python<'_>, data: &[u8], root: u32) -> PyResult<Vec<u8>> {
+        waiting(py, || self.0.broadcast(data, root))
+    }
+
+    fn allgather(&self, py: Python<'_>, data: &[u8]) -> PyResult<Vec<Vec<u8>>> {
+        waiting(py, || self.0.allgather(data))
+    }
+
+    fn allreduce(&self, py: Python<'_>, data: &[u8], dtype: &str, op: &str) -> PyResult<Vec<u8>> {
+        let (element, reduction) = (named(dtype)?, named(op)?);
+        waiting(py, || self.0.allreduce(data, element, reduction))
+    }
+
+    fn allreduce_number(&self, py: Python<'_>, value: NumberArg, op: &str) -> PyResult<NumberArg> {
+        let reduction: Reduction = named(op)?;
+        let own = Number::to_le_bytes(match value {
+            NumberArg::Float(value) => Number::Float(value.bind(py).value()),
+            NumberArg::Integer(value) => Number::Integer(value),
+        });
+        let result = waiting(py, || self.0.allreduce(&own, Element::Number, reduction))?;
+        match result.try_into().map(Number::from_le_bytes) {
+            Ok(Number::Float(value)) => Ok(NumberArg::Float(value.into_pyobject(py)?.unbind())),
+            Ok(Number::Integer(value)) => Ok(NumberArg::Integer(value)),
+            _ => Err(PyOverflowError::new_err("the result does not fit in 128 bits; use floats")),
+        }
+    }
+
+    fn begin_loop(&self, py: Python<'_>, connection: Option<&Connection>, count: u64) -> PyResult<bool> {
+        waiting(py, || self.0.begin_loop(connection.map(|it| &it.pool), count))
+    }
+
+    /// The step's number, and the id of its batch.
+    fn next_step(&self, py: Python<'_>) -> PyResult<Option<(u64, String)>> {
+        Ok(waiting(py, || self.0.next_step())?.map(|step| (step.number, step.batch.to_string())))
+    }
+
+    fn finish(&self, py: Python<'_>) -> PyResult<()> {
+        waiting(py, || self.0.finish())
+    }
+
+    fn leave_loop(&self, py: Python<'_>) {
+        // It fails only in a forked child or beside another call, neither of which is in the loop.
+        let _ = py.detach(|| self.0.leave_loop());
+    }
+
+    fn state(&self, py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
+        finishing(py, || self.0.with_state(|state| state.get(STATE_KEY).cloned()))
+    }
+
+    fn set_state(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
+        finishing(py, || self.0.with_state(|state| drop(state.insert(STATE_KEY.into(), data.into()))))
+    }
+}
+
+/// Enters or leaves a block whose changes a job may repeat.
+#[pyfunction]
+pub fn set_repeatable(is_entering: bool) {
+    if is_entering { team::begin_repeatable() } else { team::end_repeatable() }
+}

@@ -1,0 +1,16 @@
+"""Lets a job that uses steps change the pool outside them."""
+
+import contextlib
+from collections.abc import Iterator
+
+from saltpan import _native
+
+
+@contextlib.contextmanager
+def repeatable() -> Iterator[None]:
+    """The changes in this block do no harm if they are made twice."""
+    _native.set_repeatable(True)
+    try:
+        yield
+    finally:
+        _native.set_repeatable(False)
