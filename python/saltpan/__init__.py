@@ -21,15 +21,18 @@ from saltpan.errors import (
     InDoubt,
     NoSpace,
     NotFound,
+    NotRepeatable,
     OutcomeUnknown,
     PermissionDenied,
     RangeLost,
     Refused,
+    TeamBroken,
     Unavailable,
 )
 from saltpan.group import Group
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
+from saltpan.teams import Step, Team, team
 from saltpan.transaction import Transaction
 from saltpan.views import pinned
 
@@ -46,15 +49,20 @@ __all__ = [
     "InDoubt",
     "NoSpace",
     "NotFound",
+    "NotRepeatable",
     "OutcomeUnknown",
     "PermissionDenied",
     "Pool",
     "RangeLost",
     "Refused",
     "Snapshot",
+    "Step",
+    "Team",
+    "TeamBroken",
     "Transaction",
     "Unavailable",
     "__version__",
     "connect",
     "pinned",
+    "team",
 ]

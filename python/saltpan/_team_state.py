@@ -6,11 +6,13 @@ that a step has replaced is replaced, since the program may still need the first
 """
 
 import pickle
+from collections import deque
 from typing import Any
 
 import numpy as np
 
 _Path = tuple[Any, ...]
+_MAX_DEPTH = 4
 
 
 class State:
@@ -22,35 +24,40 @@ class State:
 
     def __init__(self, saved: bytes | None) -> None:
         self.values: dict[Any, Any] = {}
-        self._given: dict[_Path, Any] = {}
-        """The objects that were in it when the present loop began."""
-        self._replaced: set[_Path] = set()
-        """Where a step, of any loop, has put another object."""
-        self._loaded: dict[_Path, Any] = {}
+        self._loops = 0
+        self._given: dict[_Path, tuple[Any, int]] = {}
+        """The objects that the program put in outside the steps, and before which loop."""
+        self._saved: dict[_Path, Any] = {}
+        """The objects that were in it when it was last saved or restored."""
         self.restore(saved)
 
     def enter_loop(self) -> None:
         """Note the objects that the steps start from."""
-        self._given = _objects(self.values)
+        self._loops += 1
+        for path, value in _objects(self.values).items():
+            if self._saved.get(path) is not value:
+                self._given[path] = value, self._loops
 
     def dumps(self) -> bytes:
         """What to commit."""
-        now = _objects(self.values)
-        self._replaced |= {path for path, it in self._given.items() if now.get(path, it) is not it}
-        return pickle.dumps((self.values, [path for path in now if path in self._replaced]))
+        self._saved = _objects(self.values)
+        origins = {path: self._origin(path, self._saved.get(path)) for path in self._given}
+        return pickle.dumps((self.values, origins))
 
     def restore(self, saved: bytes | None) -> None:
         """Go back to what was committed."""
-        values, replaced = pickle.loads(saved) if saved else ({}, [])
-        self._replaced = set(replaced)
+        values, self._origins = pickle.loads(saved) if saved else ({}, {})
         self._put_back(self.values, values, ())
-        loaded, now = _objects(values), _objects(self.values)
-        self._loaded |= {path: it for path, it in loaded.items() if now.get(path) is it}
+        self._saved = _objects(self.values)
+
+    def _origin(self, path: _Path, value: Any) -> int | None:
+        given, loop = self._given.get(path, (None, None))
+        return loop if given is value else None
 
     def _put_back(self, old: Any, new: Any, path: _Path) -> Any:
         """Give `old` the contents of `new` and return it, or else return `new`."""
-        is_programs = self._loaded.get(path) is not old
-        if type(old) is not type(new) or (is_programs and path in self._replaced):
+        was_replaced = self._origin(path, old) not in (None, self._origins.get(path))
+        if was_replaced or type(old) is not type(new):
             return new
         if isinstance(old, dict) and len(path) < _MAX_DEPTH:
             items = [(k, self._put_back(old.get(k), it, (*path, k))) for k, it in new.items()]
@@ -71,9 +78,6 @@ class State:
         elif not _copy_attributes(old, new):
             return new
         return old
-
-
-_MAX_DEPTH = 4
 
 
 def _copy_attributes(old: Any, new: Any) -> bool:

@@ -89,3 +89,14 @@ class PermissionDenied(Error):
 
 class Deadlock(Error):
     """Waiting for these locks would never end. Declare all the ranges in one transaction."""
+
+
+class TeamBroken(Error):
+    """A rank or its node is gone, or the ranks have made different calls. Let the process end.
+
+    After the loss of a node, `saltpan run` starts all ranks again.
+    """
+
+
+class NotRepeatable(Error):
+    """A restart of the job would make this change twice, or lose it. Make it in a step."""

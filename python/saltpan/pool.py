@@ -22,6 +22,7 @@ from saltpan import _access, _dask, _encoding, _html, _native
 from saltpan._client import Client
 from saltpan._fencing import unless_given_up
 from saltpan._node import Pin
+from saltpan._repeatable import repeatable
 from saltpan._revision import STAGING_PREFIX as STAGING_PREFIX
 from saltpan._revision import Revision
 from saltpan.account import Account
@@ -387,6 +388,7 @@ class Pool(Client):
             on_error.pop_all()
         return Pin(version, kept), described
 
+    @repeatable()
     def _snapshot_through_log(self, prefix: str, is_wanted: _Choice) -> Snapshot | None:
         """A named snapshot is made in one log entry, so no other change can hold it up."""
         start = f"{_PASSING_PREFIX}/{os.geteuid()}/"

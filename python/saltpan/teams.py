@@ -88,7 +88,8 @@ class Team:
         """Combine the numbers of all ranks, or their arrays element by element.
 
         The result has the same bits on every rank, and for the same number of ranks wherever they
-        run. Its dtype is the one that `np.sum`, or the like, would give. A NaN always wins.
+        run. An array gets the dtype that `np.sum`, or the like, would give. Single floats are
+        combined in double precision. A NaN always wins.
         """
         if op not in ("sum", "prod", "min", "max"):
             raise ValueError(f"op is 'sum', 'prod', 'min' or 'max', not {op!r}")
@@ -138,9 +139,9 @@ class Team:
     def _loop(self, count: int) -> Iterator[Step]:
         has_run = self._native.begin_loop(_connection(), count)
         try:
+            self._state.enter_loop()
             if has_run:
                 self._state.restore(self._native.state())
-            self._state.enter_loop()
             while begun := self._native.next_step():
                 step = Step(self, *begun)
                 try:

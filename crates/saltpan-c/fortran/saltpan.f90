@@ -20,11 +20,16 @@ module saltpan
   public :: saltpan_copy_out, saltpan_copy_in, saltpan_pin, saltpan_unpin, saltpan_locate
   public :: saltpan_begin_batch
   public :: saltpan_version, saltpan_id, saltpan_outcome, saltpan_wait_for_change
+  public :: saltpan_team_join, saltpan_barrier, saltpan_broadcast, saltpan_allreduce
+  public :: saltpan_allgather, saltpan_steps, saltpan_once, saltpan_next_step, saltpan_step_id
+  public :: saltpan_finish, saltpan_set_state, saltpan_get_state
+  public :: saltpan_begin_repeatable, saltpan_end_repeatable
 
   integer, parameter, public :: saltpan_ok = 0, saltpan_range_lost = 1, saltpan_unavailable = 2, &
     saltpan_refused = 3, saltpan_no_space = 4, saltpan_outcome_unknown = 5, &
     saltpan_not_found = 6, saltpan_already_exists = 7, saltpan_permission_denied = 8, &
-    saltpan_deadlock = 9, saltpan_bad_index = 10, saltpan_bad_value = 11
+    saltpan_deadlock = 9, saltpan_bad_index = 10, saltpan_bad_value = 11, &
+    saltpan_team_broken = 12, saltpan_not_repeatable = 13
 
   ! The length of a string that can hold any id.
   integer, parameter, public :: saltpan_id_length = 64
@@ -35,6 +40,11 @@ module saltpan
 
   type, public :: saltpan_array
     type(c_ptr) :: handle = c_null_ptr
+  end type
+
+  type, public :: saltpan_team
+    type(c_ptr) :: handle = c_null_ptr
+    integer :: rank = -1, size = -1
   end type
 
   type, public :: saltpan_span
@@ -59,6 +69,28 @@ module saltpan
     module procedure view_i1_1, view_i1_2, view_i1_3, view_i1_4, view_i1_5, view_i1_6, view_i1_7
     module procedure view_i4_1, view_i4_2, view_i4_3, view_i4_4, view_i4_5, view_i4_6, view_i4_7
     module procedure view_i8_1, view_i8_2, view_i8_3, view_i8_4, view_i8_5, view_i8_6, view_i8_7
+  end interface
+
+  ! These take a scalar, or an array of any rank, of reals or integers of 4 or 8 bytes. The `op` of
+  ! a reduction is "sum", which is the default, "prod", "min" or "max".
+  interface saltpan_broadcast
+    module procedure broadcast_f4, broadcast_f8, broadcast_i4, broadcast_i8
+  end interface
+
+  interface saltpan_allreduce
+    module procedure allreduce_f4, allreduce_f8, allreduce_i4, allreduce_i8
+  end interface
+
+  interface saltpan_allgather
+    module procedure allgather_f4, allgather_f8, allgather_i4, allgather_i8
+  end interface
+
+  interface saltpan_set_state
+    module procedure set_state_f4, set_state_f8, set_state_i4, set_state_i8
+  end interface
+
+  interface saltpan_get_state
+    module procedure get_state_f4, get_state_f8, get_state_i4, get_state_i8
   end interface
 
   integer, parameter :: reading = 0, writing = 1, updating = 2, appending = 3
@@ -558,4 +590,7 @@ contains
     call check(c_locate(pool%handle, range%c, min(size(nodes), size(bytes)), nodes, bytes, count), &
       stat)
   end subroutine
+
+  include "saltpan_team.inc"
+  include "saltpan_team_types.inc"
 end module

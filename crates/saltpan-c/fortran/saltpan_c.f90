@@ -306,6 +306,110 @@ module saltpan_c
       character(kind=c_char), intent(in) :: id(*)
       integer(c_int) :: committed
     end function
+
+    integer(c_int) function c_team_join(pool, team) &
+        bind(c, name="saltpan_team_join")
+      import
+      type(c_ptr), value :: pool
+      type(c_ptr) :: team
+    end function
+
+    integer(c_int) function c_team_rank(team) &
+        bind(c, name="saltpan_team_rank")
+      import
+      type(c_ptr), value :: team
+    end function
+
+    integer(c_int) function c_team_size(team) &
+        bind(c, name="saltpan_team_size")
+      import
+      type(c_ptr), value :: team
+    end function
+
+    integer(c_int) function c_barrier(team) &
+        bind(c, name="saltpan_barrier")
+      import
+      type(c_ptr), value :: team
+    end function
+
+    integer(c_int) function c_finish(team) &
+        bind(c, name="saltpan_finish")
+      import
+      type(c_ptr), value :: team
+    end function
+
+    integer(c_int) function c_broadcast(team, data, bytes, root) &
+        bind(c, name="saltpan_broadcast")
+      import
+      type(c_ptr), value :: team, data
+      integer(c_size_t), value :: bytes
+      integer(c_int), value :: root
+    end function
+
+    integer(c_int) function c_allreduce(team, values, count, dtype, op) &
+        bind(c, name="saltpan_allreduce")
+      import
+      type(c_ptr), value :: team, values
+      integer(c_size_t), value :: count
+      character(kind=c_char), intent(in) :: dtype(*)
+      integer(c_int), value :: op
+    end function
+
+    integer(c_int) function c_allgather(team, own, bytes, all) &
+        bind(c, name="saltpan_allgather")
+      import
+      type(c_ptr), value :: team, own, all
+      integer(c_size_t), value :: bytes
+    end function
+
+    integer(c_int) function c_steps(team, count) &
+        bind(c, name="saltpan_steps")
+      import
+      type(c_ptr), value :: team
+      integer(c_int64_t), value :: count
+    end function
+
+    integer(c_int) function c_next_step(team, number) &
+        bind(c, name="saltpan_next_step")
+      import
+      type(c_ptr), value :: team
+      integer(c_int64_t) :: number
+    end function
+
+    type(c_ptr) function c_step_id(team) &
+        bind(c, name="saltpan_step_id")
+      import
+      type(c_ptr), value :: team
+    end function
+
+    integer(c_int) function c_set_state(team, key, data, bytes) &
+        bind(c, name="saltpan_set_state")
+      import
+      type(c_ptr), value :: team, data
+      character(kind=c_char), intent(in) :: key(*)
+      integer(c_size_t), value :: bytes
+    end function
+
+    integer(c_int) function c_get_state(team, key, data, bytes, found) &
+        bind(c, name="saltpan_get_state")
+      import
+      type(c_ptr), value :: team, data
+      character(kind=c_char), intent(in) :: key(*)
+      integer(c_size_t), value :: bytes
+      integer(c_int) :: found
+    end function
+
+    subroutine c_begin_repeatable(team) &
+        bind(c, name="saltpan_begin_repeatable")
+      import
+      type(c_ptr), value :: team
+    end subroutine
+
+    subroutine c_end_repeatable(team) &
+        bind(c, name="saltpan_end_repeatable")
+      import
+      type(c_ptr), value :: team
+    end subroutine
   end interface
 
 contains

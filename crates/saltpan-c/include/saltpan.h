@@ -36,7 +36,9 @@ typedef enum {
     SALTPAN_PERMISSION_DENIED = 8,
     SALTPAN_DEADLOCK = 9,  /* Declare all the ranges in one transaction instead. */
     SALTPAN_BAD_INDEX = 10, /* An index lies outside the array. */
-    SALTPAN_BAD_VALUE = 11  /* Any other bad argument. */
+    SALTPAN_BAD_VALUE = 11, /* Any other bad argument. */
+    SALTPAN_TEAM_BROKEN = 12,   /* A rank or its node is gone, or the ranks disagree: exit. */
+    SALTPAN_NOT_REPEATABLE = 13 /* A restart of the job would make this change twice. */
 } saltpan_status;
 
 /* One line about this thread's last failure. Valid until its next failure. */
@@ -266,6 +268,72 @@ saltpan_status saltpan_begin_batch(saltpan_pool *pool, saltpan_txn **batch);
 saltpan_status saltpan_begin_part(saltpan_pool *pool, const char *batch_id,
                                   const saltpan_range *ranges, int count,
                                   const saltpan_options *options, saltpan_txn **txn);
+
+/* ---- Teams: the ranks of one job ----
+ *
+ * All ranks must make the same collective calls in the same order, each from one thread at a time. */
+
+typedef struct saltpan_team saltpan_team;
+
+/* Gives this process's team: from `saltpan run`, else from the environment of srun or mpiexec, else
+ * a team of one. It lasts as long as the process, and every call gives the same. From then on,
+ * making a group that exists, or an array that exists as asked, succeeds. */
+saltpan_status saltpan_team_join(saltpan_pool *pool, saltpan_team **team);
+
+/* This process's number, from 0, and the number of ranks. */
+int saltpan_team_rank(const saltpan_team *team);
+int saltpan_team_size(const saltpan_team *team);
+
+/* Returns once every rank has called it. */
+saltpan_status saltpan_barrier(saltpan_team *team);
+
+/* Copies the `data` of rank `root` into that of every other. */
+saltpan_status saltpan_broadcast(saltpan_team *team, void *data, size_t bytes, int root);
+
+typedef enum { SALTPAN_SUM = 0, SALTPAN_PROD = 1, SALTPAN_MIN = 2, SALTPAN_MAX = 3 } saltpan_op;
+
+/* Combines all ranks' `values` in place, element by element. `dtype` is "f4", "f8", "i4", "i8" or
+ * "u8". The result has the same bits for the same number of ranks, wherever they run. */
+saltpan_status saltpan_allreduce(saltpan_team *team, void *values, size_t count, const char *dtype,
+                                 saltpan_op op);
+
+/* Fills `all` with every rank's `own`, in order. Each gives the same number of `bytes`. */
+saltpan_status saltpan_allgather(saltpan_team *team, const void *own, size_t bytes, void *all);
+
+/* Enters a loop of `count` steps, or of one. It begins at the first that the job has not committed:
+ *
+ *     saltpan_steps(team, 30);
+ *     while (check(saltpan_next_step(team, &number)), number >= 0) {
+ *         saltpan_begin_part(pool, saltpan_step_id(team), ranges, 2, NULL, &txn);
+ *         ...
+ *         saltpan_end(txn);
+ *     }
+ *
+ * A restart repeats all code outside the steps. So from now on a write that is no part of a step,
+ * or a change to the catalog, is SALTPAN_NOT_REPEATABLE; so is this call, if there has been one. */
+saltpan_status saltpan_steps(saltpan_team *team, int64_t count);
+saltpan_status saltpan_once(saltpan_team *team);
+
+/* Commits the open step, if any, with all ranks' parts and states, and begins the next. `number`
+ * counts from 0, and is -1 once the loop is over. A process that exits inside a step fails. */
+saltpan_status saltpan_next_step(saltpan_team *team, int64_t *number);
+
+/* The id of the open step's batch, for saltpan_begin_part. Valid until the next step. */
+const char *saltpan_step_id(const saltpan_team *team);
+
+/* Commits the open step, and ends its loop for good. One rank's call ends it for all. */
+saltpan_status saltpan_finish(saltpan_team *team);
+
+/* This rank's state, of up to 1 MiB in all, is committed with each step and restored on a restart.
+ * If it has no such key, saltpan_get_state leaves `data` alone and sets `found` to 0. */
+saltpan_status saltpan_set_state(saltpan_team *team, const char *key, const void *data,
+                                 size_t bytes);
+saltpan_status saltpan_get_state(saltpan_team *team, const char *key, void *data, size_t bytes,
+                                 int *found);
+
+/* Between these, changes need be no part of a step. They must do no harm if they are made twice. */
+void saltpan_begin_repeatable(saltpan_team *team);
+void saltpan_end_repeatable(saltpan_team *team);
 
 /* ---- Outcomes ---- */
 

@@ -14,6 +14,7 @@ mod names;
 mod pool;
 mod range;
 mod status;
+mod team;
 mod transaction;
 
 #[global_allocator]

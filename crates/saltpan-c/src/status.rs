@@ -5,7 +5,7 @@ use std::ffi::{CString, c_char, c_int};
 use std::mem::ManuallyDrop;
 
 use saltpan_client::{deferring_signals, uncancelled};
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{Error, Reason, Result};
 
 thread_local! {
     static LAST_ERROR: RefCell<CString> = RefCell::default();
@@ -25,6 +25,8 @@ pub fn status(body: impl FnOnce() -> Result<()>) -> c_int {
 
 fn code(error: Error) -> c_int {
     match error {
+        Error::Because { reason: Reason::TeamBroken, .. } => 12,
+        Error::Because { reason: Reason::NotRepeatable, .. } => 13,
         Error::Because { .. } => code(error.without_reason()),
         Error::RangeLost { .. } => 1,
         Error::Unavailable(_) => 2,

@@ -14,6 +14,7 @@ use crate::job::JobArgs;
 use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
 use crate::moving::RenumberArgs;
+use crate::run::RunArgs;
 use crate::standin::UpArgs;
 use crate::upgrade::UpgradeArgs;
 use crate::words::node_id;
@@ -37,6 +38,7 @@ impl Args {
         let args = Self::try_parse_from(&words)?;
         let programs_words = match &args.command {
             Command::Exec { command, .. } => command.len(),
+            Command::Run(args) => args.command.len(),
             _ => 0,
         };
         let names_pool =
@@ -64,6 +66,8 @@ pub enum Command {
         #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
         command: Vec<OsString>,
     },
+    /// Run a job of many ranks, and see it through crashes and drains
+    Run(RunArgs),
     /// Print the flags that compile a C or Fortran program with libsaltpan
     #[command(after_help = "Examples:
   cc heat.c $(saltpan flags) -o heat

@@ -15,6 +15,14 @@ const DUPLICATE_NODE: u8 = 17;
 /// `EADDRINUSE`. It tells `up` to try a stand-in on another port.
 pub const PORT_IN_USE: u8 = 98;
 
+/// A job has ended early. `saltpan run` exits with the status of the rank that failed.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct JobFailed {
+    pub status: u8,
+    pub message: String,
+}
+
 /// The command line was not understood, or it only asked for help.
 pub fn usage(error: &clap::Error) -> ExitCode {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
@@ -34,7 +42,7 @@ pub fn failure(error: &anyhow::Error) -> ExitCode {
     let code = match error {
         _ if error.is::<PortInUse>() => PORT_IN_USE,
         _ if error.is::<DuplicateNode>() => DUPLICATE_NODE,
-        _ => FAILED,
+        _ => error.downcast_ref().map_or(FAILED, |job: &JobFailed| job.status),
     };
     report(&format!("{error:#}"), code)
 }

@@ -17,6 +17,7 @@ mod moving;
 mod package;
 mod preload;
 mod resume;
+mod run;
 mod standin;
 mod status;
 mod table;
@@ -48,6 +49,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Down => standin::down(target.dir()?),
         Command::Exec { node: Some(node), command } => standin::exec(target.dir()?, node, &command),
         Command::Exec { node: None, command } => preload::exec(&command, &target.environment()),
+        Command::Run(args) => run::run(&target, args),
         Command::Flags { fortran, cflags, libs } => package::print_flags(fortran, cflags, libs),
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),

@@ -3,6 +3,7 @@
 use saltpan_proto::check_name;
 use saltpan_proto::local::{Call, Reply};
 
+use crate::team::guard;
 use crate::wire::unpack;
 use crate::{
     ArrayInfo, ArraySpec, CatalogChange, Edit, Error, GroupInfo, Pool, Result, Revision, Version,
@@ -11,9 +12,18 @@ use crate::{
 impl Pool {
     /// Makes an array of its fill value, and the groups above it that are missing. Without a Unix
     /// mode such as `0o640`, it gets the one that its group and the umask give it.
+    ///
+    /// In a job, an array that exists as asked is opened.
     pub fn create(&self, spec: ArraySpec, mode: impl Into<Option<u16>>) -> Result<ArrayInfo> {
-        let name = spec.name.clone();
-        self.make(Edit::CreateArray { spec, mode: mode.into() }, || self.open(&name))
+        let edit = Edit::CreateArray { spec: spec.clone(), mode: mode.into() };
+        match self.make(edit, || self.open(&spec.name)) {
+            Err(taken @ Error::AlreadyExists(_)) if guard::is_job() => self
+                .open(&spec.name)
+                .ok()
+                .filter(|it| guard::is_as_asked(&it.spec, &spec))
+                .ok_or(taken),
+            made => made,
+        }
     }
 
     /// Makes a group with these attributes and this layout, as [`Edit::CreateGroup`] does.
@@ -24,6 +34,7 @@ impl Pool {
         mode: Option<u16>,
         exist_ok: bool,
     ) -> Result<GroupInfo> {
+        let exist_ok = exist_ok || guard::is_job();
         let edit = Edit::CreateGroup { name: name.into(), attrs, layout, mode, exist_ok };
         self.make(edit, || self.open_group(name))
     }

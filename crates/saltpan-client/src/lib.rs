@@ -47,6 +47,7 @@ mod remote;
 mod session;
 mod signals;
 pub mod spill;
+pub mod team;
 mod transaction;
 mod trap;
 pub mod trust;

@@ -13,6 +13,7 @@ use crate::interrupt::WaitLimit;
 use crate::per_process::ProcessOwned;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
+use crate::team::guard;
 use crate::wire::{unexpected, unpack};
 use crate::{
     ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, Hints, Index, Intent,
@@ -118,7 +119,10 @@ impl Pool {
 
     /// [`Self::change`], for a caller with a further step that may fail after the change is made.
     pub fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
-        let mut change = change.spelled_out();
+        guard::change(self, change.spelled_out(), |change| self.send_change(change))
+    }
+
+    fn send_change(&self, mut change: CatalogChange) -> Result<TxnId> {
         if let CatalogChange::Revise { revision, .. } = &mut change {
             apply_umask(revision);
         }
@@ -219,6 +223,14 @@ impl Pool {
         ranges: &[(Declared, Hints)],
         options: BeginOptions,
     ) -> Result<Transaction> {
+        guard::begin(self, ranges, options, |options| self.send_begin(ranges, options))
+    }
+
+    fn send_begin(
+        &self,
+        ranges: &[(Declared, Hints)],
+        options: BeginOptions,
+    ) -> Result<Transaction> {
         let session = self.session()?;
         let remote = Remote::new(&session.link);
         let call = Call::Begin {
@@ -262,6 +274,7 @@ impl Pool {
         let call = Call::BeginBatch { txn: remote.handle, thread: thread_id() };
         match session.link.call(call, WaitLimit::interruptible(Some(ANSWER_LIMIT)))? {
             Reply::Begun { id, version, .. } => {
+                guard::fence_in(self, id);
                 Ok(Batch(Transaction::of_batch(session, remote, (id, version))))
             }
             other => Err(unexpected(&other)),

@@ -14,6 +14,7 @@ use crate::interrupt::{WaitLimit, running_time};
 use crate::per_process::ProcessOwned;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
+use crate::team::guard;
 use crate::view::interleaved;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
@@ -301,6 +302,10 @@ impl Transaction {
 
     /// [`Self::commit`], with a revision that happens with it or refuses it.
     pub fn commit_revised(&self, revision: Option<Revision>) -> Result<Committed> {
+        guard::commit(self.id, revision, |revision| self.send_commit(revision))
+    }
+
+    fn send_commit(&self, revision: Option<Revision>) -> Result<Committed> {
         let deadline = running_time() + END_LIMIT;
         let open = self.end()?.ok_or_else(ended)?;
         let txn = open.remote.handle;
@@ -335,6 +340,7 @@ impl Transaction {
     /// Ends the transaction and discards its writes. Views that are kept stay readable, with what
     /// they held. Aborting a transaction that has ended does nothing.
     pub fn abort(&self) -> Result<()> {
+        guard::forget(self.id);
         let start = running_time();
         let Some(open) = self.end()? else { return Ok(()) };
         if !open.writes() {

@@ -206,7 +206,7 @@ macro_rules! unpack {
 pub(crate) use unpack;
 
 /// The error for an answer that does not go with its call.
-pub(crate) fn unexpected(reply: &Reply) -> Error {
+pub(crate) fn unexpected(reply: &impl std::fmt::Debug) -> Error {
     let shown: String = format!("{reply:?}").chars().take(40).collect();
     Error::Unavailable(format!("the node answered {shown}; install matching versions of saltpan"))
 }

@@ -112,9 +112,9 @@ impl std::fmt::Display for Op {
         match self {
             Self::Barrier => f.write_str("barrier"),
             Self::Broadcast { root } => write!(f, "broadcast from rank {root}"),
-            Self::Reduce { reduction, element, count } => {
-                f.write_str(&format!("allreduce ({reduction:?} of {count} {element:?})").to_lowercase())
-            }
+            Self::Reduce { reduction, element, count } => f.write_str(
+                &format!("allreduce ({reduction:?} of {count} {element:?})").to_lowercase(),
+            ),
             Self::Allgather => f.write_str("allgather"),
             Self::Gather | Self::Announce => f.write_str("the next step"),
         }

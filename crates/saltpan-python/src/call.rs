@@ -79,6 +79,8 @@ fn made<'py>(py: Python<'py>, message: &str, error: Error) -> PyResult<Bound<'py
         Error::Because { reason, ref name, .. } => {
             let exception = match reason {
                 Reason::Conflict(_) => plain("Conflict")?,
+                Reason::TeamBroken => plain("TeamBroken")?,
+                Reason::NotRepeatable => plain("NotRepeatable")?,
                 Reason::InDoubt => plain("InDoubt")?,
                 _ => made(py, message, error.clone().without_reason())?,
             };

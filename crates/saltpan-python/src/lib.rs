@@ -10,6 +10,7 @@ mod connection;
 mod legacy;
 mod scope;
 mod subscript;
+mod team;
 mod transaction;
 mod view;
 
@@ -39,11 +40,13 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<catalog::Listing>()?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<scope::Scope>()?;
+    module.add_class::<team::Team>()?;
     module.add_class::<transaction::Transaction>()?;
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
     module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;
+    module.add_function(wrap_pyfunction!(team::set_repeatable, module)?)?;
     module.add_function(wrap_pyfunction!(system_call_advice, module)?)?;
     module.add_function(wrap_pyfunction!(subscript::view_at, module)?)?;
     module.add_function(wrap_pyfunction!(subscript::watch_subscripts, module)?)

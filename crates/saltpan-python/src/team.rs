@@ -74,7 +74,12 @@ impl Team {
         }
     }
 
-    fn begin_loop(&self, py: Python<'_>, connection: Option<&Connection>, count: u64) -> PyResult<bool> {
+    fn begin_loop(
+        &self,
+        py: Python<'_>,
+        connection: Option<&Connection>,
+        count: u64,
+    ) -> PyResult<bool> {
         waiting(py, || self.0.begin_loop(connection.map(|it| &it.pool), count))
     }
 
@@ -97,7 +102,9 @@ impl Team {
     }
 
     fn set_state(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
-        finishing(py, || self.0.with_state(|state| drop(state.insert(STATE_KEY.into(), data.into()))))
+        finishing(py, || {
+            self.0.with_state(|state| drop(state.insert(STATE_KEY.into(), data.into())))
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod advice;
 mod page;
+mod steps;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -10,6 +11,7 @@ use anyhow::{Context, Result, bail};
 use saltpan_proto::Size;
 use saltpan_proto::job::{Activity, JobRecord};
 
+use self::steps::Steps;
 use crate::accounts::{user_id, user_name};
 use crate::table;
 use crate::target::Target;
@@ -35,26 +37,47 @@ pub struct JobArgs {
 
 pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
     let uid = args.user.as_deref().map(user_id).transpose()?;
-    let mut jobs = target.connect()?.jobs(args.job.as_deref())?;
+    let pool = target.connect()?;
+    let mut jobs = pool.jobs(args.job.as_deref())?;
     jobs.retain(|job| uid.is_none_or(|uid| uid == job.uid));
     let job = match (&args.job, &jobs[..]) {
-        (None, _) => None,
+        (None, _) | (_, []) => None,
         (_, [job]) => Some(job),
-        (Some(name), []) => bail!("no node remembers a job {name:?} of yours; see `saltpan job`"),
         (Some(name), _) => bail!("several users have a job {name:?}; add --user"),
+    };
+    let owner = job.map(|job| job.uid).or(uid).unwrap_or(rustix::process::geteuid().as_raw());
+    let steps = match args.job.as_ref().map(|name| (name, Steps::of(&pool, owner, name))) {
+        // The nodes answer even while the directory does not.
+        Some((_, steps)) if job.is_some() => steps.ok().flatten(),
+        Some((name, steps)) => match steps?.filter(|_| args.html.is_none()) {
+            None => bail!("no node remembers a job {name:?} of yours; see `saltpan job`"),
+            steps => steps,
+        },
+        None => None,
     };
     if let Some((job, path)) = job.zip(args.html.as_ref()) {
         std::fs::write(path, page::render(job)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let mut out = io::stdout();
-    match (job, args.json) {
+    match (&args.job, args.json) {
         (None, true) => writeln!(out, "{}", serde_json::to_string_pretty(&jobs)?)?,
-        (Some(job), true) => writeln!(out, "{}", serde_json::to_string_pretty(job)?)?,
+        (Some(_), true) => {
+            writeln!(out, "{}", serde_json::to_string_pretty(&Whole { job, steps })?)?
+        }
         (None, false) => print_list(&jobs)?,
-        (Some(job), false) => print_report(job)?,
+        (Some(_), false) => print_report(job, steps)?,
     }
     Ok(())
+}
+
+/// What the nodes remember of a job, and what the pool keeps.
+#[derive(serde::Serialize)]
+struct Whole<'a> {
+    #[serde(flatten)]
+    job: Option<&'a JobRecord>,
+    #[serde(flatten)]
+    steps: Option<Steps>,
 }
 
 fn print_list(jobs: &[JobRecord]) -> io::Result<()> {
@@ -76,9 +99,11 @@ fn print_list(jobs: &[JobRecord]) -> io::Result<()> {
     table::print(&headings, jobs.iter().map(row))
 }
 
-fn print_report(job: &JobRecord) -> io::Result<()> {
+fn print_report(job: Option<&JobRecord>, steps: Option<Steps>) -> io::Result<()> {
     let mut out = io::stdout();
-    writeln!(out, "{}\n{}", title(job), summary(job))?;
+    job.iter().try_for_each(|job| writeln!(out, "{}\n{}", title(job), summary(job)))?;
+    steps.iter().try_for_each(|steps| writeln!(out, "{}", steps.text()))?;
+    let Some(job) = job else { return Ok(()) };
     for Section { headings, rows } in sections(job) {
         writeln!(out)?;
         table::print(headings, rows)?;

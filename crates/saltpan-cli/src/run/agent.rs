@@ -13,11 +13,11 @@ use saltpan_client::team::record::{Phase, Plan, Record, digest};
 use saltpan_proto::team::{Post, Report, TeamCall, TeamReply};
 use saltpan_proto::{Incarnation, codec};
 
+pub use super::decision::LOST_AFTER;
 use super::decision::{Decider, Heard, Limits, Status};
 use super::launch::{Launch, Site};
 use super::output::Output;
 use super::ranks::Ranks;
-pub use super::decision::LOST_AFTER;
 
 /// What the agents of one process share.
 pub struct Job {
@@ -49,7 +49,8 @@ impl Job {
         let record = Record::read(pool, &self.launch.name)?;
         let mut newest = self.newest.lock();
         let Some(record) = record else {
-            newest.0.phase = Phase::Stopped { status: 1, why: "the job's record was deleted".into() };
+            newest.0.phase =
+                Phase::Stopped { status: 1, why: "the job's record was deleted".into() };
             bail!("no record");
         };
         // Reads through different nodes may be answered out of order.
@@ -99,7 +100,8 @@ impl Agent {
         let agent = |site: &Site| {
             let name = digest([job.launch.id.clone().into(), site.socket.clone().into()]);
             let claim = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?);
-            let problem = || format!("node {} has two launchers; use --ntasks-per-node=1", site.node);
+            let problem =
+                || format!("node {} has two launchers; use --ntasks-per-node=1", site.node);
             Ok(Arc::new(Self {
                 job: job.clone(),
                 site: site.clone(),
@@ -156,7 +158,8 @@ impl Agent {
     /// True if it has changed the plan.
     fn tick(&self, memory: &mut Memory) -> Result<bool> {
         let launch = &self.job.launch;
-        let pool = memory.pool.take().map_or_else(|| Pool::connect_socket(&self.site.socket), Ok)?;
+        let pool =
+            memory.pool.take().map_or_else(|| Pool::connect_socket(&self.site.socket), Ok)?;
         let pool = memory.pool.insert(pool).clone();
         let record = self.job.read(&pool)?;
         let is_open = matches!(record.plan.phase, Phase::Starting | Phase::Running);

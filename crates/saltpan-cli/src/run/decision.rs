@@ -67,7 +67,13 @@ struct Survey<'a> {
 impl Decider {
     pub fn new(limits: Limits, now: Instant) -> Self {
         let attempt_since = (0, now);
-        Self { limits, last_contact: now, in_contact_since: now, attempt_since, trouble_since: None }
+        Self {
+            limits,
+            last_contact: now,
+            in_contact_since: now,
+            attempt_since,
+            trouble_since: None,
+        }
     }
 
     /// The agent has read the plan and posted.
@@ -81,12 +87,17 @@ impl Decider {
     }
 
     /// The next plan, if this one is to change. The time is also given in seconds since 1970.
-    pub fn decide(&mut self, plan: &Plan, board: &Board, (now, now_s): (Instant, u64)) -> Option<Plan> {
+    pub fn decide(
+        &mut self,
+        plan: &Plan,
+        board: &Board,
+        (now, now_s): (Instant, u64),
+    ) -> Option<Plan> {
         let mut plan = plan.clone();
         plan.uses_steps |= board.values().any(|it| it.status.uses_steps);
         if plan.phase == Phase::Starting {
-            let is_time =
-                board.len() >= self.limits.expected_nodes || now - self.attempt_since.1 > LOST_AFTER;
+            let is_time = board.len() >= self.limits.expected_nodes
+                || now - self.attempt_since.1 > LOST_AFTER;
             return is_time.then(|| self.start(plan, board));
         }
         let survey = self.survey(&plan, board, now);
@@ -109,9 +120,11 @@ impl Decider {
         match (fault, failure) {
             (Some(why), _) if plan.uses_steps => Some(self.restart(plan, board, why, now_s)),
             (Some(_), _) if waits_for(|ranks| ranks.running > 0) => None,
-            (Some(why), _) => {
-                Some(stop(plan, 1, format!("{why}, and a job that has begun no step is not restarted")))
-            }
+            (Some(why), _) => Some(stop(
+                plan,
+                1,
+                format!("{why}, and a job that has begun no step is not restarted"),
+            )),
             _ if waits_for(|ranks| ranks.is_culprit_running) => None,
             (None, failure) => failure.map(|it| stop(plan, it.status, it.words.clone())),
         }
@@ -178,7 +191,9 @@ impl Survey<'_> {
         let is_disturbed = !nodes(|it| it.report.is_disturbed).is_empty();
         (said(&self.lost, "lost").or_else(|| said(&nodes(|it| it.is_disrupted), "restarted")))
             .or_else(|| said(unreachable.as_slice(), "out of reach"))
-            .or_else(|| is_leaving.then(|| said(&draining, "drained").unwrap_or("a drain began".into())))
+            .or_else(|| {
+                is_leaving.then(|| said(&draining, "drained").unwrap_or("a drain began".into()))
+            })
             .or_else(|| self.failure().filter(|_| is_disturbed).map(|it| it.words.clone()))
     }
 

@@ -60,14 +60,19 @@ impl Launch {
                     false => node % tasks == task,
                 };
                 let own = pool.nodes.iter().filter(|node| is_own(node.id.0));
-                let own = own.map(|it| Site { node: it.id, socket: it.socket.clone(), is_stand_in: true });
+                let own = own.map(|it| Site {
+                    node: it.id,
+                    socket: it.socket.clone(),
+                    is_stand_in: true,
+                });
                 (own.collect(), if is_attached { tasks as usize } else { pool.running().count() })
             }
             _ => {
                 let pool = Pool::connect()?;
                 let dir = pool.socket().parent().and_then(Path::parent);
                 stand_ins = dir.and_then(|dir| StandIns::open(dir).ok());
-                let site = Site { node: pool.node(), socket: pool.socket().into(), is_stand_in: false };
+                let site =
+                    Site { node: pool.node(), socket: pool.socket().into(), is_stand_in: false };
                 (vec![site], tasks as usize)
             }
         };

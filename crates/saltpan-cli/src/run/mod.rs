@@ -59,7 +59,9 @@ fn job_name(text: &str) -> Result<String, String> {
         && text.chars().all(|it| it.is_alphanumeric() || "._-+".contains(it));
     match is_plain && text.chars().count() <= MAX_LABEL_CHARS {
         true => Ok(text.into()),
-        false => Err(format!("use up to {MAX_LABEL_CHARS} letters and digits, and ._-+ between them")),
+        false => {
+            Err(format!("use up to {MAX_LABEL_CHARS} letters and digits, and ._-+ between them"))
+        }
     }
 }
 
@@ -88,7 +90,9 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
         }
         match plan.phase {
             Phase::Finished => return Ok(()),
-            Phase::Stopped { status, why } => return Err(stopped(name, plan.uses_steps, status, why)),
+            Phase::Stopped { status, why } => {
+                return Err(stopped(name, plan.uses_steps, status, why));
+            }
             // An agent whose node is frozen cannot see to this itself.
             _ => agents.iter().for_each(|agent| agent.kill_ranks_before(plan.attempt)),
         }
@@ -102,7 +106,9 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
             return Ok(());
         }
         if silence > CONTACT_LIMIT {
-            bail!("this launcher has lost the pool; job {name} may go on elsewhere: see `saltpan job {name}`");
+            bail!(
+                "this launcher has lost the pool; job {name} may go on elsewhere: see `saltpan job {name}`"
+            );
         }
         std::thread::sleep(LOOK_EVERY);
     }
@@ -127,7 +133,8 @@ fn record_stop(job: &Arc<Job>, phase: Phase) {
         let recording = std::thread::spawn(move || {
             let pool = job.launch.connect().ok()?;
             let record = Record::read(&pool, &job.launch.name).ok()??;
-            let is_own = record.plan.launch == job.launch.id && record.plan.phase != Phase::Finished;
+            let is_own =
+                record.plan.launch == job.launch.id && record.plan.phase != Phase::Finished;
             let plan = Plan { phase, uses_steps: job.uses_steps(), ..record.plan.clone() };
             is_own.then(|| record.replace(&pool, &plan))
         });

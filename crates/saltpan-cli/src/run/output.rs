@@ -42,7 +42,8 @@ struct Shared {
 
 impl Output {
     pub fn new(is_alone: bool) -> Self {
-        let style = ProgressStyle::with_template("step {pos}/{len} {wide_bar} {elapsed}, {eta} left");
+        let style =
+            ProgressStyle::with_template("step {pos}/{len} {wide_bar} {elapsed}, {eta} left");
         let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
         let last_line = (!is_alone && bar.is_hidden()).then(|| Mutex::new((Instant::now(), 0)));
         Self { bar, last_line }
@@ -70,7 +71,8 @@ impl Output {
     pub fn announce(&self, plan: &Plan) {
         if let (Phase::Running, Some(restart)) = (&plan.phase, plan.restarts.last()) {
             let nodes = std::collections::BTreeSet::from_iter(&plan.placement).len();
-            let (nodes, steps) = (count(nodes, "node"), count(restart.after_steps as usize, "step"));
+            let (nodes, steps) =
+                (count(nodes, "node"), count(restart.after_steps as usize, "step"));
             self.say(&format!("{}; restarting on {nodes}, with {steps} committed", restart.why));
         }
     }
@@ -89,7 +91,11 @@ impl Output {
             false => io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()),
         };
         // A reader that is slow must not hold the bar's lock, and so an agent, for no reason.
-        if self.bar.is_hidden() || self.bar.length().is_none() { write() } else { self.bar.suspend(write) }
+        if self.bar.is_hidden() || self.bar.length().is_none() {
+            write()
+        } else {
+            self.bar.suspend(write)
+        }
     }
 
     /// Gives a command pipes for its output, and copies from them.
@@ -117,9 +123,11 @@ impl Output {
             let is_due = is_last || polled == Ok(0) || pending.len() >= MAX_LINE_BYTES;
             let lines = pending.iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
             let due = Vec::from_iter(pending.drain(..if is_due { pending.len() } else { lines }));
-            if is_error && let Some(line) = String::from_utf8_lossy(&due).trim().lines().next_back() {
+            if is_error && let Some(line) = String::from_utf8_lossy(&due).trim().lines().next_back()
+            {
                 let line = line.trim().trim_start_matches("saltpan: ");
-                *shared.last_error_line.lock() = line[..line.floor_char_boundary(MAX_QUOTED_BYTES)].into();
+                *shared.last_error_line.lock() =
+                    line[..line.floor_char_boundary(MAX_QUOTED_BYTES)].into();
             }
             if !due.is_empty() {
                 self.write(is_error, &due)?;

@@ -98,7 +98,8 @@ impl Channel {
         loop {
             let most_bytes = if op == Op::Announce { rest.len() } else { limits.of(op) };
             let (now, later) = rest.split_at(rest.len().min(most_bytes));
-            let call = TeamCall::Round { op, bytes: now.to_vec().into(), has_more: !later.is_empty() };
+            let call =
+                TeamCall::Round { op, bytes: now.to_vec().into(), has_more: !later.is_empty() };
             let result = unpack!(self.call(call)?, TeamReply::Round(result) => result)?;
             for (rank, bytes) in result.parts {
                 match parts.entry(rank).or_default() {

@@ -41,7 +41,8 @@ pub(super) fn stage(
     }
     let mut bytes = Vec::from_iter(words.into_iter().flat_map(u64::to_le_bytes));
     states.iter().for_each(|state| bytes.extend_from_slice(state));
-    let index = Index([Axis::Slice { start: None, stop: Some(end as i64), step: 1 }].into_iter().collect());
+    let index =
+        Index([Axis::Slice { start: None, stop: Some(end as i64), step: 1 }].into_iter().collect());
     let range = (Declared { array, intent: Intent::Write(index) }, Hints::default());
     let part = pool.begin(&[range], BeginOptions { batch: Some(batch), ..Default::default() })?;
     part.write_from(0, 0, &bytes)?;

@@ -49,7 +49,8 @@ pub fn rank_variables(team: &TeamSpec, rank: u32, fence: Fence) -> [(&'static st
 
 /// That of a process under `saltpan run`, whether or not it has joined the team.
 pub(super) fn fence() -> Option<Fence> {
-    let numbers: Option<Vec<u64>> = text("SALTPAN_FENCE")?.split(':').map(|it| it.parse().ok()).collect();
+    let numbers: Option<Vec<u64>> =
+        text("SALTPAN_FENCE")?.split(':').map(|it| it.parse().ok()).collect();
     let [pool, record, version, is_restart] = numbers?.try_into().ok()?;
     let (pool, record, version) = (PoolId(pool), ArrayId(record), Version(version));
     Some(Fence { pool, record, version, is_restart: is_restart != 0 })
@@ -75,10 +76,6 @@ impl Origin {
 /// The rank and the size, and a key that all ranks share. MPI comes first, because `mpiexec` starts
 /// its daemons with `srun`, whose variables the ranks then inherit.
 fn from_scheduler() -> Result<((u32, u32), String)> {
-    let values = |names: &[&str]| {
-        let slurm = ["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"];
-        Vec::from_iter(slurm.iter().chain(names).filter_map(|name| text(name))).join(".")
-    };
     if text("OMPI_COMM_WORLD_RANK").is_some() {
         // The second is random. Ranks on the machine of `mpiexec` are in no step of Slurm's.
         let names = ["PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"];
@@ -90,17 +87,31 @@ fn from_scheduler() -> Result<((u32, u32), String)> {
         let proxy = proxy_pid().filter(|_| number("MPI_LOCALNRANKS") == Ok(Some(size)));
         let key = values(&["PMI_JOBID", "PMI_KVSNAME", "PBS_JOBID", "SALTPAN_JOB"]);
         if key.is_empty() && proxy.is_none() && size > 1 {
-            let problem = "this mpiexec does not name its job; set SALTPAN_JOB to a name of its own";
+            let problem =
+                "this mpiexec does not name its job; set SALTPAN_JOB to a name of its own";
             return Err(Error::BadValue(problem.into()));
         }
         return Ok(((rank, size), format!("pmi:{key}:{}", proxy.unwrap_or_default())));
     }
-    if number("SLURM_STEP_ID")?.is_some_and(|step: i64| (0..FIRST_SPECIAL_STEP.into()).contains(&step)) {
+    Ok(slurm_step()?.unwrap_or(((0, 1), String::new())))
+}
+
+/// If `srun` has started this process: its task's number, the number of tasks, and the step's key.
+pub fn slurm_step() -> Result<Option<((u32, u32), String)>> {
+    if number("SLURM_STEP_ID")?
+        .is_some_and(|step: i64| (0..FIRST_SPECIAL_STEP.into()).contains(&step))
+    {
         let has_own = text("SLURM_STEP_NUM_TASKS").is_some();
         let size = if has_own { "SLURM_STEP_NUM_TASKS" } else { "SLURM_NTASKS" };
-        return Ok((place("SLURM_PROCID", size)?, format!("srun:{}", values(&[]))));
+        return Ok(Some((place("SLURM_PROCID", size)?, format!("srun:{}", values(&[])))));
     }
-    Ok(((0, 1), String::new()))
+    Ok(None)
+}
+
+/// Those of Slurm's variables and of these that are set, joined.
+fn values(names: &[&str]) -> String {
+    let slurm = ["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"];
+    Vec::from_iter(slurm.iter().chain(names).filter_map(|name| text(name))).join(".")
 }
 
 /// Names the process of MPICH that started the ranks on this machine.
@@ -124,7 +135,8 @@ fn text(name: &str) -> Option<String> {
 
 fn number<T: FromStr>(name: &str) -> Result<Option<T>> {
     let parse = |text: String| {
-        text.parse().map_err(|_| Error::BadValue(format!("{name} is {text:?}; give a whole number")))
+        text.parse()
+            .map_err(|_| Error::BadValue(format!("{name} is {text:?}; give a whole number")))
     };
     text(name).map(parse).transpose()
 }

@@ -187,12 +187,15 @@ pub(crate) fn change<T>(
     mut change: CatalogChange,
     call: impl Fn(CatalogChange) -> Result<T>,
 ) -> Result<T> {
-    if !matches!(&change, CatalogChange::Revise { revision, .. } if only_makes(revision)) {
+    if !matches!(&change, CatalogChange::Revise { revision, lengths } if only_makes(revision) && lengths.is_empty())
+    {
         admit("change to the catalog")?;
     }
     match (fence(pool).map(Fence::condition), &mut change) {
         (None, _) => {}
-        (Some(condition), CatalogChange::Revise { revision, .. }) => revision.expected.push(condition),
+        (Some(condition), CatalogChange::Revise { revision, .. }) => {
+            revision.expected.push(condition)
+        }
         // The other kinds take no conditions, so the fence is tried just before.
         (Some(condition), _) => {
             let trial = Revision { expected: vec![condition], ..Revision::default() };
@@ -241,7 +244,9 @@ pub(super) fn explain(error: Error) -> Error {
     match seat {
         _ if error.reason() == Some(Reason::TeamBroken) => error,
         Some(seat) if seat.link.check().is_err() => Break::NodeLost(seat.link.node).into(),
-        Some(seat) => call_while_alive(&seat, TeamCall::Note(Note::Disturbed)).err().unwrap_or(error),
+        Some(seat) => {
+            call_while_alive(&seat, TeamCall::Note(Note::Disturbed)).err().unwrap_or(error)
+        }
         None => error,
     }
 }

@@ -16,13 +16,13 @@ mod steps;
 use std::sync::{Mutex, MutexGuard, TryLockError};
 
 use saltpan_proto::local::{Call, Reply};
-use saltpan_proto::team::{Op, TeamCall, TeamReply};
 pub use saltpan_proto::team::{Element, Number, Reduction};
+use saltpan_proto::team::{Op, TeamCall, TeamReply};
 
 use self::channel::Channel;
 pub use self::checkpoint::{MAX_STATE_BYTES, State};
-pub use self::environment::rank_variables;
 use self::environment::Origin;
+pub use self::environment::{rank_variables, slurm_step};
 pub use self::guard::{begin_repeatable, end_repeatable};
 pub use self::steps::Step;
 use self::steps::Steps;
@@ -104,11 +104,6 @@ impl Team {
         let (channel, steps) = &mut *self.calls()?;
         channel.offer(pool);
         steps.begin_loop(channel, count)
-    }
-
-    /// Whether a loop has begun, and [`Self::next_step`] has not yet ended it.
-    pub fn is_in_loop(&self) -> Result<bool> {
-        Ok(self.calls()?.1.is_in_loop())
     }
 
     /// Commits the open step, if any, and begins the next. `None` ends the loop.

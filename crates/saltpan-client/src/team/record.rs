@@ -20,6 +20,7 @@ use crate::{
 /// A user keeps this many records. Beyond that, the oldest go if they are finished or [`STALE_S`] old.
 const KEPT_RECORDS: usize = 256;
 const STALE_S: u64 = 30 * 86_400;
+const KEPT_RESTARTS: usize = 32;
 
 /// A job, and who runs it where.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,14 @@ pub struct Plan {
     pub fruitless_restarts: u32,
     /// How it stands.
     pub phase: Phase,
+}
+
+impl Plan {
+    /// Adds to the latest restarts.
+    pub fn note_restart(&mut self, at_s: u64, after_steps: u64, why: String) {
+        self.restarts.push(Restart { at_s, after_steps, why });
+        self.restarts.drain(..self.restarts.len().saturating_sub(KEPT_RESTARTS));
+    }
 }
 
 /// How a job stands.
@@ -96,7 +105,8 @@ impl Fence {
     pub(super) fn explain(error: Error) -> Error {
         match &error {
             Error::Because { reason: Reason::Conflict(conflict), name: Some(name), .. }
-                if name.starts_with(JOBS_PREFIX) && *conflict != saltpan_proto::Conflict::Written =>
+                if name.starts_with(JOBS_PREFIX)
+                    && *conflict != saltpan_proto::Conflict::Written =>
             {
                 Break::Superseded.into()
             }
@@ -129,7 +139,7 @@ impl Record {
     pub fn read_of(pool: &Pool, uid: u32, name: &str) -> Result<Option<Self>> {
         match pool.open(&format!("{JOBS_PREFIX}{uid}/{name}")).map_err(Error::without_reason) {
             Ok(array) => Self::parse(array, uid).map(Some),
-            Err(Error::NotFound(_)) => Ok(None),
+            Err(Error::NotFound(_) | Error::BadValue(_)) => Ok(None),
             Err(error) => Err(error),
         }
     }
@@ -157,7 +167,8 @@ impl Record {
             storage: String::new(),
         };
         exempt(|| {
-            let group = pool.create_group(&folder, ["{}", "{}"].map(Into::into), Some(0o700), true)?;
+            let group =
+                pool.create_group(&folder, ["{}", "{}"].map(Into::into), Some(0o700), true)?;
             check_owner(&folder, group.access.owner, own_uid())?;
             pool.change(Edit::CreateArray { spec, mode: Some(0o600) }.into())?;
             // The next job tries again.
@@ -226,7 +237,8 @@ fn prune(pool: &Pool, folder: &str) -> Result<()> {
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let may_go = |array: &ArrayInfo| {
         let record = || Record::parse(pool.open(&array.spec.name)?, own_uid());
-        array.modified_s + STALE_S < now_s || record().is_ok_and(|it| it.plan.phase == Phase::Finished)
+        array.modified_s + STALE_S < now_s
+            || record().is_ok_and(|it| it.plan.phase == Phase::Finished)
     };
     // Each job adds one record, so a look at both ends of the surplus keeps up.
     let surplus = arrays.get(KEPT_RECORDS..).unwrap_or_default();

@@ -107,10 +107,6 @@ impl Steps {
         Ok(())
     }
 
-    pub fn is_in_loop(&self) -> bool {
-        self.position != Position::Outside
-    }
-
     pub fn begin_loop(&mut self, channel: &mut Channel, count: u64) -> Result<bool> {
         match self.position {
             Position::Outside => {}
@@ -171,6 +167,8 @@ impl Steps {
                 self.batch = None;
             }
             Position::Abandoned(_) => {}
+            // The next loop reports that.
+            Position::Ended if self.state != self.committed_state => {}
             _ => self.position = Position::Outside,
         }
     }
@@ -179,7 +177,8 @@ impl Steps {
         let vote = codec::encode(&self.vote(finishes)?);
         exit::flush_output();
         let votes = channel.exchange(Op::Gather, &vote)?;
-        let (pool, must_leave) = (channel.pool()?, channel.is_draining && self.keeping.has_launcher());
+        let (pool, must_leave) =
+            (channel.pool()?, channel.is_draining && self.keeping.has_launcher());
         let decide = || {
             let votes = Result::<Vec<_>>::from_iter(votes.values().map(|it| codec::decode(it)))?;
             guard::exempt(|| self.decide(&pool, &votes, must_leave)).map_err(guard::explain)
@@ -216,7 +215,13 @@ impl Steps {
             _ if state.len() > MAX_STATE_BYTES => {
                 "a rank's state may take 1 MiB; keep larger things in an array".into()
             }
-            _ => return Ok(Vote { place: (self.loops, self.count, self.progress), finishes, state }),
+            _ => {
+                return Ok(Vote {
+                    place: (self.loops, self.count, self.progress),
+                    finishes,
+                    state,
+                });
+            }
         };
         Err(Error::BadValue(problem))
     }

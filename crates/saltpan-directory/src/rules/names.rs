@@ -1,5 +1,6 @@
 //! Finding arrays and groups by name, and describing them.
 
+use saltpan_proto::team::JOBS_PREFIX;
 use saltpan_proto::{
     ArrayId, ArrayInfo, ArraySpec, Error, GroupInfo, Reason, Result, SnapshotInfo, User, Version,
     check_name,
@@ -50,7 +51,13 @@ impl<'a> Names<'a> {
     pub fn under(self, prefix: &str, after: &str) -> impl Iterator<Item = Named<'a>> + use<'a> {
         let tree = &self.arrays.tree;
         let walk = tree.find(prefix.trim_end_matches('/')).map(|id| tree.under_after(id, after));
-        walk.into_iter().flatten().filter_map(move |visit| self.with_record(visit))
+        // The records of jobs are no part of the pool's data, so only their own group lists them.
+        let is_whole = prefix.trim_end_matches('/').is_empty();
+        let is_listed = move |it: &Visit| !(is_whole && it.name.starts_with(JOBS_PREFIX));
+        walk.into_iter()
+            .flatten()
+            .filter(is_listed)
+            .filter_map(move |visit| self.with_record(visit))
     }
 
     /// The groups above a name, outermost first and without their attributes.

@@ -17,7 +17,10 @@ use crate::governor::ClaimRequest;
 
 /// Whether a call may wait for long, and so can be cancelled.
 pub(super) fn waits(call: &Call) -> bool {
-    matches!(call, Call::Begin { .. } | Call::WaitForChange { .. } | Call::Drain { .. } | Call::Team(_))
+    matches!(
+        call,
+        Call::Begin { .. } | Call::WaitForChange { .. } | Call::Drain { .. } | Call::Team(_)
+    )
 }
 
 /// Whether a call changes nothing, and has an answer that may be large.
@@ -155,7 +158,8 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Snapshots { after } => engine.snapshots(after).await.map(Reply::Snapshots),
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
         Call::Team(call) => {
- session.seat.call(&session.gateway.teams, user.uid, call).await.map(Reply::Team) }
+            session.seat.call(&session.gateway.teams, user.uid, call).await.map(Reply::Team)
+        }
         Call::Account => Ok(Reply::Account(session.account.read())),
         Call::Status => Ok(Reply::Status(engine.status().await)),
         Call::Locks { from } => engine.locks(from).await.map(Reply::Locks),

@@ -33,7 +33,8 @@ pub(super) struct PostRequest {
 pub(super) async fn post(peers: &Peers, request: PostRequest) -> Result<Option<Vec<Post>>> {
     let (uid, homes) = (request.uid, peers.homes(&(request.uid, &request.board)));
     let request = Request::Post(request);
-    let mut calls = FuturesUnordered::from_iter(homes.iter().map(|&it| peers.call(uid, it, &request)));
+    let mut calls =
+        FuturesUnordered::from_iter(homes.iter().map(|&it| peers.call(uid, it, &request)));
     let (mut boards, mut timeout) = (Vec::new(), FORGET_AFTER);
     while let Ok(Some(response)) = tokio::time::timeout(timeout, calls.next()).await {
         if let Some(Response::Board(posts)) = response {

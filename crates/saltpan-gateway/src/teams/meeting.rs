@@ -63,7 +63,8 @@ impl Meetings {
     pub async fn register(&self, id: TeamId, entry: Entry) -> Response {
         let (branch, size) = (entry.branch, id.spec.size);
         let meeting = self.find(id, branch);
-        meeting.send_if_modified(|it| it.outcome.is_none() && it.add(entry, size, self.round_bytes));
+        meeting
+            .send_if_modified(|it| it.outcome.is_none() && it.add(entry, size, self.round_bytes));
         let mut seen = meeting.subscribe();
         let _ = tokio::time::timeout(POLL, seen.wait_for(|it| it.outcome.is_some())).await;
         let response = match &*seen.borrow() {

@@ -72,7 +72,9 @@ impl Teams {
         let find = |nonce| self.by_nonce.lock().get(&nonce).and_then(Weak::upgrade);
         match request {
             Request::Register(id, entry) => self.meetings.register(id, entry).await,
-            Request::Ping { to, broken } => find(to).map_or(Response::Unknown, |it| it.ping(broken)),
+            Request::Ping { to, broken } => {
+                find(to).map_or(Response::Unknown, |it| it.ping(broken))
+            }
             Request::Up { to, from, number, partial } => match find(to) {
                 Some(team) => team.take_from_child(from, number, partial).await,
                 None => Response::Unknown,

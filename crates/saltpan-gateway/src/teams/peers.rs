@@ -37,7 +37,9 @@ pub(super) enum Request {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Response {
     Placed(Place),
-    Waiting { joined: u32 },
+    Waiting {
+        joined: u32,
+    },
     Alive,
     Result(RoundResult),
     Broken(Break),

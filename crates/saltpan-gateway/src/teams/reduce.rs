@@ -27,8 +27,12 @@ pub(super) fn combine(reduction: Reduction, element: Element, left: &mut [u8], r
             match reduction {
                 Reduction::Sum => each!($type, std::ops::Add::add),
                 Reduction::Prod => each!($type, std::ops::Mul::mul),
-                Reduction::Min => each!($type, |a: $type, b| if a < b || a.is_nan() { a } else { b }),
-                Reduction::Max => each!($type, |a: $type, b| if a > b || a.is_nan() { a } else { b }),
+                Reduction::Min => {
+                    each!($type, |a: $type, b| if a < b || a.is_nan() { a } else { b })
+                }
+                Reduction::Max => {
+                    each!($type, |a: $type, b| if a > b || a.is_nan() { a } else { b })
+                }
             }
         };
     }

@@ -73,7 +73,8 @@ impl Seat {
             }
             TeamCall::Post { board, post, fresh_ms } => {
                 check_length(board.len().max(post.as_ref().map_or(0, |post| post.len())))?;
-                let request = PostRequest { uid, board, from: teams.peers.0.node(), post, fresh_ms };
+                let request =
+                    PostRequest { uid, board, from: teams.peers.0.node(), post, fresh_ms };
                 board::post(&teams.peers, request).await.map(TeamReply::Board)
             }
         }

@@ -84,7 +84,8 @@ impl Team {
 
     pub fn join(&self, rank: u32) -> Result<(), Break> {
         // Once the team has formed, every rank is taken, if not on this node then on another.
-        let is_free = !self.place.initialized() && self.ranks.send_if_modified(|it| it.insert(rank));
+        let is_free =
+            !self.place.initialized() && self.ranks.send_if_modified(|it| it.insert(rank));
         is_free.then_some(()).ok_or(Break::DuplicateRank(rank))
     }
 

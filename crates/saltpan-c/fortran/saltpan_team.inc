@@ -1,0 +1,98 @@
+  ! Teams. Ranks count from 0, as in MPI, and steps from 1.
+
+  subroutine saltpan_team_join(pool, team, stat)
+    type(saltpan_pool), intent(in) :: pool
+    type(saltpan_team), intent(out) :: team
+    integer, intent(out), optional :: stat
+    call check(c_team_join(pool%handle, team%handle), stat)
+    team%rank = c_team_rank(team%handle)
+    team%size = c_team_size(team%handle)
+  end subroutine
+
+  subroutine saltpan_barrier(team, stat)
+    type(saltpan_team), intent(in) :: team
+    integer, intent(out), optional :: stat
+    call check(c_barrier(team%handle), stat)
+  end subroutine
+
+  ! Enters a loop: `do while (saltpan_next_step(team))`.
+  subroutine saltpan_steps(team, count, stat)
+    type(saltpan_team), intent(in) :: team
+    integer, intent(in) :: count
+    integer, intent(out), optional :: stat
+    call check(c_steps(team%handle, int(count, c_int64_t)), stat)
+  end subroutine
+
+  subroutine saltpan_once(team, stat)
+    type(saltpan_team), intent(in) :: team
+    integer, intent(out), optional :: stat
+    call saltpan_steps(team, 1, stat)
+  end subroutine
+
+  ! Commits the open step, if any, and begins the next. False once the loop is over, or on a failure.
+  logical function saltpan_next_step(team, number, stat)
+    type(saltpan_team), intent(in) :: team
+    integer, intent(out), optional :: number, stat
+    integer(c_int64_t) :: begun
+    begun = -1
+    call check(c_next_step(team%handle, begun), stat)
+    if (present(number)) number = int(begun) + 1
+    saltpan_next_step = begun >= 0
+  end function
+
+  ! For the `batch` of saltpan_begin.
+  function saltpan_step_id(team) result(id)
+    type(saltpan_team), intent(in) :: team
+    character(saltpan_id_length) :: id
+    id = from_c(c_step_id(team%handle))
+  end function
+
+  subroutine saltpan_finish(team, stat)
+    type(saltpan_team), intent(in) :: team
+    integer, intent(out), optional :: stat
+    call check(c_finish(team%handle), stat)
+  end subroutine
+
+  subroutine saltpan_begin_repeatable(team)
+    type(saltpan_team), intent(in) :: team
+    call c_begin_repeatable(team%handle)
+  end subroutine
+
+  subroutine saltpan_end_repeatable(team)
+    type(saltpan_team), intent(in) :: team
+    call c_end_repeatable(team%handle)
+  end subroutine
+
+  integer(c_int) function op_number(op)
+    character(*), intent(in), optional :: op
+    character(4), parameter :: names(4) = ["sum ", "prod", "min ", "max "]
+    op_number = 0
+    if (present(op)) op_number = findloc(names == op, .true., 1) - 1
+  end function
+
+  integer(c_int) function root_number(root)
+    integer, intent(in), optional :: root
+    root_number = 0
+    if (present(root)) root_number = root
+  end function
+
+  subroutine get_state(team, key, data, bytes, found, stat)
+    type(saltpan_team), intent(in) :: team
+    character(*), intent(in) :: key
+    type(c_ptr), intent(in) :: data
+    integer(c_size_t), intent(in) :: bytes
+    logical, intent(out), optional :: found
+    integer, intent(out), optional :: stat
+    integer(c_int) :: answer
+    answer = 0
+    call check(c_get_state(team%handle, to_c(key), data, bytes, answer), stat)
+    if (present(found)) found = answer /= 0
+  end subroutine
+
+  logical function has_room(team, each, all, stat)
+    type(saltpan_team), intent(in) :: team
+    integer, intent(in) :: each, all
+    integer, intent(out), optional :: stat
+    has_room = all == each*team%size
+    if (.not. has_room) call fail("`all` must be as large as all ranks' values together", stat)
+  end function

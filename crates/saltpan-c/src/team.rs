@@ -1,0 +1,200 @@
+//! Teams: collective calls and steps.
+
+use std::ffi::{CString, c_char, c_int};
+use std::sync::{Mutex, PoisonError};
+
+use saltpan_client::Pool;
+use saltpan_client::team::{self, Element, Reduction, Team};
+use saltpan_proto::{Error, Result};
+
+use crate::argument::{Out, buffer, give, items, required, text, unsigned};
+use crate::status::{c_string, status};
+
+/// The id of the latest step's batch. A process has one team.
+static BATCH: Mutex<Option<CString>> = Mutex::new(None);
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_team_join(pool: Option<&Pool>, team: Out<&'static Team>) -> c_int {
+    status(|| {
+        required(team, "team")?.write(Team::join(Some(required(pool, "pool")?))?);
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_team_rank(team: Option<&Team>) -> c_int {
+    team.map_or(-1, |team| team.rank().cast_signed())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_team_size(team: Option<&Team>) -> c_int {
+    team.map_or(-1, |team| team.size().cast_signed())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_barrier(team: Option<&Team>) -> c_int {
+    status(|| required(team, "team")?.barrier())
+}
+
+/// Copies what another rank has given, if it is as long as this one expects.
+fn receive(to: &mut [u8], given: &[u8]) -> Result<()> {
+    let (own, other) = (to.len(), given.len());
+    if own != other {
+        return Err(Error::BadValue(format!(
+            "this rank has {own} bytes, and another gave {other}"
+        )));
+    }
+    to.copy_from_slice(given);
+    Ok(())
+}
+
+fn product(count: usize, each_bytes: usize) -> Result<usize> {
+    let bytes = count.checked_mul(each_bytes).filter(|&bytes| isize::try_from(bytes).is_ok());
+    bytes.ok_or_else(|| Error::BadValue(format!("{count} items cannot fit in memory")))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_broadcast(
+    team: Option<&Team>,
+    data: *mut u8,
+    bytes: usize,
+    root: c_int,
+) -> c_int {
+    status(|| {
+        // SAFETY: the header's contract.
+        let data = unsafe { buffer(data, product(bytes, 1)?, "data") }?;
+        let given = required(team, "team")?.broadcast(data, unsigned(root, "root")?)?;
+        receive(data, &given)
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_allreduce(
+    team: Option<&Team>,
+    values: *mut u8,
+    count: usize,
+    dtype: *const c_char,
+    op: c_int,
+) -> c_int {
+    status(|| {
+        // SAFETY: the header's contract.
+        let element = match unsafe { text(dtype, "dtype") }? {
+            "f4" => Element::Float32,
+            "f8" => Element::Float64,
+            "i4" => Element::Int32,
+            "i8" => Element::Int64,
+            "u8" => Element::Uint64,
+            other => {
+                return Err(Error::BadValue(format!(
+                    "bad dtype {other:?}: use f4, f8, i4, i8 or u8"
+                )));
+            }
+        };
+        let reductions = [Reduction::Sum, Reduction::Prod, Reduction::Min, Reduction::Max];
+        let reduction = usize::try_from(op).ok().and_then(|op| reductions.get(op));
+        let reduction =
+            reduction.ok_or(Error::BadValue("bad op: use sum, prod, min or max".into()))?;
+        // SAFETY: the header's contract.
+        let values = unsafe { buffer(values, product(count, element.bytes())?, "values") }?;
+        let result = required(team, "team")?.allreduce(values, element, *reduction)?;
+        receive(values, &result)
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_allgather(
+    team: Option<&Team>,
+    own: *const u8,
+    bytes: usize,
+    all: *mut u8,
+) -> c_int {
+    status(|| {
+        let team = required(team, "team")?;
+        let all_bytes = product(team.size() as usize, bytes)?;
+        // SAFETY: the header's contract.
+        let parts = team.allgather(unsafe { items(own, bytes, "own") }?)?;
+        // SAFETY: likewise. `own` may lie inside it, and is no longer borrowed.
+        let all = unsafe { buffer(all, all_bytes, "all") }?;
+        (0..)
+            .zip(parts)
+            .try_for_each(|(rank, part)| receive(&mut all[rank * bytes..][..bytes], &part))
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_steps(team: Option<&Team>, count: i64) -> c_int {
+    status(|| required(team, "team")?.begin_loop(None, unsigned(count, "count")?).map(drop))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_once(team: Option<&Team>) -> c_int {
+    saltpan_steps(team, 1)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_next_step(team: Option<&Team>, number: Out<i64>) -> c_int {
+    status(|| {
+        let (team, number) = (required(team, "team")?, required(number, "number")?);
+        let step = team.next_step()?;
+        *BATCH.lock().unwrap_or_else(PoisonError::into_inner) =
+            step.map(|step| c_string(&step.batch.to_string()));
+        number.write(step.map_or(-1, |step| step.number.cast_signed()));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_step_id(_team: Option<&Team>) -> *const c_char {
+    BATCH.lock().unwrap_or_else(PoisonError::into_inner).as_deref().unwrap_or(c"").as_ptr()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_finish(team: Option<&Team>) -> c_int {
+    status(|| required(team, "team")?.finish())
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_set_state(
+    team: Option<&Team>,
+    key: *const c_char,
+    data: *const u8,
+    bytes: usize,
+) -> c_int {
+    status(|| {
+        // SAFETY: the header's contract.
+        let (key, data) = unsafe { (text(key, "key")?, items(data, product(bytes, 1)?, "data")?) };
+        required(team, "team")?.with_state(|state| drop(state.insert(key.into(), data.into())))
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_get_state(
+    team: Option<&Team>,
+    key: *const c_char,
+    data: *mut u8,
+    bytes: usize,
+    found: Out<c_int>,
+) -> c_int {
+    status(|| {
+        // SAFETY: the header's contract.
+        let (key, data) = unsafe { (text(key, "key")?, buffer(data, product(bytes, 1)?, "data")?) };
+        let value = required(team, "team")?.with_state(|state| state.get(key).cloned())?;
+        if let Some(kept) = value.as_ref().map(Vec::len).filter(|&kept| kept != bytes) {
+            return Err(Error::BadValue(format!(
+                "the state {key:?} has {kept} bytes, not {bytes}"
+            )));
+        }
+        give(found, value.map(|value| data.copy_from_slice(&value)).is_some().into());
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_begin_repeatable(_team: Option<&Team>) {
+    team::begin_repeatable();
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_end_repeatable(_team: Option<&Team>) {
+    team::end_repeatable();
+}

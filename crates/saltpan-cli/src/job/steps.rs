@@ -1,0 +1,49 @@
+//! What the pool keeps of a job under `saltpan run`: its steps and its restarts.
+
+use anyhow::Result;
+use saltpan_client::Pool;
+use saltpan_client::team::record::{Phase, Plan, Record, Restart};
+use serde::Serialize;
+
+use crate::words::{count, date};
+
+#[derive(Serialize)]
+pub struct Steps {
+    ranks: u32,
+    steps: u64,
+    state: Phase,
+    restarts: u32,
+    latest_restarts: Vec<Restart>,
+}
+
+impl Steps {
+    /// `None` for a job that `saltpan run` did not start.
+    pub fn of(pool: &Pool, uid: u32, name: &str) -> Result<Option<Self>> {
+        let Some(record) = Record::read_of(pool, uid, name)? else { return Ok(None) };
+        let steps = record.progress(pool)?.total_steps;
+        let Plan { ranks, phase: state, attempt, restarts: latest_restarts, .. } = record.plan;
+        Ok(Some(Self { ranks, steps, state, restarts: attempt.saturating_sub(1), latest_restarts }))
+    }
+
+    pub fn text(&self) -> String {
+        let state = match &self.state {
+            Phase::Starting | Phase::Running => "It has not ended".into(),
+            Phase::Finished => "It has finished".into(),
+            Phase::Stopped { why, .. } => format!("It has stopped: {why}"),
+        };
+        let steps = |steps: u64| count(steps as usize, "step");
+        let (ranks, restarts) = (self.ranks as usize, self.restarts as usize);
+        let mut lines = vec![format!(
+            "Its {} committed {}, with {}. {state}.",
+            count(ranks, "rank"),
+            steps(self.steps),
+            count(restarts, "restart")
+        )];
+        let line = |it: &Restart| {
+            format!("  {}, after {}: {}", date(it.at_s), steps(it.after_steps), it.why)
+        };
+        lines.extend(self.latest_restarts.iter().map(line));
+        // The reasons quote programs, and an operator may be reading another user's.
+        Vec::from_iter(lines.iter().map(|line| line.replace(char::is_control, ""))).join("\n")
+    }
+}
