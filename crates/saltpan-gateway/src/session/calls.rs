@@ -161,6 +161,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             session.seat.call(&session.gateway.teams, user.uid, call).await.map(Reply::Team)
         }
         Call::Account => Ok(Reply::Account(session.account.read())),
+        Call::CheckDiallable => engine.check_diallable().map(|()| Reply::Done),
         Call::Status => Ok(Reply::Status(engine.status().await)),
         Call::Locks { from } => engine.locks(from).await.map(Reply::Locks),
         Call::Written { array, index } => {
