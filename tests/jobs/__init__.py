@@ -1,0 +1,1 @@
+"""Teams, steps and `saltpan run`."""

@@ -289,7 +289,7 @@ fn from_rank_0<T: Serialize + serde::de::DeserializeOwned>(
     op: Op,
     work: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    let own = (channel.rank == 0).then(|| codec::encode(&work())).unwrap_or_default();
+    let own = if channel.rank == 0 { codec::encode(&work()) } else { Default::default() };
     codec::decode(&channel.exchange(op, &own)?.remove(&0).unwrap_or_default())?
 }
 
