@@ -112,7 +112,7 @@ impl Agent {
             }))
         };
         let agents = Result::<Vec<_>>::from_iter(job.launch.sites.iter().map(agent))?;
-        for agent in agents.iter().cloned() {
+        for agent in agents.clone() {
             std::thread::Builder::new().spawn(move || agent.run())?;
         }
         if job.launch.stand_ins.is_some() {
