@@ -1,4 +1,7 @@
-"""Heat spreading through a plate: saltpan run --ranks 4 -- python examples/diffusion.py"""
+"""Heat spreading through a plate.
+
+saltpan run --ranks 4 -- python examples/diffusion.py
+"""
 
 import numpy as np
 

@@ -1,8 +1,8 @@
 """A rank's state: how it is saved with a step, and put back after a restart.
 
-A program may hold another name for a value, as in `total = state["total"] = np.zeros(3)`, and change
-it through that name. So a value that the steps have only changed in place is put back in place. One
-that a step has replaced is replaced, since the program may still need the first as it was.
+A program may hold another name for a value, as in `total = state["total"] = np.zeros(3)`, and
+change it through that. So a value that the steps have only changed in place is put back in place.
+One that a step has replaced is replaced, since the program may still need the first as it was.
 """
 
 import pickle
@@ -29,6 +29,8 @@ class State:
         """The objects that the program put in outside the steps, and before which loop."""
         self._saved: dict[_Path, Any] = {}
         """The objects that were in it when it was last saved or restored."""
+        self._origins: dict[_Path, int | None] = {}
+        """Before which loop each restored value had been given, if it had."""
         self.restore(saved)
 
     def enter_loop(self) -> None:
@@ -82,7 +84,8 @@ class State:
 
 def _copy_attributes(old: Any, new: Any) -> bool:
     """Restore an instance of any other class, if it is of a kind that can be changed."""
-    is_value = type(old).__hash__ not in (None, object.__hash__)
+    hashing: object = type(old).__hash__
+    is_value = hashing not in (None, object.__hash__)
     if old is new or is_value or callable(old):
         return False
     if isinstance(old, deque):

@@ -30,8 +30,8 @@ _joined: dict[int, Team] = {}
 def team() -> Team:
     """This process's team. Every call gives the same.
 
-    It comes from `saltpan run`, else from the environment of `srun` or `mpiexec`. A program that was
-    started in any other way is a team of one.
+    It comes from `saltpan run`, else from the environment of `srun` or `mpiexec`. A program that
+    was started in any other way is a team of one.
     """
     pid = os.getpid()
     if pid not in _joined:
@@ -47,8 +47,8 @@ def _connection() -> _native.Connection | None:
 class Team:
     """The processes of one job, from `saltpan.team`.
 
-    All ranks must make the same collective calls in the same order. Once a rank or its node is gone,
-    these raise `TeamBroken`.
+    All ranks must make the same collective calls in the same order. Once a rank or its node is
+    gone, these raise `TeamBroken`.
 
     Attributes:
         rank: This process's number, from 0.

@@ -217,3 +217,12 @@ def test_the_demo(public_dir, request):
     assert "resuming on 12 ranks" in done.stderr
     assert "all right, to the bit" in done.stdout
     assert os.listdir(public_dir) == []
+
+
+@pytest.mark.parametrize("fault", ["--kill-two", "--drain-one", "--restart-all"])
+def test_a_team_gives_the_reference_answers_through_a_fault(public_dir, fault):
+    options = "--nodes=5", "--ranks-per-node=1", "--sweeps=40"
+    report = campaign(public_dir, "--team", fault, *options)
+    assert {sweep["ranks"] for sweep in report["stencil_sweeps"]} == {5}
+    if fault != "--restart-all":
+        assert report["pool"]["losses"]["resumed_at_sweep"] > 20

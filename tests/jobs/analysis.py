@@ -21,7 +21,10 @@ pool, team = saltpan.connect(), saltpan.team()
 
 
 def point(name: str, victim: int | None = None, after_s: float = 0) -> None:
-    if not FOLDER or team.rank != (zlib.crc32(name.encode()) if victim is None else victim) % team.size:
+    if (
+        not FOLDER
+        or team.rank != (zlib.crc32(name.encode()) if victim is None else victim) % team.size
+    ):
         return
     mark = Path(FOLDER[0], name)
     if mark.exists():
@@ -78,7 +81,9 @@ for step in team.steps(6):
     with step.transaction(log.append(1)) as (row,):
         row[:] = step.number, team.rank, running[0]
     # These fall while the step is being committed.
-    point(f"total {step.number}", victim=step.number // 4, after_s=0.001 * 2 ** (step.number % 4 + 1))
+    point(
+        f"total {step.number}", victim=step.number // 4, after_s=0.001 * 2 ** (step.number % 4 + 1)
+    )
 
 for step in team.steps(100):
     with step.transaction(field.read(), field.update(own)) as (before, f):

@@ -43,7 +43,9 @@ def test_every_call_under_saltpan_run_whose_ranks_lie_in_blocks(stand_ins):
 
 
 def test_every_call_in_a_team_of_one(stand_ins):
-    assert stand_ins.command("exec", "--node", 1, "--", *python(EVERY_CALL)).stdout == "0 of 1 on 1\n"
+    assert (
+        stand_ins.command("exec", "--node", 1, "--", *python(EVERY_CALL)).stdout == "0 of 1 on 1\n"
+    )
 
 
 @pytest.mark.parametrize(
@@ -65,7 +67,7 @@ def test_two_like_jobs_under_mpiexec_are_two_teams(stand_ins, mpiexec):
 
 def test_a_batch_script_is_a_team_of_one(stand_ins):
     [script] = as_by_srun(stand_ins, [0, None], "print(team.size)", SLURM_STEP_ID="")
-    assert script.finish() == "1\n"
+    assert script.finish() == "1"
 
 
 def test_a_sum_has_the_same_bits_wherever_the_ranks_run(stand_ins):

@@ -34,6 +34,7 @@ def test_a_rank_that_fails_by_itself_ends_the_job(stand_ins, how, status, said):
     assert line.startswith(f"saltpan: rank 2 {said}")
     told = report(stand_ins, f"fails-{status}")
     assert (told["steps"], told["restarts"]) == (1, 0)
+    assert stand_ins.command("job", "--check", f"fails-{status}", check=False).returncode == status
 
 
 def test_nobody_waits_for_a_rank_that_exits_before_it_joins(stand_ins):

@@ -127,7 +127,8 @@ def test_paused_ranks_commit_nothing_once_the_job_has_gone_on(stand_ins, pool, t
                 with step.transaction(a.update(np.s_[:1])) as (y,):
                     y += 1
         except saltpan.Error:
-            changes = lambda: a.__setitem__(1, 9), lambda: pool.delete("a"), lambda: pool.create_snapshot("s")
+            changes = [lambda: a.__setitem__(1, 9), lambda: pool.delete("a")]
+            changes.append(lambda: pool.create_snapshot("s"))
             Path(sys.argv[3]).write_text(str([refused(change) for change in changes]))
     """
     second, wake, verdict = (tmp_path / name for name in ("second", "wake", "verdict"))

@@ -110,7 +110,10 @@ def test_changes_outside_a_step_raise_unless_they_are_repeatable(stand_ins, pool
 
 def test_the_first_step_raises_after_a_write_before_it(stand_ins):
     code = "pool.create('a', 1)[0] = 1\nfor step in saltpan.team().once(): print('ran')"
-    assert "NotRepeatable: this program changed the pool before" in failure(stand_ins.start(0, code))[1]
+    assert (
+        "NotRepeatable: this program changed the pool before"
+        in failure(stand_ins.start(0, code))[1]
+    )
 
 
 def test_a_requeued_job_carries_on_each_of_its_runs(stand_ins, pool, unprivileged):

@@ -94,6 +94,8 @@ pub enum Reason {
     TeamBroken,
     /// A restart of the job would make this change twice.
     NotRepeatable,
+    /// The pool is starting, and still expects the nodes that hold some of the bytes.
+    Starting,
 }
 
 /// What has happened to something that a change relied on.
@@ -144,6 +146,7 @@ impl Reason {
             Self::TooManyBatches => "too_many_batches",
             Self::TeamBroken => "team_broken",
             Self::NotRepeatable => "not_repeatable",
+            Self::Starting => "starting",
         }
     }
 
@@ -190,9 +193,11 @@ impl Error {
             Reason::StageGone | Reason::IsGroup | Reason::IsArray | Reason::NoBatch => {
                 Self::NotFound(message)
             }
-            Reason::InDoubt | Reason::TornListing | Reason::NoChange | Reason::TooManyBatches => {
-                Self::Unavailable(message)
-            }
+            Reason::InDoubt
+            | Reason::TornListing
+            | Reason::NoChange
+            | Reason::TooManyBatches
+            | Reason::Starting => Self::Unavailable(message),
             Reason::Quota => Self::NoSpace(message),
             Reason::TeamBroken => Self::Unavailable(message),
             Reason::TooLarge | Reason::NotRepeatable => Self::BadValue(message),

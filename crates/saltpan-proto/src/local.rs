@@ -274,6 +274,8 @@ pub enum Call {
     MoveNode { node: NodeId, address: String },
     /// A call of a job's rank or launcher. Answers `Team`.
     Team(TeamCall),
+    /// Holds back the repair of these nodes' shards, or with 0 ends that. Answers `Done`.
+    Hold { nodes: Vec<NodeId>, for_s: u32 },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.

@@ -4,6 +4,8 @@
 //! key have two teams.
 #![allow(missing_docs, reason = "the variants explain their fields")]
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +47,9 @@ pub enum TeamCall {
     /// poster with the lowest node number that was heard within `fresh_ms` gets all the posts, and so
     /// does a caller who posts nothing.
     Post { board: String, post: Option<Bytes>, fresh_ms: u64 },
+    /// For a launcher that takes a job over: breaks a team on those of these nodes that answer.
+    /// Answers `Done`.
+    Dismiss { team: TeamSpec, nodes: BTreeSet<NodeId> },
 }
 
 /// The answer to a [`TeamCall`].

@@ -8,7 +8,7 @@ use saltpan_proto::Size;
 use super::workload::{Job, Workload};
 
 #[derive(Debug, clap::Args)]
-#[command(group = clap::ArgGroup::new("team").required(true).args(["rank", "mpi", "threads"]))]
+#[command(group = clap::ArgGroup::new("ranks").required(true).args(["rank", "team", "mpi", "threads"]))]
 pub struct RankArgs {
     /// Run load, then stencil, then clustering, density and sections at once, then check.
     #[arg(value_enum)]
@@ -26,6 +26,9 @@ pub struct RankArgs {
     #[arg(long, value_name = "LIB", num_args = 0..=1, require_equals = true)]
     #[arg(default_missing_value = "libmpi.so.12")]
     mpi: Option<CString>,
+    /// Take the rank and size from `saltpan run`, and make each sweep of the stencil a step.
+    #[arg(long, conflicts_with = "scratch")]
+    team: bool,
     /// Be the whole reference job, on this many threads and with no pool.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -49,6 +52,7 @@ struct Launch {
     cluster_sweeps: i32,
     save_every: i32,
     batches: i32,
+    launched: i32,
     rank: i32,
     size: i32,
     threads: i32,
@@ -84,6 +88,7 @@ impl RankArgs {
             cluster_sweeps: self.workload.sweeps,
             save_every: self.workload.save_every(),
             batches: self.workload.batches.into(),
+            launched: self.team.into(),
             rank: self.rank.unwrap_or(0).into(),
             size: ranks.into(),
             threads: self.threads.unwrap_or(0).into(),

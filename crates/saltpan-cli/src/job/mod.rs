@@ -33,6 +33,9 @@ pub struct JobArgs {
     /// Print every metric, as JSON
     #[arg(long)]
     json: bool,
+    /// Fail, with the job's own exit status, unless `saltpan run` has finished it
+    #[arg(long, requires = "job")]
+    check: bool,
 }
 
 pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
@@ -48,7 +51,7 @@ pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
     let owner = job.map(|job| job.uid).or(uid).unwrap_or(rustix::process::geteuid().as_raw());
     let steps = match args.job.as_ref().map(|name| (name, Steps::of(&pool, owner, name))) {
         // The nodes answer even while the directory does not.
-        Some((_, steps)) if job.is_some() => steps.ok().flatten(),
+        Some((_, steps)) if job.is_some() && !args.check => steps.ok().flatten(),
         Some((name, steps)) => match steps?.filter(|_| args.html.is_none()) {
             None => bail!("no node remembers a job {name:?} of yours; see `saltpan job`"),
             steps => steps,
@@ -59,6 +62,7 @@ pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
         std::fs::write(path, page::render(job)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
+    let verdict = if args.check { Steps::check(steps.as_ref()) } else { Ok(()) };
     let mut out = io::stdout();
     match (&args.job, args.json) {
         (None, true) => writeln!(out, "{}", serde_json::to_string_pretty(&jobs)?)?,
@@ -68,7 +72,7 @@ pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
         (None, false) => print_list(&jobs)?,
         (Some(_), false) => print_report(job, steps)?,
     }
-    Ok(())
+    verdict
 }
 
 /// What the nodes remember of a job, and what the pool keeps.

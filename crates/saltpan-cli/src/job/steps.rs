@@ -1,10 +1,11 @@
 //! What the pool keeps of a job under `saltpan run`: its steps and its restarts.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use saltpan_client::Pool;
 use saltpan_client::team::record::{Phase, Plan, Record, Restart};
 use serde::Serialize;
 
+use crate::exit::JobFailed;
 use crate::words::{count, date};
 
 #[derive(Serialize)]
@@ -23,6 +24,15 @@ impl Steps {
         let steps = record.progress(pool)?.total_steps;
         let Plan { ranks, phase: state, attempt, restarts: latest_restarts, .. } = record.plan;
         Ok(Some(Self { ranks, steps, state, restarts: attempt.saturating_sub(1), latest_restarts }))
+    }
+
+    pub fn check(steps: Option<&Self>) -> Result<()> {
+        match steps.map(|it| it.state.clone()) {
+            Some(Phase::Finished) => Ok(()),
+            Some(Phase::Stopped { status, why }) => bail!(JobFailed { status, message: why }),
+            Some(_) => bail!("the job has not finished; if it is not running, run it again"),
+            None => bail!("`saltpan run` did not start this job, so its end is not known"),
+        }
     }
 
     pub fn text(&self) -> String {

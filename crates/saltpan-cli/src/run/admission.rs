@@ -37,6 +37,9 @@ pub fn admit(launch: &Launch) -> Result<Plan> {
                     _ => {}
                 }
                 if plan.attempt > 0 {
+                    // Ranks that were paused with all their launchers still hold their step's locks.
+                    let nodes = plan.placement.iter().copied().collect();
+                    pool.team_call(TeamCall::Dismiss { team: plan.team(), nodes })?;
                     let steps = record.progress(&pool)?.total_steps;
                     plan.note_restart(now_s(), steps, "it was run again".into());
                     plan.uses_steps |= steps > 0;

@@ -192,7 +192,7 @@ impl Agent {
             it.poll();
             it.first_exited()
         });
-        let call = TeamCall::Follow { team: self.job.launch.team(attempt), exited };
+        let call = TeamCall::Follow { team: record.plan.team(), exited };
         let TeamReply::Report(report) = pool.team_call(call)? else { bail!("no report") };
         if memory.following.is_none_or(|(followed, _)| followed != attempt) {
             if record.plan.phase == Phase::Running {
@@ -231,7 +231,7 @@ impl Agent {
         let fence = record.fence(pool)?.context("the plan has changed")?;
         let (Job { launch, output, .. }, mut ranks) = (&*self.job, self.ranks.lock());
         if !self.is_retired.load(SeqCst) {
-            let team = launch.team(record.plan.attempt);
+            let team = record.plan.team();
             let command = |rank| {
                 let mut command = launch.rank_command(&self.site);
                 command.envs(saltpan_client::team::rank_variables(&team, rank, fence));

@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use saltpan_client::Pool;
 use saltpan_proto::NodeId;
-use saltpan_proto::team::TeamSpec;
 
 use super::RunArgs;
 use crate::standin::StandIns;
@@ -102,11 +101,6 @@ impl Launch {
     /// An agent that has posted within this time is taken to be there.
     pub fn fresh(&self) -> Duration {
         Duration::from_millis(1500) + self.tick()
-    }
-
-    pub fn team(&self, attempt: u32) -> TeamSpec {
-        let key = format!("{}#{attempt}", self.id);
-        TeamSpec { key, size: self.args.ranks, join_timeout_ms: None }
     }
 
     /// What starts one rank, but for the variables that say which.

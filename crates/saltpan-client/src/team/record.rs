@@ -6,7 +6,7 @@
 use std::ffi::OsString;
 use std::time::SystemTime;
 
-use saltpan_proto::team::{Break, JOBS_PREFIX, Progress};
+use saltpan_proto::team::{Break, JOBS_PREFIX, Progress, TeamSpec};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
@@ -48,6 +48,12 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// The team of its attempt.
+    pub fn team(&self) -> TeamSpec {
+        let key = format!("{}#{}", self.launch, self.attempt);
+        TeamSpec { key, size: self.ranks, join_timeout_ms: None }
+    }
+
     /// Adds to the latest restarts.
     pub fn note_restart(&mut self, at_s: u64, after_steps: u64, why: String) {
         self.restarts.push(Restart { at_s, after_steps, why });

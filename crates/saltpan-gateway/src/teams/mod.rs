@@ -20,6 +20,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use saltpan_engine::Engine;
+use saltpan_proto::team::Break;
 use saltpan_runtime::{Handler, Message, Service};
 
 use self::board::Boards;
@@ -79,6 +80,10 @@ impl Teams {
                 Some(team) => team.take_from_child(from, number, partial).await,
                 None => Response::Unknown,
             },
+            Request::Dismiss(id) => {
+                let held = self.by_id.lock().get(&id).and_then(Weak::upgrade);
+                held.map_or(Response::Unknown, |it| it.0.ping(Some(Break::Superseded)))
+            }
             Request::Post(request) => Response::Board(self.boards.post(request)),
         }
     }

@@ -32,6 +32,8 @@ pub(super) enum Request {
     Up { to: u64, from: NodeId, number: u64, partial: Partial },
     /// Answered by `Board`.
     Post(PostRequest),
+    /// Answered by `Broken` or `Unknown`.
+    Dismiss(TeamId),
 }
 
 #[derive(Serialize, Deserialize)]

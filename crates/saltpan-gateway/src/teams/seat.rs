@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use saltpan_proto::team::{Break, MAX_RANKS, MAX_TEXT_BYTES, Op, TeamCall, TeamReply, TeamSpec};
 use saltpan_proto::{Error, Result};
 
 use super::board::{self, PostRequest};
-use super::peers::TeamId;
+use super::peers::{Request, TeamId};
 use super::round::Partial;
 use super::team::Team;
 use super::{Held, Teams};
@@ -70,6 +71,13 @@ impl Seat {
                     held.0.fail(Break::RankLeft(rank));
                 }
                 Ok(TeamReply::Report(held.0.report()))
+            }
+            TeamCall::Dismiss { team, nodes } => {
+                let (request, members) =
+                    (Request::Dismiss(checked(uid, team)?), teams.peers.0.membership());
+                let nodes = members.members.keys().filter(|node| nodes.contains(node));
+                join_all(nodes.map(|&node| teams.peers.call(uid, node, &request))).await;
+                Ok(TeamReply::Done)
             }
             TeamCall::Post { board, post, fresh_ms } => {
                 check_length(board.len().max(post.as_ref().map_or(0, |post| post.len())))?;
