@@ -211,3 +211,8 @@ def test_a_team_carries_on_from_its_last_step(build, stand_ins, pool, tmp_path, 
     stand_ins.command(*command)
     assert pool.open("sums")[:].tolist() == [3 + 9 + 18 + 30] * 3
     assert pool.open("sums").attrs["done"] == 1
+
+
+def test_the_c_example_of_a_team(build, stand_ins, pool):
+    stand_ins.command("run", "--ranks", 4, "--", build("examples/heat_team.c"), 101, 30)
+    np.testing.assert_array_equal(pool.open("heat/plate")[:], heated_plate(101, 30))

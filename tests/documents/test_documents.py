@@ -136,3 +136,16 @@ def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
         marked |= set(re.findall(r'(?:open_bug\(\s*"|Known issue )([A-Z]+\d+)', file.read_text()))
     known_issues = (ROOT / "docs/known-issues.md").read_text()
     assert set(re.findall(r"(?m)^\| ([A-Z]+\d+) \|", known_issues)) == marked
+
+
+def test_the_examples_of_teams_are_right_on_several_ranks(stand_ins, pool):
+    diffusion, kmeans = ROOT / "examples/diffusion.py", ROOT / "examples/kmeans.py"
+    assert diffusion.read_text().rpartition('"""')[2].strip() in (ROOT / "docs/tutorial.md").read_text()
+    for example in diffusion, kmeans:
+        stand_ins.command("run", "--ranks", 4, "--", sys.executable, example)
+    x = np.zeros((512, 512))
+    x[250:262, 250:262] = 100
+    for _ in range(20):
+        x[1:-1, 1:-1] = (x[2:, 1:-1] + x[:-2, 1:-1] + x[1:-1, 2:] + x[1:-1, :-2] + x[1:-1, 1:-1]) / 5
+    np.testing.assert_array_equal(pool.open("plate")[:], x)
+    np.testing.assert_allclose(pool.open("kmeans/centres")[:], [[0, 0], [6, 0], [0, 6]], atol=0.02)

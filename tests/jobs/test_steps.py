@@ -117,7 +117,7 @@ def test_the_first_step_raises_after_a_write_before_it(stand_ins):
 
 
 def test_a_requeued_job_carries_on_each_of_its_runs(stand_ins, pool, unprivileged):
-    code = f"""
+    code = """
         a = pool.create("a", 0, "i8")
         for step in team.steps(3):
             team.state["sum"] = team.state.get("sum", 0) + team.allreduce(step.number + 1)
