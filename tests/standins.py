@@ -22,6 +22,10 @@ MIB = 1 << 20
 COMMAND = shutil.which("saltpan", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}")
 NOBODY = 65534
 
+# Most tests that kill a program's node are about the failure, which would take a minute to come.
+# Those of tests/faults/test_restarts.py unset this.
+os.environ.setdefault("SALTPAN_RESTART_WAIT", "0")
+
 # Flash needs direct I/O and real space, and /tmp is often in memory.
 _ROOT = os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")
 _PRELUDE = """import os, sys, time
@@ -196,10 +200,15 @@ class StandIns:
         for node in nodes if wipe else ():
             shutil.rmtree(self.dir / f"node-{node}")
 
+    def stop(self, *nodes: int) -> None:
+        """Stop nodes cleanly, as their service manager would."""
+        with self.dying(*nodes, cleanly=True):
+            pass
+
     @contextlib.contextmanager
-    def dying(self, *nodes: int) -> Iterator[None]:
+    def dying(self, *nodes: int, cleanly: bool = False) -> Iterator[None]:
         """Kill nodes as the block begins, and wait for their processes to go only as it ends."""
-        self.signal(signal.SIGKILL, *nodes)
+        self.signal(signal.SIGTERM if cleanly else signal.SIGKILL, *nodes)
         pids = [self._pids.pop(node) for node in nodes]
         yield
         wait_until(lambda: not any(map(_is_running, pids)), "the nodes to die")

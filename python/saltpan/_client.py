@@ -28,7 +28,11 @@ class Client:
 
     def _connection(self) -> _native.Connection:
         if self._pid != os.getpid():
-            fresh = _native.Connection(self._dir, self._node)
+            try:
+                fresh = _native.Connection(self._dir, self._node)
+            except Unavailable:
+                self._native.await_node()
+                fresh = _native.Connection(self._dir, self._node)
             if fresh.pool_id != self.id:
                 raise Unavailable(f"pool {self.id} was replaced by another; connect again")
             self._native, self._pid = fresh, os.getpid()

@@ -11,12 +11,15 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
+from saltpan import _native
 from saltpan._client import Client
 from saltpan.errors import OutcomeUnknown, Refused, Unavailable
 
 Begun = TypeVar("Begun")
 
 _HOLD_THREAD_S = 1
+_RESTART_WAIT_S = 2
+"""How long a task waits for its node. After that it is quicker to run it on another."""
 _TRIES = 3
 _UNFINISHED = ("waiting", "queued", "no-worker", "processing")
 _LEAVING: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -32,11 +35,14 @@ def moving_off_a_dead_node(pool: Client) -> Iterator[None]:
     The error is raised as it is if no other worker reaches the pool: with no workers left, the
     computation would wait for ever.
     """
+    if (worker := _current_worker()) is None:
+        yield
+        return
+    limit_s = _native.limit_restart_wait(_RESTART_WAIT_S)
     try:
         yield
     except (OutcomeUnknown, Refused, Unavailable) as error:
-        worker = _current_worker()
-        if worker is None or pool._is_reachable():
+        if pool._is_reachable():
             raise
         distributed = sys.modules["distributed"]
         answers = distributed.get_client().run(_will_serve, pool, on_error="ignore")
@@ -48,6 +54,8 @@ def moving_off_a_dead_node(pool: Client) -> Iterator[None]:
         print(f"saltpan: closing this Dask worker: {error}", file=sys.stderr)
         worker.loop.add_callback(worker.close, executor_wait=False, reason="saltpan-node-gone")
         raise distributed.Reschedule from error
+    finally:
+        _native.limit_restart_wait(limit_s)
 
 
 def _will_serve(pool: Client, dask_worker: Any) -> bool:

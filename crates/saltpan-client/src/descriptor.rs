@@ -4,12 +4,23 @@
 //! numbers. So each library thread has a descriptor table of its own (see [`crate::background`]),
 //! which keeps the files open, and every use checks that the number still names the same file.
 
+use std::cell::Cell;
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 
 use rustix::io::{Errno, Result};
 
 use crate::fd_table::{Entry, FileId};
 use crate::{background, fork, system_error};
+
+thread_local! {
+    static HAS_OWN_TABLE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For a thread that a library thread has started, and whose table it shares. The program never has
+/// the descriptors that it opens, and other threads must [close](PrivateFd::close) them, not just drop them.
+pub(crate) fn open_in_own_table() {
+    HAS_OWN_TABLE.set(background::can_keep_descriptors());
+}
 
 /// A descriptor of the library's. It has the same number in the program's table and in those of the
 /// library threads that were given it, and is closed in forked children.
@@ -18,6 +29,9 @@ pub(crate) struct PrivateFd(pub(crate) Entry);
 impl PrivateFd {
     /// No fork can come between `open` and the descriptor's being registered.
     pub(crate) fn open(open: impl FnOnce() -> Result<OwnedFd>) -> Result<Self> {
+        if HAS_OWN_TABLE.get() {
+            return Entry::unlisted(open()?).map(Self);
+        }
         let mut fork_state = fork::fork_state();
         fork_state.descriptors.add(open()?).map(Self)
     }
@@ -46,6 +60,9 @@ impl PrivateFd {
 
     fn close_for_program(&self) {
         let entry = self.0;
+        if !entry.is_listed() {
+            return;
+        }
         background::with_program_descriptors(move || {
             fork::fork_state().descriptors.close(entry);
         });
@@ -54,7 +71,11 @@ impl PrivateFd {
 
 impl Drop for PrivateFd {
     fn drop(&mut self) {
-        self.close_for_program();
+        if HAS_OWN_TABLE.get() && !self.0.is_listed() {
+            self.close();
+        } else {
+            self.close_for_program();
+        }
     }
 }
 

@@ -31,6 +31,18 @@ pub(crate) struct Entry {
     serial: u64,
 }
 
+impl Entry {
+    /// A descriptor in a library thread's own table, which is in no [`FdTable`].
+    pub(crate) fn unlisted(descriptor: OwnedFd) -> Result<Self> {
+        let file = FileId::at(descriptor.as_raw_fd())?;
+        Ok(Self { number: descriptor.into_raw_fd(), file, serial: 0 })
+    }
+
+    pub(crate) fn is_listed(self) -> bool {
+        self.serial > 0
+    }
+}
+
 /// The library's entries in the program's descriptor table.
 pub(crate) struct FdTable {
     open: BTreeMap<RawFd, Entry>,

@@ -20,6 +20,15 @@ pub fn set_interrupt_check(check: fn() -> bool) {
     CHECK.get_or_init(|| check);
 }
 
+thread_local! {
+    static INTERRUPTIONS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many of this thread's waits have been interrupted.
+pub(crate) fn interruptions() -> u64 {
+    INTERRUPTIONS.get()
+}
+
 /// The clock of this thread's deadlines. It stands still while the program is stopped, as by Ctrl-Z
 /// or a batch system, since that time says nothing about the node. It also skips the time between calls.
 pub(crate) fn running_time() -> Instant {
@@ -59,6 +68,17 @@ impl WaitLimit {
         Self { deadline: Some(deadline), next_check: None }
     }
 
+    /// The same, but over after `limit` at the latest.
+    pub(crate) fn at_most(self, limit: Duration) -> Self {
+        let latest = running_time() + limit;
+        Self { deadline: Some(self.deadline.map_or(latest, |it| it.min(latest))), ..self }
+    }
+
+    /// The same, but not over before `limit`.
+    pub(crate) fn at_least(self, limit: Duration) -> Self {
+        Self { deadline: self.deadline.map(|it| it.max(running_time() + limit)), ..self }
+    }
+
     /// How long to sleep before asking again, or why to stop. The check and signal handlers run the
     /// program's own code, so the caller must hold no lock that serves other threads.
     pub(crate) fn next_sleep(&mut self) -> Result<Duration> {
@@ -67,6 +87,7 @@ impl WaitLimit {
         if self.next_check.is_some_and(|at| at <= now) {
             self.next_check = Some(now + CHECK_EVERY);
             if CHECK.get().is_some_and(deferral::taking_signals) {
+                INTERRUPTIONS.set(interruptions() + 1);
                 return Err(Error::Unavailable("the call was interrupted".into()));
             }
         }

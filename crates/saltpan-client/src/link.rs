@@ -6,9 +6,10 @@
 //! its own descriptor.
 
 use std::collections::HashMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use rustix::event::Timespec;
@@ -20,17 +21,35 @@ use saltpan_proto::local::{Call, Handle, Reply, ToNode, ToProgram};
 use crate::descriptor::PrivateFd;
 use crate::interrupt::WaitLimit;
 use crate::memory::{CopyShare, Memory, Want};
-use crate::wire::{self, Inbox};
-use crate::{Error, NodeId, Result, deferring_signals, lock, system_error};
+use crate::wire::{self, Inbox, unexpected};
+use crate::{
+    Error, NodeId, PoolId, Result, background, deferring_signals, lock, restart_wait, system_error,
+};
 
 /// How often unused memory is handed back.
 const TICK: Duration = Duration::from_millis(200);
 
 type Callback = Box<dyn FnOnce(Result<Reply>) + Send>;
 
+/// What a connection leads to.
+pub(crate) struct Peer {
+    pub(crate) socket: Arc<Path>,
+    pub(crate) pool: PoolId,
+    pub(crate) memory_bytes: u64,
+    /// How long its node is waited for, once it has gone.
+    restart_wait: Duration,
+}
+
+/// Something that the node keeps for a program, and that its next process must be asked for.
+pub(crate) trait Renewable: Send + Sync {
+    /// Makes one attempt at that. False if the node is not back yet.
+    fn try_renew(&self) -> bool;
+}
+
 /// One connection to a node.
 pub(crate) struct Link {
     pub(crate) node: NodeId,
+    pub(crate) peer: Peer,
     pub(crate) memory: Arc<Memory>,
     /// Called whenever unused memory is handed back.
     pub(crate) on_tick: OnceLock<fn(&Link)>,
@@ -46,7 +65,8 @@ pub(crate) struct Link {
     /// How long copy calls have waited, since the node was last told.
     stalled_us: AtomicU64,
     /// Set with the outbox locked, so that no call is left unanswered.
-    broken: OnceLock<Error>,
+    broken: OnceLock<(Error, Instant)>,
+    renewables: Mutex<Vec<Weak<dyn Renewable>>>,
 }
 
 /// Each call here has a caller that waits or a slot, which bounds them. Only calls that were given
@@ -62,11 +82,50 @@ struct Outbox {
     watched: EventFlags,
 }
 
+/// A connection that hangs up when this is dropped, unless it has been [kept](Self::keep).
+pub(crate) struct OwnedLink(Option<Arc<Link>>);
+
+impl OwnedLink {
+    pub(crate) fn new(link: Arc<Link>) -> Self {
+        Self(Some(link))
+    }
+
+    pub(crate) fn keep(mut self) -> Arc<Link> {
+        self.0.take().expect("only this takes it")
+    }
+}
+
+impl Drop for OwnedLink {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|link| link.close());
+    }
+}
+
 impl Link {
-    pub(crate) fn start(
+    /// Takes over a connection on which the node has said welcome.
+    pub(crate) fn open(socket: Arc<Path>, greeted: wire::Greeted) -> Result<Arc<Self>> {
+        let Reply::Welcome { pool, node, memory_bytes, allowance } = greeted.welcome else {
+            return Err(unexpected(&greeted.welcome));
+        };
+        let [cache, workspace] = <[_; 2]>::try_from(greeted.descriptors).map_err(|_| {
+            Error::Unavailable("the node's shared memory did not arrive; check `ulimit -n`".into())
+        })?;
+        let adopt = |descriptor| {
+            PrivateFd::open(|| Ok(descriptor))
+                .map_err(|error| system_error("keep the node's shared memory", error))
+        };
+        let memory = Memory::new([adopt(cache)?, adopt(workspace)?], memory_bytes, allowance)?;
+        let peer = Peer { socket, pool, memory_bytes, restart_wait: restart_wait::configured()? };
+        let link = Self::start(greeted.socket, greeted.inbox, node, peer, memory)?;
+        link.tell(&crate::identity::message());
+        Ok(link)
+    }
+
+    fn start(
         socket: PrivateFd,
         inbox: Inbox,
         node: NodeId,
+        peer: Peer,
         memory: Arc<Memory>,
     ) -> Result<Arc<Self>> {
         let failed = |error| system_error("watch the node's socket", error);
@@ -83,6 +142,7 @@ impl Link {
         };
         let link = Arc::new(Self {
             node,
+            peer,
             memory,
             on_tick: OnceLock::new(),
             on_stranded: OnceLock::new(),
@@ -93,6 +153,7 @@ impl Link {
             next_id: AtomicU64::new(1),
             stalled_us: AtomicU64::new(0),
             broken: OnceLock::new(),
+            renewables: Mutex::default(),
         });
         let served = Arc::clone(&link);
         crate::descriptor::spawn_with("saltpan-link", &link.descriptors(), move || served.serve())?;
@@ -104,6 +165,11 @@ impl Link {
         [&self.socket, &self.epoll, &self.memory.cache, &self.memory.workspace]
     }
 
+    /// For the library thread that is its last user.
+    pub(crate) fn close_descriptors(&self) {
+        self.descriptors().into_iter().for_each(PrivateFd::close);
+    }
+
     /// A number that this connection has not used before, for a call or a transaction.
     pub(crate) fn fresh_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
@@ -111,7 +177,56 @@ impl Link {
 
     /// Why the connection is no use any more, if so.
     pub(crate) fn check(&self) -> Result<()> {
-        self.broken.get().cloned().map_or(Ok(()), Err)
+        self.broken.get().map_or(Ok(()), |(error, _)| Err(error.clone()))
+    }
+
+    pub(crate) fn is_broken(&self) -> bool {
+        self.broken.get().is_some()
+    }
+
+    /// Whether an error is the connection's own, and so no answer of the node's.
+    pub(crate) fn is_silence(&self, error: &Error) -> bool {
+        self.broken.get().is_some_and(|(own, _)| own == error)
+    }
+
+    /// Whether the node has gone, and so lately that it may be restarting.
+    pub(crate) fn is_awaited(&self) -> bool {
+        let wait = restart_wait::of_thread(self.peer.restart_wait);
+        self.broken.get().is_some_and(|(_, since)| since.elapsed() < wait)
+    }
+
+    /// Has something renewed in the background if the node goes and returns while that still exists.
+    pub(crate) fn renew_after_restart(&self, renewable: Weak<dyn Renewable>) {
+        let mut all = lock(&self.renewables);
+        if all.len() == all.capacity() {
+            all.retain(|it| it.strong_count() > 0);
+            let room = all.len();
+            all.reserve(room);
+        }
+        all.push(renewable);
+        drop(all);
+        if self.is_broken() {
+            self.start_renewing();
+        }
+    }
+
+    /// The thread shares the program's descriptors, since the connection that it makes is the program's.
+    fn start_renewing(&self) {
+        let mut left = std::mem::take(&mut *lock(&self.renewables));
+        left.retain(|it| it.strong_count() > 0);
+        if left.is_empty() {
+            return;
+        }
+        let renew = move || {
+            let started = Instant::now();
+            while !left.is_empty() {
+                std::thread::sleep(restart_wait::pause_after(started.elapsed()));
+                while left.pop_if(|it| it.upgrade().is_none_or(|it| it.try_renew())).is_some() {}
+            }
+        };
+        background::with_program_descriptors(|| {
+            drop(background::start_thread("saltpan-renew", renew))
+        });
     }
 
     /// Adds a copy call's wait to the job's account, in few messages.
@@ -213,7 +328,7 @@ impl Link {
         wait_limit: WaitLimit,
     ) -> Option<Result<Reply>> {
         let answer = self.wait(answer, wait_limit).ok()?;
-        let is_silence = answer.as_ref().is_err_and(|error| self.broken.get() == Some(error));
+        let is_silence = answer.as_ref().is_err_and(|error| self.is_silence(error));
         (!is_silence).then_some(answer)
     }
 
@@ -290,6 +405,7 @@ impl Link {
             let _ = self.epoll.get().and_then(|epoll| epoll::wait(epoll, room, Some(&sleep)));
         }
         self.memory.handle_disconnect();
+        self.start_renewing();
     }
 
     fn deliver(&self, inbox: &mut Inbox) {
@@ -320,11 +436,12 @@ impl Link {
 
     fn fail(&self, why: &std::io::Error) {
         let mut outbox = lock(&self.outbox);
-        let error = self.broken.get_or_init(|| {
+        let (error, _) = self.broken.get_or_init(|| {
             let node = self.node;
-            Error::Unavailable(format!(
+            let problem = format!(
                 "this program's node, {node}, is gone ({why}); start it, or use another node"
-            ))
+            );
+            (Error::Unavailable(problem), Instant::now())
         });
         let unanswered = std::mem::take(&mut outbox.unanswered);
         drop(outbox);

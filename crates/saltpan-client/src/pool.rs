@@ -1,7 +1,7 @@
 //! The pool, as a program sees it through its own node.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{BlockGrid, Call, Reply};
@@ -9,15 +9,14 @@ use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
 
 use crate::catalog::apply_umask;
+use crate::connection::{self, Connection};
 use crate::interrupt::WaitLimit;
-use crate::per_process::ProcessOwned;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::wire::{unexpected, unpack};
 use crate::{
     ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, Hints, Index, Intent,
-    NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate, lock,
-    wire,
+    NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate, wire,
 };
 
 /// A running node answers well within this, if only to say that it has no quorum.
@@ -43,7 +42,7 @@ pub struct BeginOptions {
 
 /// A connection to a pool through one of its nodes. Clones share it.
 ///
-/// If the node restarts, open transactions fail, and the next new call connects again. A forked
+/// If the node restarts, calls wait for it, and open transactions that write fail. A forked
 /// child cannot use its parent's `Pool`, and connects for itself.
 #[derive(Clone)]
 pub struct Pool {
@@ -51,7 +50,7 @@ pub struct Pool {
     node: NodeId,
     memory_bytes: u64,
     socket: Arc<Path>,
-    session: Arc<ProcessOwned<Mutex<Arc<Session>>>>,
+    connection: Connection,
 }
 
 impl Pool {
@@ -70,13 +69,13 @@ impl Pool {
     pub fn connect_socket(path: impl AsRef<Path>) -> Result<Self> {
         // Absolute, so that it can be found again after the program changes directory.
         let socket = std::path::absolute(&path).unwrap_or_else(|_| path.as_ref().into());
-        let session = Session::connect(&socket)?;
+        let session = Session::connect(&socket, WaitLimit::interruptible(None))?;
         Ok(Self {
-            id: session.pool,
+            id: session.link.peer.pool,
             node: session.link.node,
-            memory_bytes: session.memory_bytes,
+            memory_bytes: session.link.peer.memory_bytes,
             socket: socket.into(),
-            session: Arc::new(ProcessOwned::new(Mutex::new(session))),
+            connection: Connection::new(session),
         })
     }
 
@@ -89,6 +88,12 @@ impl Pool {
             };
         }
         Err(first_error.unwrap_or_else(|| Error::Unavailable("no node to connect to".into())))
+    }
+
+    /// Waits until the node answers, as if it had gone just now. Unlike the other calls, this works in a
+    /// forked child, before it connects for itself.
+    pub fn await_node(&self) -> Result<()> {
+        connection::await_node(&self.socket)
     }
 
     /// The pool's identity.
@@ -122,10 +127,11 @@ impl Pool {
         if let CatalogChange::Revise { revision, .. } = &mut change {
             apply_umask(revision);
         }
-        let session = self.session()?;
-        let (link, wait_limit) = (&session.link, WaitLimit::interruptible(Some(ANSWER_LIMIT)));
-        let ticket =
-            unpack!(link.call(Call::Ticket, wait_limit)?, Reply::Ticket(ticket) => ticket)?;
+        let (session, wait_limit, ticket) = self.repeating(|session, wait_limit| {
+            let reply = session.link.call(Call::Ticket, wait_limit)?;
+            unpack!(reply, Reply::Ticket(ticket) => (Arc::clone(session), wait_limit, ticket))
+        })?;
+        let link = &session.link;
         let (_, answer) = link.ask(Call::Catalog { ticket, change });
         link.verdict(&answer, wait_limit).ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
     }
@@ -138,7 +144,7 @@ impl Pool {
 
     /// The pool's health.
     pub fn status(&self) -> Result<PoolStatus> {
-        unpack!(self.call(Call::Status)?, Reply::Status(status) => status)
+        unpack!(self.call_now(Call::Status)?, Reply::Status(status) => status)
     }
 
     /// The `wanted` ones of all the locks that are held or waited for. [`Self::status`] lists only the
@@ -146,7 +152,7 @@ impl Pool {
     pub fn locks(&self, wanted: impl Fn(&LockStatus) -> bool) -> Result<Vec<LockStatus>> {
         let (mut locks, mut next) = (Vec::new(), Some(LockCursor::default()));
         while let Some(from) = next {
-            let page = unpack!(self.call(Call::Locks { from })?, Reply::Locks(page) => page)?;
+            let page = unpack!(self.call_now(Call::Locks { from })?, Reply::Locks(page) => page)?;
             locks.extend(page.locks.into_iter().filter(&wanted));
             next = page.next;
         }
@@ -156,39 +162,39 @@ impl Pool {
     /// What this user's job of that name has cost, or else the totals of the latest ones. An operator
     /// gets every user's.
     pub fn jobs(&self, name: Option<&str>) -> Result<Vec<saltpan_proto::job::JobRecord>> {
-        unpack!(self.call(Call::Jobs { name: name.map(Into::into) })?, Reply::Jobs(jobs) => jobs)
+        unpack!(self.call_now(Call::Jobs { name: name.map(Into::into) })?, Reply::Jobs(jobs) => jobs)
     }
 
     /// Starts draining a node. [`Self::status`] shows the progress.
     pub fn drain(&self, node: NodeId) -> Result<()> {
-        unpack!(self.call(Call::Drain { node })?, Reply::Done => ())
+        unpack!(self.call_now(Call::Drain { node })?, Reply::Done => ())
     }
 
     /// Puts a draining or drained node back in service.
     pub fn undrain(&self, node: NodeId) -> Result<()> {
-        unpack!(self.call(Call::Undrain { node })?, Reply::Done => ())
+        unpack!(self.call_now(Call::Undrain { node })?, Reply::Done => ())
     }
 
     /// Lets a rebuild go on without these members, and returns once a directory runs. For operators.
     pub fn accept_rebuild(&self, destroyed: Vec<NodeId>) -> Result<Accepted> {
-        unpack!(self.call(Call::AcceptRebuild { destroyed })?, Reply::Accepted(it) => it)
+        unpack!(self.call_now(Call::AcceptRebuild { destroyed })?, Reply::Accepted(it) => it)
     }
 
     /// Lets a directory that has stopped go on, and returns once it runs. For operators.
     pub fn resume(&self, word: Resume) -> Result<Resumed> {
-        unpack!(self.call(Call::Resume(word))?, Reply::Resumed(resumed) => resumed)
+        unpack!(self.call_now(Call::Resume(word))?, Reply::Resumed(resumed) => resumed)
     }
 
     /// Records a stopped node's new address. For operators.
     pub fn move_node(&self, node: NodeId, address: &str) -> Result<()> {
-        unpack!(self.call(Call::MoveNode { node, address: address.into() })?, Reply::Done => ())
+        unpack!(self.call_now(Call::MoveNode { node, address: address.into() })?, Reply::Done => ())
     }
 
     /// This connection's figures: the node's, such as hits by tier, and from its views `faults`,
     /// `refaults` (of blocks evicted shortly before) and `stalled_us` (summed over threads).
     pub fn account(&self) -> Result<Counters> {
         let mut counters =
-            unpack!(self.call(Call::Account)?, Reply::Account(counters) => counters)?;
+            unpack!(self.call_now(Call::Account)?, Reply::Account(counters) => counters)?;
         self.session()?.stalls.add_to(&mut counters);
         Ok(counters)
     }
@@ -202,8 +208,13 @@ impl Pool {
         since: Version,
         timeout: Option<Duration>,
     ) -> Result<Version> {
-        let call = Call::WaitForChange { array, index, since, timeout_ms: milliseconds(timeout) };
-        let reply = self.session()?.link.call(call, patience_for(timeout))?;
+        let reply = self.repeating_within(timeout, |session, timeout| {
+            let (index, timeout_ms) = (index.clone(), milliseconds(timeout));
+            session.link.call(
+                Call::WaitForChange { array, index, since, timeout_ms },
+                patience_for(timeout),
+            )
+        })?;
         unpack!(reply, Reply::Version(version) => version)
     }
 
@@ -219,7 +230,17 @@ impl Pool {
         ranges: &[(Declared, Hints)],
         options: BeginOptions,
     ) -> Result<Transaction> {
-        let session = self.session()?;
+        self.repeating_within(options.timeout, |session, timeout| {
+            self.begin_in(session, ranges, BeginOptions { timeout, ..options })
+        })
+    }
+
+    fn begin_in(
+        &self,
+        session: &Arc<Session>,
+        ranges: &[(Declared, Hints)],
+        options: BeginOptions,
+    ) -> Result<Transaction> {
         let remote = Remote::new(&session.link);
         let call = Call::Begin {
             txn: remote.handle,
@@ -232,7 +253,13 @@ impl Pool {
         };
         match session.link.call(call, patience_for(options.timeout))? {
             Reply::Begun { id, version, ranges: opened } if opened.len() == ranges.len() => {
-                Ok(Transaction::new(session, remote, (id, version), ranges, opened))
+                Ok(Transaction::new(
+                    (&self.connection, session),
+                    remote,
+                    (id, version),
+                    ranges,
+                    opened,
+                ))
             }
             other => Err(unexpected(&other)),
         }
@@ -257,54 +284,59 @@ impl Pool {
 
     /// Opens a batch: one commit for the transactions of many processes.
     pub fn batch(&self) -> Result<Batch> {
-        let session = self.session()?;
-        let remote = Remote::new(&session.link);
-        let call = Call::BeginBatch { txn: remote.handle, thread: thread_id() };
-        match session.link.call(call, WaitLimit::interruptible(Some(ANSWER_LIMIT)))? {
-            Reply::Begun { id, version, .. } => {
-                Ok(Batch(Transaction::of_batch(session, remote, (id, version))))
-            }
-            other => Err(unexpected(&other)),
-        }
+        self.repeating(|session, wait_limit| {
+            let (remote, thread) = (Remote::new(&session.link), thread_id());
+            let reply =
+                session.link.call(Call::BeginBatch { txn: remote.handle, thread }, wait_limit)?;
+            let begun = unpack!(reply, Reply::Begun { id, version, .. } => (id, version))?;
+            Ok(Batch(Transaction::of_batch((&self.connection, session), remote, begun, thread)))
+        })
     }
 
     /// Room for a temporary: a writable view of `bytes` zeros, aligned to a page, that spills to
     /// the node's flash when memory is short. It is gone when its last clone is dropped.
     pub fn spill(&self, bytes: u64) -> Result<View> {
-        let session = self.session()?;
-        let txn = Remote::new(&session.link);
-        let call = Call::BeginSpill { txn: txn.handle, bytes };
-        let id =
-            wire::begun(session.link.call(call, WaitLimit::interruptible(Some(ANSWER_LIMIT)))?)?;
-        View::temporary(
-            &session,
-            RemoteRange { txn, id, position: 0, grid: BlockGrid { lead: 0, len: bytes } },
-        )
+        self.repeating(|session, wait_limit| {
+            let txn = Remote::new(&session.link);
+            let id = wire::begun(
+                session.link.call(Call::BeginSpill { txn: txn.handle, bytes }, wait_limit)?,
+            )?;
+            let grid = BlockGrid { lead: 0, len: bytes };
+            View::temporary(session, RemoteRange { txn, id, position: 0, grid })
+        })
     }
 
+    /// Makes a call that can be made twice. It waits for a node that is restarting.
     pub(crate) fn call(&self, call: Call) -> Result<Reply> {
+        self.repeating(|session, wait_limit| session.link.call(call.clone(), wait_limit))
+    }
+
+    /// Makes a call about the pool's own state, whose caller wants to hear at once if the node has gone.
+    fn call_now(&self, call: Call) -> Result<Reply> {
         self.session()?.link.call(call, WaitLimit::interruptible(Some(ANSWER_LIMIT)))
+    }
+
+    fn repeating<T>(&self, call: impl Fn(&Arc<Session>, WaitLimit) -> Result<T>) -> Result<T> {
+        let answered =
+            |session: &Arc<Session>| call(session, WaitLimit::interruptible(Some(ANSWER_LIMIT)));
+        self.connection.repeating(WaitLimit::interruptible(None), answered)
+    }
+
+    /// Likewise for a call with a timeout, which gets what is left of that.
+    fn repeating_within<T>(
+        &self,
+        timeout: Option<Duration>,
+        call: impl Fn(&Arc<Session>, Option<Duration>) -> Result<T>,
+    ) -> Result<T> {
+        let started = Instant::now();
+        let left = || timeout.map(|timeout| timeout.saturating_sub(started.elapsed()));
+        self.connection
+            .repeating(WaitLimit::interruptible(timeout), |session| call(session, left()))
     }
 
     /// A connection that works, as far as is known.
     pub(crate) fn session(&self) -> Result<Arc<Session>> {
-        let current = self.session.get()?;
-        let session = Arc::clone(&lock(current));
-        if session.is_usable() {
-            return Ok(session);
-        }
-        let fresh = Session::connect(&self.socket)?;
-        if fresh.pool != self.id {
-            return Err(Error::Unavailable(format!(
-                "another pool now runs at {}; connect again to use it",
-                self.socket.display()
-            )));
-        }
-        let mut current = lock(current);
-        if Arc::ptr_eq(&current, &session) {
-            *current = fresh;
-        }
-        Ok(Arc::clone(&current))
+        self.connection.session()
     }
 }
 

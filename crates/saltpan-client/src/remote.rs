@@ -4,14 +4,17 @@ use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 
-use saltpan_proto::local::{BlockGrid, Call, Handle, RangeRef, Reply, ToNode};
+use saltpan_proto::local::{BlockGrid, Call, Claim, Handle, RangeRef, ReadRange, Reply, ToNode};
 
 use crate::interrupt::WaitLimit;
 use crate::link::Link;
-use crate::{Error, Result, TxnId, lock};
+use crate::wire::unpack;
+use crate::{Error, Hints, Opened, Result, TxnId, lock};
 
 /// Each write that nobody waits for holds a slot, and counts as a call in flight.
 const MAX_WRITES_BEHIND: usize = 32;
+/// How many ranges are claimed at once after a restart.
+pub(crate) const MOST_CLAIMS: usize = 64;
 
 /// A transaction as the node knows it. Dropping this makes the node forget it, and its pins.
 pub(crate) struct Remote {
@@ -89,6 +92,26 @@ pub(crate) struct RemoteRange {
 }
 
 impl RemoteRange {
+    /// The call by which `txn` claims it from the node's next process. See [`Claim`].
+    pub(crate) fn claim(
+        &self,
+        txn: &Remote,
+        hints: Hints,
+        reads: Option<ReadRange>,
+        resends_from: Option<u64>,
+    ) -> Call {
+        let claim = Claim { from: self.id, range: self.position, hints, resends_from, reads };
+        Call::Reclaim { txn: txn.handle, claim: claim.into() }
+    }
+
+    /// What it has become, by the answer to that call.
+    pub(crate) fn claimed(&self, txn: Arc<Remote>, reply: Reply) -> Result<Self> {
+        let is_same =
+            |ranges: &[Opened]| matches!(ranges, [it] if BlockGrid::of(&it.selection) == self.grid);
+        let id = unpack!(reply, Reply::Begun { id, ranges, .. } if is_same(&ranges) => id)?;
+        Ok(Self { txn, id, position: 0, grid: self.grid })
+    }
+
     pub(crate) fn name(&self) -> RangeRef {
         RangeRef { txn: self.txn.handle, range: self.position }
     }

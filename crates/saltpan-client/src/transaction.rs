@@ -4,32 +4,39 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, Weak};
 use std::time::{Duration, Instant};
 
 use rangemap::RangeSet;
-use saltpan_proto::local::{BlockGrid, Call, Reply, ToNode};
+use saltpan_proto::local::{BlockGrid, Call, ReadRange, Reply, ToNode};
 
+use crate::connection::Connection;
 use crate::interrupt::{WaitLimit, running_time};
+use crate::link::Renewable;
 use crate::per_process::ProcessOwned;
 use crate::remote::{Remote, RemoteRange};
+use crate::renewal::{Begun, Renewals};
 use crate::session::Session;
 use crate::view::interleaved;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
 use crate::{
-    Committed, Declared, Error, Hints, Intent, NodeId, Opened, Result, Revision, TxnId, Version,
-    View, copy, forecast, lock,
+    ArrayId, Committed, Declared, Error, Hints, Intent, NodeId, Opened, Result, Revision, TxnId,
+    Version, View, copy, forecast, lock,
 };
 
 /// An end call is promised to take under 10 s. The rest is for a busy machine to wake the caller.
 const END_LIMIT: Duration = Duration::from_millis(9_600);
 /// What is kept of that for the commit itself, once the views are flushed.
 const COMMIT_RESERVE: Duration = Duration::from_millis(1_500);
+/// What a batch keeps of it for the commit, if it has to wait for its node first.
+const BATCH_COMMIT_RESERVE: Duration = Duration::from_secs(3);
 /// The node must answer this much sooner, so that a sure refusal is not taken for a lost contact.
 const ANSWER_MARGIN: Duration = Duration::from_millis(300);
 /// How long an abort holds on to its locks to save what surviving views hold.
 const ABORT_FLUSH_LIMIT: Duration = Duration::from_secs(2);
+/// How long a node that is back has to come into service, before renewing is left to the next call.
+const RENEW_WITHIN: Duration = Duration::from_secs(300);
 /// So much of a transaction's small writable views is in memory from the start, however slow the node.
 const LEAST_RESIDENT_BYTES: u64 = 96 << 20;
 /// A transaction may have this much in writable private copies without asking, and asks for as much more.
@@ -49,8 +56,10 @@ pub struct Transaction {
 /// What the end call lets go of. The node's transaction is dropped before the connection.
 struct Open {
     ranges: Vec<OpenRange>,
-    /// A batch has no ranges, but does have something to commit.
-    is_batch: bool,
+    /// A batch has no ranges, but does have something to commit. This is its id, and its thread.
+    batch: Option<(TxnId, u64)>,
+    version: Version,
+    renewals: Renewals,
     /// Up to which range reading together has been considered, and the bytes that nobody has taken yet.
     read_early: Mutex<(usize, BTreeMap<usize, Vec<u8>>)>,
     /// The size of its writable views that were in memory from the start.
@@ -72,6 +81,7 @@ struct Copies {
 
 struct OpenRange {
     remote: RemoteRange,
+    array: ArrayId,
     intent: Intent,
     hints: Hints,
     /// Whether unwritten bytes have a value that the range does not show: their old one.
@@ -100,7 +110,7 @@ impl OpenRange {
 
 impl Transaction {
     pub(crate) fn new(
-        session: Arc<Session>,
+        through: (&Connection, &Arc<Session>),
         remote: Arc<Remote>,
         (id, version): (TxnId, Version),
         declared: &[(Declared, Hints)],
@@ -110,6 +120,7 @@ impl Transaction {
             let grid = BlockGrid::of(&opened.selection);
             OpenRange {
                 remote: RemoteRange { txn: Arc::clone(&remote), id, position, grid },
+                array: declared.array,
                 intent: declared.intent.clone(),
                 hints: *hints,
                 has_hidden_bytes: matches!(declared.intent, Intent::Write(_)),
@@ -118,32 +129,18 @@ impl Transaction {
             }
         };
         let ranges = (0..).zip(declared.iter().zip(&opened)).map(range).collect();
-        let open = Arc::new(Open {
-            ranges,
-            is_batch: false,
-            read_early: Mutex::default(),
-            resident_bytes: AtomicU64::new(0),
-            copies: Mutex::default(),
-            remote,
-            session,
-        });
+        let open = Open::new(through, remote, version, ranges, None);
         Self { id, version, opened, open: ProcessOwned::new(Mutex::new(Some(open))) }
     }
 
+    /// A batch that this `thread` has opened.
     pub(crate) fn of_batch(
-        session: Arc<Session>,
+        through: (&Connection, &Arc<Session>),
         remote: Arc<Remote>,
         (id, version): (TxnId, Version),
+        thread: u64,
     ) -> Self {
-        let open = Arc::new(Open {
-            ranges: Vec::new(),
-            is_batch: true,
-            read_early: Mutex::default(),
-            resident_bytes: AtomicU64::new(0),
-            copies: Mutex::default(),
-            remote,
-            session,
-        });
+        let open = Open::new(through, remote, version, Vec::new(), Some((id, thread)));
         Self { id, version, opened: Vec::new(), open: ProcessOwned::new(Mutex::new(Some(open))) }
     }
 
@@ -171,7 +168,7 @@ impl Transaction {
             Some(view) if range.intent.writes() => view.read(packed_offset, out),
             _ => {
                 range.check_readable(packed_offset..packed_offset + out.len() as u64)?;
-                copy::read(&range.remote, packed_offset, out)
+                open.reading(range, |remote, _| copy::read(remote, packed_offset, out))
             }
         }
     }
@@ -180,11 +177,14 @@ impl Transaction {
     /// program on such a node reads them from its own flash. Parity does not count, and copies do.
     pub fn locate(&self, range: usize) -> Result<Vec<(NodeId, u64)>> {
         let open = self.open()?;
-        let range = &open.range(range, 0, 0)?.remote;
+        open.reading(open.range(range, 0, 0)?, |range, _| Self::holders_of(range))
+    }
+
+    fn holders_of(range: &RemoteRange) -> Result<Vec<(NodeId, u64)>> {
         let (mut totals, mut from) = (BTreeMap::new(), 0);
         while from < range.grid.len {
             let call = Call::Locate { range: range.name(), from };
-            match open.session.link.call(call, WaitLimit::interruptible(None))? {
+            match range.txn.link.call(call, WaitLimit::interruptible(None))? {
                 Reply::Located { held_bytes, until } if until > from => {
                     for (node, bytes) in held_bytes {
                         *totals.entry(node).or_default() += bytes;
@@ -244,7 +244,7 @@ impl Transaction {
         if let Some(view) = &*range.view() {
             return Ok(view.clone());
         }
-        let bytes = self.read_with_others(&open, position);
+        let mut bytes = self.read_with_others(&open, position);
         // Each view of a write-only range queues a call.
         open.remote.catch_up(WaitLimit::interruptible(None))?;
         let mut place = range.view.write().unwrap_or_else(PoisonError::into_inner);
@@ -253,15 +253,19 @@ impl Transaction {
             return Ok(view.clone());
         }
         let untouched = !range.intent.reads() && lock(&range.copied_to).is_empty();
-        let spec = ViewSpec {
-            range: range.remote.clone(),
-            opened: opened.cloned(),
-            writable: range.intent.writes(),
-            initial: if untouched { InitialBytes::Blank } else { InitialBytes::Node },
-            hints: range.hints,
-            bytes,
-        };
-        let view = View::open(&open.session, spec, !open.may_be_resident(range)?)?;
+        let on_demand = !open.may_be_resident(range)?;
+        let view = open.reading(range, |remote, session| {
+            let spec = ViewSpec {
+                range: remote.clone(),
+                reads: open.begun(range).map(|it| it.reads),
+                opened: opened.cloned(),
+                writable: range.intent.writes(),
+                initial: if untouched { InitialBytes::Blank } else { InitialBytes::Node },
+                hints: range.hints,
+                bytes: bytes.take(),
+            };
+            View::open(session, spec, on_demand)
+        })?;
         if range.has_hidden_bytes {
             open.remote.write_behind(Call::Clear { range: range.remote.name() }, ());
         }
@@ -303,15 +307,15 @@ impl Transaction {
     pub fn commit_revised(&self, revision: Option<Revision>) -> Result<Committed> {
         let deadline = running_time() + END_LIMIT;
         let open = self.end()?.ok_or_else(ended)?;
-        let txn = open.remote.handle;
         if !open.writes() && revision.is_none() {
             open.end_reading();
             return Ok(Committed { version: self.version, appended_at: Vec::new() });
         }
-        let link = &open.session.link;
+        let remote = open.remote_to_end(deadline - BATCH_COMMIT_RESERVE).map_err(as_refusal)?;
+        let (link, txn) = (&remote.link, remote.handle);
         let received = open.check_received();
         let flushed = open.freeze_views(deadline - COMMIT_RESERVE, |_| true);
-        if let Err(error) = received.and(flushed).and_then(|()| open.remote.check()) {
+        if let Err(error) = received.and(flushed).and_then(|()| remote.check()) {
             let (_, freed) = link.ask(Call::GiveUp { txn });
             let _ = link.wait(&freed, WaitLimit::until(deadline));
             return Err(as_refusal(error));
@@ -343,8 +347,10 @@ impl Transaction {
         }
         // A view that cannot be flushed keeps what it can in memory, and is loud about the rest.
         let _ = open.freeze_views(start + ABORT_FLUSH_LIMIT, View::is_shared);
-        let link = &open.session.link;
-        let (_, answer) = link.ask(Call::Abort { txn: open.remote.handle });
+        // A batch that nobody adopts is refused by the pool.
+        let Ok(remote) = open.remote_to_end(start + ABORT_FLUSH_LIMIT) else { return Ok(()) };
+        let link = &remote.link;
+        let (_, answer) = link.ask(Call::Abort { txn: remote.handle });
         match link.wait(&answer, WaitLimit::until(start + END_LIMIT)) {
             Ok(Ok(reply)) if reply != Reply::Done => Err(unexpected(&reply)),
             // With or without an answer it can never commit, and a lost node's locks are freed.
@@ -361,7 +367,82 @@ impl Transaction {
     }
 }
 
+impl Renewable for Open {
+    fn try_renew(&self) -> bool {
+        // A pager claims its views' ranges itself.
+        let is_paged = |range: &OpenRange| {
+            range.view.try_read().is_ok_and(|view| view.as_ref().is_some_and(View::is_paged))
+        };
+        let ranges = self.ranges.iter().filter(|it| !is_paged(it)).filter_map(|it| self.begun(it));
+        let ranges = Vec::from_iter(ranges);
+        if ranges.is_empty() && self.batch.is_none() {
+            return true;
+        }
+        let Ok(session) = self.renewals.connection.session() else { return false };
+        let wait_limit = WaitLimit::until(running_time() + RENEW_WITHIN);
+        if let Some(batch) = self.batch {
+            let _ = self.renewals.batch(&session, batch, wait_limit);
+        }
+        let _ = self.renewals.ranges(&session, &ranges, wait_limit);
+        !session.link.is_broken()
+    }
+}
+
 impl Open {
+    fn new(
+        (connection, session): (&Connection, &Arc<Session>),
+        remote: Arc<Remote>,
+        version: Version,
+        ranges: Vec<OpenRange>,
+        batch: Option<(TxnId, u64)>,
+    ) -> Arc<Self> {
+        let open = Arc::new_cyclic(|own: &Weak<Self>| Self {
+            ranges,
+            batch,
+            version,
+            renewals: Renewals::new(connection.clone(), own.clone()),
+            read_early: Mutex::default(),
+            resident_bytes: AtomicU64::new(0),
+            copies: Mutex::default(),
+            remote,
+            session: Arc::clone(session),
+        });
+        if batch.is_some() || open.ranges.iter().any(|range| !range.intent.writes()) {
+            session.link.renew_after_restart(Arc::<Self>::downgrade(&open));
+        }
+        open
+    }
+
+    /// Nothing for a range that writes.
+    fn begun<'a>(&self, range: &'a OpenRange) -> Option<Begun<'a>> {
+        let Intent::Read(index) = &range.intent else { return None };
+        let reads = ReadRange { array: range.array, index: index.clone(), version: self.version };
+        Some(Begun { remote: &range.remote, hints: range.hints, reads })
+    }
+
+    /// Reads from a range. One that is only read waits for a node that restarts, and is read again.
+    fn reading<T>(
+        &self,
+        range: &OpenRange,
+        mut read: impl FnMut(&RemoteRange, &Arc<Session>) -> Result<T>,
+    ) -> Result<T> {
+        let link = &self.session.link;
+        let checked = if range.intent.writes() { Ok(()) } else { link.check() };
+        checked.and_then(|()| read(&range.remote, &self.session)).or_else(|error| {
+            let begun = self.begun(range).filter(|_| link.is_silence(&error));
+            self.renewals.read(&begun.ok_or(error)?, read)
+        })
+    }
+
+    /// What an end call goes to. A batch waits until `deadline` for a node that is restarting.
+    fn remote_to_end(&self, deadline: Instant) -> Result<Arc<Remote>> {
+        let Some(batch) = self.batch.filter(|_| self.session.link.is_broken()) else {
+            return Ok(Arc::clone(&self.remote));
+        };
+        let wait_limit = WaitLimit::until(deadline);
+        self.renewals.batch(&self.renewals.connection.await_session(wait_limit)?, batch, wait_limit)
+    }
+
     fn range(&self, position: usize, packed_offset: u64, bytes: usize) -> Result<&OpenRange> {
         let range = self.ranges.get(position).ok_or_else(|| {
             let count = self.ranges.len();
@@ -429,7 +510,7 @@ impl Open {
     }
 
     fn writes(&self) -> bool {
-        self.is_batch || self.ranges.iter().any(|range| range.intent.writes())
+        self.batch.is_some() || self.ranges.iter().any(|range| range.intent.writes())
     }
 
     /// There is nothing to save and nothing to wait for. Unless a view lives on, the node hears of
@@ -466,6 +547,8 @@ impl Open {
             }
             outcome = outcome.and_then(|()| self.remote.catch_up(WaitLimit::until(deadline)));
         }
+        // It cannot commit, and a pager that has reached the next process goes on saving by itself.
+        self.session.link.check()?;
         flushes.into_iter().try_for_each(|flush| flush?.wait(deadline)).and(outcome)
     }
 }

@@ -1,5 +1,7 @@
 //! What a transaction asks of a view, whether a private copy or the pager is to serve it.
 
+use saltpan_proto::local::ReadRange;
+
 use crate::remote::RemoteRange;
 use crate::{Hints, Opened};
 
@@ -15,6 +17,8 @@ pub(crate) enum InitialBytes {
 /// What a view is to show.
 pub(crate) struct ViewSpec {
     pub(crate) range: RemoteRange,
+    /// What a read range shows, by which a node that has crashed can read it again.
+    pub(crate) reads: Option<ReadRange>,
     /// The array and its bytes; nothing for a temporary.
     pub(crate) opened: Option<Opened>,
     pub(crate) writable: bool,

@@ -174,10 +174,9 @@ impl Batches {
         }
     }
 
-    pub fn abort_those_of(&mut self, node: NodeId) {
+    pub fn of_node(&self, node: NodeId) -> impl Iterator<Item = TxnId> {
         let from = self.by_id.range(TxnId { node, incarnation: Incarnation(0), sequence: 0 }..);
-        let ids: Vec<_> = from.map(|(&id, _)| id).take_while(|id| id.node == node).collect();
-        ids.into_iter().for_each(|id| self.abort(id));
+        from.map(|(&id, _)| id).take_while(move |id| id.node == node)
     }
 
     pub fn remove(&mut self, id: TxnId) {

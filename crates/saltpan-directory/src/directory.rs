@@ -284,6 +284,8 @@ impl Directory {
         match maintenance {
             Maintenance::Expire { node, incarnation } => self.expire(node, incarnation),
             Maintenance::Lapse { node, incarnation } => self.lapse(node, incarnation),
+            Maintenance::Exit { node, incarnation } => self.exit(node, incarnation),
+            Maintenance::AbandonBatch { txn } => self.abandon_batch(txn),
             Maintenance::Release { node, lapsed_at, keeps_shards } => {
                 self.release(node, lapsed_at, keeps_shards)
             }

@@ -1,6 +1,6 @@
 //! What became of each transaction, kept as runs of each incarnation's sequence numbers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
@@ -84,6 +84,8 @@ pub(crate) struct Outcomes {
     logs: BTreeMap<(NodeId, Incarnation), OutcomeLog>,
     /// The sum of all ticks. It runs no faster than real time.
     clock_s: u64,
+    /// The batches that are undecided although their incarnation has ended.
+    outliving: BTreeSet<TxnId>,
     #[serde(skip)]
     pub batches: RecentBatches,
 }
@@ -135,10 +137,18 @@ impl Outcomes {
         );
     }
 
-    pub fn end_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
+    /// Refuses all of a node's undecided transactions but those that are `spared`.
+    pub fn end_incarnation(&mut self, node: NodeId, incarnation: Incarnation, spared: &[TxnId]) {
+        self.outliving.retain(|txn| txn.node != node);
+        self.outliving.extend(spared);
         if let Some(log) = self.logs.get_mut(&(node, incarnation)) {
             log.ended_s.get_or_insert(self.clock_s);
         }
+    }
+
+    /// The batches that are undecided although their incarnation has ended.
+    pub fn outliving(&self) -> &BTreeSet<TxnId> {
+        &self.outliving
     }
 
     fn log(&self, txn: TxnId) -> Option<&OutcomeLog> {
@@ -151,7 +161,9 @@ impl Outcomes {
             Some(log) if log.forgotten.contains(&txn.sequence) => TxnState::Unknown,
             Some(log) if log.refused.contains(txn.sequence) => TxnState::Refused,
             Some(log) if log.decided.contains(&txn.sequence) => TxnState::Committed,
-            Some(log) if log.ended_s.is_some() => TxnState::Refused,
+            Some(log) if log.ended_s.is_some() && !self.outliving.contains(&txn) => {
+                TxnState::Refused
+            }
             Some(_) => TxnState::Undecided,
         }
     }
@@ -165,6 +177,7 @@ impl Outcomes {
     /// Records the outcome of a transaction that is undecided.
     pub fn decide(&mut self, txn: TxnId, answer: Result<Committed>) {
         let Some(log) = self.logs.get_mut(&(txn.node, txn.incarnation)) else { return };
+        self.outliving.remove(&txn);
         let run = txn.sequence..=txn.sequence;
         log.decided.insert(run.clone());
         if answer.is_ok() {
@@ -206,7 +219,11 @@ impl Outcomes {
     pub fn forget_uncertain(&mut self, certain: &Self) {
         for (key, log) in &mut self.logs {
             match certain.logs.get(key) {
-                Some(before) if before.ended_s.is_some() => {}
+                Some(before) if before.ended_s.is_some() => {
+                    let open =
+                        certain.outliving.iter().filter(|it| (it.node, it.incarnation) == *key);
+                    log.forgotten.extend(open.map(|it| it.sequence..=it.sequence));
+                }
                 Some(before) => log.forgotten.extend(before.decided.gaps(&(0..=u64::MAX))),
                 None => log.forgotten.insert(0..=u64::MAX),
             }

@@ -28,7 +28,10 @@ use crate::membership::{Issued, Job, keep_lease};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
 use crate::shards::{PeerHandler, peer};
-use crate::{BeginRequest, Config, Transaction, maintenance, status, transaction};
+use crate::transaction::returning;
+use crate::{
+    BeginRequest, Config, Handover, Transaction, Unclaimed, maintenance, status, transaction,
+};
 
 /// How often a question is asked again while a batch is being published.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -63,11 +66,51 @@ impl Engine {
         store: ShardStore,
         config: Config,
     ) -> Self {
+        Self::start_after(host, network, control, store, config, None).0
+    }
+
+    /// [`Self::start`], with what the last process has left if it stopped cleanly. Also gives the
+    /// ranges of that process's programs, which last until they are dropped.
+    pub fn start_after(
+        host: Host,
+        network: Arc<dyn Network>,
+        control: Control,
+        store: ShardStore,
+        config: Config,
+        handover: Option<Handover>,
+    ) -> (Self, Vec<Unclaimed>) {
         let node = Arc::new(Node::new(host, network, control, store, config));
+        let handover = handover.unwrap_or_else(|| {
+            returning::await_programs(&node);
+            Handover::default()
+        });
+        let spilled = handover.spilled_shards();
+        let unclaimed = handover.restore(&node);
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
         node.host.spawn(keep_lease(node.clone()));
-        maintenance::start(&node);
-        Self(node)
+        maintenance::start(&node, &spilled);
+        (Self(node), unclaimed)
+    }
+
+    /// Describes some transactions for the next process, each with the name of its first range and its
+    /// program's process. They must take no more calls, and must not be dropped.
+    pub async fn hand_over(&self, all: &[((TxnId, u32), u32, &Transaction)]) -> Handover {
+        Handover::of(&self.0, all).await
+    }
+
+    /// Begins again what the transaction `from` of an earlier process read, once the node is in service.
+    pub async fn read_again(&self, from: TxnId, request: BeginRequest) -> Result<Transaction> {
+        returning::read_again(&self.0, from, request).await
+    }
+
+    /// Takes over a batch that `user` opened at an earlier process, once the node is in service.
+    pub async fn adopt_batch(
+        &self,
+        batch: TxnId,
+        user: &User,
+        owner: LockOwner,
+    ) -> Result<Transaction> {
+        returning::adopt_batch(&self.0, batch, user, owner).await
     }
 
     /// Waits until the node has joined and reported what it holds.
@@ -129,7 +172,12 @@ impl Engine {
     ) -> Result<Transaction> {
         let leave_queue_at = lock_wait.and_then(|wait| Instant::now().checked_add(wait));
         let locks: Vec<_> = request.ranges.iter().map(|range| range.intent.locks()).collect();
+        let reads = request.ranges.iter().any(|range| !range.intent.writes());
+        let announced = reads.then(|| returning::announce_reader(&self.0)).flatten();
         let transaction = transaction::begin(&self.0, request, leave_queue_at).await?;
+        if let Some(announced) = announced {
+            announced.await;
+        }
         for (range, _) in transaction.ranges().iter().zip(locks).filter(|&(_, locks)| locks) {
             if flatten::has_many_runs(range)
                 && let Err(error) = Box::pin(flatten::flatten(&self.0, range)).await

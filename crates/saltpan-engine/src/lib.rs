@@ -29,4 +29,6 @@ pub use engine::{Engine, Ticket};
 pub use programs::Programs;
 pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Urgency};
-pub use transaction::{BeginRequest, Fetched, Outline, Plan, Transaction, WrittenBlock};
+pub use transaction::{
+    BeginRequest, Fetched, Handover, Outline, Plan, Transaction, Unclaimed, WrittenBlock,
+};

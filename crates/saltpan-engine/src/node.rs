@@ -106,7 +106,7 @@ pub(crate) struct Node {
 impl Node {
     /// An id for a transaction that will not commit.
     pub fn read_only_id(&self) -> TxnId {
-        self.ids.next_read_only(self.config.node, self.lease.incarnation())
+        self.ids.next_read_only(self.config.node, self.lease.incarnation(), self.control.instance())
     }
 
     pub fn new(

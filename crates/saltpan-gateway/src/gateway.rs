@@ -15,6 +15,7 @@ use crate::governor::Governor;
 use crate::jobs::Jobs;
 use crate::programs::Programs;
 use crate::session::inheritance::Inheritable;
+use crate::session::restart::Restart;
 use crate::tiers::Tiers;
 
 pub(crate) struct Gateway {
@@ -27,6 +28,7 @@ pub(crate) struct Gateway {
     pub admission: Admission,
     pub blocklist: Blocklist,
     pub inheritable: Inheritable,
+    pub restart: Restart,
     pub account: Arc<Account>,
     pub governor: Governor,
 }
@@ -36,6 +38,7 @@ impl Gateway {
         engine: Engine,
         cache_disk: Arc<dyn Disk>,
         config: GatewayConfig,
+        restart: Restart,
     ) -> io::Result<Self> {
         let host = engine.host().clone();
         let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
@@ -56,6 +59,7 @@ impl Gateway {
             jobs,
             admission,
             inheritable,
+            restart,
             account,
             governor,
         })

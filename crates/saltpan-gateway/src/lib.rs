@@ -29,7 +29,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltpan_engine::Engine;
+use saltpan_engine::{Engine, Unclaimed};
 use saltpan_runtime::Disk;
 use tokio::net::UnixListener;
 use tokio::sync::Semaphore;
@@ -37,6 +37,8 @@ use tokio::task::JoinSet;
 
 pub use crate::config::GatewayConfig;
 use crate::gateway::Gateway;
+use crate::session::restart::Restart;
+pub use crate::session::restart::{LastStores, Parting};
 
 /// How long to wait when a connection cannot be accepted, as for want of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -44,14 +46,35 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const UNCHARGED_CONNECTIONS: usize = 256;
 
 /// Serves programs until the future is dropped, which ends every session. Fails only at the start.
+///
+/// Programs may claim the ranges that the last process left. Once `stop` is ready, this gives what to
+/// leave the next one, and the process must exit.
 pub async fn serve(
     engine: Engine,
     listener: UnixListener,
     cache_disk: Arc<dyn Disk>,
     config: GatewayConfig,
-) -> io::Result<()> {
-    let gateway = Arc::new(Gateway::start(engine, cache_disk, config).await?);
+    (unclaimed, last_stores): (Vec<Unclaimed>, LastStores),
+    stop: impl Future<Output = ()>,
+) -> io::Result<Parting> {
+    let restart = Restart::new(&engine, unclaimed, &last_stores);
+    let gateway = Arc::new(Gateway::start(engine, cache_disk, config, restart).await?);
     let mut sessions = JoinSet::new();
+    tokio::select! {
+        biased;
+        () = stop => {}
+        failed = accept(&gateway, listener, &mut sessions) => failed?,
+    }
+    // A session that ended would free what its program needs.
+    sessions.detach_all();
+    Ok(gateway.restart.part(&gateway.engine, &gateway.inheritable).await)
+}
+
+async fn accept(
+    gateway: &Arc<Gateway>,
+    listener: UnixListener,
+    sessions: &mut JoinSet<()>,
+) -> io::Result<()> {
     let uncharged = Arc::new(Semaphore::new(UNCHARGED_CONNECTIONS));
     loop {
         let permit = uncharged.clone().acquire_owned().await.map_err(io::Error::other)?;

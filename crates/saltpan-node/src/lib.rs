@@ -7,6 +7,7 @@ mod flash_dir;
 mod key_file;
 mod mark;
 mod offline;
+mod parting;
 mod process;
 mod progress;
 mod prometheus;
@@ -16,7 +17,7 @@ mod usage;
 mod wear;
 
 pub use config::{Config, LogFormat};
-pub use daemon::{PortInUse, run};
+pub use daemon::{PortInUse, STOP_WITHIN, run};
 pub use flash_dir::{FlashDir, KEPT};
 pub use offline::{address_record, found, inspect, rebuild, renumber};
 pub use saltpan_consensus::{Addresses, DuplicateNode, Inspection};

@@ -257,6 +257,32 @@ pub enum Call {
     Resume(Resume),
     /// Records a stopped node's new address. For operators. Answers `Done`.
     MoveNode { node: NodeId, address: String },
+    /// Begins a transaction over one range that the same user had at an earlier process of this node.
+    /// Like one from `Inherit`, it is never committed. Answers `Begun`.
+    Reclaim { txn: Handle, claim: Box<Claim> },
+    /// Takes over a batch that the same user opened at an earlier process of this node. Answers `Begun`.
+    AdoptBatch { txn: Handle, batch: TxnId, thread: u64 },
+}
+
+/// A range that a program had before its node restarted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub from: TxnId,
+    pub range: u32,
+    pub hints: Hints,
+    /// The id of the first store that was not answered. The program will send it and the later ones
+    /// again, so the claim fails if the node had started on it.
+    pub resends_from: Option<u64>,
+    /// For a read range: what to read again if the node has no record of it, as after a crash.
+    pub reads: Option<ReadRange>,
+}
+
+/// Some of an array, at one version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRange {
+    pub array: ArrayId,
+    pub index: Index,
+    pub version: Version,
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.

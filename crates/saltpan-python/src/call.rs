@@ -43,6 +43,12 @@ pub fn interrupted() -> bool {
     cancel
 }
 
+/// Has this thread's calls wait at most so long for a node that has gone. Gives the limit that it had.
+#[pyfunction]
+pub fn limit_restart_wait(seconds: Option<f64>) -> PyResult<Option<f64>> {
+    Ok(saltpan_client::limit_restart_wait(timeout(seconds)?).map(|it| it.as_secs_f64()))
+}
+
 /// A timeout in seconds. `None` and infinity mean for ever.
 pub fn timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {
     match seconds {

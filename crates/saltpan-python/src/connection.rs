@@ -50,6 +50,11 @@ impl Connection {
         self.pool.memory_bytes()
     }
 
+    /// Waits for a node that may be restarting. It works in a forked child too.
+    fn await_node(&self, py: Python<'_>) -> PyResult<()> {
+        waiting(py, || self.pool.await_node())
+    }
+
     /// `spec` is an `ArraySpec` in JSON.
     fn create(&self, py: Python<'_>, spec: &str, mode: Option<u16>) -> PyResult<ArrayInfo> {
         let spec = serde_json::from_str(spec).map_err(bad_value)?;

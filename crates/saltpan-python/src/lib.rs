@@ -42,6 +42,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<transaction::Transaction>()?;
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
+    module.add_function(wrap_pyfunction!(call::limit_restart_wait, module)?)?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
     module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;
     module.add_function(wrap_pyfunction!(system_call_advice, module)?)?;

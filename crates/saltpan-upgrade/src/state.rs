@@ -44,6 +44,10 @@ fn with_new_fields(old: &[u8], catalog: &Catalog) -> Result<Directory> {
         it.fill_from(&empty.record("arrays")?);
         it.edit_each("by_id", |array| convert_array(array, catalog))
     })?;
+    directory.edit("outcomes", |it| {
+        it.fill_from(&empty.record("outcomes")?);
+        Ok(())
+    })?;
     directory.edit("batches", |it| {
         it.edit_each("by_id", |batch| batch.edit_each("staging", |it| it.set("is_lent", &false)))
     })?;

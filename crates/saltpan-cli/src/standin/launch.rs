@@ -108,7 +108,9 @@ pub fn stop(nodes: &[Config]) -> Result<usize> {
     };
     let mut left: Vec<_> = nodes.iter().filter_map(|node| Some((node, running(node)?))).collect();
     let count = left.len();
-    for (signal, timeout_s) in [(Signal::TERM, 3), (Signal::KILL, 60)] {
+    for (signal, timeout_s) in
+        [(Signal::TERM, saltpan_node::STOP_WITHIN.as_secs() + 1), (Signal::KILL, 60)]
+    {
         for &(node, pid) in &left {
             match kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT)) {
                 Ok(()) | Err(rustix::io::Errno::SRCH) => {}

@@ -5,24 +5,25 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex};
 
 use rangemap::RangeSet;
 use saltpan_paging::{Diagnosis, Runs, ViewId, ViewInfo, ViewKind};
-use saltpan_proto::local::{BlockGrid, Call, Reply, ToNode};
+use saltpan_proto::local::{BlockGrid, Call, ReadRange, Reply, ToNode};
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES, Size};
 
 use super::event::Event;
+use super::origin::Origin;
 use super::overflow::Overflow;
 use crate::blank::Blank;
 use crate::link::Link;
-use crate::memory::Slot;
-use crate::remote::RemoteRange;
+use crate::memory::{Memory, Slot};
+use crate::remote::{Remote, RemoteRange};
 use crate::trap::Span;
 use crate::view_spec::{InitialBytes, ViewSpec};
-use crate::{Error, Hints, Opened, Result, background, mapping, system_error};
+use crate::{Error, Hints, Opened, Result, background, lock, mapping, system_error};
 
 /// The offsets that a view's span covers: whole pages.
 pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
@@ -55,11 +56,37 @@ struct Store {
     runs: Runs,
     slot: Arc<Slot>,
     in_slot: InSlot,
+    /// The id of its call, once it has been sent.
+    call: Option<u64>,
+    /// No answer will come. It waits for the node's next process.
+    is_parked: bool,
+}
+
+impl Store {
+    /// Copies its bytes to a slot of `memory`, if they are in an earlier connection's.
+    fn move_to(&mut self, memory: &Arc<Memory>) -> Result<()> {
+        if !self.slot.is_of(memory) {
+            let mut slot = memory.take_slot()?;
+            for (_, place) in self.in_slot.places(&self.runs) {
+                // SAFETY: no node has either slot, and the program can write neither.
+                unsafe {
+                    slot.bytes()[place.clone()].copy_from_slice(&self.slot.shared_bytes()[place])
+                };
+            }
+            self.slot = slot.into();
+        }
+        Ok(())
+    }
 }
 
 pub(super) struct Backing {
     pub(super) span: Span,
     pub(super) range: RemoteRange,
+    /// What the program's threads know of `range`.
+    origin: Arc<Mutex<Origin>>,
+    reads: Option<ReadRange>,
+    /// How often the node's present process has refused to give the range back.
+    pub(super) failed_claims: u32,
     pub(super) view: ViewId,
     opened: Option<Opened>,
     hints: Hints,
@@ -84,8 +111,13 @@ pub(super) struct Backing {
 }
 
 impl Backing {
-    pub(super) fn new((view, events): (ViewId, Sender<Event>), span: Span, spec: ViewSpec) -> Self {
-        let ViewSpec { range, opened, initial, hints, .. } = spec;
+    pub(super) fn new(
+        (view, events): (ViewId, Sender<Event>),
+        span: Span,
+        spec: ViewSpec,
+        origin: Arc<Mutex<Origin>>,
+    ) -> Self {
+        let ViewSpec { range, reads, opened, initial, hints, .. } = spec;
         let at_node =
             (initial == InitialBytes::Node).then(|| pages_of(range.grid)).into_iter().collect();
         let grain_bytes = if span.takes_copies() { PAGE_BYTES } else { BLOCK_BYTES };
@@ -93,6 +125,9 @@ impl Backing {
         Self {
             span,
             range,
+            origin,
+            reads,
+            failed_claims: 0,
             view,
             blank: Blank::of(opened.as_ref()),
             opened,
@@ -209,35 +244,101 @@ impl Backing {
         if packed.is_empty() {
             return;
         }
-        let (number, range) = (self.link().fresh_id(), self.range.name());
-        let store = Store { runs: self.offsets(&packed), slot: Arc::clone(&slot), in_slot };
+        let store =
+            Store { runs: self.offsets(&packed), slot, in_slot, call: None, is_parked: true };
         self.at_node.extend(store.runs.iter().cloned());
         self.stores_sent += 1;
+        self.send(self.stores_sent, store, packed);
+    }
+
+    /// Sends a store, or parks it if the node has gone.
+    fn send(&mut self, number: u64, mut store: Store, packed: Runs) {
         if self.store_failure.is_some() {
             return self.keep_refused(number, &store);
+        } else if self.link().is_broken() {
+            return drop(self.storing.insert(number, store));
+        } else if let Err(error) = store.move_to(&self.link().memory) {
+            self.fail(error);
+            return self.keep_refused(number, &store);
         }
-        self.storing.insert(number, store);
+        let (range, slot, in_slot) = (self.range.name(), Arc::clone(&store.slot), store.in_slot);
         let call = match in_slot {
             InSlot::InPlace => Call::Store { range, packed, slot: slot.number },
             InSlot::EndToEnd { leisure } => {
                 Call::Scatter { range, packed, slot: slot.number, leisure }
             }
         };
-        self.call(call, move |view, reply| {
+        let call = self.call(call, move |view, reply| {
             drop(slot);
             Event::Stored { view, number, reply }
         });
+        self.storing.insert(number, Store { call: Some(call), is_parked: false, ..store });
         self.link().flush();
     }
 
     pub(super) fn handle_stored(&mut self, number: u64, reply: Result<Reply>) {
         match (self.storing.remove(&number), reply) {
+            (Some(store), Err(error)) if self.link().is_silence(&error) => {
+                self.storing.insert(number, Store { is_parked: true, ..store });
+            }
             (Some(store), Err(error)) => {
                 self.fail(error);
                 self.keep_refused(number, &store);
             }
             (_, Ok(Reply::Doomed(error))) => self.doom(&error),
             _ => {}
+        }
+    }
+
+    /// Whether the node has gone, and may yet return with the range.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.link().is_awaited() && !self.is_lost()
+    }
+
+    /// Why the node's next process would not give the range back, if so.
+    pub(super) fn loss(&self) -> Option<Error> {
+        lock(&self.origin).loss.clone()
+    }
+
+    pub(super) fn is_lost(&self) -> bool {
+        lock(&self.origin).loss.is_some()
+    }
+
+    pub(super) fn lose(&self, error: Error) {
+        lock(&self.origin).loss = Some(error);
+    }
+
+    pub(super) fn can_be_read_again(&self) -> bool {
+        self.reads.is_some()
+    }
+
+    /// Whether it is known which stores the last process has answered, and the next may have the range.
+    pub(super) fn may_claim(&self) -> bool {
+        self.storing.values().all(|store| store.is_parked) && !self.is_lost()
+    }
+
+    /// The call by which `txn` claims the range.
+    pub(super) fn claim(&self, txn: &Remote) -> Call {
+        let resends_from = self.storing.values().filter_map(|store| store.call).min();
+        self.range.claim(txn, self.hints, self.reads.clone(), resends_from)
+    }
+
+    /// Goes on with the `range` that was claimed, and sends the parked stores in their order.
+    pub(super) fn reattach(&mut self, range: RemoteRange) {
+        *lock(&self.origin) = Origin::of(&range);
+        (self.range, self.failed_claims) = (range, 0);
+        for (number, store) in std::mem::take(&mut self.storing) {
+            let packed = store.runs.iter().map(|run| self.packed(run)).collect();
+            self.send(number, Store { call: None, ..store }, packed);
+        }
+    }
+
+    /// Throws the parked stores away. A load of their bytes then fails.
+    pub(super) fn give_up_stores(&mut self) {
+        let Err(error) = self.link().check() else { return };
+        for (number, store) in Vec::from_iter(self.storing.extract_if(.., |_, it| it.is_parked)) {
+            self.fail(error.clone());
+            self.keep_refused(number, &store);
         }
     }
 
@@ -248,7 +349,7 @@ impl Backing {
 
     /// Whether writes that the node does not take are kept.
     fn may_overflow(&self) -> bool {
-        self.link().check().is_ok()
+        !self.link().is_broken() || self.is_awaited()
     }
 
     fn keep_refused(&mut self, number: u64, store: &Store) {
@@ -378,9 +479,9 @@ impl Backing {
         &self,
         call: Call,
         event: impl FnOnce(u64, Result<Reply>) -> Event + Send + 'static,
-    ) {
+    ) -> u64 {
         let (events, view) = (self.events.clone(), self.view);
-        self.link().queue(call, move |reply| drop(events.send(event(view, reply))));
+        self.link().queue(call, move |reply| drop(events.send(event(view, reply))))
     }
 
     /// Makes the page at an address raise SIGBUS.

@@ -2,12 +2,15 @@
 
 use std::ops::Range;
 use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use saltpan_paging::{Forecast, PageSetId};
 use saltpan_proto::local::{Handle, Reply};
 
 use super::PinUser;
+use super::origin::Origin;
+use crate::link::OwnedLink;
 use crate::memory::Slot;
 use crate::trap::{Fault, Span};
 use crate::view_spec::ViewSpec;
@@ -20,7 +23,8 @@ pub(super) enum Event {
     Open {
         view: u64,
         span: Span,
-        spec: ViewSpec,
+        spec: Box<ViewSpec>,
+        origin: Arc<Mutex<Origin>>,
     },
     Fault {
         view: u64,
@@ -83,6 +87,12 @@ pub(super) enum Event {
     },
     /// Answered once the events before it have been taken in.
     CatchUp(SyncSender<()>),
+    /// The node's next process has said welcome.
+    Connected(OwnedLink),
+    Claimed {
+        view: u64,
+        reply: Result<Reply>,
+    },
     RoomChanged,
     Stop,
 }

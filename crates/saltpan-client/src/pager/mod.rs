@@ -11,9 +11,11 @@ mod held_pages;
 mod hold;
 mod load_control;
 mod map_share;
+mod origin;
 mod overflow;
 mod paged_view;
 mod parallel;
+mod reattach;
 mod server;
 mod stalls;
 mod threads;
@@ -22,21 +24,21 @@ mod waiter;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use saltpan_paging::Forecast;
 
 pub(crate) use self::allowance::private_bytes;
 use self::event::Event;
+use self::origin::Origin;
 pub(crate) use self::stalls::Stalls;
 use crate::descriptor::PrivateFd;
 use crate::link::Link;
 use crate::mapping::Rights;
-use crate::remote::Remote;
 use crate::trap::{Heritage, Inherited, Protections, Span, SpillPages, Trap};
 use crate::view_spec::ViewSpec;
-use crate::{Result, TxnId};
+use crate::{Result, deferring_signals, lock};
 
 /// A connection's pager. Dropping this hangs up, once the last view is unmapped.
 pub(crate) struct Pager {
@@ -59,11 +61,7 @@ impl Pager {
             server.run(&inbox);
         })?;
         catch_up(&events);
-        let wake = events.clone();
-        link.memory.watch_room(move || drop(wake.send(Event::RoomChanged)));
-        let tell = events.clone();
-        let salvage = move |txn, error| drop(tell.send(Event::Stranded { txn, error }));
-        link.on_stranded.get_or_init(|| Box::new(salvage));
+        reattach::watch(link, &events);
         Ok(Self { link: Arc::clone(link), trap, empty, events })
     }
 
@@ -94,14 +92,17 @@ impl Pager {
             reserve()
         })?;
         let address = span.addresses().start + lead;
-        let origin = (spec.range.id, spec.range.position);
-        let txn = Arc::downgrade(&spec.range.txn);
+        let origin = Arc::new(Mutex::new(Origin::of(&spec.range)));
         let spill = span.spill().map(|pages| (span.addresses(), Arc::clone(pages)));
-        let _ = self.events.send(Event::Open { view, span, spec });
+        let _ = self.events.send(Event::Open {
+            view,
+            span,
+            spec: spec.into(),
+            origin: Arc::clone(&origin),
+        });
         Ok(Paged {
             address,
             origin,
-            txn,
             spill,
             view,
             events: self.events.clone(),
@@ -135,9 +136,7 @@ pub(crate) enum PinUser {
 pub(crate) struct Paged {
     /// Of its first byte.
     pub(crate) address: usize,
-    /// Its transaction, and its range there.
-    pub(crate) origin: (TxnId, u32),
-    txn: Weak<Remote>,
+    origin: Arc<Mutex<Origin>>,
     spill: Option<(Range<usize>, Arc<SpillPages>)>,
     view: u64,
     events: Sender<Event>,
@@ -147,7 +146,12 @@ pub(crate) struct Paged {
 impl Paged {
     /// Whether its node is there, and has taken all its stores.
     pub(crate) fn is_sound(&self) -> bool {
-        self.txn.upgrade().is_some_and(|txn| txn.check().is_ok())
+        self.origin().is_sound()
+    }
+
+    /// Its range at the node, just now. The pager needs the lock, so no signal handler may run meanwhile.
+    pub(crate) fn origin(&self) -> Origin {
+        deferring_signals(|| lock(&self.origin).clone())
     }
 
     /// Whether it is one private mapping, which behaves as ordinary memory.

@@ -366,6 +366,12 @@ impl PagedView {
                 store_blocks(backing, batches, is_writing);
             });
         }
+        // An end call does not wait for the node's next process, at which it could not commit.
+        if let Err(error) = self.backing.link().check()
+            && (self.has_ended || !self.backing.is_awaited())
+        {
+            self.savers.drain(..).for_each(|saved| drop(saved.try_send(Err(error.clone()))));
+        }
         if self.unsaved.is_empty() && self.backing.stores() == 0 {
             let outcome = self.backing.save_failure().cloned().map_or(Ok(()), Err);
             self.savers.drain(..).for_each(|saved| drop(saved.try_send(outcome.clone())));

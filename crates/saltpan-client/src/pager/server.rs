@@ -19,6 +19,7 @@ use super::held_pages::Contents;
 use super::load_control::LoadControl;
 use super::paged_view::PagedView;
 use super::parallel;
+use super::reattach::Reattachment;
 use super::stalls::Stalls;
 use super::threads::{SpuriousFault, Threads};
 use super::waiter::{Waiter, Who};
@@ -54,6 +55,7 @@ pub(super) struct Server {
     waiters: Vec<Waiter>,
     threads: Threads,
     load_control: LoadControl,
+    reattachment: Reattachment,
     /// A slow program is told why, once.
     has_warned: bool,
     polls_until: Option<Instant>,
@@ -67,6 +69,7 @@ impl Server {
         Self {
             link,
             stalls,
+            reattachment: Reattachment::new(events.clone()),
             events,
             policy,
             allowance,
@@ -115,8 +118,8 @@ impl Server {
 
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Open { view, span, spec } => {
-                let backing = Backing::new((view, self.events.clone()), span, spec);
+            Event::Open { view, span, spec, origin } => {
+                let backing = Backing::new((view, self.events.clone()), span, *spec, origin);
                 self.policy.handle_open(view, backing.info());
                 self.views.insert(view, PagedView::new(backing));
                 self.take_actions();
@@ -162,6 +165,10 @@ impl Server {
             Event::Release { view, is_unchanged } => self.view(view).release(is_unchanged),
             Event::Close { view } => self.handle_close(view),
             Event::CatchUp(caught_up) => drop(caught_up.try_send(())),
+            Event::Connected(link) => self.reattachment.handle_connected(link),
+            Event::Claimed { view, reply } => {
+                self.reattachment.handle_claimed(view, reply, &mut self.views)
+            }
             Event::RoomChanged | Event::Stop => {}
         }
     }
@@ -296,7 +303,12 @@ impl Server {
     ) {
         self.policy.handle_failure(id, batch);
         let (Some(error), Some(view)) = (error, self.views.get_mut(&id)) else { return };
-        let may_pass = matches!(error, Error::Unavailable(_)) && self.link.check().is_ok();
+        if view.backing.is_awaited() {
+            let waiters = self.waiters.iter_mut().filter(|waiter| waiter.view == id);
+            return waiters.for_each(|waiter| waiter.await_node(Instant::now()));
+        }
+        let may_pass = matches!(error, Error::Unavailable(_)) && !view.backing.link().is_broken();
+        let error = view.backing.loss().unwrap_or(error);
         let is_hopeless = |waiter: &mut Waiter| {
             let pages = view.backing.grains_of(&waiter.bytes);
             let is_its_own = waiter.view == id
@@ -331,7 +343,11 @@ impl Server {
     fn step(&mut self) -> Option<Duration> {
         if self.link.check().is_err() {
             self.release_cache();
+            if let Some(link) = self.reattachment.poll_link(&self.link, &self.views) {
+                (self.allowance, self.link) = (Allowance::new(Arc::clone(&link)), link);
+            }
         }
+        self.reattachment.poll_views(&self.link, &mut self.views, !self.waiters.is_empty());
         self.break_overdue_holds();
         let spills = self.views.values().filter_map(|view| view.backing.span.spill());
         let has_unsettled_drops = spills.filter(|pages| pages.settle()).count() > 0;

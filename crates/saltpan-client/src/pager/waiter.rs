@@ -45,6 +45,11 @@ impl Waiter {
         now - first < RETRY_FOR
     }
 
+    /// Takes in a failure of a node that may be restarting, which does not count against the pool.
+    pub(super) fn await_node(&mut self, now: Instant) {
+        self.failed = Some((now, now));
+    }
+
     pub(super) fn is_backing_off(&self, now: Instant) -> bool {
         self.failed.is_some_and(|(_, last)| now < last + RETRY_EVERY)
     }

@@ -206,9 +206,13 @@ impl Claim {
     ) -> bool {
         self.was_refused = false;
         let pool = self.connect(settings).filter(|_| settings.fixed_limit_bytes.is_none());
-        let Some(session) = pool.and_then(|pool| pool.session().ok()) else { return false };
+        let Some(session) = pool.map(Pool::session) else { return false };
         let (resident_bytes, unwritten_bytes) = heap::measure();
         let needed = (resident_bytes + unwritten_bytes).saturating_add(bytes);
+        // While the node is away its last word stands, so that only what would spill waits for it.
+        let Ok(session) = session else {
+            return self.set_credit(needed, self.limit_bytes.min(needed), self.limit_bytes);
+        };
         let call = Call::ClaimHeap(HeapClaim {
             private_bytes: needed as u64,
             resident_bytes: resident_bytes as u64,

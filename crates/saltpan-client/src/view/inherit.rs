@@ -24,6 +24,7 @@ use crate::mapping::{self, Mapping};
 use crate::pager::Paged;
 use crate::per_process::PerProcess;
 use crate::remote::{Remote, RemoteRange};
+use crate::restart_wait::TRY_EVERY;
 use crate::session::Session;
 use crate::trap::{Heritage, Inherited, Protections};
 use crate::view_spec::{InitialBytes, ViewSpec};
@@ -92,17 +93,39 @@ impl Snapshots {
             }
         }
         let wait_limit = WaitLimit::until(running_time() + FORK_LIMIT);
-        let prepare = |(session, views)| {
-            let prepared = Self::prepare(session, views, wait_limit);
+        let prepare = |(session, views): (_, Vec<_>)| {
+            let prepared = Self::prepare_across_restarts(&session, &views, wait_limit);
             prepared.inspect_err(|error| warn_of("views or spilled arrays", error)).ok()
         };
         by_session.into_values().filter_map(prepare).map(|it| Box::new(it) as _).collect()
     }
 
+    /// Waits for a node that is restarting, and starts again if it goes meanwhile.
+    fn prepare_across_restarts(
+        parent: &Arc<Session>,
+        all: &[Arc<Shared>],
+        mut wait_limit: WaitLimit,
+    ) -> Result<Self> {
+        let origins = || all.iter().filter_map(|view| view.paged()).map(Paged::origin);
+        loop {
+            while origins().any(|origin| origin.is_awaited()) {
+                std::thread::sleep(wait_limit.next_sleep()?.min(TRY_EVERY));
+            }
+            let before = Vec::from_iter(origins().filter(|origin| origin.check().is_ok()));
+            let error = match Self::prepare(Arc::clone(parent), all.to_vec(), wait_limit) {
+                Ok(prepared) => return Ok(prepared),
+                Err(error) => error,
+            };
+            // A node that is stopping takes no new connection, and ends the old ones only when it exits.
+            if !before.first().is_some_and(|origin| origin.is_going(wait_limit)) {
+                return Err(error);
+            }
+        }
+    }
+
     fn prepare(parent: Arc<Session>, all: Vec<Arc<Shared>>, wait_limit: WaitLimit) -> Result<Self> {
-        parent.link.check()?;
         let verdicts = Verdicts::new(all.len())?;
-        let mut connection = wire::greet(&parent.socket, wait_limit)?;
+        let mut connection = wire::greet(&parent.link.peer.socket, wait_limit)?;
         let paged = || all.iter().filter_map(|view| view.paged());
         let take = |(nth, paged)| take_snapshot(&mut connection, nth, paged, wait_limit);
         let ids: Result<Vec<_>> = paged().enumerate().map(take).collect();
@@ -138,8 +161,11 @@ fn take_snapshot(
     if let Err(error) = wait_limit.receive(&paged.hold(FORK_LIMIT + HOLD_LIMIT))? {
         return Ok(Err(error));
     }
-    let (from, range) = paged.origin;
-    let call = Call::Inherit { txn: handle_of(nth), from, range };
+    let origin = paged.origin();
+    if let Err(error) = origin.check() {
+        return if origin.is_awaited() { Err(error) } else { Ok(Err(error)) };
+    }
+    let call = Call::Inherit { txn: handle_of(nth), from: origin.id, range: origin.position };
     Ok(connection.call(call, wait_limit)?.and_then(wire::begun))
 }
 
@@ -166,7 +192,7 @@ impl Inheritance for Snapshots {
     }
 
     fn take_over(self: Box<Self>) {
-        let socket = Arc::clone(&self.parent.socket);
+        let socket = Arc::clone(&self.parent.link.peer.socket);
         // Its locks may be held by threads that the child does not have.
         std::mem::forget(self.parent);
         let session = Session::start(socket, self.connection);
@@ -235,6 +261,7 @@ fn reopen(
 ) -> Result<()> {
     let spec = ViewSpec {
         range: RemoteRange { txn, id, position: 0, grid: view.grid },
+        reads: view.reads.clone(),
         opened: view.opened.clone(),
         // The child's stores to a temporary are its own, as with ordinary memory.
         writable: view.opened.is_none(),

@@ -12,7 +12,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use saltpan_paging::{Forecast, RESIDENT_BLOCKS};
-use saltpan_proto::local::BlockGrid;
+use saltpan_proto::local::{BlockGrid, ReadRange};
 
 pub(crate) use self::inherit::paged_bytes;
 use self::tiny::Tiny;
@@ -44,6 +44,7 @@ struct Shared {
     grid: BlockGrid,
     /// The array and its bytes; nothing for a temporary.
     opened: Option<Opened>,
+    reads: Option<ReadRange>,
     writable: AtomicBool,
     /// The process that opened it, as [`per_process::generation`] counts them.
     opened_in: u64,
@@ -89,6 +90,7 @@ impl View {
     pub(crate) fn open(session: &Arc<Session>, spec: ViewSpec, on_demand: bool) -> Result<Self> {
         let (grid, writable) = (spec.range.grid, AtomicBool::new(spec.writable));
         let (opened, opened_in) = (spec.opened.clone(), per_process::generation());
+        let reads = spec.reads.clone();
         let tiny_bytes = if on_demand { ALWAYS_TINY_BYTES } else { TINY_BYTES };
         let (address, backing) = if grid.len <= tiny_bytes {
             Tiny::load(spec).map(|tiny| (tiny.address(), Backing::Tiny(tiny)))?
@@ -96,7 +98,8 @@ impl View {
             session.page(spec, None).map(|paged| (paged.address, Backing::Paged(paged)))?
         };
         let backing = ProcessOwned::new((backing, Arc::clone(session)));
-        let view = Self(Arc::new(Shared { address, grid, opened, writable, opened_in, backing }));
+        let view =
+            Self(Arc::new(Shared { address, grid, opened, reads, writable, opened_in, backing }));
         if let Backing::Paged(_) = view.backing()? {
             inherit::add(&view.0);
         }
@@ -114,7 +117,15 @@ impl View {
         let (initial, hints) = (InitialBytes::Blank, Hints::default());
         Self::open(
             session,
-            ViewSpec { range, opened: None, writable: true, initial, hints, bytes: None },
+            ViewSpec {
+                range,
+                reads: None,
+                opened: None,
+                writable: true,
+                initial,
+                hints,
+                bytes: None,
+            },
             false,
         )
     }
@@ -178,6 +189,10 @@ impl View {
     /// Whether it is paged by a node that is there, and has taken all its stores.
     pub(crate) fn is_sound(&self) -> bool {
         self.0.paged().is_some_and(Paged::is_sound)
+    }
+
+    pub(crate) fn is_paged(&self) -> bool {
+        self.0.paged().is_some()
     }
 
     /// Whether anyone but the transaction has it.

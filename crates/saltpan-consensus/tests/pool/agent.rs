@@ -84,6 +84,7 @@ impl Agent {
                     least_coded_bytes: 1,
                 },
                 has_lapsed_writers: false,
+                programs: Default::default(),
                 flash_need: None,
                 holds_writes_of: Some(Vec::new()),
                 topped_up_for: Version(u64::MAX),

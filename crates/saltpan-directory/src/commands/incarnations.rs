@@ -5,6 +5,7 @@ use saltpan_proto::planted::Bug;
 use saltpan_proto::{Error, Incarnation, NodeId, Result, TxnId};
 
 use crate::Directory;
+use crate::batches::{Batch, Phase};
 use crate::nodes::NodeRecord;
 
 const MAX_LABEL_BYTES: usize = 512;
@@ -39,10 +40,10 @@ impl Directory {
                 member.address
             )));
         }
-        self.end_incarnation(node, last);
-        let known = self.nodes.membership.members.get(&node);
         if known.is_some_and(|known| known.instance != member.instance) {
-            self.set_lapse(node, None);
+            self.exit(node, last);
+        } else {
+            self.end_incarnation(node, last, &[]);
         }
         let incarnation = member.incarnation;
         self.outcomes.start_incarnation(node, incarnation);
@@ -100,25 +101,52 @@ impl Directory {
 
     pub(crate) fn expire(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.nodes.is_alive(node, incarnation) {
-            self.end_incarnation(node, incarnation);
+            self.end_lease(node, incarnation, &[]);
             self.set_lapse(node, None);
-            self.change_member(node, |state, record| {
-                record.leased = false;
-                if *state != NodeState::Drained {
-                    *state = NodeState::Down;
-                }
-            });
         }
     }
 
-    fn end_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
+    /// Takes a node that is alive out of service, and refuses all its transactions that are not `spared`.
+    pub(super) fn end_lease(&mut self, node: NodeId, incarnation: Incarnation, spared: &[TxnId]) {
+        self.end_incarnation(node, incarnation, spared);
+        self.change_member(node, |state, record| {
+            record.leased = false;
+            if *state != NodeState::Drained {
+                *state = NodeState::Down;
+            }
+        });
+    }
+
+    /// The node's process has ended. Its programs may go on with the next one.
+    pub(crate) fn exit(&mut self, node: NodeId, incarnation: Incarnation) {
+        if self.nodes.is_alive(node, incarnation) {
+            self.end_lease(node, incarnation, &Vec::from_iter(self.open_batches_of(node)));
+            self.keep_for_programs(node, incarnation);
+        }
+    }
+
+    /// The batches that a node's programs have opened, and have not begun to end.
+    pub(crate) fn open_batches_of(&self, node: NodeId) -> impl Iterator<Item = TxnId> {
+        let is_open = |it: &Batch| it.phase == Phase::Open && it.version.is_some();
+        self.batches.of_node(node).filter(move |&id| self.batches.get(id).is_some_and(is_open))
+    }
+
+    pub(crate) fn abandon_batch(&mut self, txn: TxnId) {
+        if self.outcomes.outliving().contains(&txn) && !self.batches.is_publishing(txn) {
+            let why = format!("node {} stopped, and was not back in time; run it again", txn.node);
+            self.refuse(txn, Error::Refused(why));
+        }
+    }
+
+    fn end_incarnation(&mut self, node: NodeId, incarnation: Incarnation, spared: &[TxnId]) {
         if !Bug::NoFencing.is_planted() {
-            self.outcomes.end_incarnation(node, incarnation);
+            self.outcomes.end_incarnation(node, incarnation, spared);
             let txn = |sequence| TxnId { node, incarnation, sequence };
             self.series.close(txn(0)..=txn(u64::MAX));
         }
-        self.locks.release_node(node);
-        self.batches.abort_those_of(node);
+        self.locks.release_node(node, spared);
+        let ended = self.batches.of_node(node).filter(|id| !spared.contains(id));
+        Vec::from_iter(ended).into_iter().for_each(|id| self.batches.abort(id));
     }
 
     /// The one way to change a member, so that the room and the health of the extents follow.

@@ -1,5 +1,6 @@
-//! A node that loses its lease in silence may only be paused. Its programs lose their locks, but
-//! what they may still read is kept until the leader releases it, or the node restarts.
+//! A node that loses its lease in silence may only be paused, and one whose process has exited may be
+//! restarting. Its programs lose their locks, but what they may still read is kept until the leader
+//! releases it.
 
 use std::collections::BTreeSet;
 
@@ -16,12 +17,17 @@ use crate::rules::shares::{Level, Need, Shortage, Unmet};
 impl Directory {
     pub(crate) fn lapse(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.nodes.is_alive(node, incarnation) {
-            let keeps_shards_from =
-                self.nodes.lapse(node).map_or(incarnation, |it| it.keeps_shards_from);
-            self.expire(node, incarnation);
-            let lapse = Lapse { at: self.version, keeps_versions: true, keeps_shards_from };
-            self.set_lapse(node, Some(lapse));
+            self.end_lease(node, incarnation, &[]);
+            self.keep_for_programs(node, incarnation);
         }
+    }
+
+    /// Keeps what the programs of an incarnation that ends now may still read.
+    pub(super) fn keep_for_programs(&mut self, node: NodeId, incarnation: Incarnation) {
+        let keeps_shards_from =
+            self.nodes.lapse(node).map_or(incarnation, |it| it.keeps_shards_from);
+        let lapse = Lapse { at: self.version, keeps_versions: true, keeps_shards_from };
+        self.set_lapse(node, Some(lapse));
     }
 
     pub(crate) fn release(&mut self, node: NodeId, lapsed_at: Version, keeps_shards: bool) {

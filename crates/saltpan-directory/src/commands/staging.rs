@@ -43,6 +43,8 @@ impl Directory {
     ) -> Result<Applied> {
         if self.outcomes.state(txn) != TxnState::Undecided {
             return Err(Error::Unavailable(format!("batch {txn} was given up; begin again")));
+        } else if self.outcomes.outliving().contains(&txn) {
+            return self.batches.open_for(txn, &user).map(|(_, version)| Applied::Granted(version));
         } else if let Some(version) = self.batches.get(txn).and_then(|batch| batch.version) {
             return Ok(Applied::Granted(version));
         }

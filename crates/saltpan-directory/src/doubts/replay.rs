@@ -120,6 +120,9 @@ impl Replay {
         for (node, member) in self.directory.membership().members.clone() {
             self.log(Maintenance::Expire { node, incarnation: member.incarnation });
         }
+        for txn in self.directory.outcomes.outliving().clone() {
+            self.log(Maintenance::AbandonBatch { txn });
+        }
         self.directory.outcomes.forget_uncertain(&self.certain.outcomes);
         for change in linked(std::mem::take(&mut self.changes)) {
             self.add_doubt(change);

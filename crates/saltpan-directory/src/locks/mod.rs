@@ -303,8 +303,8 @@ impl Locks {
         self.of_batch(batch, false).chain(self.of_batch(batch, true)).next()
     }
 
-    pub fn release_node(&mut self, node: NodeId) {
-        self.release(self.of_node(node).collect::<Vec<_>>());
+    pub fn release_node(&mut self, node: NodeId, spared: &[TxnId]) {
+        self.release(self.of_node(node).filter(|txn| !spared.contains(txn)).collect::<Vec<_>>());
     }
 
     fn wake_those_behind(&mut self, blocker: Ticket) {

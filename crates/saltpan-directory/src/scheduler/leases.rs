@@ -11,7 +11,7 @@ use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 use crate::Directory;
 
 /// Eight of the slowest heartbeats. With an election on top, locks are still freed within 10 s.
-const LEASE: Duration = Duration::from_secs(4);
+pub(super) const LEASE: Duration = Duration::from_secs(4);
 /// A node that has been silent for this long is probed.
 const OVERDUE: Duration = Duration::from_millis(750);
 pub(super) const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
@@ -26,9 +26,17 @@ pub(super) enum Probed {
     Exited,
 }
 
+/// What the programs of a process that has exited may come back for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct LeftBehind {
+    pub versions: bool,
+    pub shards: bool,
+}
+
 #[derive(Debug, Default)]
 struct NodeReport {
     incarnation: Incarnation,
+    instance: u64,
     heard: Duration,
     probed: Option<Probed>,
     report: Option<Heartbeat>,
@@ -38,8 +46,21 @@ struct NodeReport {
     garbage: VecDeque<(Version, Garbage)>,
 }
 
+impl NodeReport {
+    /// Everything, if it has not reported to this leader.
+    fn left_behind(&self) -> LeftBehind {
+        let needs = self.report.as_ref().map(|it| &it.programs);
+        LeftBehind {
+            versions: needs.is_none_or(|it| it.are_reading || it.are_awaited),
+            shards: needs.is_none_or(|it| it.have_uncommitted_writes),
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Leases {
+    /// For the nodes whose last lease this leader has seen end with their process.
+    exits: BTreeMap<NodeId, LeftBehind>,
     leases: BTreeMap<NodeId, NodeReport>,
     membership: Version,
     /// The membership that each node last reported before its lease ended, if this leader heard it.
@@ -57,11 +78,21 @@ impl Leases {
         }
         let ended =
             self.leases.extract_if(.., |&node, it| !directory.nodes.is_alive(node, it.incarnation));
-        self.last_knew.extend(ended.map(|(node, it)| (node, it.report.map(|it| it.membership))));
+        for (node, lease) in ended {
+            let is_replaced =
+                membership.members.get(&node).is_some_and(|it| it.instance != lease.instance);
+            if is_replaced || lease.probed == Some(Probed::Exited) {
+                self.exits.insert(node, lease.left_behind());
+            } else {
+                self.exits.remove(&node);
+            }
+            self.last_knew.insert(node, lease.report.map(|it| it.membership));
+        }
         for (&node, member) in &membership.members {
             if directory.nodes.is_alive(node, member.incarnation) {
                 let lease = NodeReport {
                     incarnation: member.incarnation,
+                    instance: member.instance,
                     heard: now,
                     ..NodeReport::default()
                 };
@@ -125,7 +156,13 @@ impl Leases {
                     || !self.may_hold_kept_writes(node, None, directory)
             };
             let decision = if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
-                Maintenance::Expire { node, incarnation }
+                let left = lease.map(NodeReport::left_behind);
+                let may_return = left.is_some_and(|it| it.versions || it.shards)
+                    || directory.open_batches_of(node).next().is_some();
+                match may_return {
+                    true => Maintenance::Exit { node, incarnation },
+                    false => Maintenance::Expire { node, incarnation },
+                }
             } else if lease.is_some_and(|it| it.probed.is_some() || now >= it.heard + LEASE) {
                 Maintenance::Lapse { node, incarnation }
             } else if directory.is_emptied(node)
@@ -185,6 +222,11 @@ impl Leases {
     /// The least [`Heartbeat::most_extent_bytes`]. Nothing until every node with a lease has reported.
     pub fn most_extent_bytes(&self) -> Option<u64> {
         self.leases.values().map(|lease| Some(lease.report.as_ref()?.most_extent_bytes)).min()?
+    }
+
+    /// Nothing unless the node's last lease is known to have ended with its process.
+    pub fn left_by_exit(&self, node: NodeId) -> Option<LeftBehind> {
+        self.exits.get(&node).copied()
     }
 
     pub fn count(&self) -> usize {

@@ -7,6 +7,7 @@ mod compaction;
 mod dispatcher;
 mod lapses;
 mod leases;
+mod orphans;
 mod overtaking;
 mod rebalancing;
 mod recutting;
@@ -25,6 +26,7 @@ pub use self::absences::Absences;
 use self::dispatcher::Dispatcher;
 use self::lapses::Lapses;
 use self::leases::{Leases, Probed};
+use self::orphans::Orphans;
 use self::overtaking::Overtaking;
 use self::slow_disks::SlowDisks;
 use crate::queries::loss_report::MAX_LISTED;
@@ -64,6 +66,7 @@ pub struct Scheduler {
     most_extent_bytes: Option<u64>,
     leases: Leases,
     lapses: Lapses,
+    orphans: Orphans,
     overtaking: Overtaking,
     dispatcher: Dispatcher,
     slow_disks: SlowDisks,
@@ -87,6 +90,7 @@ impl Scheduler {
             most_extent_bytes: None,
             leases,
             lapses: Lapses::default(),
+            orphans: Orphans::default(),
             overtaking: Overtaking::default(),
             dispatcher: Dispatcher::new(directory),
             slow_disks: SlowDisks::default(),
@@ -116,7 +120,7 @@ impl Scheduler {
         now: Duration,
         directory: &Directory,
         recorded: Version,
-        heartbeat: Heartbeat,
+        mut heartbeat: Heartbeat,
     ) -> HeartbeatReply {
         let clock = self.advance(now, directory);
         let Heartbeat { node, incarnation, tasks_wanted, .. } = heartbeat;
@@ -145,6 +149,9 @@ impl Scheduler {
             reply.slow_disks = self.slow_disks.handle_report(clock, node, heartbeat.flash_latency);
             reply.stalled_disks = self.slow_disks.stalled(clock);
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
+            // Programs can return only to versions that are still kept for them.
+            heartbeat.programs.are_awaited &=
+                directory.nodes.lapse(node).is_some_and(|it| it.keeps_versions);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
             reply.knows_pins = self.leases.renew(clock, heartbeat);
             if reply.knows_pins {
@@ -175,7 +182,7 @@ impl Scheduler {
         self.leases.note_probed(self.clock_at(now), node, Probed::Frozen);
     }
 
-    /// The node's process is known to have ended. Its lease ends, and nothing is kept for its programs.
+    /// The node's process is known to have ended. Its lease ends, and only what its programs may come back for is kept.
     pub fn handle_unreachable(&mut self, now: Duration, node: NodeId) {
         self.leases.note_probed(self.clock_at(now), node, Probed::Exited);
     }
@@ -190,6 +197,7 @@ impl Scheduler {
         let clock = self.advance(now, directory);
         let mut maintenance = self.leases.poll(clock, directory);
         maintenance.extend(self.releases(clock, directory));
+        maintenance.extend(self.orphans.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.most_extent_bytes = self.leases.most_extent_bytes();
         self.dispatcher.poll(clock, directory, &self.leases);

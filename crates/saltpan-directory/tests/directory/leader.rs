@@ -19,6 +19,7 @@ pub struct Leader {
     pub pins: Vec<(u32, Pin)>,
     pub open_writers: u32,
     pub has_lapsed_writers: bool,
+    pub programs: saltpan_proto::directory::ProgramNeeds,
     /// The nodes whose open transactions have shards on a node that is draining.
     pub topping_up: BTreeSet<u32>,
     pub log: Vec<Maintenance>,
@@ -40,6 +41,7 @@ impl Leader {
             pins: Vec::new(),
             open_writers: 0,
             has_lapsed_writers: false,
+            programs: Default::default(),
             topping_up: BTreeSet::new(),
             log: Vec::new(),
             tasks: Vec::new(),
@@ -69,6 +71,7 @@ impl Leader {
             open_writers: self.open_writers,
             membership: self.pool.directory.membership().changed,
             has_lapsed_writers: self.has_lapsed_writers,
+            programs: self.programs.clone(),
             flash_need: None,
             holds_writes_of: Some(Vec::new()),
             topped_up_for: if self.topping_up.contains(&node) {

@@ -11,15 +11,19 @@ mod salvage;
 mod scrub;
 mod tasks;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+
+use saltpan_proto::ShardKey;
 
 pub(crate) use self::collect::{audit, delete_in_background};
 pub(crate) use self::tasks::TaskRunner;
 use crate::node::Node;
 
-pub(crate) fn start(node: &Arc<Node>) {
-    // Temporaries die with the programs that made them, and those died with the last process.
-    let temporaries = node.store.keys().into_iter().filter(|key| key.placed_by.is_read_only());
+/// Deletes the last process's temporaries, but for those that it has `handed_over`.
+pub(crate) fn start(node: &Arc<Node>, handed_over: &BTreeSet<ShardKey>) {
+    let is_stray = |key: &ShardKey| key.placed_by.is_read_only() && !handed_over.contains(key);
+    let temporaries = node.store.keys().into_iter().filter(is_stray);
     let (node_for_task, temporaries) = (node.clone(), Vec::from_iter(temporaries));
     node.host.spawn(async move { collect::delete(&node_for_task, &temporaries) });
     node.host.spawn(collect::reconcile_for_ever(node.clone()));

@@ -93,6 +93,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
     let mut pin_reports = PinReports::default();
     for sequence in 1.. {
         let report = node.pins.number_report();
+        let programs = node.lease.program_needs(node.pins.report_readers(node.host.now()));
         let (horizon, pins) = node.pins.report();
         let tasks_done = tasks.done();
         let membership = node.roster.membership();
@@ -104,6 +105,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             pins: pin_reports.next(sequence, pins),
             open_writers: node.lease.open_writers.load(Ordering::Relaxed),
             has_lapsed_writers: node.lease.has_writers_before(incarnation),
+            programs,
             flash_need: node.lease.flash_need(node.host.now()),
             membership: membership.changed,
             topped_up_for: node.open_writes.topped_up_for(&membership),

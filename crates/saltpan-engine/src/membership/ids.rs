@@ -47,11 +47,23 @@ impl Ids {
     }
 
     /// The next id for a transaction that the directory never hears of.
-    pub fn next_read_only(&self, node: NodeId, incarnation: Option<Incarnation>) -> TxnId {
+    /// Without an incarnation, it is the random `instance` that tells it from another process's.
+    pub fn next_read_only(
+        &self,
+        node: NodeId,
+        incarnation: Option<Incarnation>,
+        instance: u64,
+    ) -> TxnId {
         let mut state = self.0.lock();
-        let sequence = TxnId::FIRST_READ_ONLY + state.read_only_count;
+        let first = if incarnation.is_some() { 0 } else { instance >> 2 };
+        let sequence = TxnId::FIRST_READ_ONLY + first + state.read_only_count;
         state.read_only_count += 1;
         TxnId { node, incarnation: incarnation.unwrap_or_default(), sequence }
+    }
+
+    /// Makes an id of an earlier process `uid`'s, until retired.
+    pub fn adopt(&self, id: TxnId, uid: u32) {
+        self.0.lock().running.insert(id, (Some(uid), Instant::now()));
     }
 
     pub fn retire(&self, id: TxnId) {

@@ -20,6 +20,8 @@ use crate::node::{DIRECTORY_TIMEOUT, Node};
 pub(crate) struct Job {
     node: Arc<Node>,
     id: TxnId,
+    /// The one in which it can commit. That is its id's, unless it is an adopted batch.
+    incarnation: Incarnation,
     /// Absent for a task.
     uid: Option<u32>,
     /// Set if it may hold locks.
@@ -69,16 +71,40 @@ impl Job {
             wait_for_aborts(node, uid).await?;
         }
         let incarnation = Self::wait_for_service(node).await?;
-        Ok(Self {
+        let id = node.ids.next(node.config.node, incarnation, uid);
+        Ok(Self::new(node, id, id.incarnation, uid))
+    }
+
+    /// Takes over an earlier process's batch, which the directory has said in `incarnation` is open.
+    pub fn adopt(
+        node: &Arc<Node>,
+        id: TxnId,
+        incarnation: Incarnation,
+        (uid, owner): (u32, LockOwner),
+    ) -> Result<Self> {
+        if !node.lease.adopted_batches.lock().insert(id) {
+            return Err(Error::AlreadyExists(format!("another program has taken over batch {id}")));
+        }
+        node.ids.adopt(id, uid);
+        node.lease.open_writers.fetch_add(1, Ordering::Relaxed);
+        node.lease.news.notify_one();
+        let mut job = Self::new(node, id, incarnation, Some(uid));
+        (job.owner, job.holds_up_drain) = (Some(owner), true);
+        Ok(job)
+    }
+
+    fn new(node: &Arc<Node>, id: TxnId, incarnation: Incarnation, uid: Option<u32>) -> Self {
+        Self {
             node: node.clone(),
-            id: node.ids.next(node.config.node, incarnation, uid),
+            id,
+            incarnation,
             uid,
             owner: None,
             holds_up_drain: false,
             ended: false.into(),
             committed: false.into(),
             surrendered: false.into(),
-        })
+        }
     }
 
     /// Sends a task's one record. If that fails, the task is handed out again.
@@ -100,7 +126,7 @@ impl Job {
 
     /// Whether it is known that this job can no longer commit, because its node's incarnation is over.
     pub fn has_lapsed(&self) -> bool {
-        self.node.lease.incarnation() != Some(self.id.incarnation)
+        self.node.lease.incarnation() != Some(self.incarnation)
     }
 
     pub fn mark_committed(&self) {
@@ -151,7 +177,7 @@ impl Job {
 
     /// Sends a command until it is answered, or the end of the job's incarnation has the same effect.
     fn insist(&self, command: Command) {
-        let (node, incarnation) = (self.node.clone(), self.id.incarnation);
+        let (node, incarnation) = (self.node.clone(), self.incarnation);
         let owner = self.owner.filter(|_| !self.ended.load(Ordering::Relaxed));
         let closer = self.uid.filter(|_| matches!(command, Command::Close { .. }));
         if let Some(uid) = closer {
@@ -186,6 +212,9 @@ impl Drop for Job {
             self.insist(Command::Close { txn: self.id });
         }
         self.node.lease.writers.lock().remove(&self.id);
+        if self.incarnation != self.id.incarnation {
+            self.node.lease.adopted_batches.lock().remove(&self.id);
+        }
         self.mark_ended();
     }
 }

@@ -2,10 +2,10 @@
 //! checks the incarnation named in every commit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
-use saltpan_proto::directory::{FlashNeed, LockOwner};
+use saltpan_proto::directory::{FlashNeed, LockOwner, ProgramNeeds};
 use saltpan_proto::{Incarnation, TxnId};
 use tokio::sync::{Notify, watch};
 
@@ -26,6 +26,12 @@ pub(crate) struct Lease {
     pub vain_waits: parking_lot::Mutex<BTreeMap<u32, (u32, tokio::time::Instant)>>,
     /// The write transactions whose shards a view may still read. Ids sort by incarnation.
     pub writers: parking_lot::Mutex<BTreeSet<TxnId>>,
+    /// The batches of earlier processes that this one has taken over.
+    pub adopted_batches: parking_lot::Mutex<BTreeSet<TxnId>>,
+    /// The last process left no handover, and its programs have not had time to return.
+    pub awaits_programs: AtomicBool,
+    /// This process has left the next one views of shards on other nodes that were not committed.
+    pub has_handed_over_writes: AtomicBool,
     /// The threads whose last locks are being freed in the background, once for each job.
     pub releasing: watch::Sender<Vec<LockOwner>>,
     /// There is news for the leader.
@@ -65,6 +71,15 @@ impl Lease {
     pub fn directory_bytes_per_writer(&self) -> u64 {
         let writers = self.open_writers.load(Ordering::Relaxed).max(1);
         self.spare_directory_bytes.load(Ordering::Relaxed) / u64::from(writers)
+    }
+
+    pub fn program_needs(&self, are_reading: bool) -> ProgramNeeds {
+        ProgramNeeds {
+            are_reading,
+            have_uncommitted_writes: self.has_handed_over_writes.load(Ordering::SeqCst),
+            are_awaited: self.awaits_programs.load(Ordering::SeqCst),
+            adopted_batches: self.adopted_batches.lock().iter().copied().collect(),
+        }
     }
 
     pub fn has_writers_before(&self, incarnation: Incarnation) -> bool {

@@ -7,11 +7,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::Version;
 use saltpan_proto::directory::Pin;
 use tokio::sync::watch;
+
+/// A node says that it has readers for this long after a begin, so that a run of reads announces only its first.
+const EXPECTS_READERS_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
 pub(crate) struct Pins(Arc<Mutex<Table>>);
@@ -26,6 +30,9 @@ struct Table {
     /// The number of the last report, and of the last one that the leader has answered.
     last_report: u64,
     answered: watch::Sender<u64>,
+    /// The first of the reports that have said, without a break, that this node has readers.
+    readers_since: Option<u64>,
+    expects_readers_until: Duration,
 }
 
 impl Pins {
@@ -72,6 +79,27 @@ impl Pins {
         async move { drop(answered.wait_for(|&report| report > last).await) }
     }
 
+    /// Notes a begin that will read. Unless the leader knows of readers here, gives what ends once it does.
+    pub fn expect_reader(&self, now: Duration) -> Option<impl Future<Output = ()> + use<>> {
+        let mut table = self.0.lock();
+        table.expects_readers_until = now + EXPECTS_READERS_FOR;
+        let next = table.last_report + 1;
+        let since = *table.readers_since.get_or_insert(next);
+        let mut answered =
+            (*table.answered.borrow() < since).then(|| table.answered.subscribe())?;
+        Some(async move { drop(answered.wait_for(|&report| report >= since).await) })
+    }
+
+    /// What the report that has just been numbered says of readers.
+    pub fn report_readers(&self, now: Duration) -> bool {
+        let mut table = self.0.lock();
+        let is_beginning = table.readers_since.is_some() && !table.low_watermarks.0.is_empty();
+        let has_readers =
+            is_beginning || !table.pins.0.is_empty() || now < table.expects_readers_until;
+        table.readers_since = has_readers.then(|| table.readers_since.unwrap_or(table.last_report));
+        has_readers
+    }
+
     /// The horizon, and the pins that reach behind it. Later ones are safe without being named.
     pub fn report(&self) -> (Version, Vec<(Pin, u32)>) {
         let table = self.0.lock();
@@ -103,6 +131,10 @@ pub(crate) struct Pinned {
 }
 
 impl Pinned {
+    pub fn held(&self) -> impl Iterator<Item = Pin> {
+        self.held.iter().map(|&(pin, _)| pin)
+    }
+
     /// Whether others hold the same versions, and have been [secured](Self::mark_secured).
     pub fn is_covered(&self) -> bool {
         let table = self.pins.0.lock();

@@ -23,7 +23,24 @@ pub(super) struct State {
     pub reserve: WriteReserve,
 }
 
+impl State {
+    /// Charges a user for a shard, and says whether it was new.
+    pub fn charge(&mut self, uid: u32, key: ShardKey, bytes: u64) -> bool {
+        let is_new = !self.shards.contains_key(&key);
+        if is_new {
+            self.bytes_by_user.entry(uid).or_default().add(bytes);
+            self.shards.insert(key, (uid, bytes));
+        }
+        is_new
+    }
+}
+
 impl FlashShares {
+    /// For a shard that an earlier process admitted.
+    pub fn charge_again(&self, uid: u32, key: ShardKey, bytes: u64) {
+        self.0.lock().charge(uid, key, bytes);
+    }
+
     /// For a shard that is gone. One that is committed is only [released](Self::release).
     pub fn forget(&self, key: ShardKey) {
         self.release(key);

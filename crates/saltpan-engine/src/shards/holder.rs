@@ -61,7 +61,10 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             Reply::Jobs(node.programs.get().map_or(Vec::new(), |programs| programs.jobs(&query)))
         }
         Request::Whose { txn } => {
-            Reply::Issued(node.ids.issued(txn, node.config.node, node.lease.incarnation()))
+            let is_adopted = node.lease.adopted_batches.lock().contains(&txn);
+            let incarnation =
+                if is_adopted { Some(txn.incarnation) } else { node.lease.incarnation() };
+            Reply::Issued(node.ids.issued(txn, node.config.node, incarnation))
         }
     };
     Ok(Message::new(&reply))

@@ -69,10 +69,8 @@ pub(crate) fn admit(
         admitted.key = Some(key);
     }
     if let Payer::User(uid) = payer
-        && !state.shards.contains_key(&key)
+        && state.charge(uid, key, bytes)
     {
-        state.bytes_by_user.entry(uid).or_default().add(bytes);
-        state.shards.insert(key, (uid, bytes));
         admitted.key = Some(key);
     }
     Ok(admitted)

@@ -162,6 +162,10 @@ impl ArrayMap {
         Arc::new(Self { array, changed, directory, shared, own, fetching: 0.into() })
     }
 
+    pub fn array(&self) -> ArrayId {
+        self.array
+    }
+
     /// A page that covers `wanted.start`. If one must be fetched, it reaches towards `limit`.
     /// The caller pins `version`.
     pub async fn page(&self, version: Version, wanted: Range<u64>, limit: u64) -> Result<Page> {

@@ -117,6 +117,15 @@ impl WriteSet {
         Self { protection: Protection::of(true), edges: None, ..Self::new(opened) }
     }
 
+    /// Likewise, starting with what another process's write set had.
+    pub fn restored(opened: &Opened, written: RangeMap<u64, Written>, has_forgotten: bool) -> Self {
+        Self {
+            written: written.into(),
+            has_forgotten: has_forgotten.into(),
+            ..Self::for_spill(opened)
+        }
+    }
+
     /// Forgets all that was written, and returns it.
     pub fn take_all(&self) -> RangeMap<u64, Written> {
         std::mem::take(&mut self.written.lock())

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{FutureExt, future};
 use saltpan_engine::{BeginRequest, Transaction};
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::local::{Handle, Hints, Reply};
+use saltpan_proto::local::{Claim, Handle, Hints, ReadRange, Reply};
 use saltpan_proto::{Declared, Intent, Result, TxnId, Version, check_ranges};
 
 use super::range::{OpenRange, RangeUse};
@@ -47,6 +47,7 @@ pub(super) fn begin(
         abandoned.await;
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
         let txn = session.gateway.engine.begin_within(read, lock_wait).await?;
+        let _admitted = session.gateway.restart.admit_begun().await;
         open(&session, reservation, txn, &uses)
     };
     // The pool's own work is not waiting for locks, so a timeout of 0 takes free ones.
@@ -55,12 +56,21 @@ pub(super) fn begin(
     Ok(with_timeout(work, in_all_ms, "for its locks"))
 }
 
-pub(super) fn begin_batch(session: Arc<Session>, handle: Handle, thread: u64) -> Result<Work> {
+/// Opens a batch, or takes over an `earlier` process's.
+pub(super) fn begin_batch(
+    session: Arc<Session>,
+    handle: Handle,
+    thread: u64,
+    earlier: Option<TxnId>,
+) -> Result<Work> {
     let reservation = session.transactions.reserve(handle, 0)?;
     let owner = lock_owner(session.user.uid, session.pid, session.attachment.number, thread);
     let forgotten = reservation.forgotten.clone();
     let work = async move {
-        let batch = session.gateway.engine.begin_batch(&session.user, owner).await?;
+        let batch = match earlier {
+            Some(id) => session.gateway.engine.adopt_batch(id, &session.user, owner).await?,
+            None => session.gateway.engine.begin_batch(&session.user, owner).await?,
+        };
         open(&session, reservation, batch, &[])
     };
     Ok(until_cancelled(work.boxed(), forgotten, FORGOTTEN))
@@ -80,6 +90,35 @@ pub(super) fn inherit(session: &Session, handle: Handle, from: TxnId, range: u32
     let writable = parent.ranges[range as usize].writable;
     let snapshot = RangeUse { hints: Hints::default(), writable, placed: !writable };
     Ok(future::ready(open(session, reservation, txn, &[snapshot])).boxed())
+}
+
+pub(super) fn reclaim(session: Arc<Session>, handle: Handle, claim: Claim) -> Result<Work> {
+    let reservation = session.transactions.reserve(handle, 1)?;
+    let use_of = move |writable| [RangeUse { hints: claim.hints, writable, placed: !writable }];
+    if let Some(txn) = session.gateway.restart.take(session.user.uid, &claim) {
+        let uses = use_of(txn.is_writable(0));
+        return Ok(future::ready(open(&session, reservation, txn, &uses)).boxed());
+    }
+    let ReadRange { array, index, version } = claim.reads.ok_or_else(|| {
+        let node = session.gateway.engine.node();
+        Error::Unavailable(format!(
+            "this program's node, {node}, is gone, and its next process does not have them"
+        ))
+    })?;
+    let request = BeginRequest {
+        user: session.user.clone(),
+        owner: LockOwner { pid: session.pid, thread: 0 },
+        ranges: vec![Declared { array, intent: Intent::Read(index) }],
+        at: Some(version),
+        batch: None,
+        may_defer_lock: false,
+    };
+    let forgotten = reservation.forgotten.clone();
+    let work = async move {
+        let txn = session.gateway.engine.read_again(claim.from, request).await?;
+        open(&session, reservation, txn, &use_of(false))
+    };
+    Ok(until_cancelled(work.boxed(), forgotten, FORGOTTEN))
 }
 
 /// Hands the program a transaction that the engine has begun.
@@ -107,7 +146,7 @@ fn open(
     }
     let handle = reservation.handle;
     let txn = reservation.fill(txn, ranges, session.gateway.blocks.clone())?;
-    session.gateway.inheritable.add(session.user.uid, &txn);
+    session.gateway.inheritable.add((session.user.uid, session.pid), &txn);
     if uses.iter().any(|it| it.writable) {
         writing::watch_for_failure(session, handle);
     }

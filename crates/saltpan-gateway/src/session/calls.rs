@@ -49,7 +49,11 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::Begin { txn, ranges, at, timeout_ms, thread, batch, may_defer_lock } => {
             beginning::begin(shared, txn, ranges, (at, batch, may_defer_lock), thread, timeout_ms)
         }
-        Call::BeginBatch { txn, thread } => beginning::begin_batch(shared, txn, thread),
+        Call::BeginBatch { txn, thread } => beginning::begin_batch(shared, txn, thread, None),
+        Call::AdoptBatch { txn, batch, thread } => {
+            beginning::begin_batch(shared, txn, thread, Some(batch))
+        }
+        Call::Reclaim { txn, claim } => beginning::reclaim(shared, txn, *claim),
         Call::BeginSpill { txn, bytes } => beginning::begin_spill(&shared, txn, bytes),
         Call::Inherit { txn, from, range } => beginning::inherit(&shared, txn, from, range),
         Call::Pin { range, block, ahead } => reading::pin(shared, range, block, ahead),

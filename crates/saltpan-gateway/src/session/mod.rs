@@ -16,6 +16,7 @@ mod merging;
 mod range;
 mod reading;
 mod receiver;
+pub(crate) mod restart;
 mod small_reads;
 mod state;
 mod tickets;

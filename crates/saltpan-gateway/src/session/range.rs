@@ -3,6 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use saltpan_memory::{Access, BlockAddress, Direction, ScanId};
@@ -28,6 +29,8 @@ pub(super) struct OpenRange {
     pub grid: BlockGrid,
     pub writable: bool,
     pub write_order: Arc<WriteOrder>,
+    /// The id of the last call that stores to it, or 0.
+    pub last_store: AtomicU64,
     hints: Hints,
     /// The same whenever this user declares these bytes this way, so that sweeps are recognised
     /// across transactions.
@@ -51,6 +54,7 @@ impl OpenRange {
             grid: BlockGrid::of(selection),
             writable,
             write_order: Arc::default(),
+            last_store: AtomicU64::new(0),
             hints,
             identity: hasher.finish(),
             first_address: on_grid.then_some(BlockAddress { uid, array: array.id, block }),

@@ -58,6 +58,7 @@ impl Session {
     pub fn new(gateway: Arc<Gateway>, user: User, pid: u32) -> Result<Self> {
         let (share, slots) = (gateway.admission.share_of(&user), gateway.programs.slots.of(&user));
         drop(slots.expose(CONNECTION_BYTES));
+        gateway.restart.note_return(user.uid, pid);
         let unavailable =
             |error| Error::Unavailable(format!("the node cannot make shared memory: {error}"));
         let arena = gateway.blocks.arena(Some(&slots)).map_err(unavailable)?;

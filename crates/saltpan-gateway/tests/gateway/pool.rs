@@ -147,6 +147,13 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
         flash_cache_bytes,
         compress: true,
     };
-    let serve = saltpan_gateway::serve(engine.clone(), listener, disk("cache"), config);
+    let serve = saltpan_gateway::serve(
+        engine.clone(),
+        listener,
+        disk("cache"),
+        config,
+        Default::default(),
+        std::future::pending(),
+    );
     Node { gateway: tokio::spawn(serve), dir, engine }
 }

@@ -77,6 +77,8 @@ pub struct Heartbeat {
     pub open_writers: u32,
     /// Whether a write transaction of an earlier incarnation is still open on it.
     pub has_lapsed_writers: bool,
+    /// What its programs need kept across a restart of its process.
+    pub programs: ProgramNeeds,
     /// Set while some of its transactions are waiting for flash, and will be refused unless some is freed.
     pub flash_need: Option<FlashNeed>,
     /// The [`Membership::changed`] that it knows.
@@ -166,4 +168,17 @@ pub enum Rewrite {
     All,
     /// Only the parts of tiles that lie in this extent, as tiles.
     TilesIn(ExtentId),
+}
+
+/// What a node's programs need kept across a restart of its process.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramNeeds {
+    /// Some are reading, or are about to. If the process exits, its versions are kept for a while.
+    pub are_reading: bool,
+    /// The process is stopping, and has left the next one views of writes that were not committed.
+    pub have_uncommitted_writes: bool,
+    /// The last process crashed, so this one learns its pins only as its programs return.
+    pub are_awaited: bool,
+    /// The batches of earlier incarnations whose openers have returned.
+    pub adopted_batches: Vec<crate::TxnId>,
 }

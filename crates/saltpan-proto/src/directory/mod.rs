@@ -13,7 +13,8 @@ pub use command::{
     SeenLength, Stage,
 };
 pub use heartbeat::{
-    Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, Rewrite, SLOW_FLASH_LATENCY, Task,
+    Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, ProgramNeeds, Rewrite,
+    SLOW_FLASH_LATENCY, Task,
 };
 pub use membership::{Member, Membership, NodeState};
 pub use query::{

@@ -283,7 +283,7 @@ impl Leadership {
                 let caller = state.directory.lock_user(txn).map_or(Caller::Pool, Caller::User);
                 self.pipeline.queue_maintenance(caller, maintenance);
             }
-            Maintenance::Expire { .. } | Maintenance::Lapse { .. } => {
+            Maintenance::Expire { .. } | Maintenance::Lapse { .. } | Maintenance::Exit { .. } => {
                 self.unconfirmed.expiries.push(maintenance)
             }
             // A drained node may be switched off, so it first leaves the voter set. This comes again.

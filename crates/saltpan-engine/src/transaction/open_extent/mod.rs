@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use saltpan_proto::{Error, ExtentId, NodeId, Result, Series};
+use saltpan_proto::{Error, Extent, ExtentId, NodeId, Result, Series};
 
 use self::filling::seal_when_idle;
 use self::stranding::reserve;
@@ -94,6 +94,28 @@ impl OpenExtent {
         });
         node.host.spawn(seal_when_idle(Arc::downgrade(&extent), capacity, planned));
         extent
+    }
+
+    /// An extent that is only ever read: from where it was placed, or with an error.
+    pub fn finished(txn: &Arc<WriteState>, extent: Result<Extent>) -> Arc<Self> {
+        let (id, stage) = match extent {
+            Ok(it) => (it.id, Stage::Placed(Placed::listed(it.clone()), Location::new(it))),
+            Err(error) => (txn.node.new_series_id().extent(0), Stage::Failed(error)),
+        };
+        Arc::new(Self {
+            id,
+            protection: Protection::of(true),
+            txn: txn.clone(),
+            stage: Mutex::new(stage),
+            repairing: <_>::default(),
+            discards: Discards::default(),
+            is_lost: false.into(),
+        })
+    }
+
+    /// Waits until it is no longer on its way to its holders, once it is sealed.
+    pub async fn landed(&self) {
+        let _ = self.txn.landed().await;
     }
 
     pub fn id(&self) -> ExtentId {

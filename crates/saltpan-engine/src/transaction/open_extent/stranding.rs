@@ -51,15 +51,7 @@ impl OpenExtent {
     /// What stands in its place in a fork that has lost it.
     pub fn as_lost(&self) -> Arc<Self> {
         let problem = "this node's flash had no room for a temporary that was inherited by a fork";
-        Arc::new(Self {
-            id: self.txn.node.new_series_id().extent(0),
-            protection: self.protection,
-            txn: self.txn.clone(),
-            stage: Mutex::new(Stage::Failed(Error::NoSpace(problem.into()))),
-            repairing: <_>::default(),
-            discards: Discards::default(),
-            is_lost: false.into(),
-        })
+        Self::finished(&self.txn, Err(Error::NoSpace(problem.into())))
     }
 }
 

@@ -1,0 +1,97 @@
+//! A program's way to its node, which outlasts the node's processes: one session after another.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use crate::interrupt::{WaitLimit, interruptions};
+use crate::per_process::ProcessOwned;
+use crate::restart_wait::{self, TRY_EVERY};
+use crate::session::Session;
+use crate::{Error, Result, lock};
+
+/// A call that has seen its node go this often may be the cause.
+const MOST_REPEATS: usize = 8;
+/// A node that is back gets this long to say welcome, however short a call's timeout.
+const LEAST_GREETING: Duration = Duration::from_secs(1);
+
+/// Clones share it.
+#[derive(Clone)]
+pub(crate) struct Connection(Arc<ProcessOwned<Mutex<Arc<Session>>>>);
+
+impl Connection {
+    pub(crate) fn new(session: Arc<Session>) -> Self {
+        Self(Arc::new(ProcessOwned::new(Mutex::new(session))))
+    }
+
+    /// A session that works, as far as is known. It does not wait for a node that has gone.
+    pub(crate) fn session(&self) -> Result<Arc<Session>> {
+        self.connect(WaitLimit::interruptible(None), false)
+    }
+
+    /// Likewise, but waits for a node that may be restarting.
+    pub(crate) fn await_session(&self, wait_limit: WaitLimit) -> Result<Arc<Session>> {
+        self.connect(wait_limit, true)
+    }
+
+    /// Makes a call that changes nothing unless it is answered, and again if the node restarts meanwhile.
+    pub(crate) fn repeating<T>(
+        &self,
+        wait_limit: WaitLimit,
+        mut call: impl FnMut(&Arc<Session>) -> Result<T>,
+    ) -> Result<T> {
+        for _ in 0..MOST_REPEATS {
+            let session = self.await_session(wait_limit)?;
+            match call(&session) {
+                Err(error) if session.link.is_silence(&error) && session.link.is_awaited() => {}
+                answer => return answer,
+            }
+        }
+        call(&self.session()?)
+    }
+
+    fn connect(&self, wait_limit: WaitLimit, waits: bool) -> Result<Arc<Session>> {
+        let current = self.0.get()?;
+        let old = Arc::clone(&lock(current));
+        if old.is_usable() {
+            return Ok(old);
+        }
+        let peer = &old.link.peer;
+        let fresh = keep_trying(&peer.socket, wait_limit, || waits && old.link.is_awaited())?;
+        if fresh.link.peer.pool != peer.pool {
+            return Err(Error::Unavailable(format!(
+                "another pool now runs at {}; connect again to use it",
+                peer.socket.display()
+            )));
+        }
+        let mut current = lock(current);
+        if Arc::ptr_eq(&current, &old) {
+            *current = fresh;
+        }
+        Ok(Arc::clone(&current))
+    }
+}
+
+/// Waits until a node answers at a socket, for as long as one that has just gone is waited for.
+pub(crate) fn await_node(socket: &Path) -> Result<()> {
+    let wait = restart_wait::of_thread(restart_wait::configured()?);
+    keep_trying(socket, WaitLimit::interruptible(Some(wait)), || true).map(drop)
+}
+
+/// The last attempt is made after `may_wait` has said no, and its error is the one given.
+fn keep_trying(
+    socket: &Path,
+    mut wait_limit: WaitLimit,
+    may_wait: impl Fn() -> bool,
+) -> Result<Arc<Session>> {
+    let interrupted = interruptions();
+    loop {
+        let is_last = !may_wait();
+        match Session::connect(socket, wait_limit.at_least(LEAST_GREETING)) {
+            Err(error) if !is_last && interruptions() == interrupted => {
+                std::thread::sleep(wait_limit.next_sleep().or(Err(error))?.min(TRY_EVERY));
+            }
+            connected => return connected,
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! How long a program waits for a node whose process has gone.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use crate::{Error, Result, trust};
+
+/// In seconds. With 0, calls and loads fail as soon as the node has gone.
+const VARIABLE: &str = "SALTPAN_RESTART_WAIT";
+const DEFAULT: Duration = Duration::from_secs(60);
+/// How often a node that has gone is tried again.
+pub(crate) const TRY_EVERY: Duration = Duration::from_millis(25);
+
+thread_local! {
+    static LIMIT: Cell<Option<Duration>> = const { Cell::new(None) };
+}
+
+/// Has this thread's calls wait at most so long for a node that has gone, and gives the limit that it
+/// had. For a caller that can move its work to another node.
+pub fn limit_restart_wait(limit: Option<Duration>) -> Option<Duration> {
+    LIMIT.replace(limit)
+}
+
+/// What the environment asks for.
+pub(crate) fn configured() -> Result<Duration> {
+    let Some(text) = trust::variable(VARIABLE) else { return Ok(DEFAULT) };
+    let seconds = text.to_str().and_then(|text| text.parse().ok());
+    seconds.and_then(|it| Duration::try_from_secs_f64(it).ok()).ok_or_else(|| {
+        Error::BadValue(format!("{VARIABLE} is {text:?}; set it to 0 or more seconds"))
+    })
+}
+
+/// How much of a `configured` wait applies to this thread.
+pub(crate) fn of_thread(configured: Duration) -> Duration {
+    LIMIT.get().map_or(configured, |limit| limit.min(configured))
+}
+
+/// The pause before a background thread tries a node again that has been gone for so long.
+pub(crate) fn pause_after(gone_for: Duration) -> Duration {
+    (gone_for / 32).clamp(TRY_EVERY, Duration::from_secs(1))
+}

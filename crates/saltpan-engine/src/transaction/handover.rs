@@ -1,0 +1,296 @@
+//! What a node that stops cleanly leaves its next process: where the bytes of its programs' views are.
+//!
+//! No bytes are copied. A temporary's extents are on this node's flash already, and a writer's on their
+//! holders. Each range comes back as a fork does: a transaction of its own, which is never committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::join_all;
+use saltpan_proto::directory::Pin;
+use saltpan_proto::share::Payer;
+use saltpan_proto::{
+    ArrayId, Error, Extent, ExtentId, Intent, Opened, ShardKey, TxnId, User, Version,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::forks::Family;
+use super::open_extent::OpenExtent;
+use super::outgoing::Outgoing;
+use super::write_set::{WriteSet, Written};
+use super::write_state::WriteState;
+use super::{OpenRange, Role, Transaction};
+use crate::node::Node;
+
+/// How long the extents that are still in memory have to reach this node's flash.
+const LAND_WITHIN: Duration = Duration::from_secs(8);
+/// A leader that does not answer will be replaced by one that keeps everything.
+const TELL_LEADER_WITHIN: Duration = Duration::from_secs(1);
+const LOOK_FOR_VIEWS_EVERY: Duration = Duration::from_millis(200);
+
+/// The ranges that a node's programs had when it stopped.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Handover {
+    transactions: Vec<SavedTxn>,
+    extents: BTreeMap<ExtentId, Extent>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct SavedTxn {
+    /// The name by which its program knows its first range.
+    name: (TxnId, u32),
+    pid: u32,
+    user: User,
+    version: Version,
+    pins: Vec<Pin>,
+    /// The transaction that placed its shards on other nodes, unless that has committed.
+    writer: Option<TxnId>,
+    ranges: Vec<SavedRange>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct SavedRange {
+    opened: Opened,
+    intent: Intent,
+    /// The array whose map shows through.
+    map: Option<ArrayId>,
+    version: Version,
+    written: Vec<(Range<u64>, SavedRun)>,
+    has_forgotten: bool,
+}
+
+/// A [`Written`]. An extent that the handover does not list had reached no flash.
+#[derive(Debug, Serialize, Deserialize)]
+enum SavedRun {
+    Fill,
+    Zeros,
+    In { extent: ExtentId, shift: i64 },
+}
+
+/// A range of the last process, which waits for its program.
+pub struct Unclaimed {
+    /// The transaction and the position by which the program knows it.
+    pub name: (TxnId, u32),
+    /// The only user who may have it.
+    pub uid: u32,
+    /// The process that was connected.
+    pub pid: u32,
+    /// A transaction over that one range.
+    pub txn: Transaction,
+}
+
+impl Handover {
+    /// Describes transactions that take no more calls, each with the name of its first range and its
+    /// process. They must not be dropped afterwards, which would free their shards.
+    pub(crate) async fn of(node: &Node, all: &[((TxnId, u32), u32, &Transaction)]) -> Self {
+        let _ = timeout(LAND_WITHIN, join_all(all.iter().map(|(.., txn)| land(txn)))).await;
+        let mut handover = Self::default();
+        all.iter().for_each(|&(name, pid, txn)| handover.add(name, pid, txn));
+        let has_writes = handover.transactions.iter().any(|it| it.writer.is_some());
+        node.lease.has_handed_over_writes.store(has_writes, Ordering::SeqCst);
+        let has_pins = handover.transactions.iter().any(|it| !it.pins.is_empty());
+        if has_writes || (has_pins && node.pins.expect_reader(node.host.now()).is_some()) {
+            let answer = node.pins.next_answer();
+            node.lease.new_pins.notify_one();
+            let _ = timeout(TELL_LEADER_WITHIN, answer).await;
+        }
+        handover
+    }
+
+    fn add(&mut self, name: (TxnId, u32), pid: u32, txn: &Transaction) {
+        let mut has_sent_shards = false;
+        let mut save_run = |written| match written {
+            Written::Fill => SavedRun::Fill,
+            Written::Zeros => SavedRun::Zeros,
+            Written::In { extent, shift } => {
+                if !self.extents.contains_key(&extent.id()) {
+                    self.extents.extend(extent.placed().map(|it| (extent.id(), it.extent)));
+                }
+                has_sent_shards |= self.extents.get(&extent.id()).is_some_and(|it| !is_spilled(it));
+                SavedRun::In { extent: extent.id(), shift }
+            }
+        };
+        let save_range = |range: &OpenRange| {
+            let runs = range.write_set.look_up(0..range.opened.selection.len()).into_iter();
+            SavedRange {
+                opened: Opened::clone(&range.opened),
+                intent: range.intent.clone(),
+                map: range.map.as_ref().map(|map| map.array()),
+                version: range.version,
+                written: runs
+                    .filter_map(|(run, written)| Some((run, save_run(written?))))
+                    .collect(),
+                has_forgotten: range.write_set.has_forgotten(),
+            }
+        };
+        let ranges = txn.ranges.iter().map(save_range).collect();
+        let outgoing = txn.inherited_job.as_ref().map_or(&txn.outgoing, |(_, outgoing)| outgoing);
+        self.transactions.push(SavedTxn {
+            name,
+            pid,
+            user: txn.user.clone(),
+            version: txn.version,
+            pins: txn.pins.lock().iter().flat_map(|pinned| pinned.held()).collect(),
+            writer: (has_sent_shards && !outgoing.has_committed()).then_some(txn.id),
+            ranges,
+        });
+    }
+
+    /// The temporaries on this node's flash that it needs.
+    pub(crate) fn spilled_shards(&self) -> BTreeSet<ShardKey> {
+        let spilled = self.extents.values().filter(|extent| is_spilled(extent));
+        spilled.flat_map(Extent::shards).map(|(_, key)| key).collect()
+    }
+
+    /// Must come before the node's first heartbeat, which says what is still needed.
+    pub(crate) fn restore(self, node: &Arc<Node>) -> Vec<Unclaimed> {
+        let mut extents = Extents { saved: self.extents, spilled: BTreeMap::new() };
+        self.transactions.into_iter().flat_map(|txn| txn.restore(node, &mut extents)).collect()
+    }
+}
+
+/// Gets all that a transaction has written onto some flash.
+async fn land(txn: &Transaction) {
+    txn.doom_for_restart();
+    for range in &txn.ranges {
+        range.write_set.finish().await;
+        // A fork's extents may be another transaction's.
+        let extents = range.write_set.extents();
+        extents.iter().for_each(OpenExtent::seal);
+        for extent in extents {
+            extent.landed().await;
+        }
+    }
+}
+
+fn is_spilled(extent: &Extent) -> bool {
+    extent.shards().any(|(_, key)| key.placed_by.is_read_only())
+}
+
+impl Transaction {
+    /// Whether a range takes writes.
+    pub fn is_writable(&self, range: usize) -> bool {
+        self.writable(range, &(0..0)).is_ok()
+    }
+
+    /// Keeps a writer from committing, unless it is doing so. Its writes then go to this node's flash,
+    /// and wait for no other node.
+    pub fn doom_for_restart(&self) {
+        if self.job.is_some() && !self.outgoing.is_committing() && !self.outgoing.has_committed() {
+            let node = self.node.config.node;
+            self.outgoing
+                .doom(Error::Unavailable(format!("this program's node, {node}, is stopping")));
+        }
+    }
+}
+
+/// The extents of a handover.
+struct Extents {
+    saved: BTreeMap<ExtentId, Extent>,
+    /// Forks share these, and the last to let go of one deletes it.
+    spilled: BTreeMap<ExtentId, Arc<OpenExtent>>,
+}
+
+impl SavedTxn {
+    fn restore(self, node: &Arc<Node>, extents: &mut Extents) -> Vec<Unclaimed> {
+        let Self { name, pid, user, version, pins, writer, ranges } = self;
+        let payer = Payer::of(&user);
+        let [spills, sent] =
+            [(); 2].map(|()| WriteState::new(node.clone(), node.read_only_id(), payer));
+        // Only the directory may free shards on other nodes: they may have been committed.
+        sent.mark_proposed();
+        if let Some(writer) = writer {
+            keep_shards(node, writer, Arc::downgrade(&sent));
+        }
+        let mut others = BTreeMap::new();
+        let mut extent_of = |id| match extents.saved.get(&id) {
+            Some(extent) if is_spilled(extent) => extents
+                .spilled
+                .entry(id)
+                .or_insert_with(|| restore_spilled(&spills, extent))
+                .clone(),
+            saved => {
+                let problem = "they had reached no flash when this program's node stopped";
+                let saved = || saved.cloned().ok_or_else(|| Error::Unavailable(problem.into()));
+                others.entry(id).or_insert_with(|| OpenExtent::finished(&sent, saved())).clone()
+            }
+        };
+        let pins = Arc::new(parking_lot::Mutex::new(vec![node.pins.pin(pins, pid)]));
+        let restore = |(position, saved): (u32, SavedRange)| {
+            let (id, has_forgotten) = (node.read_only_id(), saved.has_forgotten);
+            let range = saved.restore(node, &mut extent_of);
+            let outgoing = Outgoing::new(node.clone(), id, payer);
+            outgoing.note_family(Family::of(&range));
+            if has_forgotten {
+                outgoing
+                    .fail(Error::NoSpace("this node's flash had no room for its writes".into()));
+            }
+            let txn = Transaction {
+                node: node.clone(),
+                id,
+                version,
+                role: Role::Alone,
+                user: user.clone(),
+                pid,
+                opened: vec![Opened::clone(&range.opened)],
+                ranges: vec![range],
+                pins: pins.clone(),
+                outgoing,
+                job: None,
+                inherited_job: None,
+                deferred_lock: None,
+            };
+            Unclaimed { name: (name.0, position), uid: user.uid, pid, txn }
+        };
+        (name.1..).zip(ranges).map(restore).collect()
+    }
+}
+
+impl SavedRange {
+    fn restore(
+        self,
+        node: &Node,
+        mut extent_of: impl FnMut(ExtentId) -> Arc<OpenExtent>,
+    ) -> OpenRange {
+        let Self { opened, intent, map, version, written, has_forgotten } = self;
+        let written = written.into_iter().map(|(run, saved)| match saved {
+            SavedRun::Fill => (run, Written::Fill),
+            SavedRun::Zeros => (run, Written::Zeros),
+            SavedRun::In { extent, shift } => {
+                (run, Written::In { extent: extent_of(extent), shift })
+            }
+        });
+        OpenRange {
+            write_set: WriteSet::restored(&opened, written.collect(), has_forgotten).into(),
+            opened: opened.into(),
+            intent,
+            map: map.map(|array| node.maps.lock().private(array)),
+            version,
+            forks: Arc::default(),
+        }
+    }
+}
+
+fn restore_spilled(txn: &Arc<WriteState>, extent: &Extent) -> Arc<OpenExtent> {
+    if let Payer::User(uid) = txn.payer {
+        let bytes = extent.stored_len();
+        extent.shards().for_each(|(_, key)| txn.node.flash_shares.charge_again(uid, key, bytes));
+    }
+    OpenExtent::finished(txn, Ok(extent.clone()))
+}
+
+/// Has the directory keep this node's uncommitted shards for as long as any extent of `sent` is left.
+fn keep_shards(node: &Arc<Node>, writer: TxnId, sent: Weak<WriteState>) {
+    node.lease.writers.lock().insert(writer);
+    let node_for_task = node.clone();
+    node.host.spawn(async move {
+        while sent.strong_count() > 0 {
+            sleep(LOOK_FOR_VIEWS_EVERY).await;
+        }
+        node_for_task.lease.writers.lock().remove(&writer);
+    });
+}

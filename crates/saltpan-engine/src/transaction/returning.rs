@@ -1,0 +1,77 @@
+//! Programs that return after their node's restart, for what no handover describes: batches, and the
+//! read ranges of a process that crashed.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, Query};
+use saltpan_proto::{Error, Reason, Result, TxnId, User};
+use tokio::time::{sleep, timeout};
+
+use super::begin::{batch_of_job, retry};
+use super::{BeginRequest, Transaction, begin};
+use crate::calls::unpack;
+use crate::membership::Job;
+use crate::node::Node;
+
+/// A running program is back within a second of the node, and then has to pin its versions.
+const AWAIT_PROGRAMS_FOR: Duration = Duration::from_secs(10);
+/// A leader that does not answer will be replaced by one that keeps everything.
+const ANNOUNCE_WITHIN: Duration = Duration::from_secs(1);
+
+/// Has the leader keep the last process's versions until its programs have had time to pin them again.
+pub(crate) fn await_programs(node: &Arc<Node>) {
+    node.lease.awaits_programs.store(true, Ordering::SeqCst);
+    let node_for_task = node.clone();
+    node.host.spawn(async move {
+        node_for_task.lease.ready().await;
+        sleep(AWAIT_PROGRAMS_FOR).await;
+        node_for_task.lease.awaits_programs.store(false, Ordering::SeqCst);
+    });
+}
+
+/// Tells the leader that a crash here would leave readers behind, unless it knows. The result ends once it does.
+pub(crate) fn announce_reader(node: &Node) -> Option<BoxFuture<'static, ()>> {
+    let heard = node.pins.expect_reader(node.host.now())?;
+    node.lease.new_pins.notify_one();
+    Some(timeout(ANNOUNCE_WITHIN, heard).map(drop).boxed())
+}
+
+/// Begins again what the transaction `from` read. Nothing proves that the program had it, so it is
+/// checked like any begin at an old version.
+pub(crate) async fn read_again(
+    node: &Arc<Node>,
+    from: TxnId,
+    request: BeginRequest,
+) -> Result<Transaction> {
+    node.lease.ready().await;
+    // A rebuilt directory may lack the commit that the version stood for.
+    if node.control.last_rebuild().is_some_and(|(first, _)| from.incarnation < first) {
+        return Err(Error::Unavailable("the directory has been rebuilt since; begin again".into()));
+    }
+    begin(node, request, None).await
+}
+
+/// Takes over a batch of an earlier process, if it is still open and is this user's.
+pub(crate) async fn adopt_batch(
+    node: &Arc<Node>,
+    txn: TxnId,
+    user: &User,
+    owner: LockOwner,
+) -> Result<Transaction> {
+    let incarnation = node.lease.ready().await;
+    let is_open =
+        || async { Ok(matches!(node.ask(Query::Outcome { txn }).await?, Answer::Pending)) };
+    if txn.node != node.config.node || txn.incarnation >= incarnation || !retry(is_open).await? {
+        let problem = format!("batch {txn} ended while its node was away; run it again");
+        return Err(Reason::NoBatch.error(problem));
+    }
+    let open = node.submit(Command::OpenBatch { txn, user: user.clone(), owner }).await?;
+    let version = unpack!(open, Applied::Granted(version) => version)?;
+    let job = Job::adopt(node, txn, incarnation, (user.uid, owner))?;
+    node.count("batches_adopted", 1);
+    Ok(batch_of_job(node, job, version, user, owner))
+}

@@ -1,0 +1,182 @@
+//! Sessions across a restart: bringing them to rest when the node stops, and keeping what the last
+//! process handed over until its programs return.
+
+use std::collections::HashMap;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use saltpan_engine::{Engine, Handover, Transaction, Unclaimed};
+use saltpan_proto::TxnId;
+use saltpan_proto::local::{Call, Claim};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::inheritance::Inheritable;
+use super::transaction::Transactions;
+
+/// How long the calls under way have to end when the node stops.
+const REST_WITHIN: Duration = Duration::from_secs(3);
+/// How long ranges are kept for a process that exists and has not connected: it may be suspended.
+const KEPT_FOR: Duration = Duration::from_secs(300);
+/// A process that is running claims what it needs within this long.
+const CLAIMED_WITHIN: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// A range, as its program knows it.
+type Name = (TxnId, u32);
+
+/// What a node that stops cleanly leaves its next process.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Parting {
+    /// For the engine.
+    pub handover: Handover,
+    /// For the gateway.
+    pub last_stores: LastStores,
+}
+
+/// For each range, the id of the last store that the node had started on.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct LastStores(HashMap<Name, u64>);
+
+struct Kept {
+    range: Unclaimed,
+    last_store: Option<u64>,
+    /// When its process connected again, or was found gone.
+    settled_at: Option<Instant>,
+}
+
+pub(crate) struct Restart {
+    /// Read by each call that changes what would be handed over, until its answer is written.
+    changing: Arc<RwLock<()>>,
+    kept: Arc<Mutex<HashMap<(u32, Name), Kept>>>,
+}
+
+impl Restart {
+    pub fn new(engine: &Engine, unclaimed: Vec<Unclaimed>, last_stores: &LastStores) -> Self {
+        let keep = |range: Unclaimed| {
+            let last_store = last_stores.0.get(&range.name).copied();
+            ((range.uid, range.name), Kept { range, last_store, settled_at: None })
+        };
+        let kept = Arc::new(Mutex::new(unclaimed.into_iter().map(keep).collect()));
+        engine.host().spawn(expire(engine.clone(), Arc::downgrade(&kept)));
+        Self { changing: Arc::default(), kept }
+    }
+
+    /// Notes that a process has connected.
+    pub(super) fn note_return(&self, uid: u32, pid: u32) {
+        for kept in self.kept.lock().values_mut() {
+            if pid != 0 && (kept.range.uid, kept.range.pid) == (uid, pid) {
+                kept.settled_at.get_or_insert_with(Instant::now);
+            }
+        }
+    }
+
+    /// Gives a user a range of theirs, once. A store that the node had started on may have changed its
+    /// slot, or have been overtaken, so a program that would send such a one again gets nothing.
+    pub(super) fn take(&self, uid: u32, claim: &Claim) -> Option<Transaction> {
+        let kept = self.kept.lock().remove(&(uid, (claim.from, claim.range)))?;
+        claim
+            .resends_from
+            .is_none_or(|first| kept.last_store < Some(first))
+            .then_some(kept.range.txn)
+    }
+
+    /// Must come before a call is started. Keep the result until its answer is written. Once the node is
+    /// stopping, a call that changes anything waits here for ever, with those behind it.
+    pub(super) async fn admit(
+        &self,
+        transactions: &Transactions,
+        id: u64,
+        call: &Call,
+    ) -> Option<OwnedRwLockReadGuard<()>> {
+        let stored = match call {
+            Call::Store { range, .. } | Call::Scatter { range, .. } => Some(*range),
+            Call::Clear { .. }
+            | Call::Commit { .. }
+            | Call::CommitRevised { .. }
+            | Call::Catalog { .. }
+            | Call::Salvage { .. }
+            | Call::BeginSpill { .. }
+            | Call::Inherit { .. }
+            | Call::Reclaim { .. } => None,
+            _ => return None,
+        };
+        let changing = self.changing.clone().read_owned().await;
+        if let Some((txn, range)) = stored.and_then(|range| transactions.range(range).ok()) {
+            txn.ranges[range].last_store.fetch_max(id, Ordering::SeqCst);
+        }
+        Some(changing)
+    }
+
+    /// Keep the result while a transaction that has begun is given to its program. A begin may wait for
+    /// locks, so it is not [admitted](Self::admit) as a whole.
+    pub(super) async fn admit_begun(&self) -> OwnedRwLockReadGuard<()> {
+        self.changing.clone().read_owned().await
+    }
+
+    /// Brings the sessions to rest for good, and describes their transactions. The process must then exit.
+    pub async fn part(&self, engine: &Engine, open: &Inheritable) -> Parting {
+        // The lock is fair, so from its first poll on it lets no more calls in.
+        let mut rest = Box::pin(self.changing.clone().write_owned());
+        let rested = match timeout(REST_WITHIN / 3, &mut rest).await {
+            Err(_) => {
+                open.all().iter().for_each(|(_, txn)| txn.engine.doom_for_restart());
+                timeout(REST_WITHIN * 2 / 3, &mut rest).await
+            }
+            rested => rested,
+        };
+        let (open, kept) = (open.all(), std::mem::take(&mut *self.kept.lock()));
+        let (mut all, mut last_stores) = (Vec::new(), HashMap::new());
+        for (pid, txn) in &open {
+            // A store that ends from now on would be answered, and be missing from the handover.
+            if txn.ranges.iter().all(|range| range.write_order.after_all().now_or_never().is_some())
+            {
+                let id = txn.engine.id();
+                all.push(((id, 0), *pid, &txn.engine));
+                let ids = txn.ranges.iter().map(|range| range.last_store.load(Ordering::SeqCst));
+                last_stores.extend((0..).map(|position| (id, position)).zip(ids));
+            }
+        }
+        for Kept { range, last_store, .. } in kept.values() {
+            all.push((range.name, range.pid, &range.txn));
+            last_stores.extend(last_store.map(|id| (range.name, id)));
+        }
+        let handover = engine.hand_over(&all).await;
+        std::mem::forget((rest, rested, open, kept));
+        Parting { handover, last_stores: LastStores(last_stores) }
+    }
+}
+
+/// Drops the ranges that nobody will come for. Time counts once the node is in service.
+async fn expire(engine: Engine, kept: Weak<Mutex<HashMap<(u32, Name), Kept>>>) {
+    let count = engine.host().metrics().counter("unclaimed_ranges");
+    engine.ready().await;
+    let started = Instant::now();
+    while let Some(all) = kept.upgrade() {
+        let mut exists = HashMap::new();
+        all.lock().retain(|_, Kept { range, settled_at, .. }| {
+            if !*exists.entry(range.pid).or_insert_with(|| may_exist(range.pid)) {
+                // Its forked children may be using the connection that it made for them.
+                settled_at.get_or_insert_with(Instant::now);
+            }
+            started.elapsed() < KEPT_FOR
+                && settled_at.is_none_or(|at| at.max(started).elapsed() < CLAIMED_WITHIN)
+        });
+        count.set(all.lock().len() as u64);
+        if count.get() == 0 {
+            return;
+        }
+        drop(all);
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// A process in another pid namespace has the number 0.
+fn may_exist(pid: u32) -> bool {
+    let pid = rustix::process::Pid::from_raw(pid.cast_signed());
+    pid.is_none_or(|pid| rustix::process::test_kill_process(pid) != Err(rustix::io::Errno::SRCH))
+}
