@@ -176,7 +176,7 @@ def test_an_idle_snapshot_is_pinned_again_without_being_used(five, how):
         holder = f"process {os.getpid()} on node {NODE}"
         wait_until(lambda: holder in str(five.status()), "the pin to be reported", 9)
         wait_until(lambda: not five.total("unclaimed_ranges"), "the range to be claimed", 9)
-        assert np.array_equal(snapshot.open("a")[:], data)
+        assert np.array_equal(snapshot["a"][:], data)
 
 
 _KEEPER = """
@@ -282,12 +282,12 @@ def test_a_batch_outlives_a_restart_of_its_openers_node(five, how):
     opener, other = five.connect(NODE), five.connect(0)
     array = other.create("a", 8, "u1")
     with opener.batch() as batch:
-        with array.write(slice(0, 4), batch=batch.id) as x:
+        with other.transaction(array.write(slice(0, 4)), batch=batch.id) as (x,):
             x[:] = 1
         restart(five, how)
         with pytest.raises(saltpan.Unavailable), array.write(slice(0, 1), timeout=0):
             pass
-        with array.write(slice(4, 8), batch=batch.id) as x:
+        with other.transaction(array.write(slice(4, 8)), batch=batch.id) as (x,):
             x[:] = 2
         assert not array[:].any()
     assert list(array[:]) == [1] * 4 + [2] * 4 and other.outcome(batch.id) == "committed"
@@ -298,7 +298,7 @@ def test_a_program_that_never_returns_leaves_no_lock_pin_or_spill(five):
     array[:] = noise(4, 32 * MIB)
     code = """
     with pool.batch() as batch, pool.open("a").read() as x:
-        with pool.open("a").write(slice(0, 4), batch=batch.id) as y:
+        with pool.transaction(pool.open("a").write(slice(0, 4)), batch=batch.id) as (y,):
             y[:] = 1
         t = np.random.default_rng(0).random(24 << 20)
         print(batch.id); input()
@@ -355,7 +355,7 @@ def test_restarts_leave_a_program_no_memory_of_earlier_processes(five):
     assert len(_files_of(program.pid, "saltpan-workspace")) <= 3
 
 
-def test_a_begin_waits_for_its_node_but_status_a_timeout_and_ctrl_c_do_not(five):
+def test_a_begin_waits_for_its_node_but_an_account_a_timeout_and_ctrl_c_do_not(five):
     pool = five.connect(NODE)
     array = pool.create("a", 4, "u1")
     code = """
@@ -369,7 +369,7 @@ def test_a_begin_waits_for_its_node_but_status_a_timeout_and_ctrl_c_do_not(five)
     program.hear()
     five.kill(NODE)
     began = time.monotonic()
-    for call in (pool.status, array.write(timeout=0.2).__enter__, lambda: five.connect(NODE)):
+    for call in (pool.account, array.write(timeout=0.2).__enter__, lambda: five.connect(NODE)):
         with pytest.raises(saltpan.Unavailable):
             call()
     program.tell()
@@ -385,15 +385,13 @@ def test_a_begin_waits_for_its_node_but_status_a_timeout_and_ctrl_c_do_not(five)
 
 
 @pytest.mark.slow
-def test_by_default_a_node_is_waited_for_one_minute_and_then_nothing_is_kept(start_pool):
-    stand_ins = start_pool(5)
-    array = stand_ins.connect(NODE).create("a", 96 * MIB, "u1")
-    stand_ins.connect(0).open("a")[:] = noise(7, 96 * MIB)
-    program = stand_ins.start(NODE, _READER)
+def test_by_default_a_node_is_waited_for_one_minute(five):
+    array = five.connect(NODE).create("a", 96 * MIB, "u1")
+    five.connect(0).open("a")[:] = noise(7, 96 * MIB)
+    program = five.start(NODE, _READER)
     program.hear()
     began = time.monotonic()
-    stand_ins.kill(NODE)
-    stand_ins.connect(0).open("a")[:] = 0
+    five.kill(NODE)
     program.tell()
     with pytest.raises(subprocess.TimeoutExpired):
         program.wait(began + 55 - time.monotonic())
@@ -401,7 +399,6 @@ def test_by_default_a_node_is_waited_for_one_minute_and_then_nothing_is_kept(sta
         array[0]
     assert 60 <= time.monotonic() - began < 90
     assert_dies_loudly(program, "is gone")
-    wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "its version to be collected")
 
 
 def test_a_bad_wait_is_refused(five, monkeypatch):

@@ -1,5 +1,7 @@
 //! The programs on a node, which act out scripts and record every call.
 
+pub mod survivors;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;

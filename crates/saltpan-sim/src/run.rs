@@ -58,6 +58,7 @@ async fn simulate(
     let ending = async {
         let first_images = set_up(&cluster.0, &rng).await?;
         world.spawn(arbiter::run(cluster.0.clone()));
+        program::survivors::start(&cluster.0);
         Nemesis::new(&cluster.0, first_images).run().await?;
         finale::run(&cluster.0).await
     };

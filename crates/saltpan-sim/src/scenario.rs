@@ -26,6 +26,9 @@ pub const FIRST_REVISION_SEED: u64 = 9_000_000;
 pub const FIRST_HISTORY_SEED: u64 = 30_000_000;
 /// Seeds below this have no voter that is declared lost after a power cut.
 pub const FIRST_RESUME_SEED: u64 = 50_000_000;
+/// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
+/// as much on. The others keep their programs.
+pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -64,6 +67,8 @@ pub struct Scenario {
     pub has_histories: bool,
     /// Whether the directory is resumed without nodes that return late from a power cut.
     pub has_resumes: bool,
+    /// Whether some programs outlive their node's process, and return to the next.
+    pub has_survivors: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -97,6 +102,8 @@ impl Scenario {
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,
             has_resumes: seed >= FIRST_RESUME_SEED,
+            has_survivors: (FIRST_SURVIVOR_SEED..FIRST_SURVIVOR_SEED + 1_000_000).contains(&seed)
+                || seed >= 20 * FIRST_SURVIVOR_SEED,
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };

@@ -7,7 +7,7 @@ use saltpan_proto::planted::Bug;
 use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
     FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_RESUME_SEED,
-    FIRST_REVISION_SEED, Promise, Summary, run, run_all, run_with,
+    FIRST_REVISION_SEED, FIRST_SURVIVOR_SEED, Promise, Summary, run, run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -98,6 +98,18 @@ fn every_promise_holds_for_batches_and_staged_transactions() {
         "ends: part staged",
     ] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_for_programs_that_outlive_their_nodes() {
+    let seeds = (FIRST_SURVIVOR_SEED..).take(30).chain((20 * FIRST_SURVIVOR_SEED..).take(10));
+    let summary = run_all(seeds, threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in ["reader succeeded", "batch succeeded", "batch failed", "commit succeeded"] {
+        let count = counts.get(format!("after a restart: {path}").as_str());
+        assert!(count.is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }
 

@@ -100,11 +100,13 @@ fn a_node_that_is_back_keeps_what_it_reports_for_as_long_as_it_does() {
 }
 
 #[test]
-fn nothing_is_kept_for_a_node_that_has_restarted() {
+fn nothing_is_kept_for_a_node_that_has_restarted_once_it_awaits_no_program() {
     let mut paused = Paused::new();
     paused.leader.pool.start(3);
     paused.leader.silent.clear();
-    paused.leader.has_lapsed_writers = true;
+    paused.leader.programs.are_awaited = true;
+    assert_eq!(paused.kept_after_ms(5000), (true, false));
+    paused.leader.programs.are_awaited = false;
     assert_eq!(paused.kept_after_ms(500), (false, false));
 }
 

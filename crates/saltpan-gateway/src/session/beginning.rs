@@ -8,7 +8,7 @@ use futures::{FutureExt, future};
 use saltpan_engine::{BeginRequest, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::{Claim, Handle, Hints, ReadRange, Reply};
-use saltpan_proto::{Declared, Intent, Result, TxnId, Version, check_ranges};
+use saltpan_proto::{Declared, Error, Intent, Result, TxnId, Version, check_ranges};
 
 use super::range::{OpenRange, RangeUse};
 use super::state::Session;

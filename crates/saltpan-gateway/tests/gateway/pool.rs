@@ -37,7 +37,7 @@ pub struct Pool {
 struct Node {
     dir: PathBuf,
     engine: Engine,
-    gateway: JoinHandle<std::io::Result<()>>,
+    gateway: JoinHandle<std::io::Result<saltpan_gateway::Parting>>,
 }
 
 pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {

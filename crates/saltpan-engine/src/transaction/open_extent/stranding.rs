@@ -7,7 +7,6 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, ShardKey};
 use tokio::time::{Instant, sleep};
@@ -15,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{OpenExtent, Stage};
 use crate::budget::Reservation;
 use crate::node::Node;
-use crate::shards::{Discards, Location, Placed, ShardUse, Stored, admit};
+use crate::shards::{Location, Placed, ShardUse, Stored, admit};
 use crate::stranded::StrandedCharge;
 use crate::transaction::write_state::WriteState;
 

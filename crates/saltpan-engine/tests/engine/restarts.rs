@@ -1,0 +1,174 @@
+//! What the pool keeps for the programs of a node that restarts, and for how long.
+
+use std::time::Duration;
+
+use saltpan_engine::{BeginRequest, Engine, Transaction};
+use saltpan_proto::directory::LockOwner;
+use saltpan_proto::{Declared, Error, Index, Intent, Outcome, Result, TxnId, User};
+use saltpan_runtime::fake::World;
+use tokio::time::sleep;
+
+use crate::pool::{Node, Pool, begin, create, operator, read, user};
+
+const BYTES: usize = 100_000;
+const OWNER: LockOwner = LockOwner { pid: 1, thread: 2 };
+const WITHIN: Duration = Duration::from_secs(9);
+
+/// Runs a test with each node as the one that restarts, and so also with the leader. The array is all ones.
+fn with_each_node(test: impl AsyncFn(&Pool, &Node, usize, &Node)) {
+    for number in 0..5 {
+        World::run(0, async |world| {
+            let (pool, nodes) = Pool::found(world, 5, |config| config).await;
+            let other = &nodes[(number + 1) % 5];
+            create(&other.engine, BYTES).await;
+            fill(&other.engine, 1).await;
+            test(&pool, &nodes[number], number, other).await;
+        });
+    }
+}
+
+async fn fill(engine: &Engine, byte: u8) {
+    let txn = begin(engine, Intent::Write, 0..BYTES).await.unwrap();
+    txn.write(0, &[(0, &vec![byte; BYTES])]).await.unwrap();
+    txn.commit(WITHIN).await.unwrap();
+}
+
+async fn request(engine: &Engine, intent: fn(Index) -> Intent) -> BeginRequest {
+    let array = engine.array("field").await.unwrap().id;
+    let ranges = vec![Declared { array, intent: intent(Index::default()) }];
+    BeginRequest {
+        user: user(),
+        owner: OWNER,
+        ranges,
+        at: None,
+        batch: None,
+        may_defer_lock: false,
+    }
+}
+
+async fn read_again(engine: &Engine, old: &Transaction) -> Result<Transaction> {
+    let request = BeginRequest { at: Some(old.version()), ..request(engine, Intent::Read).await };
+    engine.read_again(old.id(), request).await
+}
+
+/// A batch of `opener`'s, with a part that `other` has staged: all twos.
+async fn open_batch(opener: &Engine, other: &Engine) -> TxnId {
+    let batch = opener.begin_batch(&user(), OWNER).await.unwrap();
+    let (id, request) = (batch.id(), request(other, Intent::Write).await);
+    let part = other.begin(BeginRequest { batch: Some(id), ..request }).await.unwrap();
+    part.write(0, &[(0, &vec![2; BYTES])]).await.unwrap();
+    part.commit(WITHIN).await.unwrap();
+    std::mem::forget(batch);
+    id
+}
+
+async fn first_byte(engine: &Engine) -> u8 {
+    read(&begin(engine, Intent::Read, 0..1).await.unwrap()).await.unwrap()[0]
+}
+
+#[test]
+fn a_reader_that_began_just_before_a_crash_has_its_version_for_a_minute() {
+    for away_s in [0, 58] {
+        with_each_node(async |pool, node, number, other| {
+            sleep(Duration::from_secs(5)).await;
+            let reader = begin(&node.engine, Intent::Read, 0..BYTES).await.unwrap();
+            node.host.kill();
+            let start = async {
+                sleep(Duration::from_secs(away_s)).await;
+                pool.start(number).await
+            };
+            let (node, ()) = tokio::join!(start, fill(&other.engine, 2));
+            sleep(Duration::from_secs(2)).await;
+            let again = read_again(&node.engine, &reader).await.unwrap();
+            sleep(Duration::from_secs(100)).await;
+            assert!(read(&again).await.unwrap() == [1; BYTES]);
+        });
+    }
+}
+
+#[test]
+fn a_reader_that_returns_late_gets_an_error() {
+    for (away_s, late_s) in [(0, 20), (90, 0)] {
+        with_each_node(async |pool, node, number, other| {
+            let reader = begin(&node.engine, Intent::Read, 0..BYTES).await.unwrap();
+            fill(&other.engine, 2).await;
+            node.host.kill();
+            sleep(Duration::from_secs(away_s)).await;
+            let node = pool.start(number).await;
+            sleep(Duration::from_secs(late_s)).await;
+            assert!(matches!(read_again(&node.engine, &reader).await, Err(Error::Unavailable(_))));
+        });
+    }
+}
+
+#[test]
+fn a_handover_keeps_temporaries_and_open_writes_until_they_are_dropped() {
+    with_each_node(async |pool, node, number, other| {
+        let writer = begin(&node.engine, Intent::Update, 0..BYTES).await.unwrap();
+        let spill = node.engine.spill(&user(), BYTES as u64).unwrap();
+        for txn in [&writer, &spill] {
+            txn.write(0, &[(0, &vec![3; BYTES])]).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            txn.write(0, &[(0, &[4; 10])]).await.unwrap();
+        }
+        let all = [&writer, &spill].map(|txn| ((txn.id(), 0), 1, txn));
+        let handover = node.engine.hand_over(&all).await;
+        node.host.kill();
+        std::mem::forget((writer, spill));
+        sleep(Duration::from_secs(40)).await;
+        let (node, unclaimed) = pool.start_after(number, Some(handover)).await;
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(Vec::from_iter(unclaimed.iter().map(|it| it.uid)), [operator().uid, user().uid]);
+        for range in &unclaimed {
+            assert!(read(&range.txn).await.unwrap() == [&[4; 10][..], &[3; BYTES - 10]].concat());
+        }
+        let writer = unclaimed[0].name.0;
+        drop(unclaimed);
+        sleep(Duration::from_secs(10)).await;
+        let keys = [node.store.keys(), other.store.keys()].concat();
+        assert!(keys.iter().all(|it| it.placed_by != writer && !it.placed_by.is_read_only()));
+        assert_eq!(first_byte(&other.engine).await, 1);
+    });
+}
+
+#[test]
+fn a_batch_is_adopted_once_by_its_own_user_and_then_lasts() {
+    with_each_node(async |pool, node, number, other| {
+        let id = open_batch(&node.engine, &other.engine).await;
+        node.host.kill();
+        sleep(Duration::from_secs(3)).await;
+        let engine = pool.start(number).await.engine;
+        let stranger = User { uid: 1001, ..user() };
+        let taken = engine.adopt_batch(id, &stranger, OWNER).await;
+        assert!(matches!(taken, Err(Error::PermissionDenied(_))));
+        let unused = TxnId { sequence: id.sequence + 1, ..id };
+        assert!(engine.adopt_batch(unused, &user(), OWNER).await.is_err());
+        let batch = engine.adopt_batch(id, &user(), OWNER).await.unwrap();
+        assert!(engine.adopt_batch(id, &user(), OWNER).await.is_err());
+        assert!(matches!(
+            other.engine.outcome(&stranger, id).await,
+            Err(Error::PermissionDenied(_))
+        ));
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(first_byte(&other.engine).await, 1);
+        batch.commit(WITHIN).await.unwrap();
+        assert_eq!(first_byte(&other.engine).await, 2);
+        assert_eq!(other.engine.outcome(&user(), id).await, Ok(Outcome::Committed));
+    });
+}
+
+#[test]
+fn a_batch_that_nobody_adopts_loses_its_locks_within_ten_seconds() {
+    for restarts in [false, true] {
+        with_each_node(async |pool, node, number, other| {
+            let id = open_batch(&node.engine, &other.engine).await;
+            node.host.kill();
+            let early = if restarts { Some(pool.start(number).await) } else { None };
+            tokio::time::timeout(Duration::from_secs(10), fill(&other.engine, 5)).await.unwrap();
+            let node = if let Some(node) = early { node } else { pool.start(number).await };
+            assert!(node.engine.adopt_batch(id, &user(), OWNER).await.is_err());
+            assert_eq!(other.engine.outcome(&user(), id).await, Ok(Outcome::Refused));
+            assert_eq!(first_byte(&other.engine).await, 5);
+        });
+    }
+}
