@@ -53,6 +53,7 @@ nav:
       - docs/many-files.md
       - docs/mpi.md
       - docs/c-and-fortran.md
+      - docs/restarts.md
       - docs/slow-jobs.md
       - docs/api.md
   - For operators:

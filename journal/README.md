@@ -71,6 +71,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 |---|---|
 | [view-mechanism](view-mechanism.md) | How does a flat view get and lose its blocks, without privilege? |
 | [views-and-the-process](views-and-the-process.md) | How does a view stay right beside RDMA, `closerange` and `fork`? |
+| [restarts-under-programs](restarts-under-programs.md) | How do views, spills and batches outlive their node's process? |
 | [fork-copy-on-write](fork-copy-on-write.md) | How does a forked child keep bytes that its parent overwrites and never commits? |
 | [system-calls-on-views](system-calls-on-views.md) | How can a view be handed to anything, and any allocation spill? |
 | [mpi-on-views](mpi-on-views.md) | How is every MPI call made right on a view? |

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from standins import COMMAND
+from standins import COMMAND, Program
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(sys.executable).parent  # Where the mpich wheel puts its commands.
@@ -166,6 +166,21 @@ def test_large_allocations_spill(build, stand_ins, public_dir, monkeypatch, sour
         "exec", "--node", 0, "--", build(f"tests/native/{source}"), public_dir / "raw"
     )
     assert stand_ins.total("oom_kills") == 0
+
+
+@pytest.mark.parametrize("source", ["restart.c", "restart.f90"])
+def test_a_program_outlives_a_restart_of_its_node(build, start_pool, monkeypatch, source):
+    monkeypatch.delenv("SALTPAN_RESTART_WAIT")
+    stand_ins, counting = start_pool(3, memory="192MiB"), np.tile(np.arange(101, dtype="i1"), 1 << 19)
+    stand_ins.connect().create("a", len(counting), "i1")[:] = counting
+    command = [COMMAND, "exec", "--node", "2", "--", build(f"tests/native/{source}")]
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with Program(command, env=stand_ins.env, text=True, **pipes) as program:
+        program.hear()
+        stand_ins.stop(2)
+        program.tell()
+        stand_ins.up()
+        program.finish()
 
 
 @pytest.mark.parametrize("heap", ["", "0"], ids=["fits", "spills"])

@@ -422,7 +422,7 @@ _READER_OF_A_STOPPED_POOL = """
 """
 
 
-@pytest.mark.open_bug("CL63", raises=subprocess.TimeoutExpired, shows="rarely")
+@pytest.mark.slow
 def test_a_view_waits_about_a_minute_for_a_pool_that_has_stopped(start_pool):
     stand_ins = start_pool(5, memory="128MiB")
     stand_ins.connect(1).create("a", 300 * MIB, "u1")[:] = noise(0, 300 * MIB)

@@ -548,7 +548,9 @@ impl Open {
             outcome = outcome.and_then(|()| self.remote.catch_up(WaitLimit::until(deadline)));
         }
         // It cannot commit, and a pager that has reached the next process goes on saving by itself.
-        self.session.link.check()?;
+        if self.batch.is_none() {
+            self.session.link.check()?;
+        }
         flushes.into_iter().try_for_each(|flush| flush?.wait(deadline)).and(outcome)
     }
 }

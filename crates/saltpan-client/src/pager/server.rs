@@ -31,6 +31,8 @@ use crate::{BLOCK_BYTES, Error, Result, background, mapping};
 
 /// How soon to look again when only time can make room.
 const RECHECK: Duration = Duration::from_micros(500);
+/// Likewise while the node has gone, which may last a minute.
+const RECHECK_WHILE_AWAY: Duration = Duration::from_millis(2);
 /// About the time of one read of a page from another node, and as long again.
 const BUSY_POLL: Duration = Duration::from_micros(600);
 /// How many batches of pieces are shown between two looks at the events.
@@ -313,11 +315,30 @@ impl Server {
             let pages = view.backing.grains_of(&waiter.bytes);
             let is_its_own = waiter.view == id
                 && runs.iter().all(|run| pages.start <= run.start && run.end <= pages.end);
-            is_its_own && !(may_pass && waiter.retry_later(Instant::now()))
+            let overlaps = |run: &Range<u64>| run.start < pages.end && pages.start < run.end;
+            if may_pass && is_its_own {
+                waiter.retry_later(Instant::now(), &error);
+            } else if may_pass && waiter.view == id && runs.iter().any(overlaps) {
+                waiter.note_failure(Instant::now(), &error);
+            }
+            is_its_own && !may_pass
         };
-        for (nth, waiter) in
-            self.waiters.extract_if(.., is_hopeless).collect::<Vec<_>>().into_iter().enumerate()
-        {
+        let hopeless = self.waiters.extract_if(.., is_hopeless).collect();
+        self.fail_waiters(hopeless, &error);
+    }
+
+    /// Fails the waiters that the pool has been unavailable to for too long.
+    fn fail_overdue(&mut self) {
+        if let Some(error) = self.waiters.iter().find_map(Waiter::overdue) {
+            let overdue = self.waiters.extract_if(.., |it| it.overdue().as_ref() == Some(&error));
+            let overdue = overdue.collect();
+            self.fail_waiters(overdue, &error);
+        }
+    }
+
+    fn fail_waiters(&mut self, waiters: Vec<Waiter>, error: &Error) {
+        for (nth, waiter) in waiters.into_iter().enumerate() {
+            let view = self.view(waiter.view);
             match waiter.who {
                 Who::Pin(pin, done) => {
                     view.pins.remove(&pin);
@@ -352,6 +373,7 @@ impl Server {
         let spills = self.views.values().filter_map(|view| view.backing.span.spill());
         let has_unsettled_drops = spills.filter(|pages| pages.settle()).count() > 0;
         self.wake();
+        self.fail_overdue();
         self.allowance.update(&mut self.policy, &self.views);
         let is_held_back = self.ask();
         self.allowance.update(&mut self.policy, &self.views);
@@ -377,9 +399,10 @@ impl Server {
         (is_held_back
             || is_in_doubt
             || has_unsettled_drops
+            || self.waiters.iter().any(Waiter::has_last_chance)
             || !self.waiters.is_empty() && self.loads.is_empty()
             || self.policy.is_over_room())
-        .then_some(RECHECK)
+        .then_some(if self.link.is_broken() { RECHECK_WHILE_AWAY } else { RECHECK })
     }
 
     /// Another library's fork handler may wait for a thread that waits here: for a view that is held,

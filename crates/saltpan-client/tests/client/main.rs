@@ -44,6 +44,8 @@ fn run_apart(scenario: impl FnOnce()) -> Vec<Output> {
         command
             .args(["--exact", &test, "--nocapture"])
             .env("TMPDIR", scratch.path())
+            // Those that kill their node are about the failure, which would take a minute to come.
+            .env("SALTPAN_RESTART_WAIT", "0")
             .process_group(0);
         command.env(SCENARIO, "1").env("SALTPAN_FAULTS", mechanism).output().unwrap()
     };

@@ -117,7 +117,7 @@ impl Directory {
         });
     }
 
-    /// The node's process has ended. Its programs may go on with the next one.
+    /// The node's process has ended, or seems to have. Its programs may go on with the next one.
     pub(crate) fn exit(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.nodes.is_alive(node, incarnation) {
             self.end_lease(node, incarnation, &Vec::from_iter(self.open_batches_of(node)));

@@ -61,6 +61,8 @@ impl NodeReport {
 pub(super) struct Leases {
     /// For the nodes whose last lease this leader has seen end with their process.
     exits: BTreeMap<NodeId, LeftBehind>,
+    /// When each lease that this leader has seen end would have run out.
+    full_terms: BTreeMap<NodeId, Duration>,
     leases: BTreeMap<NodeId, NodeReport>,
     membership: Version,
     /// The membership that each node last reported before its lease ended, if this leader heard it.
@@ -86,6 +88,7 @@ impl Leases {
             } else {
                 self.exits.remove(&node);
             }
+            self.full_terms.insert(node, lease.heard + LEASE);
             self.last_knew.insert(node, lease.report.map(|it| it.membership));
         }
         for (&node, member) in &membership.members {
@@ -155,14 +158,16 @@ impl Leases {
                     || (last_knew.is_some() && last_knew < record.drain)
                     || !self.may_hold_kept_writes(node, None, directory)
             };
-            let decision = if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
-                let left = lease.map(NodeReport::left_behind);
-                let may_return = left.is_some_and(|it| it.versions || it.shards)
-                    || directory.open_batches_of(node).next().is_some();
-                match may_return {
-                    true => Maintenance::Exit { node, incarnation },
-                    false => Maintenance::Expire { node, incarnation },
-                }
+            // A lease that a probe ends early may be that of a process that is restarting.
+            let is_awaited = |lease: &NodeReport| {
+                let left = lease.left_behind();
+                (lease.probed == Some(Probed::Exited) && (left.versions || left.shards))
+                    || directory.open_batches_of(node).next().is_some()
+            };
+            let decision = if lease.is_some_and(|it| it.probed.is_some() && is_awaited(it)) {
+                Maintenance::Exit { node, incarnation }
+            } else if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
+                Maintenance::Expire { node, incarnation }
             } else if lease.is_some_and(|it| it.probed.is_some() || now >= it.heard + LEASE) {
                 Maintenance::Lapse { node, incarnation }
             } else if directory.is_emptied(node)
@@ -227,6 +232,11 @@ impl Leases {
     /// Nothing unless the node's last lease is known to have ended with its process.
     pub fn left_by_exit(&self, node: NodeId) -> Option<LeftBehind> {
         self.exits.get(&node).copied()
+    }
+
+    /// When a node's last lease would have run out, if this leader has seen it end.
+    pub fn full_term(&self, node: NodeId) -> Option<Duration> {
+        self.full_terms.get(&node).copied()
     }
 
     pub fn count(&self) -> usize {

@@ -24,7 +24,7 @@ struct Timer {
 pub(super) struct Orphans(BTreeMap<TxnId, Timer>);
 
 impl Orphans {
-    /// The node has the length of a lease to join again, and the opener as long once the node serves.
+    /// The node has the rest of its lease to join again, and the opener a whole one once the node serves.
     pub fn poll(
         &mut self,
         now: Duration,
@@ -38,7 +38,8 @@ impl Orphans {
             {
                 continue;
             }
-            let fresh = Timer { since: now, due: now + LEASE, was_back: false };
+            let due = leases.full_term(txn.node).unwrap_or(now + LEASE);
+            let fresh = Timer { since: now, due, was_back: false };
             let timer = self.0.entry(txn).or_insert(before.remove(&txn).unwrap_or(fresh));
             let is_back = nodes.is_alive(txn.node, nodes.last_incarnation(txn.node));
             let was_back = std::mem::replace(&mut timer.was_back, is_back);

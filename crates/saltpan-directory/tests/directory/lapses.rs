@@ -19,6 +19,14 @@ struct Paused {
 
 impl Paused {
     fn new() -> Self {
+        Self::after(ProgramNeeds::default(), Scheduler::handle_frozen)
+    }
+
+    /// It last reported these `programs`, and a probe then had this result.
+    fn after(
+        programs: ProgramNeeds,
+        probed: fn(&mut Scheduler, std::time::Duration, NodeId),
+    ) -> Self {
         let mut pool = Pool::new(4);
         let array = pool.create(spec("a", &[100]));
         pool.write(array, 0..100);
@@ -26,9 +34,11 @@ impl Paused {
         let txn = pool.txn(3);
         let shard = pool.extent(txn, 100, 1, &[0, 1, 2]).shards().next().expect("it has a holder");
         let mut leader = Leader::new(pool);
+        let last = Heartbeat { programs, ..leader.heartbeat(3) };
+        leader.send(last);
         leader.silent.insert(3);
         leader.run_ms(1000);
-        leader.scheduler.handle_frozen(leader.now, NODE);
+        probed(&mut leader.scheduler, leader.now, NODE);
         leader.run_ms(100);
         assert_eq!(leader.pool.state(3), NodeState::Down);
         leader.pool.write(array, 0..100);
@@ -502,5 +512,18 @@ fn a_change_that_a_release_makes_room_for_waits_for_it() {
             }
         };
         assert_eq!(passes_and_releases(&mut leader, pin, &command), (true, true), "{kind}");
+    }
+}
+
+#[test]
+fn a_process_that_has_exited_keeps_what_it_last_said_that_its_programs_need() {
+    for needs @ (are_reading, have_uncommitted_writes) in
+        [(false, false), (true, false), (true, true)]
+    {
+        let programs = ProgramNeeds { are_reading, have_uncommitted_writes, ..Default::default() };
+        let mut exited = Paused::after(programs, Scheduler::handle_unreachable);
+        assert_eq!(exited.kept_after_ms(2000), needs);
+        assert_eq!(exited.kept_after_ms(70_000), needs);
+        assert_eq!(exited.kept_after_ms(5000), (false, false));
     }
 }

@@ -88,7 +88,7 @@ fn a_reader_that_began_just_before_a_crash_has_its_version_for_a_minute() {
 
 #[test]
 fn a_reader_that_returns_late_gets_an_error() {
-    for (away_s, late_s) in [(0, 20), (90, 0)] {
+    for (away_s, late_s) in [(0, 20), (320, 0)] {
         with_each_node(async |pool, node, number, other| {
             let reader = begin(&node.engine, Intent::Read, 0..BYTES).await.unwrap();
             fill(&other.engine, 2).await;

@@ -8,9 +8,12 @@ use saltpan_proto::{Error, Result, TxnId};
 
 use super::transaction::OpenTxn;
 
-/// The transactions of all connections, by their user and id, each with its process.
+/// A transaction, after the id of its process.
+type Entry = (u32, Weak<OpenTxn>);
+
+/// The transactions of all connections, by their user and id.
 #[derive(Default)]
-pub(crate) struct Inheritable(Mutex<HashMap<(u32, TxnId), (u32, Weak<OpenTxn>)>>);
+pub(crate) struct Inheritable(Mutex<HashMap<(u32, TxnId), Entry>>);
 
 impl Inheritable {
     pub(super) fn add(&self, (uid, pid): (u32, u32), txn: &Arc<OpenTxn>) {

@@ -126,7 +126,7 @@ pub enum Maintenance {
     Release { node: NodeId, lapsed_at: Version, keeps_shards: bool },
     /// Like `Release`, of the shards alone.
     ReleaseShards { node: NodeId, lapsed_at: Version },
-    /// `Lapse`, of a node whose process has exited and may be started again. Its open batches stay open.
+    /// `Lapse`, of a node whose process may be restarting. Its open batches stay open.
     Exit { node: NodeId, incarnation: Incarnation },
     /// Refuses a batch that has outlived its incarnation, because its opener has not returned.
     AbandonBatch { txn: TxnId },
