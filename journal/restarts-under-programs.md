@@ -41,8 +41,3 @@ A batch stays undecided beyond its incarnation, and is refused by the leader unl
 **A wrong guess.** Batches were first spared only when the leader knew that the process had exited. The tests on fake networks failed: that is
 known only on the leader's own machine, so it would have worked for stand-ins alone. Now any lease that a probe ends early spares them, for the rest of
 its term. A frozen or dead opener's batch keeps its locks for the full 4 s, where a probe used to free them after 0.75 to 2.5 s.
-
-## CL63
-
-A load waited three minutes: one in the node for its block, one for its page, and one more because its own 30 s began at the second failure. They now
-begin at the fault, and a waiter gets 10 s after the first late failure whether or not the node answers.

@@ -222,6 +222,7 @@ def test_a_restore_shares_flash_which_outlasts_the_snapshot_and_two_nodes(start_
     survivor = stand_ins.connect(5)
     assert_array_equal(survivor.open("d/v")[:], data)
     survivor.delete("d/v")
+    stand_ins.up()  # Until then, their programs could return for that version.
     wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "the flash to be freed")
 
 

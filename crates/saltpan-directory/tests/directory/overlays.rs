@@ -212,6 +212,8 @@ fn small_and_crowded() -> (Pool, ArrayId) {
 
 fn crowded(side: u64, place: fn(i64) -> [i64; 2]) -> (Pool, ArrayId) {
     let mut pool = Pool::new(3);
+    // Or its programs' versions would be kept until a leader released them.
+    pool.expire(2);
     let mut join = pool.join_command(2);
     let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
     *directory_bytes = 4 << 20;
