@@ -171,7 +171,10 @@ def test_large_allocations_spill(build, stand_ins, public_dir, monkeypatch, sour
 @pytest.mark.parametrize("source", ["restart.c", "restart.f90"])
 def test_a_program_outlives_a_restart_of_its_node(build, start_pool, monkeypatch, source):
     monkeypatch.delenv("SALTPAN_RESTART_WAIT")
-    stand_ins, counting = start_pool(3, memory="192MiB"), np.tile(np.arange(101, dtype="i1"), 1 << 19)
+    stand_ins, counting = (
+        start_pool(3, memory="192MiB"),
+        np.tile(np.arange(101, dtype="i1"), 1 << 19),
+    )
     stand_ins.connect().create("a", len(counting), "i1")[:] = counting
     command = [COMMAND, "exec", "--node", "2", "--", build(f"tests/native/{source}")]
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)

@@ -10,9 +10,11 @@ use saltpan_proto::{NodeId, TxnId};
 use crate::catalog::CatalogCommand;
 use crate::doubts::DoubtsCommand;
 use crate::founding::RebuildArgs;
+use crate::hold::HoldArgs;
 use crate::job::JobArgs;
 use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
+use crate::mount::MountArgs;
 use crate::moving::RenumberArgs;
 use crate::standin::UpArgs;
 use crate::upgrade::UpgradeArgs;
@@ -113,6 +115,13 @@ pub enum Command {
     Catalog(CatalogCommand),
     /// Show which nodes hold an array, so that a job can run beside its data
     Locate(LocateArgs),
+    /// Show the pool as read-only netCDF and .npy files
+    Mount(MountArgs),
+    /// End a mount
+    Unmount {
+        /// Where the pool is mounted
+        dir: PathBuf,
+    },
     /// Load netCDF files or Zarr stores: import FILE... NAME [--along DIM]
     Import(Delegated),
     /// Write a netCDF file or Zarr store: export NAME FILE
@@ -142,6 +151,8 @@ pub enum Command {
         #[arg(long)]
         cancel: bool,
     },
+    /// Say that nodes will be back, so that their shards are not repaired meanwhile
+    Hold(HoldArgs),
     /// Rotate the pool's key while it runs
     Key(KeyArgs),
     /// Found a pool of real machines: run once, on the first of them

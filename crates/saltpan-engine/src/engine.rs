@@ -24,10 +24,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{Backoff, unexpected, unpack};
 use crate::maintenance::{drain_room, flatten};
-use crate::membership::{Issued, Job, keep_lease};
+use crate::membership::{Issued, Job, dial_back, keep_lease};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
 use crate::shards::{PeerHandler, peer};
+use crate::slowness::watch::watch;
 use crate::transaction::returning;
 use crate::{
     BeginRequest, Config, Handover, Transaction, Unclaimed, maintenance, status, transaction,
@@ -88,6 +89,9 @@ impl Engine {
         let unclaimed = handover.restore(&node);
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
         node.host.spawn(keep_lease(node.clone()));
+        if node.config.avoids_slow_nodes {
+            node.host.spawn(watch(node.clone()));
+        }
         maintenance::start(&node, &spilled);
         (Self(node), unclaimed)
     }
@@ -116,6 +120,11 @@ impl Engine {
     /// Waits until the node has joined and reported what it holds.
     pub async fn ready(&self) {
         self.0.lease.ready().await;
+    }
+
+    /// Fails if the node is out of service because the others cannot connect to it.
+    pub fn check_diallable(&self) -> Result<()> {
+        dial_back::problem(&self.0).map_or(Ok(()), |why| Err(Error::Unavailable(why)))
     }
 
     /// This node's number.
@@ -443,6 +452,14 @@ impl Engine {
     /// Puts a draining or drained node back in service.
     pub async fn undrain(&self, user: &User, node: NodeId) -> Result<()> {
         self.change_member(Command::Undrain { node, user: user.clone() }).await
+    }
+
+    /// Holds back the repair of these nodes' shards, or with 0 ends that.
+    pub async fn hold(&self, user: &User, nodes: Vec<NodeId>, for_s: u32) -> Result<()> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may hold back repair".into()));
+        }
+        self.change_member(Command::Hold { nodes, for_s, user: user.clone() }).await
     }
 
     /// Lets a rebuild go on without these members, and returns once a directory runs.

@@ -211,6 +211,8 @@ pub enum Call {
     WaitForChange { array: ArrayId, index: Index, since: Version, timeout_ms: Option<u64> },
     /// This connection's hits by tier, and the like. Answers `Account`.
     Account,
+    /// Answers `Done`, or `Unavailable` if the other nodes cannot connect to this one.
+    CheckDiallable,
     /// Answers `Status`.
     Status,
     /// The user's own job of this name, or its latest ones; for an operator, anyone's. Answers `Jobs`.
@@ -269,6 +271,8 @@ pub enum Call {
     Resume(Resume),
     /// Records a stopped node's new address. For operators. Answers `Done`.
     MoveNode { node: NodeId, address: String },
+    /// Holds back the repair of these nodes' shards, or with 0 ends that. Answers `Done`.
+    Hold { nodes: Vec<NodeId>, for_s: u32 },
     /// Begins a transaction over one range that the same user had at an earlier process of this node.
     /// Like one from `Inherit`, it is never committed. Answers `Begun`.
     Reclaim { txn: Handle, claim: Box<Claim> },
