@@ -59,7 +59,8 @@ def overwrite(stand_ins: StandIns, name: str, node: int = 0) -> None:
 
 def assert_dies_loudly(program: Program, words: str) -> None:
     assert program.wait(60) == -signal.SIGBUS
-    assert program.stdout.read() == "" and words in program.stderr.read()
+    assert program.stdout.read() == ""
+    assert words in program.stderr.read()
 
 
 _SPILLER = """
@@ -290,7 +291,8 @@ def test_a_batch_outlives_a_restart_of_its_openers_node(five, how):
         with other.transaction(array.write(slice(4, 8)), batch=batch.id) as (x,):
             x[:] = 2
         assert not array[:].any()
-    assert list(array[:]) == [1] * 4 + [2] * 4 and other.outcome(batch.id) == "committed"
+    assert list(array[:]) == [1] * 4 + [2] * 4
+    assert other.outcome(batch.id) == "committed"
 
 
 def test_a_program_that_never_returns_leaves_no_lock_pin_or_spill(five):
@@ -376,7 +378,8 @@ def test_a_begin_waits_for_its_node_but_an_account_a_timeout_and_ctrl_c_do_not(f
     program.hear()
     time.sleep(0.2)
     program.send_signal(signal.SIGINT)
-    assert program.finish() == "interrupted" and time.monotonic() - began < 30
+    assert program.finish() == "interrupted"
+    assert time.monotonic() - began < 30
     starter = threading.Thread(target=five.up)
     starter.start()
     array[:] = 3

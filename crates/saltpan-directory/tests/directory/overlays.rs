@@ -403,7 +403,7 @@ proptest! {
         let mut meanwhile = |pool: &mut Pool| {
             entries += 1;
             if entries == roomy_at {
-                pool.log(pool.join_command(2)).unwrap();
+                restart_with_room(pool);
                 pool.log(Command::Ready { node: NodeId(2), incarnation: pool.incarnation(2) }).unwrap();
             }
             pool.log(Command::Maintenance(Maintenance::MergeOverlay { array })).unwrap();
@@ -634,7 +634,7 @@ proptest! {
         }
         for (number, (kind, slot, day, y, x, form)) in steps.into_iter().enumerate() {
             if number == roomy_at {
-                it.pool.log(it.pool.join_command(2)).unwrap();
+                restart_with_room(&mut it.pool);
                 it.pool.log(Command::Ready { node: NodeId(2), incarnation: it.pool.incarnation(2) }).unwrap();
             }
             let day = 5 * slot as i64 + day;
@@ -684,4 +684,12 @@ proptest! {
         (0..10).for_each(|_| it.pool.collect(&[]));
         prop_assert_eq!((it.pool.status().extents, it.pool.status().map_entries), (0, 0));
     }
+}
+
+/// Node 2 joins with ample memory, and what is kept for its programs is released, as a leader would.
+fn restart_with_room(pool: &mut Pool) {
+    pool.log(pool.join_command(2)).unwrap();
+    let release =
+        Maintenance::Release { node: NodeId(2), lapsed_at: pool.version(), keeps_shards: false };
+    pool.log(Command::Maintenance(release)).unwrap();
 }

@@ -63,7 +63,9 @@ impl Ids {
 
     /// Makes an id of an earlier process `uid`'s, until retired.
     pub fn adopt(&self, id: TxnId, uid: u32) {
-        self.0.lock().running.insert(id, (Some(uid), Instant::now()));
+        let mut state = self.0.lock();
+        state.last = state.last.max((id.incarnation, id.sequence));
+        state.running.insert(id, (Some(uid), Instant::now()));
     }
 
     pub fn retire(&self, id: TxnId) {
