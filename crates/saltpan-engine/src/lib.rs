@@ -29,7 +29,7 @@ pub use config::{Config, LayoutPolicy};
 pub use engine::{Engine, Ticket};
 pub use programs::Programs;
 pub use saltpan_consensus::on_behalf_of;
-pub use shards::{Encoded, Urgency};
+pub use shards::{Encoded, Sources, Urgency};
 pub use transaction::{
     BeginRequest, Fetched, Handover, Outline, Plan, Transaction, Unclaimed, WrittenBlock,
 };

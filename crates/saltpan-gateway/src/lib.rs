@@ -30,7 +30,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_engine::{Engine, Unclaimed};
-use saltpan_runtime::Disk;
 use tokio::net::UnixListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -52,13 +51,12 @@ const UNCHARGED_CONNECTIONS: usize = 256;
 pub async fn serve(
     engine: Engine,
     listener: UnixListener,
-    cache_disk: Arc<dyn Disk>,
     config: GatewayConfig,
     (unclaimed, last_stores): (Vec<Unclaimed>, LastStores),
     stop: impl Future<Output = ()>,
 ) -> io::Result<Parting> {
     let restart = Restart::new(&engine, unclaimed, &last_stores);
-    let gateway = Arc::new(Gateway::start(engine, cache_disk, config, restart).await?);
+    let gateway = Arc::new(Gateway::start(engine, config, restart)?);
     let mut sessions = JoinSet::new();
     tokio::select! {
         biased;
