@@ -688,8 +688,8 @@ proptest! {
 
 /// Node 2 joins with ample memory, and what is kept for its programs is released, as a leader would.
 fn restart_with_room(pool: &mut Pool) {
-    pool.log(pool.join_command(2)).unwrap();
+    pool.log(pool.join_command(2)).expect("it is valid");
     let release =
         Maintenance::Release { node: NodeId(2), lapsed_at: pool.version(), keeps_shards: false };
-    pool.log(Command::Maintenance(release)).unwrap();
+    pool.log(Command::Maintenance(release)).expect("it is valid");
 }
