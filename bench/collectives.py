@@ -10,7 +10,8 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from standins import running
 
 SOURCE = Path(__file__).with_suffix(".c")
-MPIEXEC = "mpiexec.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1"
+MPIEXEC = "mpiexec.openmpi --allow-run-as-root --oversubscribe --bind-to none"
+MPIEXEC += " --mca mpi_yield_when_idle 1"
 
 
 def main() -> None:
@@ -27,7 +28,9 @@ def main() -> None:
         flags = pool.command("flags").stdout.split()
         subprocess.run(["cc", "-O2", SOURCE, *flags, "-o", f"{dir}/team"], check=True)
         if not args.no_mpi:
-            subprocess.run(["mpicc.openmpi", "-O2", "-DMPI", SOURCE, "-o", f"{dir}/mpi"], check=True)
+            subprocess.run(
+                ["mpicc.openmpi", "-O2", "-DMPI", SOURCE, "-o", f"{dir}/mpi"], check=True
+            )
         for ranks in args.ranks * args.repeats:
             team = pool.command("run", "--ranks", ranks, "--", f"{dir}/team", args.rounds)
             print(f"{ranks} ranks, team: {team.stdout.strip()}", flush=True)

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use saltpan_client::Pool;
 use saltpan_client::team::record::{Phase, Plan, Record, digest};
+use saltpan_client::{Pool, limit_restart_wait};
 use saltpan_proto::team::{Post, Report, TeamCall, TeamReply};
 use saltpan_proto::{Incarnation, codec};
 
@@ -67,6 +67,7 @@ impl Job {
 
     /// Follows the plan through other stand-ins while this process's own nodes are gone.
     fn observe(&self) {
+        limit_restart_wait(Some(Duration::ZERO));
         loop {
             std::thread::sleep(self.launch.tick());
             if self.newest().1 > self.launch.fresh() {
@@ -139,6 +140,7 @@ impl Agent {
 
     /// The thread never ends, because its ranks are killed when it does.
     fn run(&self) {
+        limit_restart_wait(Some(Duration::ZERO));
         let launch = &self.job.launch;
         let limits = Limits {
             expected_nodes: launch.expected_nodes,

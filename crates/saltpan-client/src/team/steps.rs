@@ -179,9 +179,14 @@ impl Steps {
         let votes = channel.exchange(Op::Gather, &vote)?;
         let (pool, must_leave) =
             (channel.pool()?, channel.is_draining && self.keeping.has_launcher());
+        // A seat does not outlive its node's process, so waiting for the node would gain nothing.
+        let wait = channel.session().map(|_| Duration::ZERO);
         let decide = || {
             let votes = Result::<Vec<_>>::from_iter(votes.values().map(|it| codec::decode(it)))?;
-            guard::exempt(|| self.decide(&pool, &votes, must_leave)).map_err(guard::explain)
+            let usual = crate::limit_restart_wait(wait);
+            let verdict = guard::exempt(|| self.decide(&pool, &votes, must_leave));
+            crate::limit_restart_wait(usual);
+            verdict.map_err(guard::explain)
         };
         let verdict = from_rank_0(channel, Op::Announce, decide).inspect_err(|_| {
             self.leave_loop(channel);
