@@ -567,6 +567,7 @@ The designs and checks that several of them share:
 - [A process that spills is refused guards](guards.md)
 - [A pending call keeps its datatype as plain data](typemaps.md)
 - [The pool as files](mount.md)
+- [Many points in one call](vindex.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)

@@ -12,3 +12,18 @@
 | How bytes are fetched | Copy calls | A view: one lost byte would kill the mount with SIGBUS. |
 | What keeps the version | A transaction of empty ranges. Each array is begun when it is first read. | One transaction of whole ranges: a known loss fails its begin, and so would hide the header and all the other variables. |
 | Subgroups | A file each, with the coordinates that they inherit | One flat file, as xarray's engine has it: netCDF forbids a slash in a name. |
+
+## Speed
+
+`bench/mount.py`: 830 MB of noisy floats, written through another node, on four nodes of 2 GiB. The machine was crowded (a load of 60 for the first column and up to 180 for the second, on 32 cores), so these are floors. Three runs each.
+
+| | Each request fetched as it comes | With chunks of 4 MiB read two ahead | Aim |
+|---|--:|--:|--:|
+| Cold, GB/s | 0.18 to 0.20 | 0.43 to 0.53 | |
+| Read before, and dropped from the kernel's cache, GB/s | 0.38 to 0.68 | 0.67 to 0.87 | 1 |
+| In the kernel's cache, GB/s | 2.3 to 3.0 | 2.8 to 2.9 | |
+| `cdo timmean` ÷ a cached local file: first; again | 2.4 to 3.0; 1.0 to 1.3 | 2.1 to 2.6; 1.3 to 1.4 | 1.2 |
+| `ncdump -h` of 60 TB, ms | 32 to 37 | 40 to 59 | 100 |
+
+The kernel reads 128 KiB ahead on FUSE, and only root can raise that. A copy call of that size fetches frames and caches no block, which is why the mount reads ahead itself.
+A first pass still copies each byte three times, and waits for the mount every 128 KiB. Pushing chunks into the kernel's cache with `FUSE_NOTIFY_STORE` would end those waits, and has not been tried.

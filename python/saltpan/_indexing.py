@@ -73,7 +73,7 @@ def _position(part: Any) -> int:
     if position is None:
         raise IndexError(
             "a range is made of integers, slices, '...' and None, "
-            f"not {type(part).__name__}; open a view and index that instead"
+            f"not {type(part).__name__}; use `.vindex`, or open a view and index that instead"
         )
     if abs(position) > _LARGEST:
         raise IndexError(f"index {position} is out of bounds")

@@ -20,6 +20,7 @@ from saltpan._dask import (
     moving_off_a_dead_node,
 )
 from saltpan._node import Node, Pin
+from saltpan._points import VectorIndexer
 from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Edit
@@ -216,6 +217,14 @@ class Array(Node[_native.ArrayInfo]):
         finally:
             transaction.abort()
 
+    @property
+    def vindex(self) -> VectorIndexer:
+        """`temp.vindex[t, :, j, i]` is a copy of many points, made in one transaction.
+
+        It takes arrays of positions and masks, and gives the shape that NumPy would.
+        """
+        return VectorIndexer(self._gather)
+
     def __getitem__(self, index: Any) -> Any:
         """A copy of a range, made in a transaction of its own."""
         with moving_off_a_dead_node(self._client), self.read(index).copying() as transaction:
@@ -316,6 +325,10 @@ class Array(Node[_native.ArrayInfo]):
         parsed = _indexing.parse(index, self.ndim)
         declared = Range(self, intent, parsed, sweeps=sweeps, random=pattern == "random")
         return Transaction(self._client, [declared], timeout, single=True)
+
+    def _gather(self, index: Any) -> Any:
+        with moving_off_a_dead_node(self._client), self.read().copying() as transaction:
+            return transaction._gather(index)
 
     def _assign(
         self, write: Transaction[Any], values: Any, once_locked: Callable[[], object] = lambda: None

@@ -15,10 +15,11 @@ from typing import Any, Generic, Literal, Protocol, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _native
+from saltpan import _memory, _native
 from saltpan._client import Client
 from saltpan._dask import check_not_given_up, without_holding_a_thread
 from saltpan._indexing import Axis, Index
+from saltpan._points import Points
 from saltpan.errors import Unavailable
 
 Views_co = TypeVar("Views_co", covariant=True)
@@ -217,6 +218,16 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self._opened().native.read_into(
             range, operator.index(start) * dtype.itemsize, _as_bytes(out)
         )
+
+    def _gather(self, index: Any) -> Any:
+        """A copy of what an advanced index picks from the first range."""
+        points, dtype = Points(index, self.shapes[0]), self._ranges[0].array.dtype
+        runs = _memory.empty_copy((len(points.rows), len(points.columns), points.run), dtype)
+        if runs.size:
+            rows, columns = (it.view("u8") * dtype.itemsize for it in (points.rows, points.columns))
+            lattice = rows, columns, points.run * dtype.itemsize
+            self._opened().native.gather(0, lattice, _as_bytes(runs))
+        return points.arrange(runs)
 
     def write_from(self, values: Any, *, start: int = 0, range: int = 0) -> None:
         """Copy `values` into a range, beginning at its element `start`, counted in C order."""

@@ -15,7 +15,7 @@ use crate::memory::Slot;
 use crate::remote::RemoteRange;
 
 /// Enough reads in flight to keep a disk busy.
-const READ_DEPTH: u32 = 16;
+pub(crate) const READ_DEPTH: u32 = 16;
 /// The node only copies a store into its own buffers, so a few are enough.
 const WRITE_DEPTH: u32 = 4;
 
@@ -47,7 +47,7 @@ pub(crate) fn read(range: &RemoteRange, start: u64, out: &mut [u8]) -> Result<()
         packed: part.packed.clone(),
         slot: slot.number,
     };
-    pipeline(range, start, out.len(), READ_DEPTH, load, |part, slot| {
+    pipeline(range, parts(range.grid, start, out.len()), READ_DEPTH, load, |part, slot| {
         // SAFETY: the node has answered, so it has done with the slot.
         out[part.in_buffer].copy_from_slice(&unsafe { slot.bytes() }[part.in_slot]);
     })
@@ -56,7 +56,7 @@ pub(crate) fn read(range: &RemoteRange, start: u64, out: &mut [u8]) -> Result<()
 /// Stores `bytes` from the packed offset `start` on. If this fails, so does the transaction.
 pub(crate) fn write(range: &RemoteRange, start: u64, bytes: &[u8]) -> Result<()> {
     let store = |part: &Part, slot: &mut Slot| stage(range, part, bytes, slot);
-    pipeline(range, start, bytes.len(), WRITE_DEPTH, store, |_, _| {})
+    pipeline(range, parts(range.grid, start, bytes.len()), WRITE_DEPTH, store, |_, _| {})
         .inspect_err(|error| range.txn.fail(error))
 }
 
@@ -86,18 +86,18 @@ fn stage(range: &RemoteRange, part: &Part, bytes: &[u8], slot: &mut Slot) -> Cal
 
 /// Makes one call for each part, with up to `depth` in flight. A slot travels with its call, so
 /// that it is not reused under the node if the caller gives up.
-fn pipeline(
+pub(crate) fn pipeline<P: Send + 'static>(
     range: &RemoteRange,
-    start: u64,
-    bytes: usize,
+    mut parts: impl Iterator<Item = P>,
     depth: u32,
-    mut prepare: impl FnMut(&Part, &mut Slot) -> Call,
-    mut finish: impl FnMut(Part, &mut Slot),
+    mut prepare: impl FnMut(&P, &mut Slot) -> Call,
+    mut finish: impl FnMut(P, &mut Slot),
 ) -> Result<()> {
     let link = &range.txn.link;
-    let most = parts(range.grid, start, bytes).take(depth as usize).count().max(1);
+    let first = Vec::from_iter(parts.by_ref().take(depth as usize));
+    let most = first.len().max(1);
     let share = link.start_copy(most as u32);
-    let mut parts = parts(range.grid, start, bytes);
+    let mut parts = first.into_iter().chain(parts);
     let (sender, answers) = mpsc::channel();
     let mut wait_limit = WaitLimit::interruptible(None);
     let mut in_flight = 0;

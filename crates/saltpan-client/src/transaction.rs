@@ -162,6 +162,16 @@ impl Transaction {
         &self.opened
     }
 
+    /// Copies many small runs of a read range out, with few calls to the node.
+    pub fn gather(&self, range: usize, lattice: crate::Lattice<'_>, out: &mut [u8]) -> Result<()> {
+        let open = self.open()?;
+        let range = open.range(range, 0, 0)?;
+        if range.intent.writes() {
+            return Err(Error::BadValue("only a read range can be gathered from".into()));
+        }
+        crate::gather::read(&range.remote, lattice, out)
+    }
+
     /// Copies bytes of a range out, the transaction's own writes included. Of a write-only
     /// range, only what has been written can be read.
     pub fn read_into(&self, range: usize, packed_offset: u64, out: &mut [u8]) -> Result<()> {

@@ -3,6 +3,7 @@
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use saltpan_client::Lattice;
 use saltpan_proto::local::Hints;
 use saltpan_proto::{ArrayId, Axis, Declared, Index, Intent, Opened};
 
@@ -123,15 +124,23 @@ impl Transaction {
         py: Python<'_>,
         range: usize,
         offset: u64,
-        out: PyBuffer<u8>,
+        mut out: PyBuffer<u8>,
     ) -> PyResult<()> {
-        if out.readonly() || !out.is_c_contiguous() {
-            return Err(PyValueError::new_err("read_into needs a writable, contiguous array"));
-        }
-        // SAFETY: the buffer is one writable run, kept alive by `out`. As with any call that
-        // releases the GIL, the caller must keep other threads away from it.
-        let bytes = unsafe { std::slice::from_raw_parts_mut(start(&out), out.len_bytes()) };
+        let bytes = writable(&mut out)?;
         waiting(py, || self.inner.read_into(range, offset, bytes))
+    }
+
+    fn gather(
+        &self,
+        py: Python<'_>,
+        range: usize,
+        lattice: (PyBuffer<u64>, PyBuffer<u64>, usize),
+        mut out: PyBuffer<u8>,
+    ) -> PyResult<()> {
+        let (rows, columns) = (&lattice.0.to_vec(py)?, &lattice.1.to_vec(py)?);
+        let (lattice, bytes) =
+            (Lattice { rows, columns, run_bytes: lattice.2 }, writable(&mut out)?);
+        waiting(py, || self.inner.gather(range, lattice, bytes))
     }
 
     fn write_from(
@@ -144,7 +153,7 @@ impl Transaction {
         if !data.is_c_contiguous() {
             return Err(PyValueError::new_err("write_from needs a contiguous array"));
         }
-        // SAFETY: as in `read_into`.
+        // SAFETY: as in `writable`.
         let bytes = unsafe { std::slice::from_raw_parts(start(&data), data.len_bytes()) };
         waiting(py, || self.inner.write_from(range, offset, bytes))
     }
@@ -164,6 +173,15 @@ impl Transaction {
     fn abort(&self, py: Python<'_>) -> PyResult<()> {
         finishing(py, || self.inner.abort())
     }
+}
+
+fn writable(out: &mut PyBuffer<u8>) -> PyResult<&mut [u8]> {
+    if out.readonly() || !out.is_c_contiguous() {
+        return Err(PyValueError::new_err("read_into needs a writable, contiguous array"));
+    }
+    // SAFETY: the buffer is one writable run, kept alive by `out`. As with any call that
+    // releases the GIL, the caller must keep other threads away from it.
+    Ok(unsafe { std::slice::from_raw_parts_mut(start(out), out.len_bytes()) })
 }
 
 /// Where a buffer starts. An empty one may say null, which a slice may not.

@@ -31,7 +31,7 @@ __all__ = ["SaltpanBackendEntrypoint", "SaltpanStore", "write_dataset", "write_d
 
 
 def write_dataset(
-    dataset: xr.Dataset,
+    dataset: xr.Dataset | xr.DataArray,
     name: str,
     *,
     mode: Mode | None = None,
@@ -57,7 +57,7 @@ def write_dataset(
     rows included, appear together or not at all. Appends to one dataset take turns.
 
     Args:
-        dataset: What to write.
+        dataset: What to write. A `DataArray` becomes a variable of its name, with its coordinates.
         name: Where to write it, such as "ocean".
         mode: "w-" needs a free name, and "w" replaces what is there. "a" adds variables and
             overwrites those that exist, "a-" with `append_dim` leaves alone those that lack that
@@ -81,6 +81,10 @@ def write_dataset(
     Returns:
         If `compute` is false, a `dask.delayed` that writes the Dask arrays.
     """
+    if isinstance(dataset, xr.DataArray):
+        if dataset.name is None:
+            raise ValueError("the DataArray has no name; give it one with `.rename('temp')`")
+        dataset = dataset.to_dataset()
     connection, root, name = to_pool(pool), group_name(name, None), group_name(name, group)
 
     def plan() -> Writer:

@@ -54,6 +54,9 @@ class LazyArray(BackendArray):
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         _check_bounds(key, self.shape)
+        if isinstance(key, indexing.VectorizedIndexer):
+            arrays = indexing._arrayize_vectorized_indexer(key, self.shape).tuple
+            return np.asarray(self._array.vindex[arrays], self.dtype)
         support = indexing.IndexingSupport.OUTER
         return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
 

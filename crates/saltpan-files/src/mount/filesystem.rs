@@ -17,6 +17,7 @@ use saltpan_client::{Error, Pool};
 use super::file::File;
 use super::inodes::{Inode, Inodes, LINGER};
 use super::names::{Form, Names};
+use super::read_ahead::ReadAhead;
 
 /// An inode never changes. A name is looked up afresh each time, so that it has every commit so far.
 const ATTRIBUTES_LAST: Duration = Duration::from_secs(24 * 3600);
@@ -34,6 +35,7 @@ pub(super) struct Filesystem {
     inodes: Arc<Mutex<Inodes>>,
     handles: Mutex<HashMap<u64, Opened>>,
     next_handle: AtomicU64,
+    read_ahead: ReadAhead,
 }
 
 impl Filesystem {
@@ -45,7 +47,13 @@ impl Filesystem {
                 std::thread::sleep(LINGER / 2);
             }
         });
-        Self { names: Names::new(pool), inodes, handles: Mutex::default(), next_handle: 1.into() }
+        Self {
+            names: Names::new(pool),
+            inodes,
+            handles: Mutex::default(),
+            next_handle: 1.into(),
+            read_ahead: ReadAhead::default(),
+        }
     }
 
     fn inode(&self, number: INodeNo) -> Result<Inode, Errno> {
@@ -99,7 +107,10 @@ impl Filesystem {
     }
 
     fn close(&self, handle: FileHandle, reply: ReplyEmpty) {
-        let _opened = self.handles.lock().remove(&handle.0);
+        let opened = self.handles.lock().remove(&handle.0);
+        if let Some(Opened::File(file)) = opened {
+            self.read_ahead.forget(&file);
+        }
         reply.ok();
     }
 }
@@ -143,10 +154,10 @@ impl fuser::Filesystem for Filesystem {
         let Some(Opened::File(file)) = self.opened(handle) else {
             return reply.error(Errno::EBADF);
         };
-        match file.read(offset..offset + u64::from(size)) {
+        self.read_ahead.read(&file, offset..offset + u64::from(size), |read| match read {
             Ok(bytes) => reply.data(&bytes),
             Err(error) => reply.error(failure(&error)),
-        }
+        });
     }
 
     fn release(

@@ -5,6 +5,7 @@ mod filesystem;
 mod inodes;
 mod members;
 mod names;
+mod read_ahead;
 
 use std::io;
 use std::path::Path;
