@@ -166,7 +166,7 @@ impl Transaction {
         if range.intent.writes() {
             return Err(Error::BadValue("only a read range can be gathered from".into()));
         }
-        crate::gather::read(&range.remote, lattice, out)
+        open.reading(range, |remote, _| crate::gather::read(remote, lattice, out))
     }
 
     /// Copies bytes of a range out, the transaction's own writes included. Of a write-only

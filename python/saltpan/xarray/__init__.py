@@ -81,16 +81,15 @@ def write_dataset(
     Returns:
         If `compute` is false, a `dask.delayed` that writes the Dask arrays.
     """
-    if isinstance(dataset, xr.DataArray):
-        if dataset.name is None:
-            raise ValueError("the DataArray has no name; give it one with `.rename('temp')`")
-        dataset = dataset.to_dataset()
+    if isinstance(dataset, xr.DataArray) and dataset.name is None:
+        raise ValueError("the DataArray has no name; give it one with `.rename('temp')`")
+    given = dataset.to_dataset() if isinstance(dataset, xr.DataArray) else dataset
     connection, root, name = to_pool(pool), group_name(name, None), group_name(name, group)
 
     def plan() -> Writer:
         store = SaltpanStore(connection, name, mode, append_dim, region, root)
         writer = Writer(connection, name, store.mode, root)
-        store.add(dataset, encoding, writer, unlimited_dims)
+        store.add(given, encoding, writer, unlimited_dims)
         return writer
 
     def write(*, compute: bool, turn: Turn | None = None) -> Any:
@@ -116,8 +115,8 @@ def write_dataset(
         from saltpan.xarray import _turns
 
         turn = _turns.Turn(connection, name, append_dim)
-        if turn.is_behind or any(each.chunks for each in dataset.variables.values()):
-            dataset, encoding = _detached(dataset), copy.deepcopy(encoding)
+        if turn.is_behind or any(each.chunks for each in given.variables.values()):
+            given, encoding = _detached(given), copy.deepcopy(encoding)
             lengths = plan().lengths()  # Raises now what can be known now.
             return turn.delay(partial(append_once, turn, lengths))
     elif append_dim is not None and "saltpan.xarray._turns" in sys.modules:

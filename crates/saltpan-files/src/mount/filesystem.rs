@@ -155,7 +155,7 @@ impl fuser::Filesystem for Filesystem {
             return reply.error(Errno::EBADF);
         };
         self.read_ahead.read(&file, offset..offset + u64::from(size), |read| match read {
-            Ok(bytes) => reply.data(&bytes),
+            Ok(bytes) => reply.data(bytes),
             Err(error) => reply.error(failure(&error)),
         });
     }
