@@ -131,7 +131,7 @@ team *join_through_pool(const char *job, const char *attempt, int rank, int size
     static pool_team member;
     char name[NAME_BYTES / 2];
     snprintf(name, sizeof name, "meetings/%s-%s", job, attempt);
-    member = (pool_team){.team = {job, rank, size, gather_through_pool},
+    member = (pool_team){.team = {job, rank, size, gather_through_pool, NULL},
                          .log = shared_array(name, "i8", 1, (int64_t[]){0}, 0)};
     /* The first meeting waits for this rank, so it cannot be complete yet. */
     int64_t length;
@@ -140,3 +140,32 @@ team *join_through_pool(const char *job, const char *attempt, int rank, int size
     barrier(&member.team);
     return &member.team;
 }
+
+static saltpan_team *launched;
+
+static void gather_in_team(team *t, const int64_t *mine, int64_t words, int64_t *all) {
+    (void)t;
+    must(saltpan_allgather(launched, mine, (size_t)words * sizeof *mine, all));
+}
+
+static void sum_in_team(int64_t *words, int64_t count) {
+    must(saltpan_allreduce(launched, words, (size_t)count, "i8", SALTPAN_SUM));
+}
+
+team *join_launched(const char *job) {
+    static team member;
+    must(saltpan_team_join(pool, &launched));
+    member = (team){job, saltpan_team_rank(launched), saltpan_team_size(launched), gather_in_team,
+                    sum_in_team};
+    return &member;
+}
+
+void begin_steps(int count) { must(saltpan_steps(launched, count)); }
+
+int next_step(void) {
+    int64_t number;
+    must(saltpan_next_step(launched, &number));
+    return (int)number;
+}
+
+const char *step_batch(void) { return saltpan_step_id(launched); }

@@ -10,6 +10,8 @@ struct team {
     int rank, size;
     /* Waits for every rank, and fills `all` with the `words` of each, in no particular order. */
     void (*gather)(team *t, const int64_t *mine, int64_t words, int64_t *all);
+    /* If not NULL, does sum_over without gathering. */
+    void (*sum)(int64_t *words, int64_t count);
 };
 
 /* Items lo to hi - 1. */

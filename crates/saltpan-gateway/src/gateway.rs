@@ -15,6 +15,8 @@ use crate::jobs::Jobs;
 use crate::programs::Programs;
 use crate::session::dependants::Sessions;
 use crate::session::inheritance::Inheritable;
+use crate::session::restart::Restart;
+use crate::teams::Teams;
 use crate::tiers::Tiers;
 
 pub(crate) struct Gateway {
@@ -25,15 +27,17 @@ pub(crate) struct Gateway {
     pub programs: Arc<Programs>,
     pub sessions: Arc<Sessions>,
     pub jobs: Arc<Jobs>,
+    pub teams: Arc<Teams>,
     pub admission: Admission,
     pub blocklist: Blocklist,
     pub inheritable: Inheritable,
+    pub restart: Restart,
     pub account: Arc<Account>,
     pub governor: Governor,
 }
 
 impl Gateway {
-    pub fn start(engine: Engine, config: GatewayConfig) -> io::Result<Self> {
+    pub fn start(engine: Engine, config: GatewayConfig, restart: Restart) -> io::Result<Self> {
         let host = engine.host().clone();
         let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
         let programs = Arc::new(Programs::new(config.memory_bytes, engine.most_unsent_bytes()));
@@ -46,6 +50,7 @@ impl Gateway {
         let inheritable = Inheritable::default();
         Ok(Self {
             blocklist: Blocklist::new(config.socket.clone()),
+            teams: Teams::start(&engine, config.memory_bytes),
             config,
             engine,
             blocks,
@@ -55,6 +60,7 @@ impl Gateway {
             jobs,
             admission,
             inheritable,
+            restart,
             account,
             governor,
         })

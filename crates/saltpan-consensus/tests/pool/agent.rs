@@ -85,6 +85,7 @@ impl Agent {
                 },
                 has_dependants: false,
                 has_lapsed_writers: false,
+                programs: Default::default(),
                 flash_need: None,
                 holds_writes_of: Some(Vec::new()),
                 topped_up_for: Version(u64::MAX),

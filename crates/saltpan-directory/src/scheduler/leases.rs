@@ -13,7 +13,7 @@ use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 use crate::Directory;
 
 /// Eight of the slowest heartbeats. With an election on top, locks are still freed within 10 s.
-const LEASE: Duration = Duration::from_secs(4);
+pub(super) const LEASE: Duration = Duration::from_secs(4);
 /// A node that has been silent for this long is probed.
 const OVERDUE: Duration = Duration::from_millis(750);
 pub(super) const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
@@ -28,9 +28,17 @@ pub(super) enum Probed {
     Exited,
 }
 
+/// What the programs of a process that has exited may come back for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct LeftBehind {
+    pub versions: bool,
+    pub shards: bool,
+}
+
 #[derive(Debug, Default)]
 struct NodeReport {
     incarnation: Incarnation,
+    instance: u64,
     heard: Duration,
     probed: Option<Probed>,
     report: Option<Heartbeat>,
@@ -45,10 +53,23 @@ impl NodeReport {
         let is_undiallable = self.report.as_ref().is_some_and(|it| it.peers.is_undiallable);
         self.probed.is_some() || now >= self.heard + LEASE || is_undiallable
     }
+
+    /// Everything, if it has not reported to this leader.
+    fn left_behind(&self) -> LeftBehind {
+        let needs = self.report.as_ref().map(|it| &it.programs);
+        LeftBehind {
+            versions: needs.is_none_or(|it| it.are_reading || it.are_awaited),
+            shards: needs.is_none_or(|it| it.have_uncommitted_writes),
+        }
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Leases {
+    /// For the nodes whose last lease this leader has seen end with their process.
+    exits: BTreeMap<NodeId, LeftBehind>,
+    /// When each lease that this leader has seen end would have run out.
+    full_terms: BTreeMap<NodeId, Duration>,
     leases: BTreeMap<NodeId, NodeReport>,
     membership: Version,
     /// The membership that each node last reported before its lease ended, if this leader heard it.
@@ -66,11 +87,22 @@ impl Leases {
         }
         let ended =
             self.leases.extract_if(.., |&node, it| !directory.nodes.is_alive(node, it.incarnation));
-        self.last_knew.extend(ended.map(|(node, it)| (node, it.report.map(|it| it.membership))));
+        for (node, lease) in ended {
+            let is_replaced =
+                membership.members.get(&node).is_some_and(|it| it.instance != lease.instance);
+            if is_replaced || lease.probed == Some(Probed::Exited) {
+                self.exits.insert(node, lease.left_behind());
+            } else {
+                self.exits.remove(&node);
+            }
+            self.full_terms.insert(node, lease.heard + LEASE);
+            self.last_knew.insert(node, lease.report.map(|it| it.membership));
+        }
         for (&node, member) in &membership.members {
             if directory.nodes.is_alive(node, member.incarnation) {
                 let lease = NodeReport {
                     incarnation: member.incarnation,
+                    instance: member.instance,
                     heard: now,
                     ..NodeReport::default()
                 };
@@ -138,7 +170,15 @@ impl Leases {
                     || (last_knew.is_some() && last_knew < record.drain)
                     || !self.may_hold_kept_writes(node, None, directory)
             };
-            let decision = if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
+            // A lease that a probe ends early may be that of a process that is restarting.
+            let is_awaited = |lease: &NodeReport| {
+                let left = lease.left_behind();
+                (lease.probed == Some(Probed::Exited) && (left.versions || left.shards))
+                    || directory.open_batches_of(node).next().is_some()
+            };
+            let decision = if lease.is_some_and(|it| it.probed.is_some() && is_awaited(it)) {
+                Maintenance::Exit { node, incarnation }
+            } else if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
                 Maintenance::Expire { node, incarnation }
             } else if lease.is_some_and(|it| it.has_lapsed(now)) {
                 Maintenance::Lapse { node, incarnation }
@@ -205,6 +245,16 @@ impl Leases {
     pub fn repair_grace(&self) -> Duration {
         let reports = self.leases.values().filter_map(|lease| lease.report.as_ref());
         reports.map(|it| it.repair_grace).min().unwrap_or(REBOOT_GRACE)
+    }
+
+    /// Nothing unless the node's last lease is known to have ended with its process.
+    pub fn left_by_exit(&self, node: NodeId) -> Option<LeftBehind> {
+        self.exits.get(&node).copied()
+    }
+
+    /// When a node's last lease would have run out, if this leader has seen it end.
+    pub fn full_term(&self, node: NodeId) -> Option<Duration> {
+        self.full_terms.get(&node).copied()
     }
 
     pub fn count(&self) -> usize {

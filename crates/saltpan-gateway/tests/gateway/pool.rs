@@ -37,7 +37,7 @@ pub struct Pool {
 struct Node {
     dir: PathBuf,
     engine: Engine,
-    gateway: JoinHandle<std::io::Result<()>>,
+    gateway: JoinHandle<std::io::Result<saltpan_gateway::Parting>>,
 }
 
 pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
@@ -148,6 +148,12 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
         cgroup,
         compress: true,
     };
-    let serve = saltpan_gateway::serve(engine.clone(), listener, config);
+    let serve = saltpan_gateway::serve(
+        engine.clone(),
+        listener,
+        config,
+        Default::default(),
+        std::future::pending(),
+    );
     Node { gateway: tokio::spawn(serve), dir, engine }
 }

@@ -1,0 +1,20 @@
+#!/bin/sh
+# sbatch team.sbatch RANKS PROGRAM [ARGS...]
+#
+# For a program that uses steps. It goes on with the machines that are left when one dies or is
+# drained, and carries on from its last step if the job is requeued.
+#SBATCH --job-name=saltpan-team
+#SBATCH --nodes=8
+#SBATCH --exclusive
+#SBATCH --time=02:00:00
+#SBATCH --no-kill
+#SBATCH --requeue
+#SBATCH --open-mode=append
+set -u
+ranks=$1
+shift
+
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 --whole \
+    saltpan run --ranks "$ranks" -- "$@"
+# srun fails if any machine has, so the pool is asked how the job ended.
+saltpan job --check "$SLURM_JOB_ID" >&2
