@@ -177,8 +177,7 @@ impl Pool {
 
     /// Starts draining a node. [`Self::status`] shows the progress.
     pub fn drain(&self, node: NodeId, mode: DrainMode) -> Result<()> {
-        unpack!(self.call(Call::Drain { node, mode })?, Reply::Done => ())
-        unpack!(self.call_now(Call::Drain { node })?, Reply::Done => ())
+        unpack!(self.call_now(Call::Drain { node, mode })?, Reply::Done => ())
     }
 
     /// Puts a draining or drained node back in service.

@@ -28,7 +28,7 @@ impl Sessions {
         for session in sessions {
             let (uid, pid) = (session.user.uid, session.pid);
             let (all, spills) = session.transactions.count_with_spills();
-            let is_rank = false;
+            let is_rank = session.seat.is_rank();
             if all > 0 || is_rank {
                 let idle = Dependant { uid, pid, ..Dependant::default() };
                 let process = processes.entry((uid, pid)).or_insert(idle);

@@ -34,6 +34,10 @@ impl Drop for Taken {
 }
 
 impl Seat {
+    pub fn is_rank(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(|taken| taken.rank.is_some())
+    }
+
     pub async fn call(&self, teams: &Teams, uid: u32, call: TeamCall) -> Result<TeamReply> {
         match call {
             TeamCall::Join { team, rank } => {
