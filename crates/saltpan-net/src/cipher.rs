@@ -6,7 +6,7 @@
 
 use std::io;
 
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
 use crate::frame::violation;
 
@@ -43,17 +43,15 @@ impl Cipher {
     pub fn open(&mut self, record: &[u8], out: &mut [u8]) -> io::Result<usize> {
         let (sealed, tag) = record.split_last_chunk::<TAG_BYTES>().expect("a record has a tag");
         let (nonce, out) = (nonce(self.start_record(sealed.len())), &mut out[..sealed.len()]);
-        out.copy_from_slice(sealed);
-        (self.key.open_in_place_separate_tag(nonce, Aad::empty(), (*tag).into(), out, 0..))
+        (self.key.open_separate_gather(nonce, Aad::empty(), sealed, tag, out))
             .map_err(|_| violation("a record that was not sealed with this connection's key"))?;
         Ok(sealed.len())
     }
 
     fn encrypt(&self, number: u64, plain: &[u8], out: &mut [u8]) -> usize {
         let (sealed, tag) = out[..plain.len() + TAG_BYTES].split_at_mut(plain.len());
-        sealed.copy_from_slice(plain);
-        let made = self.key.seal_in_place_separate_tag(nonce(number), Aad::empty(), sealed);
-        tag.copy_from_slice(made.expect("a record is short enough").as_ref());
+        (self.key.seal_out_of_place_scatter(nonce(number), Aad::empty(), plain, sealed, &[], tag))
+            .expect("a record is short enough");
         plain.len() + TAG_BYTES
     }
 

@@ -78,7 +78,7 @@ async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr) {
 async fn serve(shared: Arc<Shared>, session: Session, lane: Lane, from: SocketAddr) {
     let counted = shared.count_connection();
     let retired = shared.until_retired(session.secret);
-    let (reader, writer) = session.split(REPLY_TIMEOUT);
+    let (reader, writer) = session.split(lane, REPLY_TIMEOUT);
     let (replies, mut queued) = mpsc::channel(MAX_CALLS + MAX_QUEUED_FRAMES);
     let ended = tokio::select! {
         ended = read_requests(&shared, reader, replies) => ended,

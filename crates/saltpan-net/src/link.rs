@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use saltpan_runtime::{Caller, Lane, Message, Permit, Service, Shares, Unreachable};
+use saltpan_runtime::{Caller, Destination, Lane, Message, Permit, Service, Shares, Unreachable};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -38,7 +38,7 @@ struct Calls {
     connected: bool,
     next_id: u64,
     /// A call keeps its permits until it is answered, also if its caller has gone.
-    waiting: HashMap<u64, (Responder, [Permit; 2])>,
+    waiting: HashMap<u64, (Responder, Option<Arc<dyn Destination>>, [Permit; 2])>,
 }
 
 /// The head of a notice, which counts the whole notice as queued until it is dropped.
@@ -84,7 +84,12 @@ impl Link {
         link
     }
 
-    pub async fn call(&self, service: Service, message: Message) -> Result<Message, Unreachable> {
+    pub async fn call(
+        &self,
+        service: Service,
+        message: Message,
+        into: Option<Arc<dyn Destination>>,
+    ) -> Result<Message, Unreachable> {
         let caller = Caller::of_this_task();
         let permits = [
             self.by_caller.take(caller, 1).await.ok_or(Unreachable::NotSent)?,
@@ -99,7 +104,7 @@ impl Link {
             }
             calls.next_id += 1;
             let id = calls.next_id;
-            calls.waiting.insert(id, (answer, permits));
+            calls.waiting.insert(id, (answer, into, permits));
             place.send(Frame { kind: Kind::Request(service), id, message });
         }
         answered.await.unwrap_or(Err(Unreachable::Lost))
@@ -127,7 +132,7 @@ impl Link {
         self.by_caller.close();
         self.by_kind.close();
         let why = if calls.connected { Unreachable::Lost } else { Unreachable::NotSent };
-        for (_, (answer, _)) in calls.waiting.drain() {
+        for (_, (answer, ..)) in calls.waiting.drain() {
             let _ = answer.send(Err(why));
         }
     }
@@ -166,7 +171,7 @@ impl Link {
         let _counted = shared.count_connection();
         let retired = shared.until_retired(session.secret);
         // A peer that reads nothing is left to the pings.
-        let (reader, writer) = session.split(Duration::MAX);
+        let (reader, writer) = session.split(lane, Duration::MAX);
         tokio::select! {
             ended = self.read_replies(shared, reader) => ended,
             ended = shared.write_frames(writer, queued) => ended,
@@ -176,16 +181,19 @@ impl Link {
 
     async fn read_replies(&self, shared: &Shared, mut reader: Reader) -> io::Result<()> {
         loop {
-            let Frame { kind, id, message } = reader.read(|| self.note_heard()).await?;
+            let header = reader.read_header().await?;
+            let into = self.calls.lock().waiting.get(&header.id).and_then(|call| call.1.clone());
+            let Frame { kind, id, message } =
+                reader.read_rest(header, into.as_deref(), || self.note_heard()).await?;
             self.note_heard();
-            shared.data_received_bytes.add(message.body.len() as u64);
+            shared.data_received_bytes.add(header.body_bytes as u64);
             let reply = match kind {
                 Kind::Pong => continue,
                 Kind::Reply => Ok(message),
                 Kind::Unserved => Err(Unreachable::Lost),
                 _ => return Err(violation("a frame that only a dialler may send")),
             };
-            if let Some((answer, _)) = self.calls.lock().waiting.remove(&id) {
+            if let Some((answer, ..)) = self.calls.lock().waiting.remove(&id) {
                 let _ = answer.send(reply);
             }
         }

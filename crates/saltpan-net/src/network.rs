@@ -7,7 +7,9 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use saltpan_runtime::{Handler, Lane, Message, Metrics, Network, Service, Unreachable};
+use saltpan_runtime::{
+    Destination, Handler, Lane, Message, Metrics, Network, Service, Unreachable,
+};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -84,6 +86,20 @@ impl TcpNetwork {
         }
     }
 
+    fn link_for(
+        &self,
+        to: &str,
+        lane: Lane,
+        service: Service,
+        request: &Message,
+    ) -> Result<Arc<Link>, Unreachable> {
+        if !request.fits() {
+            tracing::error!(?service, "a request is too large to send");
+            return Err(Unreachable::NotSent);
+        }
+        self.link(to, lane).ok_or(Unreachable::NotSent)
+    }
+
     fn deliver_here(
         &self,
         lane: Lane,
@@ -121,11 +137,21 @@ impl Network for TcpNetwork {
             let reply = self.deliver_here(lane, service, request).ok_or(Unreachable::Lost)?;
             return reply.await.map_err(|_| Unreachable::Lost);
         }
-        if !request.fits() {
-            tracing::error!(?service, "a request is too large to send");
-            return Err(Unreachable::NotSent);
+        self.link_for(to, lane, service, &request)?.call(service, request, None).await
+    }
+
+    async fn call_into(
+        &self,
+        to: &str,
+        lane: Lane,
+        service: Service,
+        request: Message,
+        into: Arc<dyn Destination>,
+    ) -> Result<Message, Unreachable> {
+        if to == self.address {
+            return Ok(self.call(to, lane, service, request).await?.move_body_to(&*into));
         }
-        self.link(to, lane).ok_or(Unreachable::NotSent)?.call(service, request).await
+        self.link_for(to, lane, service, &request)?.call(service, request, Some(into)).await
     }
 
     async fn can_dial(&self, to: &str) -> bool {

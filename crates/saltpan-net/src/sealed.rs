@@ -5,10 +5,12 @@
 //! is held only while a frame is under way: an idle connection costs a few KiB.
 
 use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::Bytes;
-use saltpan_runtime::{Buffer, Message};
+use saltpan_runtime::{Buffer, Destination, Lane, Message};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -23,6 +25,8 @@ const BATCH_RECORDS: usize = 2;
 const STAGING_BYTES: usize = BATCH_RECORDS * (RECORD_BYTES + TAG_BYTES);
 /// Lets one system call read a few small frames.
 const READ_AHEAD_BYTES: usize = 2 << 10;
+/// A reader of a long frame sleeps until this much of it has come.
+const WAKE_FOR_BYTES: usize = 512 << 10;
 const STALL_STEP: Duration = Duration::from_millis(250);
 
 /// A connection whose other end holds the pool's key.
@@ -36,11 +40,12 @@ pub struct Session {
 
 impl Session {
     /// A write fails once the peer has taken nothing for `timeout`.
-    pub fn split(self, timeout: Duration) -> (Reader, Writer) {
+    pub fn split(self, lane: Lane, timeout: Duration) -> (Reader, Writer) {
         let (read, write) = self.stream.into_split();
+        let is_bulk = matches!(lane, Lane::Read | Lane::Write);
         let socket = BufReader::with_capacity(READ_AHEAD_BYTES, read);
         (
-            Reader { socket, cipher: self.receiving },
+            Reader { socket, cipher: self.receiving, is_bulk, wake_for_bytes: 1 },
             Writer { socket: write, cipher: self.sending, timeout, staging: None, staged_bytes: 0 },
         )
     }
@@ -49,18 +54,37 @@ impl Session {
 pub struct Reader {
     socket: BufReader<OwnedReadHalf>,
     cipher: Cipher,
+    /// If not, the progress of a long frame may be the only sign of life, and is noticed at once.
+    is_bulk: bool,
+    wake_for_bytes: usize,
 }
 
 impl Reader {
     /// The next frame. Calls `progress` whenever a part of a long one arrives.
-    pub async fn read(&mut self, mut progress: impl FnMut()) -> io::Result<Frame> {
-        let mut record = [0; HEADER_BYTES + TAG_BYTES];
+    pub async fn read(&mut self, progress: impl FnMut()) -> io::Result<Frame> {
+        let header = self.read_header().await?;
+        self.read_rest(header, None, progress).await
+    }
+
+    pub async fn read_header(&mut self) -> io::Result<Header> {
+        let (mut record, mut plain) = ([0; HEADER_BYTES + TAG_BYTES], [0; HEADER_BYTES]);
         self.socket.read_exact(&mut record).await?;
-        let mut plain = record;
         self.cipher.open(&record, &mut plain)?;
-        let header = Header::decode(&plain)?;
+        Header::decode(&plain)
+    }
+
+    /// The frame that a header has begun. A body that goes `into` a destination is left out of it.
+    pub async fn read_rest(
+        &mut self,
+        header: Header,
+        into: Option<&dyn Destination>,
+        mut progress: impl FnMut(),
+    ) -> io::Result<Frame> {
         let head = self.read_part(header.head_bytes, &mut progress).await?;
-        let body = self.read_part(header.body_bytes, &mut progress).await?;
+        let body = match into.filter(|it| it.len() == header.body_bytes) {
+            Some(into) => self.read_into(into, &mut progress).await.map(|()| Bytes::new())?,
+            None => self.read_part(header.body_bytes, &mut progress).await?,
+        };
         Ok(Frame { kind: header.kind, id: header.id, message: Message { head, body } })
     }
 
@@ -69,27 +93,81 @@ impl Reader {
             return Ok(Bytes::new());
         }
         if len < READ_AHEAD_BYTES {
-            let (mut record, mut part) = (vec![0; len + TAG_BYTES], vec![0; len + TAG_BYTES]);
+            let (mut record, mut part) = (vec![0; len + TAG_BYTES], vec![0; len]);
             self.socket.read_exact(&mut record).await?;
             self.cipher.open(&record, &mut part)?;
-            part.truncate(len);
             return Ok(part.into());
         }
-        let mut staging = Buffer::new(STAGING_BYTES);
         let mut part = Buffer::new(len);
-        let mut filled = 0;
+        let open = |cipher: &mut Cipher, record: &[u8], at: Range<usize>| {
+            cipher.open(record, &mut part[at])
+        };
+        self.read_records(len, progress, open).await?;
+        Ok(part.freeze())
+    }
+
+    async fn read_into(
+        &mut self,
+        into: &dyn Destination,
+        progress: &mut impl FnMut(),
+    ) -> io::Result<()> {
+        let open = |cipher: &mut Cipher, record: &[u8], at: Range<usize>| {
+            let mut opened = None;
+            into.fill(at.clone(), &mut |out| opened = Some(cipher.open(record, out)));
+            // It was withdrawn, but the cipher must keep in step.
+            opened.unwrap_or_else(|| cipher.open(record, &mut Buffer::new(at.len())))
+        };
+        self.read_records(into.len(), progress, open).await
+    }
+
+    /// Gives `open` each record of a part of `len` bytes, with its place in that.
+    async fn read_records(
+        &mut self,
+        len: usize,
+        progress: &mut impl FnMut(),
+        mut open: impl FnMut(&mut Cipher, &[u8], Range<usize>) -> io::Result<usize>,
+    ) -> io::Result<()> {
+        let (mut staging, mut filled) = (Buffer::new(sealed_len(len).min(STAGING_BYTES)), 0);
         while filled < len {
-            let plain_bytes = (len - filled).min(BATCH_RECORDS * RECORD_BYTES);
-            let batch =
-                &mut staging[..plain_bytes + plain_bytes.div_ceil(RECORD_BYTES) * TAG_BYTES];
-            self.socket.read_exact(batch).await?;
+            let due_bytes = sealed_len(len - filled);
+            let batch = &mut staging[..due_bytes.min(STAGING_BYTES)];
+            let mut received = 0;
+            while received < batch.len() {
+                self.expect(due_bytes - received)?;
+                match self.socket.read(&mut batch[received..]).await? {
+                    0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    count => received += count,
+                }
+            }
             for record in batch.chunks(RECORD_BYTES + TAG_BYTES) {
-                filled += self.cipher.open(record, &mut part[filled..])?;
+                filled += open(&mut self.cipher, record, filled..len.min(filled + RECORD_BYTES))?;
             }
             progress();
         }
-        Ok(part.freeze())
+        self.expect(0)
     }
+
+    /// Tells the kernel not to wake this task for a small part of the bytes that are sure to come.
+    /// Waking a thread for each packet costs as much as decrypting it.
+    fn expect(&mut self, due_bytes: usize) -> io::Result<()> {
+        let unread_bytes = due_bytes.saturating_sub(self.socket.buffer().len());
+        let is_long = self.is_bulk && unread_bytes > RECORD_BYTES;
+        let bytes = if is_long { unread_bytes.min(WAKE_FOR_BYTES) } else { 1 };
+        if bytes == std::mem::replace(&mut self.wake_for_bytes, bytes) {
+            return Ok(());
+        }
+        let (socket, value) = (self.socket.get_ref().as_ref().as_raw_fd(), bytes as libc::c_int);
+        let (place, len) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: the socket is open, and `place` points to an integer of `len` bytes.
+        match unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, place, len) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+fn sealed_len(plain_bytes: usize) -> usize {
+    plain_bytes + plain_bytes.div_ceil(RECORD_BYTES) * TAG_BYTES
 }
 
 pub struct Writer {

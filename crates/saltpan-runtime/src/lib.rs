@@ -20,5 +20,5 @@ pub use caller::{Caller, on_behalf_of};
 pub use disk::{Disk, File, Tampering};
 pub use host::{Host, Platform};
 pub use metrics::{Counter, Metrics};
-pub use network::{Handler, Lane, Message, Network, Service, Unreachable};
+pub use network::{Destination, Handler, Lane, Message, Network, Service, Unreachable};
 pub use shares::{Permit, Shares};

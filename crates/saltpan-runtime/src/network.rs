@@ -1,5 +1,6 @@
 //! Calls between nodes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -61,10 +62,30 @@ impl Message {
         self.head.len().max(self.body.len()) <= Self::MAX_PART_BYTES
     }
 
+    /// Moves its body to a destination, if that is just as long.
+    pub fn move_body_to(self, into: &dyn Destination) -> Self {
+        if self.body.len() != into.len() {
+            return self;
+        }
+        into.fill(0..into.len(), &mut |out| out.copy_from_slice(&self.body));
+        Self { body: Bytes::new(), ..self }
+    }
+
     /// Decodes the head.
     pub fn decode<T: DeserializeOwned>(&self) -> saltpan_proto::Result<T> {
         codec::decode(&self.head)
     }
+}
+
+/// A caller's memory for the body of a reply. The caller can withdraw it at any time.
+#[expect(clippy::len_without_is_empty, reason = "an empty one has no use")]
+pub trait Destination: Send + Sync + 'static {
+    /// How long a body it takes. This never changes.
+    fn len(&self) -> usize;
+
+    /// Has `write` fill the bytes `at` these offsets, unless it has been withdrawn, and says which.
+    /// They mean nothing until the call has succeeded.
+    fn fill(&self, at: Range<usize>, write: &mut dyn FnMut(&mut [u8])) -> bool;
 }
 
 /// Why a call got no answer.
@@ -101,6 +122,19 @@ pub trait Network: Send + Sync + 'static {
         service: Service,
         request: Message,
     ) -> Result<Message, Unreachable>;
+
+    /// As [`Self::call`], but a reply's body that is exactly as long as `into` is put there, and the
+    /// reply then has none. A real network decrypts it straight there.
+    async fn call_into(
+        &self,
+        to: &str,
+        lane: Lane,
+        service: Service,
+        request: Message,
+        into: Arc<dyn Destination>,
+    ) -> Result<Message, Unreachable> {
+        Ok(self.call(to, lane, service, request).await?.move_body_to(&*into))
+    }
 
     /// Sends a message on the control lane and wants no reply. Messages to one peer arrive in
     /// order, but any may be dropped.
