@@ -3,6 +3,8 @@
 
 mod matrix;
 mod portable;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use bytes::Bytes;
 use saltpan_proto::Layout;
@@ -59,6 +61,9 @@ fn combine(rows: &[Row], parts: &[Bytes]) -> Vec<Bytes> {
     let inputs = Vec::from_iter(parts.iter().map(|part| part.as_chunks().0));
     let mut sums = Vec::from_iter(rows.iter().map(|_| Buffer::new(len)));
     let mut outputs = Vec::from_iter(sums.iter_mut().map(|sum| sum.as_chunks_mut().0));
+    #[cfg(target_arch = "x86_64")]
+    x86::combine(rows, &inputs, &mut outputs);
+    #[cfg(not(target_arch = "x86_64"))]
     portable::combine(rows, &inputs, &mut outputs);
     sums.into_iter().map(Buffer::freeze).collect()
 }
