@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use saltpan_net::{NetConfig, PoolKey, TcpNetwork};
 use saltpan_runtime::{
-    Handler, Lane, Message, Metrics, Network, Service, Unreachable, on_behalf_of,
+    Destination, Handler, Lane, Message, Metrics, Network, Service, Unreachable, on_behalf_of,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -113,6 +113,39 @@ async fn bodies_of_every_size_come_back_whole_aligned_and_counted() {
     .await;
     let total = sizes.iter().sum::<usize>() as u64;
     assert_eq!([a.count("data_sent_bytes"), b.count("data_received_bytes")], [total; 2]);
+}
+
+/// It is withdrawn once it has been filled up to some offset.
+struct Landing(Mutex<Vec<u8>>, usize);
+
+impl Destination for Landing {
+    fn len(&self) -> usize {
+        self.0.lock().len()
+    }
+
+    fn fill(&self, at: std::ops::Range<usize>, write: &mut dyn FnMut(&mut [u8])) -> bool {
+        (at.start < self.1).then(|| write(&mut self.0.lock()[at])).is_some()
+    }
+}
+
+#[tokio::test]
+async fn a_body_goes_to_a_destination_of_its_length_until_that_is_withdrawn() {
+    let (a, b) = Node::pair();
+    let body: Vec<u8> = (0..200_000).map(|at| (at % 251 + 1) as u8).collect();
+    let (all, record) = (body.len(), 60 << 10);
+    for (to, len, until, landed) in [
+        (&b.address[..], all, record, record),
+        (&b.address, all, all, all),
+        (&b.address, all + 1, all, 0),
+        ("myself:1", all, all, all),
+    ] {
+        let into = Arc::new(Landing(vec![0; len].into(), until));
+        let request = Message::with_body(&0u64, body.clone().into());
+        let reply = a.network.call_into(to, Lane::Read, Service::Engine, request, into.clone());
+        assert!(reply.await.unwrap().body == if len == all { &[] } else { &body[..] });
+        assert!(*into.0.lock() == [&body[..landed], &vec![0; len - landed]].concat());
+    }
+    assert_eq!(a.count("data_received_bytes"), 3 * all as u64);
 }
 
 #[tokio::test]

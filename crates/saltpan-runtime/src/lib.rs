@@ -15,7 +15,7 @@ mod metrics;
 mod network;
 mod shares;
 
-pub use buffer::Buffer;
+pub use buffer::{Buffer, copy_past_cache};
 pub use caller::{Caller, on_behalf_of};
 pub use disk::{Disk, File, Tampering};
 pub use host::{Host, Platform};

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use saltpan_codec::FRAME_BYTES;
 use saltpan_proto::Extent;
-use saltpan_runtime::Buffer;
+use saltpan_runtime::{Buffer, copy_past_cache};
 
 use super::compressor::{Compressor, shrink};
 use super::encoded::Encoded;
@@ -79,7 +79,7 @@ impl ExtentBuffer {
         // A block that starts the next extent is later read from one extent, not from two.
         let better_whole = start > 0 && bytes.len() > room && bytes.len() <= self.buffer.len() / 2;
         let taken = if better_whole { 0 } else { room.min(bytes.len()) };
-        self.buffer[at..at + taken].copy_from_slice(&bytes[..taken]);
+        copy_past_cache(&mut self.buffer[at..at + taken], &bytes[..taken]);
         (self.len, self.block_bytes) = (start + taken, 0);
         if self.len as u64 >= self.compress_from {
             self.finish_frames(self.len - self.len % FRAME_BYTES);
@@ -104,7 +104,7 @@ impl ExtentBuffer {
         self.finish_frames(self.len);
         for frame in block.frames() {
             let at = self.frames_end();
-            self.buffer[at..at + frame.len()].copy_from_slice(frame);
+            copy_past_cache(&mut self.buffer[at..at + frame.len()], frame);
             self.ends.push((at + frame.len()) as u32);
         }
         (self.len, self.block_bytes) = (self.len + block.len(), block.stored_len());
@@ -122,6 +122,20 @@ impl ExtentBuffer {
             Some(index) => index.frames(&bytes, vec![copy(index.stored(&bytes))]),
             None => Encoded::verbatim(copy(bytes)),
         }
+    }
+
+    /// Some of its bytes where they lie, unless any of them is compressed.
+    pub fn verbatim(&self, bytes: Range<u64>) -> Option<&[u8]> {
+        let (start, end) = (bytes.start as usize, bytes.end as usize);
+        // How much the frames before this one have shrunk.
+        let saved_before = |frame: usize| {
+            let finished = &self.ends[..frame.min(self.ends.len())];
+            let stored_bytes = finished.last().map_or(0, |&end| end as usize);
+            self.len.min(finished.len() * FRAME_BYTES) - stored_bytes
+        };
+        let saved = saved_before(start / FRAME_BYTES);
+        (saved == saved_before(end.div_ceil(FRAME_BYTES)))
+            .then(|| &self.buffer[start - saved..end - saved])
     }
 
     pub fn finish(mut self) -> Stored {
@@ -261,6 +275,7 @@ mod tests {
             let part = from..from + 1 + to % (taken.len() - from);
             let wanted = part.start as u64..part.end as u64;
             prop_assert!(buffer.read(wanted.clone()).into_bytes().unwrap() == taken[part.clone()]);
+            prop_assert!(buffer.verbatim(wanted.clone()).map_or(buffer.is_compressed(), |it| *it == taken[part.clone()]));
             let stored = buffer.finish();
             prop_assert!(stored.bytes.len() <= capacity);
             prop_assert!(stored.read(wanted.clone()).into_bytes().unwrap() == taken[part.clone()]);

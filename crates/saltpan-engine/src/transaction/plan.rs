@@ -176,6 +176,15 @@ impl Plan {
         self.tiles.is_empty() && self.parts.iter().all(is_buffered)
     }
 
+    /// Copies them to `out` if they are [buffered](Self::is_buffered), in one run and not compressed.
+    /// Says whether it has.
+    pub fn copy_buffered(&self, out: &mut [u8]) -> bool {
+        let Some(part @ Part { origin: Origin::Own(extent), .. }) = self.parts.first() else {
+            return false;
+        };
+        self.is_one_run() && extent.copy_verbatim(self.extent_offset(part, self.packed.start), out)
+    }
+
     /// If its first byte lies in a compressed extent, the packed offsets of that byte's whole frame:
     /// what a read of it has to fetch and decode in any case.
     pub fn first_frame(&self) -> Option<Range<u64>> {

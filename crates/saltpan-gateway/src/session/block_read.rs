@@ -180,17 +180,29 @@ impl BlockRead {
     /// has no better use.
     pub async fn keep(&self, session: &Session, written: Option<WrittenBlock>) {
         // A later store may have replaced it.
-        if let Some(written) = written.filter(|written| written.key == self.content)
+        let written = written.filter(|written| written.key == self.content);
+        if let Some(written) = &written
             && session.gateway.tiers.keep_written(self.content, &written.compressed, self.access)
         {
             return;
         }
         // Bytes that have gone to their holders already are not worth fetching back.
-        if self.plan.is_buffered()
-            && let Some(pinned) = self.reserve(session, Priority::Opportunistic)
-        {
-            let _ = self.fetch(session, &pinned, Urgency::Demand).await;
+        let is_at_hand = written.is_some() || self.plan.is_buffered();
+        let reserve = || self.reserve(session, Priority::Opportunistic);
+        let Some(pinned) = is_at_hand.then(reserve).flatten() else { return };
+        let Some(mut filling) = self.txn.engine.wait_for(&self.plan, pinned.claim_fill()).await
+        else {
+            return;
+        };
+        let copy = |out: &mut [u8]| match &written {
+            Some(written) => written.compressed.decode(0, out).is_some(),
+            None => self.plan.copy_buffered(out),
+        };
+        if self.is_large() && copy(filling.slot().bytes_mut(pinned.bytes.clone())) {
+            return filling.finish();
         }
+        drop(filling);
+        let _ = self.fetch(session, &pinned, Urgency::Demand).await;
     }
 
     /// Makes sure that a block holds its bytes, for a program's use. Returns whether it was fetched.

@@ -2,21 +2,25 @@
 //!
 //! It works like a ticket lock: each store takes a numbered *turn*, and waits for the one before.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::oneshot;
 
 #[derive(Default)]
 pub(super) struct WriteOrder {
     queue: Mutex<Queue>,
-    finished: watch::Sender<u64>,
 }
 
 #[derive(Default)]
 struct Queue {
     issued: u64,
+    finished: u64,
+    /// Who waits for the end of each turn. A hundred stores may be queued, and only the next should wake.
+    waiting: BTreeMap<u64, Vec<oneshot::Sender<()>>>,
     /// Turns that were taken and have not done their writing, whether or not they still can.
     unfulfilled: u64,
     /// The last unfinished turn that writes each block; under None, the whole range.
@@ -45,7 +49,7 @@ impl WriteOrder {
 
     /// Ready once the turns taken so far have written these blocks.
     pub fn after_writes_to(&self, blocks: &[u64]) -> impl Future<Output = ()> + use<> {
-        let queue = self.queue.lock();
+        let mut queue = self.queue.lock();
         let last = blocks
             .iter()
             .copied()
@@ -53,22 +57,34 @@ impl WriteOrder {
             .chain([None])
             .filter_map(|block| queue.last.get(&block))
             .max();
-        self.after(last.copied().unwrap_or(0))
+        let last = last.copied().unwrap_or(0);
+        queue.after(last)
     }
 
     /// Ready once all the turns taken so far are over.
     pub fn after_all(&self) -> impl Future<Output = ()> + use<> {
-        self.after(self.queue.lock().issued)
+        let queue = &mut *self.queue.lock();
+        queue.after(queue.issued)
     }
 
     /// Whether every store succeeded. One that failed or was cancelled has finished, but not succeeded.
     pub fn all_fulfilled(&self) -> bool {
         self.queue.lock().unfulfilled == 0
     }
+}
 
-    fn after(&self, number: u64) -> impl Future<Output = ()> + use<> {
-        let mut finished = self.finished.subscribe();
-        async move { drop(finished.wait_for(|&finished| finished >= number).await) }
+impl Queue {
+    fn after(&mut self, number: u64) -> impl Future<Output = ()> + use<> {
+        let ended = (number > self.finished).then(|| {
+            let (end, ended) = oneshot::channel();
+            let waiting = self.waiting.entry(number).or_default();
+            if waiting.len() == waiting.capacity() {
+                waiting.retain(|end| !end.is_closed());
+            }
+            waiting.push(end);
+            ended
+        });
+        OptionFuture::from(ended).map(drop)
     }
 }
 
@@ -81,7 +97,8 @@ pub(super) struct WriteTurn {
 
 impl WriteTurn {
     pub async fn come(&self) {
-        self.write_order.after(self.number - 1).await;
+        let earlier = self.write_order.queue.lock().after(self.number - 1);
+        earlier.await;
     }
 
     pub fn fulfil(self) {
@@ -97,6 +114,9 @@ impl Drop for WriteTurn {
                 queue.last.remove(block);
             }
         }
-        self.write_order.finished.send_modify(|finished| *finished = self.number.max(*finished));
+        queue.finished = queue.finished.max(self.number);
+        let later = queue.waiting.split_off(&(self.number + 1));
+        let due = std::mem::replace(&mut queue.waiting, later);
+        drop((queue, due));
     }
 }

@@ -5,6 +5,7 @@
 //! page faults.
 
 mod arena;
+mod streaming;
 
 use std::alloc::{self, Layout};
 use std::ops::{Deref, DerefMut};
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 use self::arena::{Arena, HUGE_PAGE_BYTES};
+pub use self::streaming::copy_past_cache;
 
 const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 const MAX_HEAP_BYTES: usize = 32 << 10;

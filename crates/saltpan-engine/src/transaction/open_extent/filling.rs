@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use saltpan_runtime::copy_past_cache;
 use tokio::time::sleep;
 
 use super::{OpenExtent, Stage};
@@ -27,6 +28,19 @@ impl OpenExtent {
     /// Takes a whole block that is compressed already, if it fits, and says where that went.
     pub fn append_block(self: &Arc<Self>, block: &Encoded) -> Option<Range<u64>> {
         self.fill(|buffer| buffer.append_block(block))
+    }
+
+    /// Copies its bytes from `start` on, if they are in memory and not compressed. Says whether it has.
+    pub fn copy_verbatim(&self, start: u64, out: &mut [u8]) -> bool {
+        let stage = self.stage.lock();
+        let bytes = match &*stage {
+            Stage::Filling(buffer, _) => buffer.verbatim(start..start + out.len() as u64),
+            Stage::Sealed(stored) if stored.index.is_none() => {
+                Some(&stored.bytes[start as usize..][..out.len()])
+            }
+            _ => None,
+        };
+        bytes.map(|bytes| copy_past_cache(out, bytes)).is_some()
     }
 
     pub fn is_filling(&self) -> bool {
