@@ -14,6 +14,7 @@ use crate::governor::Governor;
 use crate::jobs::Jobs;
 use crate::programs::Programs;
 use crate::session::inheritance::Inheritable;
+use crate::session::restart::Restart;
 use crate::tiers::Tiers;
 
 pub(crate) struct Gateway {
@@ -26,12 +27,13 @@ pub(crate) struct Gateway {
     pub admission: Admission,
     pub blocklist: Blocklist,
     pub inheritable: Inheritable,
+    pub restart: Restart,
     pub account: Arc<Account>,
     pub governor: Governor,
 }
 
 impl Gateway {
-    pub fn start(engine: Engine, config: GatewayConfig) -> io::Result<Self> {
+    pub fn start(engine: Engine, config: GatewayConfig, restart: Restart) -> io::Result<Self> {
         let host = engine.host().clone();
         let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
         let programs = Arc::new(Programs::new(config.memory_bytes, engine.most_unsent_bytes()));
@@ -51,6 +53,7 @@ impl Gateway {
             jobs,
             admission,
             inheritable,
+            restart,
             account,
             governor,
         })
