@@ -37,8 +37,14 @@ struct Calls {
     /// Until it is, nothing has been sent.
     connected: bool,
     next_id: u64,
-    /// A call keeps its permits until it is answered, also if its caller has gone.
-    waiting: HashMap<u64, (Responder, Option<Arc<dyn Destination>>, [Permit; 2])>,
+    waiting: HashMap<u64, Call>,
+}
+
+struct Call {
+    answer: Responder,
+    into: Option<Arc<dyn Destination>>,
+    /// Kept until it is answered, also if its caller has gone.
+    _permits: [Permit; 2],
 }
 
 /// The head of a notice, which counts the whole notice as queued until it is dropped.
@@ -104,7 +110,7 @@ impl Link {
             }
             calls.next_id += 1;
             let id = calls.next_id;
-            calls.waiting.insert(id, (answer, into, permits));
+            calls.waiting.insert(id, Call { answer, into, _permits: permits });
             place.send(Frame { kind: Kind::Request(service), id, message });
         }
         answered.await.unwrap_or(Err(Unreachable::Lost))
@@ -132,7 +138,7 @@ impl Link {
         self.by_caller.close();
         self.by_kind.close();
         let why = if calls.connected { Unreachable::Lost } else { Unreachable::NotSent };
-        for (_, (answer, ..)) in calls.waiting.drain() {
+        for (_, Call { answer, .. }) in calls.waiting.drain() {
             let _ = answer.send(Err(why));
         }
     }
@@ -182,7 +188,7 @@ impl Link {
     async fn read_replies(&self, shared: &Shared, mut reader: Reader) -> io::Result<()> {
         loop {
             let header = reader.read_header().await?;
-            let into = self.calls.lock().waiting.get(&header.id).and_then(|call| call.1.clone());
+            let into = self.calls.lock().waiting.get(&header.id).and_then(|call| call.into.clone());
             let Frame { kind, id, message } =
                 reader.read_rest(header, into.as_deref(), || self.note_heard()).await?;
             self.note_heard();
@@ -193,7 +199,7 @@ impl Link {
                 Kind::Unserved => Err(Unreachable::Lost),
                 _ => return Err(violation("a frame that only a dialler may send")),
             };
-            if let Some((answer, ..)) = self.calls.lock().waiting.remove(&id) {
+            if let Some(Call { answer, .. }) = self.calls.lock().waiting.remove(&id) {
                 let _ = answer.send(reply);
             }
         }
