@@ -13,6 +13,7 @@ typedef struct {
     problem problem;
     int32_t save_every; /* The sweeps in between go to scratch arrays. */
     int32_t batches;    /* If not 0, each sweep is one batch instead of a commit for each rank. */
+    int32_t launched;   /* If not 0, `saltpan run` gives the rank and size, and each sweep is a step. */
     int32_t rank, size;
     int32_t threads;         /* If not 0, be the whole reference job, with no pool. */
     const char *mpi_library; /* If not NULL, MPI gives the rank and size, and holds the meetings. */
@@ -153,9 +154,26 @@ static void sweep_in_batches(const job *j, saltpan_array *progress, int next) {
     }
 }
 
+/* A sweep is reported once it has been committed, which the call for the next step does. */
+static void sweep_in_steps(const job *j, saltpan_array *progress) {
+    /* A step sees only the arrays that were there when it began. */
+    for (int which = 0; which < FIRST_SCRATCH; which++) open_field(j, which);
+    begin_steps(j->launch->problem.stencil_sweeps);
+    for (int step = next_step(); step >= 0;) {
+        int sweep = step + 1;
+        double begun = now(), computed = sweep_once(j, progress, sweep, step_batch());
+        step = next_step();
+        report_sweep(j->team, sweep, begun, computed);
+    }
+}
+
 /* Starting and resuming are the same thing. Rows that were a sweep ahead just do it again. */
 static void stencil(const job *j) {
     saltpan_array *progress = open_marks(j, "progress");
+    if (j->launch->launched) {
+        sweep_in_steps(j, progress);
+        return;
+    }
     int done = (int)least_over(j->team, saved_sweep(j, progress));
     if (done < 0) die("there is no field yet; run the load job first");
     if (j->launch->batches) {
@@ -306,6 +324,8 @@ void campaign_rank(const launch *l) {
     if (l->mpi_library) {
         run_rank(join_mpi(l->job, l->mpi_library), l);
         leave_mpi();
+    } else if (l->launched) {
+        run_rank(join_launched(l->job), l);
     } else {
         run_rank(join_through_pool(l->job, l->attempt, l->rank, l->size), l);
     }

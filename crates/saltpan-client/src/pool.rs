@@ -13,6 +13,7 @@ use crate::connection::{self, Connection};
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
+use crate::team::guard;
 use crate::wire::{unexpected, unpack};
 use crate::{
     ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, Hints, Index, Intent,
@@ -123,7 +124,10 @@ impl Pool {
 
     /// [`Self::change`], for a caller with a further step that may fail after the change is made.
     pub fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
-        let mut change = change.spelled_out();
+        guard::change(self, change.spelled_out(), |change| self.send_change(change))
+    }
+
+    fn send_change(&self, mut change: CatalogChange) -> Result<TxnId> {
         if let CatalogChange::Revise { revision, .. } = &mut change {
             apply_umask(revision);
         }
@@ -240,8 +244,10 @@ impl Pool {
         ranges: &[(Declared, Hints)],
         options: BeginOptions,
     ) -> Result<Transaction> {
-        self.repeating_within(options.timeout, |session, timeout| {
-            self.begin_in(session, ranges, BeginOptions { timeout, ..options })
+        guard::begin(self, ranges, options, |options| {
+            self.repeating_within(options.timeout, |session, timeout| {
+                self.begin_in(session, ranges, BeginOptions { timeout, ..options })
+            })
         })
     }
 
@@ -299,6 +305,7 @@ impl Pool {
             let reply =
                 session.link.call(Call::BeginBatch { txn: remote.handle, thread }, wait_limit)?;
             let begun = unpack!(reply, Reply::Begun { id, version, .. } => (id, version))?;
+            guard::fence_in(self, begun.0);
             Ok(Batch(Transaction::of_batch((&self.connection, session), remote, begun, thread)))
         })
     }

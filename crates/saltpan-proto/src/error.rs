@@ -90,6 +90,10 @@ pub enum Reason {
     NoBatch,
     /// The user has as many batches as one may.
     TooManyBatches,
+    /// A rank or a node of the team is gone, or its ranks disagree.
+    TeamBroken,
+    /// A restart of the job would make this change twice.
+    NotRepeatable,
     /// The pool is starting, and still expects the nodes that hold some of the bytes.
     Starting,
 }
@@ -140,6 +144,8 @@ impl Reason {
             Self::TooLarge => "too_large",
             Self::NoBatch => "no_batch",
             Self::TooManyBatches => "too_many_batches",
+            Self::TeamBroken => "team_broken",
+            Self::NotRepeatable => "not_repeatable",
             Self::Starting => "starting",
         }
     }
@@ -193,7 +199,8 @@ impl Error {
             | Reason::TooManyBatches
             | Reason::Starting => Self::Unavailable(message),
             Reason::Quota => Self::NoSpace(message),
-            Reason::TooLarge => Self::BadValue(message),
+            Reason::TeamBroken => Self::Unavailable(message),
+            Reason::TooLarge | Reason::NotRepeatable => Self::BadValue(message),
         }
     }
 }

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::job::JobRecord;
 use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
+use crate::team::{TeamCall, TeamReply};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
     Doubt, Error, GroupInfo, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision,
@@ -271,6 +272,8 @@ pub enum Call {
     Resume(Resume),
     /// Records a stopped node's new address. For operators. Answers `Done`.
     MoveNode { node: NodeId, address: String },
+    /// A call of a job's rank or launcher. Answers `Team`.
+    Team(TeamCall),
     /// Holds back the repair of these nodes' shards, or with 0 ends that. Answers `Done`.
     Hold { nodes: Vec<NodeId>, for_s: u32 },
     /// Begins a transaction over one range that the same user had at an earlier process of this node.
@@ -389,4 +392,5 @@ pub enum Reply {
     Doubts(Vec<Doubt>),
     Accepted(Accepted),
     Resumed(Resumed),
+    Team(TeamReply),
 }

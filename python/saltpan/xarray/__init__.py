@@ -31,7 +31,7 @@ __all__ = ["SaltpanBackendEntrypoint", "SaltpanStore", "write_dataset", "write_d
 
 
 def write_dataset(
-    dataset: xr.Dataset,
+    dataset: xr.Dataset | xr.DataArray,
     name: str,
     *,
     mode: Mode | None = None,
@@ -57,7 +57,7 @@ def write_dataset(
     rows included, appear together or not at all. Appends to one dataset take turns.
 
     Args:
-        dataset: What to write.
+        dataset: What to write. A `DataArray` becomes a variable of its name, with its coordinates.
         name: Where to write it, such as "ocean".
         mode: "w-" needs a free name, and "w" replaces what is there. "a" adds variables and
             overwrites those that exist, "a-" with `append_dim` leaves alone those that lack that
@@ -81,12 +81,15 @@ def write_dataset(
     Returns:
         If `compute` is false, a `dask.delayed` that writes the Dask arrays.
     """
+    if isinstance(dataset, xr.DataArray) and dataset.name is None:
+        raise ValueError("the DataArray has no name; give it one with `.rename('temp')`")
+    given = dataset.to_dataset() if isinstance(dataset, xr.DataArray) else dataset
     connection, root, name = to_pool(pool), group_name(name, None), group_name(name, group)
 
     def plan() -> Writer:
         store = SaltpanStore(connection, name, mode, append_dim, region, root)
         writer = Writer(connection, name, store.mode, root)
-        store.add(dataset, encoding, writer, unlimited_dims)
+        store.add(given, encoding, writer, unlimited_dims)
         return writer
 
     def write(*, compute: bool, turn: Turn | None = None) -> Any:
@@ -112,8 +115,8 @@ def write_dataset(
         from saltpan.xarray import _turns
 
         turn = _turns.Turn(connection, name, append_dim)
-        if turn.is_behind or any(each.chunks for each in dataset.variables.values()):
-            dataset, encoding = _detached(dataset), copy.deepcopy(encoding)
+        if turn.is_behind or any(each.chunks for each in given.variables.values()):
+            given, encoding = _detached(given), copy.deepcopy(encoding)
             lengths = plan().lengths()  # Raises now what can be known now.
             return turn.delay(partial(append_once, turn, lengths))
     elif append_dim is not None and "saltpan.xarray._turns" in sys.modules:

@@ -13,7 +13,7 @@ use super::report::{Losses, PoolReport, Report};
 use super::settings::Settings;
 use super::timing;
 use super::workload::Job;
-use crate::standins::{Counters, Standins};
+use crate::standins::{Counters, NodeStatus, Standins};
 
 /// The fewest nodes that can lose two and still commit with full protection.
 const NODES_FOR_LOSSES: u32 = 5;
@@ -25,8 +25,9 @@ const REPAIR_LIMIT: Duration = Duration::from_secs(600);
 pub fn run(settings: &Settings) -> Result<Report> {
     let rows = settings.rows()?;
     ensure!(
-        !settings.kill_two || (settings.nodes >= NODES_FOR_LOSSES && settings.workload.sweeps >= 2),
-        "--kill-two needs at least {NODES_FOR_LOSSES} nodes and 2 sweeps"
+        !(settings.kill_two || settings.drain_one)
+            || (settings.nodes >= NODES_FOR_LOSSES && settings.workload.sweeps >= 2),
+        "losing a node needs at least {NODES_FOR_LOSSES} nodes and 2 sweeps"
     );
     let field = Size(settings.workload.bytes(rows));
     let workload = settings.workload.arguments(field);
@@ -115,6 +116,9 @@ impl Campaign<'_> {
             return Ok(None);
         }
         self.progress.step(&format!("stencil on {} ranks", self.ranks()), sweeps);
+        if self.settings.uses_team() {
+            return self.stencil_in_steps(started, sweeps as usize);
+        }
         if !self.settings.kill_two {
             return self.finish(self.launches(&[Job::Stencil], 1)).map(|()| None);
         }
@@ -136,6 +140,20 @@ impl Campaign<'_> {
     /// that vote. Like any scheduler, it then ends the rest of the job.
     fn run_until_losses(&mut self, whole_sweeps: usize) -> Result<Vec<u32>> {
         let mut running = Running::start(self.launches(&[Job::Stencil], 1))?;
+        let victims = self.nodes_mid_sweep(&mut running, whole_sweeps, 2)?;
+        victims.iter().try_for_each(NodeStatus::kill)?;
+        self.events.extend(running.kill());
+        Ok(victims.iter().map(|node| node.id).collect())
+    }
+
+    /// Waits until halfway through the sweep after `whole_sweeps`. Gives so many nodes: first the
+    /// leader, and then other voters.
+    fn nodes_mid_sweep(
+        &mut self,
+        running: &mut Running,
+        whole_sweeps: usize,
+        count: usize,
+    ) -> Result<Vec<NodeStatus>> {
         let sweep_s = loop {
             let event = running.next_event()?.context("the stencil ended too early")?;
             self.note(event);
@@ -144,12 +162,42 @@ impl Campaign<'_> {
             }
         };
         std::thread::sleep(Duration::from_secs_f64(sweep_s.max(0.0) / 2.0));
-        let mut victims = self.pool.status()?.nodes;
-        victims.sort_by_key(|node| (!node.leader, !node.voter, node.id));
-        victims.truncate(2);
-        victims.iter().try_for_each(|node| node.kill())?;
-        self.events.extend(running.kill());
-        Ok(victims.iter().map(|node| node.id).collect())
+        let mut nodes = self.pool.status()?.nodes;
+        nodes.sort_by_key(|node| (!node.leader, !node.voter, node.id));
+        nodes.truncate(count);
+        Ok(nodes)
+    }
+
+    /// One `saltpan run` sees the stencil through whatever is done to the nodes.
+    fn stencil_in_steps(&mut self, started: Instant, sweeps: usize) -> Result<Option<Losses>> {
+        let &Settings { kill_two, drain_one, restart_all, .. } = self.settings;
+        let mut running = Running::start(self.launches(&[Job::Stencil], 1))?;
+        if restart_all {
+            let nodes = self.nodes_mid_sweep(&mut running, 1, usize::MAX)?;
+            nodes.iter().try_for_each(|node| self.pool.restart(node))?;
+        }
+        if !kill_two && !drain_one {
+            return self.listen(running).map(|()| None);
+        }
+        let victims =
+            self.nodes_mid_sweep(&mut running, sweeps / 2, if kill_two { 2 } else { 1 })?;
+        let (killed_at_s, before) = (started.elapsed().as_secs_f64(), self.events.len());
+        if drain_one {
+            self.pool.drain(victims[0].id)?;
+        }
+        victims.iter().try_for_each(NodeStatus::kill)?;
+        let nodes = Vec::from_iter(victims.iter().map(|node| node.id));
+        self.nodes.retain(|node| !nodes.contains(node));
+        self.listen(running)?;
+        let mut restarted =
+            self.events[before..].iter().skip_while(|it| !matches!(it.what, What::Start));
+        let first = restarted.find_map(|event| match event.what {
+            What::Sweep { sweep, .. } => Some(sweep),
+            _ => None,
+        });
+        let resumed_at_sweep =
+            first.context("the stencil ended before the fault; give it more work")?;
+        Ok(Some(Losses { nodes, killed_at_s, resumed_at_sweep, wall_with_repair_s: 0.0 }))
     }
 
     /// Says whether there was anything to wait for.
@@ -174,13 +222,22 @@ impl Campaign<'_> {
     }
 
     fn launches(&self, jobs: &[Job], attempt: u32) -> Vec<Launch> {
+        if self.settings.uses_team() {
+            return jobs
+                .iter()
+                .map(|&job| self.launcher.team(job, &self.pool, self.ranks()))
+                .collect();
+        }
         jobs.iter()
             .flat_map(|&job| self.launcher.job(job, attempt, &self.pool, &self.nodes))
             .collect()
     }
 
     fn finish(&mut self, launches: Vec<Launch>) -> Result<()> {
-        let mut running = Running::start(launches)?;
+        self.listen(Running::start(launches)?)
+    }
+
+    fn listen(&mut self, mut running: Running) -> Result<()> {
         while let Some(event) = running.next_event()? {
             self.note(event);
         }
@@ -199,7 +256,8 @@ impl Campaign<'_> {
         self.pool.status()?;
         let before = std::mem::replace(&mut self.counted, self.pool.totals());
         let gains = self.counted.iter().filter_map(|(name, total)| {
-            let gain = total - before.get(name).unwrap_or(&0);
+            // A node that has restarted counts from zero.
+            let gain = total.saturating_sub(before.get(name).copied().unwrap_or(0));
             (gain > 0).then(|| (name.clone(), gain))
         });
         self.counters.insert(phase, gains.collect());
