@@ -54,6 +54,8 @@ nav:
       - docs/mount.md
       - docs/mpi.md
       - docs/c-and-fortran.md
+      - docs/restarts.md
+      - docs/jobs.md
       - docs/slow-jobs.md
       - docs/api.md
   - For operators:

@@ -11,7 +11,7 @@ import numpy as np
 import saltpan
 from saltpan.array import Pattern
 
-SHAPE, PATCH, COUNT = (128, 1024, 1024), (8, 64, 64), 300
+SHAPE, PATCH, COUNT = (128, 1024, 1024), (8, 64, 64), 100
 PATTERNS: list[Pattern] = ["sequential", "random"]
 
 

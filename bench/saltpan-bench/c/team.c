@@ -17,6 +17,10 @@ slab widen(slab s, int64_t halo, int64_t total) {
 void barrier(team *t) { t->gather(t, NULL, 0, NULL); }
 
 void sum_over(team *t, int64_t *words, int64_t count) {
+    if (t->sum) {
+        t->sum(words, count);
+        return;
+    }
     int64_t *all = allocate(t->size * count, sizeof *all);
     t->gather(t, words, count, all);
     for (int64_t i = 0; i < count; i++) {
@@ -71,7 +75,8 @@ void run_on_threads(const char *job, int size, void (*body)(team *, const void *
     thread_team *members = allocate(size, sizeof *members);
     pthread_barrier_init(&room.barrier, NULL, (unsigned)size);
     for (int rank = 0; rank < size; rank++) {
-        members[rank] = (thread_team){.team = {job, rank, size, gather_from_threads}, .room = &room};
+        members[rank] = (thread_team){.team = {job, rank, size, gather_from_threads, NULL},
+                                      .room = &room};
         if (pthread_create(&members[rank].thread, NULL, run_thread, &members[rank]) != 0)
             die("cannot start %d threads; ask for fewer", size);
     }

@@ -15,10 +15,10 @@ mod metrics;
 mod network;
 mod shares;
 
-pub use buffer::Buffer;
+pub use buffer::{Buffer, copy_past_cache};
 pub use caller::{Caller, on_behalf_of};
 pub use disk::{Disk, File, Tampering};
 pub use host::{Host, Platform};
 pub use metrics::{Counter, Metrics};
-pub use network::{Handler, Lane, Message, Network, Service, Unreachable};
+pub use network::{Destination, Handler, Lane, Message, Network, Service, Unreachable};
 pub use shares::{Permit, Shares};

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use saltpan_paging::{Forecast, PageSetId};
@@ -9,6 +10,8 @@ use saltpan_proto::local::{Handle, Reply};
 
 use super::PinUser;
 use super::fault_around::Probe;
+use super::origin::Origin;
+use crate::link::OwnedLink;
 use crate::memory::Slot;
 use crate::trap::{Fault, Span};
 use crate::view_spec::ViewSpec;
@@ -21,7 +24,8 @@ pub(super) enum Event {
     Open {
         view: u64,
         span: Span,
-        spec: ViewSpec,
+        spec: Box<ViewSpec>,
+        origin: Arc<Mutex<Origin>>,
     },
     Fault {
         view: u64,
@@ -91,6 +95,12 @@ pub(super) enum Event {
     },
     /// Answered once the events before it have been taken in.
     CatchUp(SyncSender<()>),
+    /// The node's next process has said welcome.
+    Connected(OwnedLink),
+    Claimed {
+        view: u64,
+        reply: Result<Reply>,
+    },
     RoomChanged,
     Stop,
 }

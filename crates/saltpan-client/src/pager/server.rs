@@ -20,6 +20,7 @@ use super::held_pages::Contents;
 use super::load_control::LoadControl;
 use super::paged_view::PagedView;
 use super::parallel;
+use super::reattach::Reattachment;
 use super::stalls::Stalls;
 use super::threads::{SpuriousFault, Threads};
 use super::waiter::{Waiter, Who};
@@ -31,6 +32,8 @@ use crate::{BLOCK_BYTES, Error, Result, background, mapping};
 
 /// How soon to look again when only time can make room.
 const RECHECK: Duration = Duration::from_micros(500);
+/// Likewise while the node has gone, which may last a minute.
+const RECHECK_WHILE_AWAY: Duration = Duration::from_millis(2);
 /// About the time of one read of a page from another node, and as long again.
 const BUSY_POLL: Duration = Duration::from_micros(600);
 /// How many batches of pieces are shown between two looks at the events.
@@ -55,6 +58,7 @@ pub(super) struct Server {
     waiters: Vec<Waiter>,
     threads: Threads,
     load_control: LoadControl,
+    reattachment: Reattachment,
     /// A slow program is told why, once.
     has_warned: bool,
     polls_until: Option<Instant>,
@@ -68,6 +72,7 @@ impl Server {
         Self {
             link,
             stalls,
+            reattachment: Reattachment::new(events.clone()),
             events,
             policy,
             allowance,
@@ -116,8 +121,8 @@ impl Server {
 
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Open { view, span, spec } => {
-                let backing = Backing::new((view, self.events.clone()), span, spec);
+            Event::Open { view, span, spec, origin } => {
+                let backing = Backing::new((view, self.events.clone()), span, *spec, origin);
                 self.policy.handle_open(view, backing.info());
                 self.views.insert(view, PagedView::new(backing));
                 self.take_actions();
@@ -166,6 +171,10 @@ impl Server {
             Event::Release { view, is_unchanged } => self.view(view).release(is_unchanged),
             Event::Close { view } => self.handle_close(view),
             Event::CatchUp(caught_up) => drop(caught_up.try_send(())),
+            Event::Connected(link) => self.reattachment.handle_connected(link),
+            Event::Claimed { view, reply } => {
+                self.reattachment.handle_claimed(view, reply, &mut self.views)
+            }
             Event::RoomChanged | Event::Stop => {}
         }
     }
@@ -297,7 +306,7 @@ impl Server {
             let (id, offset) = (waiter.view, waiter.bytes.start);
             let view = self.views.get_mut(&id).expect("it is open");
             let is_read =
-                !view.backing.is_writable() && !view.has_ended && self.link.check().is_ok();
+                !view.backing.is_writable() && !view.has_ended && !view.backing.link().is_broken();
             let has_room = self.policy.keeps_whole(id).filter(|_| is_read);
             let block = offset / BLOCK_BYTES;
             if has_room == Some(true) && !std::mem::replace(&mut waiter.has_probed, true) {
@@ -367,16 +376,40 @@ impl Server {
     ) {
         self.policy.handle_failure(id, batch);
         let (Some(error), Some(view)) = (error, self.views.get_mut(&id)) else { return };
-        let may_pass = matches!(error, Error::Unavailable(_)) && self.link.check().is_ok();
+        if view.backing.is_awaited() {
+            let waiters = self.waiters.iter_mut().filter(|waiter| waiter.view == id);
+            return waiters.for_each(|waiter| waiter.await_node(Instant::now()));
+        }
+        let may_pass = matches!(error, Error::Unavailable(_)) && !view.backing.link().is_broken();
+        let error = view.backing.loss().unwrap_or(error);
         let is_hopeless = |waiter: &mut Waiter| {
             let pages = view.backing.grains_of(&waiter.bytes);
             let is_its_own = waiter.view == id
                 && runs.iter().all(|run| pages.start <= run.start && run.end <= pages.end);
-            is_its_own && !(may_pass && waiter.retry_later(Instant::now()))
+            let overlaps = |run: &Range<u64>| run.start < pages.end && pages.start < run.end;
+            if may_pass && is_its_own {
+                waiter.retry_later(Instant::now(), &error);
+            } else if may_pass && waiter.view == id && runs.iter().any(overlaps) {
+                waiter.note_failure(Instant::now(), &error);
+            }
+            is_its_own && !may_pass
         };
-        for (nth, waiter) in
-            self.waiters.extract_if(.., is_hopeless).collect::<Vec<_>>().into_iter().enumerate()
-        {
+        let hopeless = self.waiters.extract_if(.., is_hopeless).collect();
+        self.fail_waiters(hopeless, &error);
+    }
+
+    /// Fails the waiters that the pool has been unavailable to for too long.
+    fn fail_overdue(&mut self) {
+        if let Some(error) = self.waiters.iter().find_map(Waiter::overdue) {
+            let overdue = self.waiters.extract_if(.., |it| it.overdue().as_ref() == Some(&error));
+            let overdue = overdue.collect();
+            self.fail_waiters(overdue, &error);
+        }
+    }
+
+    fn fail_waiters(&mut self, waiters: Vec<Waiter>, error: &Error) {
+        for (nth, waiter) in waiters.into_iter().enumerate() {
+            let view = self.view(waiter.view);
             match waiter.who {
                 Who::Pin(pin, done) => {
                     view.pins.remove(&pin);
@@ -402,11 +435,16 @@ impl Server {
     fn step(&mut self) -> Option<Duration> {
         if self.link.check().is_err() {
             self.release_cache();
+            if let Some(link) = self.reattachment.poll_link(&self.link, &self.views) {
+                (self.allowance, self.link) = (Allowance::new(Arc::clone(&link)), link);
+            }
         }
+        self.reattachment.poll_views(&self.link, &mut self.views, !self.waiters.is_empty());
         self.break_overdue_holds();
         let spills = self.views.values().filter_map(|view| view.backing.span.spill());
         let has_unsettled_drops = spills.filter(|pages| pages.settle()).count() > 0;
         self.wake();
+        self.fail_overdue();
         self.allowance.update(&mut self.policy, &self.views);
         self.fault_around();
         let is_held_back = self.ask();
@@ -433,9 +471,10 @@ impl Server {
         (is_held_back
             || is_in_doubt
             || has_unsettled_drops
+            || self.waiters.iter().any(Waiter::has_last_chance)
             || !self.waiters.is_empty() && self.loads.is_empty()
             || self.policy.is_over_room())
-        .then_some(RECHECK)
+        .then_some(if self.link.is_broken() { RECHECK_WHILE_AWAY } else { RECHECK })
     }
 
     /// Another library's fork handler may wait for a thread that waits here: for a view that is held,

@@ -43,6 +43,8 @@ impl Directory {
     ) -> Result<Applied> {
         if self.outcomes.state(txn) != TxnState::Undecided {
             return Err(Error::Unavailable(format!("batch {txn} was given up; begin again")));
+        } else if self.outcomes.outliving().contains(&txn) {
+            return self.batches.open_for(txn, &user).map(|(_, version)| Applied::Granted(version));
         } else if let Some(version) = self.batches.get(txn).and_then(|batch| batch.version) {
             return Ok(Applied::Granted(version));
         }
@@ -53,7 +55,8 @@ impl Directory {
     }
 
     fn check_may_open(&self, txn: TxnId, user: &User) -> Result<()> {
-        if matches!(self.nodes.state(txn.node), Some(NodeState::Draining | NodeState::Drained)) {
+        // A draining node decides for itself, and its drain waits for the batch.
+        if self.nodes.state(txn.node) == Some(NodeState::Drained) {
             let node = txn.node;
             return Err(Error::Unavailable(format!("node {node} is being drained; use another")));
         } else if self.arrays.holds.count_of(user.uid) >= MAX_BATCHES_PER_USER {

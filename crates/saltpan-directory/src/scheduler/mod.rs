@@ -8,6 +8,7 @@ mod dispatcher;
 mod holds;
 mod lapses;
 mod leases;
+mod orphans;
 mod overtaking;
 mod rebalancing;
 mod recutting;
@@ -27,6 +28,7 @@ use self::dispatcher::Dispatcher;
 use self::holds::Holds;
 use self::lapses::Lapses;
 use self::leases::{Leases, Probed};
+use self::orphans::Orphans;
 use self::overtaking::Overtaking;
 use self::slow_nodes::SlowNodes;
 use crate::queries::loss_report::MAX_LISTED;
@@ -67,6 +69,7 @@ pub struct Scheduler {
     leases: Leases,
     lapses: Lapses,
     holds: Holds,
+    orphans: Orphans,
     overtaking: Overtaking,
     dispatcher: Dispatcher,
     slow_nodes: SlowNodes,
@@ -91,6 +94,7 @@ impl Scheduler {
             leases,
             lapses: Lapses::default(),
             holds: Holds::default(),
+            orphans: Orphans::default(),
             overtaking: Overtaking::default(),
             dispatcher: Dispatcher::new(directory),
             slow_nodes: SlowNodes::default(),
@@ -120,7 +124,7 @@ impl Scheduler {
         now: Duration,
         directory: &Directory,
         recorded: Version,
-        heartbeat: Heartbeat,
+        mut heartbeat: Heartbeat,
     ) -> HeartbeatReply {
         let clock = self.advance(now, directory);
         let Heartbeat { node, incarnation, tasks_wanted, .. } = heartbeat;
@@ -151,6 +155,9 @@ impl Scheduler {
             reply.peers_to_time = slow.handle_report(clock, membership, node, &heartbeat.peers);
             reply.slow_nodes = slow.named(clock);
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
+            // Programs can return only to versions that are still kept for them.
+            heartbeat.programs.are_awaited &=
+                directory.nodes.lapse(node).is_some_and(|it| it.keeps_versions);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
             reply.knows_pins = self.leases.renew(clock, heartbeat);
             if reply.knows_pins {
@@ -181,7 +188,7 @@ impl Scheduler {
         self.leases.note_probed(self.clock_at(now), node, Probed::Frozen);
     }
 
-    /// The node's process is known to have ended. Its lease ends, and nothing is kept for its programs.
+    /// The node's process is known to have ended. Its lease ends, and only what its programs may come back for is kept.
     pub fn handle_unreachable(&mut self, now: Duration, node: NodeId) {
         self.leases.note_probed(self.clock_at(now), node, Probed::Exited);
     }
@@ -202,6 +209,7 @@ impl Scheduler {
         let mut maintenance = self.leases.poll(clock, directory);
         maintenance.extend(self.releases(clock, directory));
         maintenance.extend(self.holds.poll(clock, directory, &self.leases));
+        maintenance.extend(self.orphans.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.most_extent_bytes = self.leases.most_extent_bytes();
         self.dispatcher.poll(clock, directory, &self.leases);

@@ -17,7 +17,10 @@ use crate::governor::ClaimRequest;
 
 /// Whether a call may wait for long, and so can be cancelled.
 pub(super) fn waits(call: &Call) -> bool {
-    matches!(call, Call::Begin { .. } | Call::WaitForChange { .. } | Call::Drain { .. })
+    matches!(
+        call,
+        Call::Begin { .. } | Call::WaitForChange { .. } | Call::Drain { .. } | Call::Team(_)
+    )
 }
 
 /// Whether a call changes nothing, and has an answer that may be large.
@@ -49,7 +52,11 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::Begin { txn, ranges, at, timeout_ms, thread, batch, may_defer_lock } => {
             beginning::begin(shared, txn, ranges, (at, batch, may_defer_lock), thread, timeout_ms)
         }
-        Call::BeginBatch { txn, thread } => beginning::begin_batch(shared, txn, thread),
+        Call::BeginBatch { txn, thread } => beginning::begin_batch(shared, txn, thread, None),
+        Call::AdoptBatch { txn, batch, thread } => {
+            beginning::begin_batch(shared, txn, thread, Some(batch))
+        }
+        Call::Reclaim { txn, claim } => beginning::reclaim(shared, txn, *claim),
         Call::BeginSpill { txn, bytes } => beginning::begin_spill(&shared, txn, bytes),
         Call::Inherit { txn, from, range } => beginning::inherit(&shared, txn, from, range),
         Call::PinCached { range, blocks } => reading::pin_cached(shared, range, blocks),
@@ -155,6 +162,9 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Arrays(listing) => engine.arrays(listing).await.map(Reply::Arrays),
         Call::Snapshots { after } => engine.snapshots(after).await.map(Reply::Snapshots),
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
+        Call::Team(call) => {
+            session.seat.call(&session.gateway.teams, user.uid, call).await.map(Reply::Team)
+        }
         Call::Account => Ok(Reply::Account(session.account.read())),
         Call::CheckDiallable => engine.check_diallable().map(|()| Reply::Done),
         Call::Status => Ok(Reply::Status(engine.status().await)),
@@ -169,7 +179,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
             Ok(Reply::Jobs(engine.jobs(user, name).await))
         }
-        Call::Drain { node } => engine.drain(user, node).await.map(|()| Reply::Done),
+        Call::Drain { node, mode } => engine.drain_in(mode, user, node).await.map(|()| Reply::Done),
         Call::Hold { nodes, for_s } => engine.hold(user, nodes, for_s).await.map(|()| Reply::Done),
         Call::Undrain { node } => engine.undrain(user, node).await.map(|()| Reply::Done),
         Call::AcceptRebuild { destroyed } => {

@@ -1,0 +1,82 @@
+"""Teams under Slurm. Only tests/operations/test_slurm.py collects these."""
+
+import os
+import signal
+
+import pytest
+
+import standins
+from jobs.launching import python, wait_until_gone
+from slurm import cluster
+from standins import wait_until
+
+MACHINES = 5
+COUNTING = """
+    counts = pool.create(sys.argv[1], team.size, "i8")
+    for step in team.steps(4):
+        with step.transaction(counts.update(np.s_[team.rank : team.rank + 1])) as (y,):
+            y += team.allreduce(1)
+        if step.number == 2:
+            print("waits", team.rank, pool.node, os.getpid(), os.getppid())
+            wait_for(sys.argv[1])
+"""
+
+
+@pytest.fixture(scope="module")
+def stand_ins():
+    with standins.running(MACHINES) as stand_ins:
+        yield stand_ins
+
+
+@pytest.fixture(scope="module")
+def slurm(stand_ins):
+    with cluster.running(stand_ins, MACHINES) as slurm:
+        yield slurm
+
+
+def submit(slurm, name):
+    options = "--parsable", "--nodes=4", "--output=%j.out", cluster.DEPLOY / "team.sbatch"
+    return slurm.run("sbatch", *options, 4, *python(COUNTING), name).strip()
+
+
+def waiting(slurm, job, attempt):
+    """The node, pid and launcher of each rank, once all wait for that many times."""
+
+    def lines():
+        return [it.split()[1:] for it in slurm.output(job).splitlines() if it.startswith("waits")]
+
+    wait_until(lambda: len(lines()) == 4 * attempt, "the ranks to wait")
+    return sorted(tuple(map(int, line)) for line in lines()[-4:])
+
+
+def test_the_tasks_of_srun_are_a_team(slurm):
+    code = "print(team.allgather((team.rank, pool.node)))"
+    options = "--nodelist=m1,m2", "--ntasks=4", "--distribution=cyclic"
+    printed = slurm.run("srun", *options, "saltpan", "exec", "--", *python(code))
+    assert printed == "[(0, 1), (1, 2), (2, 1), (3, 2)]\n" * 4
+
+
+def test_a_job_outlives_its_first_launcher_and_another_machines_node(stand_ins, slurm):
+    job = submit(slurm, "crashed")
+    (_, _, first, launcher), (_, node, second, _), *_ = waiting(slurm, job, 1)
+    os.kill(launcher, signal.SIGKILL)
+    stand_ins.kill(node)
+    assert len({node for _, node, *_ in waiting(slurm, job, 2)}) == 2
+    wait_until_gone([first, second])
+    (slurm.dir / "crashed").touch()
+    wait_until(lambda: slurm.show("job", job, "JobState") == "COMPLETED", "the job to finish")
+    stand_ins.up()
+    assert stand_ins.connect().open("crashed")[:].tolist() == [16] * 4
+    assert "committed 4 steps, with 1 restart." in slurm.output(job)
+
+
+def test_a_requeued_job_carries_on(stand_ins, slurm):
+    job = submit(slurm, "requeued")
+    waiting(slurm, job, 1)
+    slurm.run("scontrol", "requeue", job)
+    wait_until(lambda: slurm.show("job", job, "JobState") == "PENDING", "the job to be requeued")
+    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+    waiting(slurm, job, 2)
+    (slurm.dir / "requeued").touch()
+    wait_until(lambda: slurm.show("job", job, "JobState") == "COMPLETED", "the job to finish")
+    assert stand_ins.connect().open("requeued")[:].tolist() == [16] * 4
