@@ -80,6 +80,11 @@ impl Outbox {
 
     pub async fn reserve(&self, payer: Payer, bytes: u64) -> Reservation {
         let is_small = bytes <= SMALL_BYTES + SMALL_BYTES / 3;
+        if is_small {
+            // The outbox has room for minutes' worth of small extents, and an end call would wait for
+            // them all. So a store waits until those that were sealed before it are on their way.
+            drop(self.small_placings.take(payer, 1).await);
+        }
         let in_turn = async {
             let _first = self.waiting.take(payer, 1).await;
             if !is_small {
@@ -159,6 +164,20 @@ mod tests {
         let mut next = pin!(outbox.reserve(payer, 4096));
         assert!(poll!(&mut large).is_pending() && poll!(&mut next).is_pending());
         drop(small);
+        assert!(poll!(&mut next).is_ready());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_store_waits_while_its_users_small_extents_are_backed_up() {
+        let (outbox, payer) = (Outbox::new(1 << 30, 1 << 20), Payer::User(1));
+        let mut placings = Vec::new();
+        for _ in 0..SMALL_PLACINGS_PER_PAYER {
+            placings.push(outbox.turn_to_place(payer, 4096).await);
+        }
+        let mut next = pin!(outbox.reserve(payer, 4096));
+        assert!(poll!(&mut next).is_pending());
+        assert!(poll!(pin!(outbox.reserve(Payer::User(2), 4096))).is_ready());
+        placings.pop();
         assert!(poll!(&mut next).is_ready());
     }
 

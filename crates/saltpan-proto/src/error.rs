@@ -90,6 +90,8 @@ pub enum Reason {
     NoBatch,
     /// The user has as many batches as one may.
     TooManyBatches,
+    /// The user keeps too many old versions to keep another.
+    OldVersions,
 }
 
 /// What has happened to something that a change relied on.
@@ -138,6 +140,7 @@ impl Reason {
             Self::TooLarge => "too_large",
             Self::NoBatch => "no_batch",
             Self::TooManyBatches => "too_many_batches",
+            Self::OldVersions => "old_versions",
         }
     }
 
@@ -187,7 +190,7 @@ impl Error {
             Reason::InDoubt | Reason::TornListing | Reason::NoChange | Reason::TooManyBatches => {
                 Self::Unavailable(message)
             }
-            Reason::Quota => Self::NoSpace(message),
+            Reason::Quota | Reason::OldVersions => Self::NoSpace(message),
             Reason::TooLarge => Self::BadValue(message),
         }
     }

@@ -96,11 +96,12 @@ impl Directory {
     /// Has an attempt that found no room wait, if it has noted shortages.
     /// The leader hears of them.
     pub(crate) fn awaiting_release(&mut self, attempt: Result<Attempt>) -> Result<Attempt> {
-        if !matches!(attempt, Ok(Attempt::Crowded) | Err(Error::NoSpace(_))) {
+        let kind = attempt.as_ref().map_err(|error| error.clone().without_reason());
+        if !matches!(kind, Ok(Attempt::Crowded) | Err(Error::NoSpace(_))) {
             self.shortages.clear();
         }
         match attempt {
-            Err(Error::NoSpace(_)) if !self.shortages.is_empty() => Ok(Attempt::Crowded),
+            Err(_) if !self.shortages.is_empty() => Ok(Attempt::Crowded),
             attempt => attempt,
         }
     }

@@ -10,7 +10,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
 use saltpan_proto::status::UserStatus;
-use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
+use saltpan_proto::{Error, Piece, Reason, Result, Series, Size, Source, User};
 
 use crate::arrays::{Array, Arrays, Epoch};
 use crate::budget::StepBudget;
@@ -112,6 +112,10 @@ impl Need {
             Self::Overwrite { uid } | Self::Pin { uid, .. } => Limit::OldVersions.reached_by(uid),
         })
     }
+}
+
+fn keeps_too_much(uid: u32) -> Error {
+    Reason::OldVersions.error(Limit::OldVersions.reached_by(uid))
 }
 
 /// What checks have noted. It has interior mutability because they do not otherwise change the directory.
@@ -488,7 +492,7 @@ impl Shares<'_> {
         {
             return Ok(());
         }
-        Err(Error::NoSpace(Limit::OldVersions.reached_by(uid)))
+        Err(keeps_too_much(uid))
     }
 
     /// Old versions arise when an array is overwritten. So an owner whose own readers keep too much
@@ -519,7 +523,7 @@ impl Shares<'_> {
         {
             return Ok(());
         }
-        Err(Error::NoSpace(Limit::OldVersions.reached_by(user.uid)))
+        Err(keeps_too_much(uid))
     }
 
     pub fn user_statuses(self) -> BTreeMap<u32, UserStatus> {

@@ -136,7 +136,7 @@ fn a_reader_that_keeps_too_much_cannot_pile_up_versions_of_anothers_array() {
     let second = Pin { version: begin_as(&pool, 7, array, None).unwrap().version, ..pin };
     pool.write(array, 0..100 * MIB);
     pool.collect(&[pin, second]);
-    assert!(matches!(begin_as(&pool, 7, array, None), Err(Error::NoSpace(_))));
+    assert_eq!(begin_as(&pool, 7, array, None).unwrap_err().reason(), Some(Reason::OldVersions));
     begin_as(&pool, 7, array, Some(pin.version)).unwrap();
     begin_as(&pool, 8, array, None).unwrap();
 
@@ -163,7 +163,7 @@ fn what_others_overwrite_during_a_batch_limits_only_further_batches() {
     assert_eq!(pool.status().users[&7].at_limit, []);
     begin_as(&pool, 7, array, None).unwrap();
     open_batch(&mut pool).unwrap();
-    assert!(matches!(open_batch(&mut pool), Err(Error::NoSpace(_))));
+    assert_eq!(open_batch(&mut pool).unwrap_err().reason(), Some(Reason::OldVersions));
 }
 
 #[test]
@@ -181,8 +181,11 @@ fn a_reader_that_keeps_too_much_gets_no_more_where_the_owner_could_then_not_rewr
         let pin = Pin { array, version: pool.version(), uid: 7 };
         pool.write(array, 0..250 * MIB);
         pool.collect(if starts_with_batch { &[] } else { std::slice::from_ref(&pin) });
-        assert!(matches!(begin_as(&pool, 7, array, None), Err(Error::NoSpace(_))));
-        assert!(matches!(open_batch(&mut pool), Err(Error::NoSpace(_))));
+        assert_eq!(
+            begin_as(&pool, 7, array, None).unwrap_err().reason(),
+            Some(Reason::OldVersions)
+        );
+        assert_eq!(open_batch(&mut pool).unwrap_err().reason(), Some(Reason::OldVersions));
         begin_as(&pool, 7, array, Some(pin.version)).unwrap();
         begin_as(&pool, 8, array, None).unwrap();
         match batch {
@@ -202,7 +205,9 @@ fn nor_does_it_get_one_more_by_a_snapshot() {
     let pin = Pin { array, version: pool.version(), uid: 7 };
     pool.write(array, 0..250 * MIB);
     pool.collect(&[pin]);
-    assert!(matches!(pool.catalog(7, snapshot("kept", "public")), Err(Error::NoSpace(_))));
+    let refusal = pool.catalog(7, snapshot("kept", "public")).unwrap_err();
+    assert_eq!(refusal.reason(), Some(Reason::OldVersions));
+    assert!(matches!(refusal.without_reason(), Error::NoSpace(_)));
     pool.collect(&[]);
     pool.catalog(7, snapshot("kept", "public")).unwrap();
 }

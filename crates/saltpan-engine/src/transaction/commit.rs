@@ -15,7 +15,7 @@ use saltpan_proto::{
     ArrayId, Committed, Error, ExtentId, Intent, MAX_COMMIT_PIECES, Outcome, Reason, Result,
     Revision, Series, Source, TxnId, Version,
 };
-use saltpan_runtime::Counter;
+use saltpan_runtime::{Caller, Counter};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::deferred_lock::{DeferredLock, await_grant};
@@ -379,7 +379,9 @@ async fn give_up(
         error => error,
     };
     let left = || deadline.saturating_duration_since(Instant::now());
-    let last_word = txn.node.control.submit(Command::Refuse { txn: txn.id }, left()).await;
+    // These must not queue behind the user's other commits, which may be why it is late.
+    let submit = |it| Caller::of_this_task().waiting().run(txn.node.control.submit(it, left()));
+    let last_word = submit(Command::Refuse { txn: txn.id }).await;
     if last_word.is_err() {
         job.refuse_in_background();
     }
@@ -394,7 +396,7 @@ async fn give_up(
         Ok(Ok(Applied::Outcome(Outcome::Committed))) => {
             let mut commands = commands(txn, held)?;
             let last = commands.pop().ok_or(Error::OutcomeUnknown(txn.id))?;
-            match txn.node.control.submit(last, left()).await {
+            match submit(last).await {
                 Ok(Ok(Applied::Committed(committed))) if !commands.is_empty() => {
                     with_own_appends(txn, committed)
                 }
