@@ -1,9 +1,11 @@
 //! Loads a 60 TB map on 512 nodes and measures the directory, on one thread.
 //!
-//!     cargo run --release -p saltpan-directory --example scale [-- --ordered-ids]
+//!     cargo run --release -p saltpan-directory --example scale [-- --ordered-ids | --ranks]
 //!
 //! With `--ordered-ids` each extent has a record and an entry of its own, and only their ids are in
-//! order. That is the cheap alternative to series.
+//! order. That is the cheap alternative to series. With `--ranks` it runs [`ranks`] instead.
+
+mod ranks;
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
@@ -65,6 +67,10 @@ impl Bench {
 
     fn txn(&mut self) -> TxnId {
         let node = NodeId(self.random() as u32 % NODES);
+        self.txn_on(node)
+    }
+
+    fn txn_on(&mut self, node: NodeId) -> TxnId {
         self.sequences[node.0 as usize] += 1;
         TxnId {
             node,
@@ -91,11 +97,23 @@ impl Bench {
             bench.apply(Command::Ready { node, incarnation: bench.incarnation(node) });
         }
         for (fresh_id, shape) in [(FIELD, vec![RANKS * SLAB_BYTES]), (GRID, vec![4096, 1 << 20])] {
-            let spec = ArraySpec::of_bytes(&fresh_id.to_string(), &shape);
-            let (txn, change) = (bench.txn(), CatalogChange::Create { spec, mode: 0o600 });
-            bench.apply(Command::Catalog { txn, user: operator(), change, fresh_id });
+            bench.create(fresh_id, ArraySpec::of_bytes(&fresh_id.to_string(), &shape));
         }
         bench
+    }
+
+    fn create(&mut self, fresh_id: ArrayId, spec: ArraySpec) {
+        let (txn, change) = (self.txn(), CatalogChange::Create { spec, mode: 0o600 });
+        self.apply(Command::Catalog { txn, user: operator(), change, fresh_id });
+    }
+
+    /// Gives the number of entries that are left.
+    fn collect_all(&mut self) -> u64 {
+        let mut entries = u64::MAX;
+        while std::mem::replace(&mut entries, self.status().map_entries) != entries {
+            self.collect(Version(0));
+        }
+        entries
     }
 
     fn lock(&mut self, array: ArrayId, axes: Vec<Axis>) -> TxnId {
@@ -166,10 +184,7 @@ impl Bench {
             assert!(matches!(applied, Applied::Committed(_)));
             (barrier, log_bytes) = (barrier + start.elapsed(), log_bytes + entry.len());
         }
-        let (start, mut entries) = (Instant::now(), u64::MAX);
-        while std::mem::replace(&mut entries, self.status().map_entries) != entries {
-            self.collect(Version(0));
-        }
+        let (start, entries) = (Instant::now(), self.collect_all());
         println!(
             "barrier: {barrier:.3?}, {} MiB of log; collection: {:.3?}; {entries} entries, {} extents",
             log_bytes >> 20,
@@ -248,6 +263,9 @@ impl Bench {
 }
 
 fn main() {
+    if std::env::args().any(|arg| arg == "--ranks") {
+        return ranks::run();
+    }
     let mut bench = Bench::new(std::env::args().any(|arg| arg == "--ordered-ids"));
     let empty_bytes = resident_bytes();
     bench.sweep();
