@@ -47,6 +47,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [disk-faults](disk-faults.md) | What happens when files vanish, reads fail for a while, or one disk crawls? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
+| [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
 | [shard-cache](shard-cache.md) | Why did parity groups go, and why is the local copy only a cache? |
 | [full-wire](full-wire.md) | Where does a stripe wait, and when does `auto` cache it? |
@@ -80,6 +81,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [paging-credit](paging-credit.md) | How can a pager that sees no hits bound what its guesses cost? |
 | [open-compaction](open-compaction.md) | What keeps a transaction that overwrites itself from filling the flash? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
+| [real-machines](real-machines.md) | What killed jobs under Slurm's limits, `hidepid` and strict overcommit? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
@@ -546,7 +548,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST41](bug-ST41-a-drain-beside-a-silent-writer.md) | Drains cost a silent node its open writes |
 | [ST42](bug-ST42-a-failing-disk-holds-drains-up.md) | A failing disk under an aborted transaction's view held drains up |
 | [ST43](bug-ST43-a-draining-node-that-is-away.md) | A drain stopped waiting for a silent writer when its own node was away |
-| [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waits five minutes for a writer that has died (open) |
+| [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waited five minutes for a writer that had died |
 | [ST45](bug-ST45-no-space-after-a-hung-disk.md) | A write that had waited at a hung disk failed for a shortage that had ended |
 | [ST46](bug-ST46-top-up-holds-the-collection.md) | A commit's top-up holds up the collection that it waits for (open) |
 | [ST47](bug-ST47-small-user-as-the-flash-fills.md) | A small user was turned down at once as the flash filled (open) |
@@ -561,6 +563,7 @@ The designs and checks that several of them share:
 - [A rebuild reports, and waits](rebuild-reports-and-waits.md)
 - [A trial of resuming, rebuilding and upgrading](trial-of-the-pool.md)
 - [A trial of spills, the fill value and MPI's datatypes](trial-of-memory.md)
+- [A process that spills is refused guards](guards.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)
