@@ -15,7 +15,9 @@ use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Servic
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::POLL_TIMEOUT;
-use crate::client::{NoAnswer, Readers, call_leader, call_leader_of_term, discovery};
+use crate::client::{
+    Kind, NoAnswer, Readers, Submitter, Way, call_leader, call_leader_of_term, discovery,
+};
 use crate::shared::Shared;
 use crate::store::StoreError;
 use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
@@ -42,6 +44,7 @@ pub struct Control {
     shared: Arc<Shared>,
     readers: Arc<Mutex<Readers>>,
     under_way: Arc<Shares<Caller>>,
+    submitter: Arc<Submitter>,
 }
 
 impl Control {
@@ -77,7 +80,13 @@ impl Control {
         host.spawn(watermark::keep(shared.clone(), disk, generation));
         host.spawn(discovery::run(shared.clone()));
         host.spawn(duplicates::watch(shared.clone()));
-        Ok(Self { shared, readers: Arc::default(), under_way: Arc::new(Shares::new(SHARE_KIB)) })
+        let submitter = Submitter::new(shared.clone());
+        Ok(Self {
+            shared,
+            submitter,
+            readers: Arc::default(),
+            under_way: Arc::new(Shares::new(SHARE_KIB)),
+        })
     }
 
     /// Logs a command, and returns what applying it gave. It follows the leader wherever that moves,
@@ -94,24 +103,36 @@ impl Control {
             }
             _ => None,
         };
-        let allowance = first_allowance(&command);
+        let (allowance, kind) = (first_allowance(&command), Kind::of(&command));
         let submission = Submission { reporter, ..Submission::new(caller, command, allowance) };
-        let request = self.shared.request(Call::Submit(submission));
-        if request.head.len() > MAX_COMMAND_BYTES {
-            let size_mib = request.head.len() >> 20;
+        let record_bytes = submission.record.len();
+        if record_bytes > MAX_COMMAND_BYTES {
+            let size_mib = record_bytes >> 20;
             return Ok(Err(Error::BadValue(format!(
                 "this change makes a record of {size_mib} MiB, which is too large; split it"
             ))));
         }
-        let _share = self.wait_for_share(caller, &request, COMMAND_ANSWER_KIB, within).await?;
+        let way = self.submitter.choose_way(kind, &submission);
+        let _share = match way {
+            Way::Alone { .. } => {
+                self.wait_for_share(caller, record_bytes, COMMAND_ANSWER_KIB, within).await?
+            }
+            Way::Grouped(_) => None,
+        };
         let within = within.saturating_sub(started.elapsed());
         let (started, mut pause) = (Instant::now(), Duration::ZERO);
         loop {
-            let left = within.saturating_sub(started.elapsed());
-            let reply = call_leader(&self.shared, request.clone(), Duration::ZERO, left).await;
+            let (left, submission) = (within.saturating_sub(started.elapsed()), submission.clone());
+            let reply = match way {
+                Way::Alone { .. } => {
+                    let request = self.shared.request(Call::Submit(submission));
+                    call_leader(&self.shared, request, Duration::ZERO, left).await
+                }
+                Way::Grouped(queue) => self.submitter.send_in_group(queue, submission, left).await,
+            };
             let was_busy = !pause.is_zero();
             let why = match reply {
-                Ok(Reply::Applied(Ok(Applied::Busy))) => {
+                Ok(Reply::Applied(Ok(Applied::Busy)) | Reply::Declined { .. }) => {
                     pause = (2 * pause).clamp(FIRST_BUSY_PAUSE, MAX_BUSY_PAUSE);
                     if started.elapsed() + pause < within {
                         sleep(pause).await;
@@ -257,7 +278,7 @@ impl Control {
         let hold_ms = hold.as_millis() as u32;
         let caller = Caller::of_this_task();
         let request = self.shared.request(Call::Ask { caller, query, freshness, hold_ms });
-        let share = self.wait_for_share(caller, &request, QUERY_ANSWER_KIB, within).await;
+        let share = self.wait_for_share(caller, request.head.len(), QUERY_ANSWER_KIB, within).await;
         let _share = share.map_err(|silence| Error::Unavailable(silence.why))?;
         if let Some(reader) = reader {
             let call = self.shared.call(&reader, Lane::Control, request.clone());
@@ -276,13 +297,13 @@ impl Control {
     async fn wait_for_share(
         &self,
         caller: Caller,
-        request: &Message,
+        request_bytes: usize,
         answer_kib: u64,
         within: Duration,
     ) -> Result<Option<Permit>, NoAnswer> {
         // Waiters are idle for most of their time, and the engine bounds their number.
         let Caller::User(uid) = caller else { return Ok(None) };
-        let share = self.under_way.take(caller, weight_kib(request, answer_kib, SHARE_KIB));
+        let share = self.under_way.take(caller, weight_kib(request_bytes, answer_kib, SHARE_KIB));
         timeout(within, share).await.map_err(|_| NoAnswer {
             maybe_logged: false,
             why: format!(

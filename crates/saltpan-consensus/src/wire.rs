@@ -8,7 +8,7 @@ use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
 use saltpan_proto::{NodeId, Result, Version, codec};
-use saltpan_runtime::{Caller, Message};
+use saltpan_runtime::Caller;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
@@ -23,9 +23,9 @@ pub(crate) const LEADER_POLL_HOLD: Duration = Duration::from_millis(300);
 
 /// The memory that a request takes once it is decoded, and `extra_kib`. At most half of the caller's
 /// share, so that small calls cannot keep the largest out for ever.
-pub(crate) fn weight_kib(request: &Message, extra_kib: u64, share_kib: u64) -> u64 {
+pub(crate) fn weight_kib(request_bytes: usize, extra_kib: u64, share_kib: u64) -> u64 {
     const EXPANSION: u64 = 8;
-    (request.head.len() as u64 * EXPANSION / 1024 + extra_kib).min(share_kib / 2)
+    (request_bytes as u64 * EXPANSION / 1024 + extra_kib).min(share_kib / 2)
 }
 
 /// Every request and response carries news, so that it spreads without messages of its own.
@@ -56,6 +56,8 @@ pub(crate) enum Call {
         bytes: Bytes,
     },
     Submit(Submission),
+    /// Several of one caller's. Answered with [`Reply::All`].
+    SubmitAll(Vec<Submission>),
     /// `hold_ms` is how long the answer may be held back while it is *Pending*.
     Ask {
         caller: Caller,
@@ -104,7 +106,7 @@ pub(crate) enum Call {
 }
 
 /// A command, encoded by its sender so that the leader decodes it only to apply it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Submission {
     pub caller: Caller,
     /// An encoded [`Record::Command`], and its allowance.
@@ -134,6 +136,8 @@ pub enum Freshness {
 pub(crate) enum Reply {
     Received,
     Applied(Result<Applied>),
+    /// One for each command of a group.
+    All(Vec<Reply>),
     Answered(Result<Answer>),
     Heartbeat(HeartbeatReply),
     Admission(Admission),

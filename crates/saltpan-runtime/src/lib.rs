@@ -10,6 +10,7 @@ mod caller;
 mod disk;
 #[cfg(feature = "fake")]
 pub mod fake;
+mod gathering;
 mod host;
 mod metrics;
 mod network;
@@ -18,6 +19,7 @@ mod shares;
 pub use buffer::Buffer;
 pub use caller::{Caller, on_behalf_of};
 pub use disk::{Disk, File, Tampering};
+pub use gathering::{Gathering, Waiter};
 pub use host::{Host, Platform};
 pub use metrics::{Counter, Metrics};
 pub use network::{Handler, Lane, Message, Network, Service, Unreachable};

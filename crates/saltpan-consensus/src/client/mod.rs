@@ -3,7 +3,9 @@
 pub(crate) mod discovery;
 mod leader;
 mod readers;
+mod submitter;
 
 pub use leader::NoAnswer;
 pub(crate) use leader::{admission, await_directory, call_leader, call_leader_of_term};
 pub(crate) use readers::Readers;
+pub(crate) use submitter::{Kind, Submitter, Way};

@@ -41,7 +41,8 @@ fn thread_time() -> Duration {
 impl Bench {
     /// Decodes and applies commands as a leader does, and prints what that took.
     fn log_all(&mut self, what: &str, commands: Vec<Command>) {
-        let entries = Vec::from_iter(commands.iter().map(|it| (codec::encode(it), first_allowance(it))));
+        let entries =
+            Vec::from_iter(commands.iter().map(|it| (codec::encode(it), first_allowance(it))));
         let (start, first) = (thread_time(), self.directory.version().0);
         for (entry, mut allowance) in entries {
             loop {
@@ -76,14 +77,24 @@ impl Bench {
         let series = Vec::from_iter(series);
         let write = |(array, series): (ArrayId, &Series)| {
             let (spec, source) = (spec_of(array), Source::Series { id: series.id, offset: 0 });
-            let (grid, range) = (Grid::of(&spec), index.resolve(&spec.shape, 1).expect("it fits").0);
-            let mut write = ArrayWrite { array, appended_rows: None, pieces: vec![], tiles: vec![] };
+            let (grid, range) =
+                (Grid::of(&spec), index.resolve(&spec.shape, 1).expect("it fits").0);
+            let mut write =
+                ArrayWrite { array, appended_rows: None, pieces: vec![], tiles: vec![] };
             write.push_tile(&grid, grid.tile_of(&range, source).expect("it has no steps"));
             write
         };
         let writes = variables().zip(&series).map(write).collect();
-        let incarnations = series[0].sets()[0].nodes().map(|it| (it, self.incarnation(it))).collect();
-        Command::Commit(Commit { txn, user: operator(), writes, series, incarnations, lengths: vec![] })
+        let incarnations =
+            series[0].sets()[0].nodes().map(|it| (it, self.incarnation(it))).collect();
+        Command::Commit(Commit {
+            txn,
+            user: operator(),
+            writes,
+            series,
+            incarnations,
+            lengths: vec![],
+        })
     }
 
     fn step(&mut self, on_tiles: bool) {
