@@ -9,10 +9,12 @@ mod doubts;
 mod drain;
 mod exit;
 mod founding;
+mod hold;
 mod job;
 mod key;
 mod locate;
 mod locks;
+mod mount;
 mod moving;
 mod package;
 mod preload;
@@ -69,8 +71,11 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Drain { node, cancel: true, .. } => drain::cancel(&target, node),
         Command::Drain { node, no_wait: true, .. } => drain::start(&target, node),
         Command::Drain { node, .. } => drain::drain(&target, node),
+        Command::Hold(args) => hold::run(&target, args),
         Command::Catalog(command) => catalog::run(&target, command),
         Command::Locate(args) => locate::run(&target, &args),
+        Command::Mount(args) => mount::mount(&target, &args),
+        Command::Unmount { dir } => mount::unmount(&dir),
         Command::Demo(rest) => delegate::to_bench(&["demo"], &rest.args),
         Command::Bench(rest) => delegate::to_bench(&[], &rest.args),
         Command::Import(rest) => delegate::to_python(&target, "import", &rest.args),

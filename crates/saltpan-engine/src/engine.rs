@@ -24,10 +24,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{Backoff, unexpected, unpack};
 use crate::maintenance::{drain_room, flatten};
-use crate::membership::{Issued, Job, keep_lease};
+use crate::membership::{Issued, Job, dial_back, keep_lease};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
-use crate::shards::{PeerHandler, peer};
+use crate::shards::{PeerHandler, Sources, peer, rereads};
+use crate::slowness::watch::watch;
 use crate::{BeginRequest, Config, Transaction, maintenance, status, transaction};
 
 /// How often a question is asked again while a batch is being published.
@@ -66,6 +67,9 @@ impl Engine {
         let node = Arc::new(Node::new(host, network, control, store, config));
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
         node.host.spawn(keep_lease(node.clone()));
+        if node.config.avoids_slow_nodes {
+            node.host.spawn(watch(node.clone()));
+        }
         maintenance::start(&node);
         Self(node)
     }
@@ -73,6 +77,11 @@ impl Engine {
     /// Waits until the node has joined and reported what it holds.
     pub async fn ready(&self) {
         self.0.lease.ready().await;
+    }
+
+    /// Fails if the node is out of service because the others cannot connect to it.
+    pub fn check_diallable(&self) -> Result<()> {
+        dial_back::problem(&self.0).map_or(Ok(()), |why| Err(Error::Unavailable(why)))
     }
 
     /// This node's number.
@@ -112,6 +121,12 @@ impl Engine {
         roster
             .address(node)
             .filter(|_| roster.serves(node) && !roster.is_suspect(node, self.0.host.now()))
+    }
+
+    /// Notes that what came from these `sources` will be fetched several more times, each within `ttl`
+    /// of the last. Its shards are cached on this node's flash, if that is measured to pay.
+    pub fn expect_rereads(&self, sources: &Sources, ttl: Duration) {
+        rereads::expect(&self.0, sources, ttl);
     }
 
     /// Begins a transaction, waiting for its locks for as long as it takes. Dropping the future
@@ -395,6 +410,14 @@ impl Engine {
     /// Puts a draining or drained node back in service.
     pub async fn undrain(&self, user: &User, node: NodeId) -> Result<()> {
         self.change_member(Command::Undrain { node, user: user.clone() }).await
+    }
+
+    /// Holds back the repair of these nodes' shards, or with 0 ends that.
+    pub async fn hold(&self, user: &User, nodes: Vec<NodeId>, for_s: u32) -> Result<()> {
+        if !user.operator {
+            return Err(Error::PermissionDenied("only an operator may hold back repair".into()));
+        }
+        self.change_member(Command::Hold { nodes, for_s, user: user.clone() }).await
     }
 
     /// Lets a rebuild go on without these members, and returns once a directory runs.

@@ -52,7 +52,7 @@ pub struct Config {
     pub memory: Size,
     /// How much flash it may use. By default nine tenths of the file system.
     pub flash: Option<Size>,
-    /// The part of `flash` that keeps disposable copies of other nodes' blocks.
+    /// The most of `flash` that goes to copies of other nodes' shards, for sweeps that read them again.
     pub flash_cache: Option<Size>,
     /// A memory cgroup that the node shares with its programs. It is only ever read.
     // Off by default: only the site can put the node and its programs in one cgroup. It lets the
@@ -78,6 +78,8 @@ pub struct Config {
     pub scrub_rate: Option<Size>,
     /// The seconds that the scrub rests before each pass.
     pub scrub_rest_s: Option<NonZeroU32>,
+    /// The seconds for which repair waits for a node that is away, while data still has a loss to spare.
+    pub repair_grace_s: Option<u32>,
     /// The seconds after a rebuild of the directory for which no shard from before it is deleted.
     pub rebuild_hold_s: Option<u32>,
     /// The log's format. JSON by default.

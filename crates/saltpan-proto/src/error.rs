@@ -92,6 +92,8 @@ pub enum Reason {
     TooManyBatches,
     /// The user keeps too many old versions to keep another.
     OldVersions,
+    /// The pool is starting, and still expects the nodes that hold some of the bytes.
+    Starting,
 }
 
 /// What has happened to something that a change relied on.
@@ -141,6 +143,7 @@ impl Reason {
             Self::NoBatch => "no_batch",
             Self::TooManyBatches => "too_many_batches",
             Self::OldVersions => "old_versions",
+            Self::Starting => "starting",
         }
     }
 
@@ -187,9 +190,11 @@ impl Error {
             Reason::StageGone | Reason::IsGroup | Reason::IsArray | Reason::NoBatch => {
                 Self::NotFound(message)
             }
-            Reason::InDoubt | Reason::TornListing | Reason::NoChange | Reason::TooManyBatches => {
-                Self::Unavailable(message)
-            }
+            Reason::InDoubt
+            | Reason::TornListing
+            | Reason::NoChange
+            | Reason::TooManyBatches
+            | Reason::Starting => Self::Unavailable(message),
             Reason::Quota | Reason::OldVersions => Self::NoSpace(message),
             Reason::TooLarge => Self::BadValue(message),
         }

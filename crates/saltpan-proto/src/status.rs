@@ -60,6 +60,8 @@ pub struct NodeReport {
     pub written_by: Vec<(Payer, u64)>,
     /// The members that have lately called it from other addresses than those on record.
     pub misplaced: Vec<(NodeId, String)>,
+    /// The members that have lately called it, and to which it could not open a connection.
+    pub undiallable: Vec<NodeId>,
 }
 
 /// What a program has done on one connection, from its start.
@@ -106,6 +108,14 @@ pub struct DirectoryStatus {
     pub lost: Vec<(String, Range<u64>)>,
     /// The older versions that have lost bytes, and are still kept.
     pub lost_versions: Vec<LostVersion>,
+    /// The members that a starting pool still expects.
+    pub awaited: Vec<NodeId>,
+    /// Bytes that cannot be read until some of those are back. They count as under-protected, not as lost.
+    pub awaited_bytes: u64,
+    /// The nodes that an operator holds, each with the seconds that are left.
+    pub holds: BTreeMap<NodeId, u32>,
+    /// Set while all repair waits for nodes that may be back: the seconds until it gives the first up.
+    pub repair_waits_s: Option<u64>,
     /// How many changes a rebuild has left in doubt, which nobody has kept or undone yet.
     pub doubts: u64,
     /// The shard bytes that the directory lists on each node. A drain counts this down.

@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Coding, FlashNeed, Heartbeat, Maintenance, Pin, PinReport};
+use saltpan_proto::directory::{
+    Coding, FlashNeed, Heartbeat, Maintenance, Pin, PinReport, REBOOT_GRACE,
+};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 
@@ -36,6 +38,13 @@ struct NodeReport {
     pins: BTreeSet<(Pin, u32)>,
     /// Each with the version that freed it.
     garbage: VecDeque<(Version, Garbage)>,
+}
+
+impl NodeReport {
+    fn has_lapsed(&self, now: Duration) -> bool {
+        let is_undiallable = self.report.as_ref().is_some_and(|it| it.peers.is_undiallable);
+        self.probed.is_some() || now >= self.heard + LEASE || is_undiallable
+    }
 }
 
 #[derive(Debug, Default)]
@@ -126,7 +135,7 @@ impl Leases {
             };
             let decision = if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
                 Maintenance::Expire { node, incarnation }
-            } else if lease.is_some_and(|it| it.probed.is_some() || now >= it.heard + LEASE) {
+            } else if lease.is_some_and(|it| it.has_lapsed(now)) {
                 Maintenance::Lapse { node, incarnation }
             } else if directory.is_emptied(node)
                 && lease.map_or_else(needs_no_word, |it| it.report.as_ref().is_some_and(is_idle))
@@ -185,6 +194,12 @@ impl Leases {
     /// The least [`Heartbeat::most_extent_bytes`]. Nothing until every node with a lease has reported.
     pub fn most_extent_bytes(&self) -> Option<u64> {
         self.leases.values().map(|lease| Some(lease.report.as_ref()?.most_extent_bytes)).min()?
+    }
+
+    /// The least [`Heartbeat::repair_grace`]. Without a report there is nobody to repair, and so no hurry.
+    pub fn repair_grace(&self) -> Duration {
+        let reports = self.leases.values().filter_map(|lease| lease.report.as_ref());
+        reports.map(|it| it.repair_grace).min().unwrap_or(REBOOT_GRACE)
     }
 
     pub fn count(&self) -> usize {

@@ -5,6 +5,7 @@ mod absences;
 mod assignments;
 mod compaction;
 mod dispatcher;
+mod holds;
 mod lapses;
 mod leases;
 mod overtaking;
@@ -12,7 +13,7 @@ mod rebalancing;
 mod recutting;
 mod repacking;
 mod repair;
-mod slow_disks;
+mod slow_nodes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,10 +24,11 @@ use saltpan_proto::{ArrayId, NodeId, Version};
 
 pub use self::absences::Absences;
 use self::dispatcher::Dispatcher;
+use self::holds::Holds;
 use self::lapses::Lapses;
 use self::leases::{Leases, Probed};
 use self::overtaking::Overtaking;
-use self::slow_disks::SlowDisks;
+use self::slow_nodes::SlowNodes;
 use crate::queries::loss_report::MAX_LISTED;
 use crate::{Directory, Effects};
 
@@ -64,9 +66,10 @@ pub struct Scheduler {
     most_extent_bytes: Option<u64>,
     leases: Leases,
     lapses: Lapses,
+    holds: Holds,
     overtaking: Overtaking,
     dispatcher: Dispatcher,
-    slow_disks: SlowDisks,
+    slow_nodes: SlowNodes,
 }
 
 impl Scheduler {
@@ -87,9 +90,10 @@ impl Scheduler {
             most_extent_bytes: None,
             leases,
             lapses: Lapses::default(),
+            holds: Holds::default(),
             overtaking: Overtaking::default(),
             dispatcher: Dispatcher::new(directory),
-            slow_disks: SlowDisks::default(),
+            slow_nodes: SlowNodes::default(),
         }
     }
 
@@ -133,8 +137,8 @@ impl Scheduler {
             membership: (membership.changed > heartbeat.membership)
                 .then(|| directory.nodes.changes_since(known)),
             garbage: Vec::new(),
-            slow_disks: Vec::new(),
-            stalled_disks: Vec::new(),
+            slow_nodes: BTreeMap::new(),
+            peers_to_time: Vec::new(),
             most_extent_bytes: self.most_extent_bytes,
             spare_directory_bytes: (directory.nodes.room_bytes / 2)
                 .saturating_sub(directory.footprint_bytes())
@@ -142,8 +146,10 @@ impl Scheduler {
             tasks: Vec::new(),
         };
         if leased {
-            reply.slow_disks = self.slow_disks.handle_report(clock, node, heartbeat.flash_latency);
-            reply.stalled_disks = self.slow_disks.stalled(clock);
+            let slow = &mut self.slow_nodes;
+            slow.handle_latency(clock, node, heartbeat.flash_latency);
+            reply.peers_to_time = slow.handle_report(clock, membership, node, &heartbeat.peers);
+            reply.slow_nodes = slow.named(clock);
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
             reply.knows_pins = self.leases.renew(clock, heartbeat);
@@ -180,6 +186,11 @@ impl Scheduler {
         self.leases.note_probed(self.clock_at(now), node, Probed::Exited);
     }
 
+    /// Whether a node's peers have found its link or its processor slow.
+    pub fn answers_slowly(&self, node: NodeId) -> bool {
+        self.slow_nodes.answers_slowly(node)
+    }
+
     /// The nodes whose heartbeats are overdue: worth trying to connect to.
     pub fn silent_nodes(&self, now: Duration) -> Vec<NodeId> {
         self.leases.silent(self.clock_at(now)).collect()
@@ -190,6 +201,7 @@ impl Scheduler {
         let clock = self.advance(now, directory);
         let mut maintenance = self.leases.poll(clock, directory);
         maintenance.extend(self.releases(clock, directory));
+        maintenance.extend(self.holds.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.most_extent_bytes = self.leases.most_extent_bytes();
         self.dispatcher.poll(clock, directory, &self.leases);
@@ -265,8 +277,11 @@ impl Scheduler {
         })
     }
 
-    /// Adds what only the leader knows: which processes hold old versions.
+    /// Adds what only the leader knows: which processes hold old versions, and what repair waits for.
     pub fn annotate(&self, directory: &Directory, status: &mut DirectoryStatus) {
+        let start_left = self.holds.wait_left(self.clock, &self.leases);
+        let waits = self.dispatcher.repair_waits(self.clock, directory, start_left);
+        status.repair_waits_s = waits.map(|it| it.as_secs());
         let readers = self.leases.pins().filter_map(|(node, pin, pid)| {
             directory.old_version(pin, || format!("process {pid} on node {node}"))
         });
