@@ -111,6 +111,14 @@ impl TxnId {
     /// Read-only transactions never reach the log, so they are numbered apart. That keeps the
     /// directory's record of outcomes in long runs.
     pub const FIRST_READ_ONLY: u64 = 1 << 63;
+    /// The jobs that place *packs* count from here. A pack is an extent that holds small writes of
+    /// several transactions, and any of their records may bring it to the directory.
+    pub const FIRST_PACK: u64 = 1 << 62;
+
+    /// Whether this names a job that places a pack.
+    pub fn is_pack(self) -> bool {
+        (Self::FIRST_PACK..Self::FIRST_READ_ONLY).contains(&self.sequence)
+    }
 
     /// Whether this names a transaction with nothing to commit.
     pub fn is_read_only(self) -> bool {

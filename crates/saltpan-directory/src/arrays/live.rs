@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use saltpan_proto::{Grid, Piece, Source, Tile, Version};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES, within};
 use super::tiles::{self, LiveTiles, TileSegment};
@@ -54,6 +54,7 @@ pub(crate) enum Split {
 
 /// Disjoint segments and tiles. Bytes in none of them hold the fill value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct LiveMap {
     grid: Grid,
     segments: Leaves<Segment>,
@@ -61,6 +62,20 @@ pub(crate) struct LiveMap {
     bytes: u64,
     windows: BTreeMap<u64, Fragmentation>,
     fragmented: BTreeSet<u64>,
+}
+
+impl Serialize for LiveMap {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for LiveMap {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut map = Self::deserialize(deserializer)?;
+        map.tiles.index_boxes(&map.grid);
+        Ok(map)
+    }
 }
 
 impl LiveMap {
@@ -144,6 +159,9 @@ impl LiveMap {
     }
 
     pub fn under(&self, tile: &Tile, budget: &StepBudget) -> Under {
+        if let Some(same) = self.tiles.same_as(tile) {
+            return Under { bytes: same.len, covered: 1, cut: 0 };
+        }
         let runs =
             self.segments_under(tile, budget).into_iter().map(|(it, shared)| (it.len, shared));
         let tiles = self.tiles_under(tile, budget).into_iter();
@@ -189,6 +207,9 @@ impl LiveMap {
     /// The entries that share a byte with `cutter`, as tiles, each with whether it has all of theirs. A
     /// cutter that is a run touches only tiles. Also gives the steps that the search took.
     fn touched_by(&self, cutter: &Tile) -> (Vec<(TileSegment, bool)>, u64) {
+        if let Some(same) = self.tiles.same_as(cutter) {
+            return (vec![(same.clone(), true)], TILE_STEPS);
+        }
         let (is_run, search) = (self.grid.as_run(cutter).is_some(), StepBudget::unlimited());
         let runs = if is_run { Vec::new() } else { self.segments_under(cutter, &search) };
         let runs =

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::segment::{Segment, weight};
 use crate::budget::StepBudget;
 use crate::index::leaves::{Keyed, Leaves};
-use crate::index::regions::{MAX_INDEXED_AXES, RegionIndex};
+use crate::index::regions::RegionIndex;
 use crate::index::spans::{earliest_start, length, size_class};
 
 const FIRST_SEARCH_STEPS: u64 = 128;
@@ -109,14 +109,29 @@ impl Keyed for InBox {
 pub(super) struct LiveTiles {
     pub all: Leaves<TileSegment>,
     by_box: Leaves<InBox>,
-    boxes: RegionIndex<Corners>,
+    /// By the three innermost axes. See [`Self::index_boxes`].
+    #[serde(skip)]
+    boxes: RegionIndex<Corners, 3>,
 }
 
 impl LiveTiles {
+    /// Builds what a snapshot leaves out.
+    pub fn index_boxes(&mut self, grid: &Grid) {
+        for TileSegment { tile, .. } in self.all.iter() {
+            self.boxes.insert(grid.bounds(tile).into_iter(), tile.corners());
+        }
+    }
+
+    /// The entry that has just the bytes of `tile`, as when a rank writes its tile again.
+    pub fn same_as(&self, tile: &Tile) -> Option<&TileSegment> {
+        let found = self.by_box.get((tile.corners(), tile.span.end))?;
+        self.all.get(found.key).filter(|it| it.tile.span == tile.span)
+    }
+
     pub fn insert(&mut self, grid: &Grid, segment: TileSegment) {
         let corners = segment.tile.corners();
         if self.of_box(corners, 0).next().is_none() {
-            self.boxes.insert(indexed(&grid.bounds(&segment.tile)), corners);
+            self.boxes.insert(grid.bounds(&segment.tile).into_iter(), corners);
         }
         self.by_box.insert(InBox { place: (corners, segment.tile.span.end), key: segment.key() });
         self.all.insert(segment);
@@ -126,7 +141,7 @@ impl LiveTiles {
         let Some(TileSegment { tile, .. }) = self.all.remove(key) else { return };
         self.by_box.remove((tile.corners(), tile.span.end));
         if self.of_box(tile.corners(), 0).next().is_none() {
-            self.boxes.remove(indexed(&grid.bounds(&tile)), tile.corners());
+            self.boxes.remove(grid.bounds(&tile).into_iter(), tile.corners());
         }
     }
 
@@ -144,6 +159,9 @@ impl LiveTiles {
         tile: &Tile,
         budget: &StepBudget,
     ) -> Vec<(&TileSegment, Tile)> {
+        if self.all.len() == 0 {
+            return Vec::new();
+        }
         let (bounds, steps) = (grid.tight_bounds(tile), 8 * grid.lengths().len() as u64);
         let near = self.near_both(grid, &bounds, &tile.span, budget).into_iter();
         near.take_while(|_| budget.try_spend(steps))
@@ -169,13 +187,13 @@ impl LiveTiles {
                 .collect()
         };
         let by_box = |trial: &StepBudget| {
-            let boxes = self.boxes.fewest_candidates(indexed(bounds), trial).into_iter();
+            let boxes = self.boxes.candidates(bounds.iter().cloned(), trial);
             let boxes = boxes.filter(|&it| grid.may_meet(it, bounds) && trial.try_spend(8));
             let starting = |it| self.of_box(it, span.start).take_while(|key| key.1 < span.end);
             let keys = boxes.flat_map(starting).take_while(|_| trial.try_spend(6));
             keys.filter_map(|key| self.all.get(key)).collect()
         };
-        let searches: [&dyn Fn(&StepBudget) -> Vec<_>; 2] = [&by_span, &by_box];
+        let searches: [&dyn Fn(&StepBudget) -> Vec<_>; 2] = [&by_box, &by_span];
         let mut allowance = FIRST_SEARCH_STEPS;
         for search in searches.into_iter().cycle().take_while(|_| !budget.is_spent()) {
             let trial = StepBudget::of_steps(allowance);
@@ -187,8 +205,4 @@ impl LiveTiles {
         }
         Vec::new()
     }
-}
-
-fn indexed(bounds: &[Range<u64>]) -> impl Iterator<Item = Range<u64>> {
-    bounds.iter().take(MAX_INDEXED_AXES).cloned()
 }

@@ -10,11 +10,14 @@ use crate::locks::{Claim, Request, Ticket, first_overlap};
 use crate::outcomes::TxnState;
 
 /// Every voter works out [`Applied::Begun`], so it is given only where that is cheap.
-const MAX_BEGUN_RANGES: usize = 4;
+const MAX_BEGUN_RANGES: usize = 32;
+const MAX_BEGUN_UPDATES: usize = 4;
 const MAX_BEGUN_ENTRIES: usize = 64;
 const MAX_BEGUN_SPAN_BYTES: u64 = 1 << 20;
 /// One user's locks may take a third of the directory's memory, within these bounds.
 const LOCK_BYTES_PER_USER: (u64, u64) = (20 << 20, 128 << 20);
+/// The upper bound is at least this for each node: enough for 128 ranks with twenty ranges each.
+const LOCK_BYTES_PER_NODE: u64 = 1 << 20;
 /// A user who has no more than this is never turned down because of what others hold.
 const RESERVED_LOCK_BYTES: u64 = 256 << 10;
 
@@ -35,8 +38,10 @@ impl Directory {
             return Ok(Applied::Crowded);
         }
         let needs_little_map = |it| asked.batch.is_none() && self.is_small_update(it);
+        let reading = || asked.ranges.iter().filter(|range| range.intent.reads());
         let is_cheap = asked.ranges.len() <= MAX_BEGUN_RANGES
-            && asked.ranges.iter().all(|range| !range.intent.reads() || needs_little_map(range));
+            && reading().count() <= MAX_BEGUN_UPDATES
+            && reading().all(needs_little_map);
         let next_question = is_cheap.then(|| BeginQuery {
             user: asked.user.clone(),
             ranges: asked.ranges.iter().map(|range| (range.clone(), None)).collect(),
@@ -74,7 +79,7 @@ impl Directory {
         let updates = asked
             .ranges
             .iter()
-            .take(MAX_BEGUN_RANGES)
+            .take(MAX_BEGUN_UPDATES)
             .filter(|it| it.intent.reads() && it.intent.writes());
         let has_backlog =
             |live: &LiveMap| live.fragmented_from(0).nth(COMPACTION_BACKLOG_WINDOWS).is_some();
@@ -149,7 +154,9 @@ impl Directory {
     fn check_room_for(&self, request: &Request) -> Result<()> {
         let (uid, bytes) = (request.asked.user.uid, request.weight_bytes());
         let (own, all) = self.locks.weight_bytes(uid);
-        let most = (self.nodes.room_bytes / 3).clamp(LOCK_BYTES_PER_USER.0, LOCK_BYTES_PER_USER.1);
+        let for_nodes = LOCK_BYTES_PER_NODE * self.membership().members.len() as u64;
+        let most = (self.nodes.room_bytes / 3)
+            .clamp(LOCK_BYTES_PER_USER.0, LOCK_BYTES_PER_USER.1.max(for_nodes));
         if own + bytes > most || (own + bytes > RESERVED_LOCK_BYTES && all + bytes > most * 3 / 2) {
             return Err(Error::NoSpace(format!(
                 "user {uid} holds or waits for too many locks; end some transactions, or declare fewer and larger ranges"

@@ -1,84 +1,164 @@
-//! Finds which of many regions of an array may share a byte with another.
+//! Finds which of many boxes meet another.
 //!
-//! Byte spans tell slabs apart, but not columns or tiles, whose spans all overlap. So a region is
-//! filed under its byte span and under its extent along each of the last few axes. A search walks
-//! those indexes side by side, and is complete as soon as one of them is: it costs a few times what
-//! the most selective axis would.
+//! Along each axis a box has a *class*, the power of two that its length rounds up to, and a *cell*,
+//! its start in units of that power. Boxes are sorted by the class and cell of one axis after another.
+//! A box that meets a range starts in a few neighbouring cells of its class, so a search skips from one
+//! such run of cells to the next. Among boxes of like size that is a few skips, however many there are.
+//!
+//! Unlike an R-tree's, the order does not depend on the order of insertion. So a search takes the same
+//! steps on a voter that has started from a snapshot, as it must.
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use crate::budget::StepBudget;
-use crate::index::spans::SpanIndex;
+use crate::index::leaves::{Keyed, Leaves};
 
-/// The byte span stands for axis 0.
-pub(crate) const MAX_INDEXED_AXES: usize = 3;
-/// A search walks only the byte spans for this long, which is all that slabs need.
-const HEAD_START: usize = 6;
+const SKIP_STEPS: u64 = 2;
+/// So many boxes in a row may be passed one by one, which is quicker than to skip a few.
+const MISSES_BEFORE_SKIP: u32 = 2;
+const MAX_CLASS: u32 = 62;
 
-/// The spans under which a region is filed, given its extent along the axes after the first,
-/// innermost first. All regions of one array have equally many.
-pub(crate) fn keys(
-    bytes: Range<u64>,
-    inner_axes: impl Iterator<Item = Range<u64>>,
-) -> impl Iterator<Item = Range<u64>> {
-    std::iter::once(bytes).chain(inner_axes.take(MAX_INDEXED_AXES))
+/// A class and a cell as one number. Larger classes come first.
+type Place = u64;
+
+fn place(class: u32, position: u64) -> Place {
+    (1 << MAX_CLASS | position.min((1 << MAX_CLASS) - 1)) >> class
 }
 
-/// Regions that are not empty, each with a key. `K::default()` must be the least key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RegionIndex<K: Copy + Ord>(Vec<SpanIndex<K>>);
+fn class_of(place: Place) -> u32 {
+    MAX_CLASS - place.ilog2()
+}
 
-impl<K: Copy + Default + Ord> RegionIndex<K> {
-    pub fn insert(&mut self, spans: impl Iterator<Item = Range<u64>>, key: K) {
-        for (place, span) in spans.enumerate() {
-            if place == self.0.len() {
-                self.0.push(SpanIndex::default());
+/// The first place from `from` on at which a span may meet `wanted`, or else the start of the next class.
+fn next_place(from: Place, wanted: &Range<u64>) -> Place {
+    let class = class_of(from);
+    if from > place(class, wanted.end - 1) {
+        return 2 * place(class, 0);
+    }
+    from.max(place(class, (wanted.start + 1).saturating_sub(1 << class)))
+}
+
+/// The first `N` spans of a box. Axes that it lacks have one position.
+fn padded<const N: usize>(mut spans: impl Iterator<Item = Range<u64>>) -> [Range<u64>; N] {
+    std::array::from_fn(|_| spans.next().unwrap_or(0..1))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Entry<K, const N: usize> {
+    places: [Place; N],
+    key: K,
+    spans: [Range<u64>; N],
+}
+
+impl<K, const N: usize> Entry<K, N> {
+    fn new(spans: impl Iterator<Item = Range<u64>>, key: K) -> Self {
+        let spans = padded(spans);
+        let class = |it: &Range<u64>| u64::BITS - (it.end - it.start - 1).leading_zeros();
+        let places = spans.each_ref().map(|it| place(class(it).min(MAX_CLASS), it.start));
+        Self { places, key, spans }
+    }
+
+    /// Where a search should go on, if no box with these places can meet `wanted`.
+    fn skip_to(&self, wanted: &[Range<u64>; N]) -> Option<[Place; N]> {
+        let mut next = [0; N];
+        for axis in 0..N {
+            next[axis] = next_place(self.places[axis], &wanted[axis]);
+            if next[axis] != self.places[axis] {
+                return Some(next);
             }
-            self.0[place].insert(&span, key);
         }
+        None
+    }
+}
+
+impl<K: Copy + Ord, const N: usize> Keyed for Entry<K, N> {
+    type Key = ([Place; N], K);
+
+    fn key(&self) -> Self::Key {
+        (self.places, self.key)
+    }
+}
+
+/// Boxes that are not empty, each with a key, by their first `N` axes. `K::default()` must be the least key.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct RegionIndex<K: Copy + Ord, const N: usize>(Leaves<Entry<K, N>>);
+
+impl<K: Copy + Default + Ord, const N: usize> RegionIndex<K, N> {
+    pub fn insert(&mut self, spans: impl Iterator<Item = Range<u64>>, key: K) {
+        self.0.insert(Entry::new(spans, key));
     }
 
     pub fn remove(&mut self, spans: impl Iterator<Item = Range<u64>>, key: K) {
-        self.0.iter_mut().zip(spans).for_each(|(index, span)| index.remove(&span, key));
-        self.0.retain(|index| !index.is_empty());
+        self.0.remove(Entry::<K, N>::new(spans, key).key());
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.0.len() == 0
     }
 
-    /// Every region that meets `spans`, some more than once, and some that do not. Ends early if
-    /// the budget runs out.
+    /// Every box that meets `spans` on the indexed axes, once. None of `spans` may be empty. Ends early
+    /// if the budget runs out.
     pub fn candidates<'a, S: Iterator<Item = Range<u64>>>(
         &'a self,
         spans: S,
         budget: &'a StepBudget,
-    ) -> impl Iterator<Item = K> + use<'a, K, S> {
-        let mut walks: Vec<_> =
-            self.0.iter().zip(spans).map(|(index, span)| index.visit(span)).collect();
-        let turns = std::iter::repeat_n(0, HEAD_START).chain((0..walks.len()).cycle());
-        let visits = turns.map_while(move |turn| walks.get_mut(turn)?.next());
-        visits.take_while(|_| budget.try_spend(1)).flatten().map(|(_, key)| key)
+    ) -> impl Iterator<Item = K> + use<'a, K, S, N> {
+        let wanted = padded::<N>(spans);
+        let (mut entries, mut misses) = (self.0.from(([0; N], K::default())), MISSES_BEFORE_SKIP);
+        std::iter::from_fn(move || {
+            loop {
+                let entry = entries.next().filter(|_| budget.try_spend(1))?;
+                let meets = |(a, b): (&Range<u64>, &Range<u64>)| a.start < b.end && b.start < a.end;
+                match entry.skip_to(&wanted) {
+                    None if entry.spans.iter().zip(&wanted).all(meets) => return Some(entry.key),
+                    None => {}
+                    Some(_) if misses < MISSES_BEFORE_SKIP => misses += 1,
+                    Some(next) => {
+                        budget.try_spend(SKIP_STEPS);
+                        (entries, misses) = (self.0.from((next, K::default())), 0);
+                    }
+                }
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::{Itertools, iproduct};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn boxes() -> impl Strategy<Value = [Range<u64>; 3]> {
+        let span = |shift: u32| {
+            (0..40u64, 1..20u64).prop_map(move |(at, len)| at << shift..(at + len) << shift)
+        };
+        (prop_oneof![span(0), span(58)], span(0), span(0)).prop_map(<[_; 3]>::from)
     }
 
-    /// Every region that meets `spans`, once, and as few others as any one index gives. For a caller
-    /// that needs them all. None if the budget runs out.
-    pub fn fewest_candidates(
-        &self,
-        spans: impl Iterator<Item = Range<u64>>,
-        budget: &StepBudget,
-    ) -> Vec<K> {
-        let walks = self.0.iter().zip(spans).map(|(index, span)| (index.visit(span), Vec::new()));
-        let mut walks: Vec<_> = walks.collect();
-        for turn in (0..walks.len()).cycle().take_while(|_| budget.try_spend(HEAD_START as u64)) {
-            let (walk, found) = &mut walks[turn];
-            for _ in 0..HEAD_START {
-                let Some(visited) = walk.next() else { return std::mem::take(found) };
-                found.extend(visited.map(|(_, key)| key));
-            }
+    proptest! {
+        #[test]
+        fn a_search_finds_just_the_boxes_that_meet(all in prop::collection::vec(boxes(), 0..400), wanted in boxes()) {
+            let mut index = RegionIndex::<usize, 3>::default();
+            all.iter().enumerate().for_each(|(key, it)| index.insert(it.iter().cloned(), key));
+            all.iter().enumerate().step_by(3).for_each(|(key, it)| index.remove(it.iter().cloned(), key));
+            let meets = |&key: &usize| all[key].iter().zip(&wanted).all(|(a, b)| a.start.max(b.start) < a.end.min(b.end));
+            let budget = StepBudget::unlimited();
+            let found = index.candidates(wanted.iter().cloned(), &budget).sorted();
+            prop_assert!(found.eq((0..all.len()).filter(|key| key % 3 > 0).filter(meets)));
         }
-        Vec::new()
+    }
+
+    #[test]
+    fn a_search_among_65_536_tiles_does_not_visit_a_row_of_them() {
+        let tile = |y: u64, x: u64| [y * 13..y * 13 + 13, x * 100..x * 100 + 100].into_iter();
+        let mut index = RegionIndex::<(u64, u64), 3>::default();
+        iproduct!(0..256, 0..256).for_each(|(y, x)| index.insert(tile(y, x), (y, x)));
+        for (y, x) in iproduct!([0, 77, 255], [0, 130, 255]) {
+            let budget = StepBudget::unlimited();
+            assert!(index.candidates(tile(y, x), &budget).eq([(y, x)]));
+            assert!(budget.used() < 64, "{}", budget.used());
+        }
     }
 }

@@ -5,8 +5,6 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use crate::index::leaves::{Keyed, Leaves};
 
 /// The class of a span that is not empty: its length is below `2 << class`.
@@ -43,7 +41,7 @@ impl<K: Copy + Ord> Keyed for Entry<K> {
 }
 
 /// Spans that are not empty, each with a key. `K::default()` must be the least key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct SpanIndex<K: Copy + Ord>(Leaves<Entry<K>>);
 
 impl<K: Copy + Default + Ord> SpanIndex<K> {

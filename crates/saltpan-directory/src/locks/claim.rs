@@ -1,5 +1,6 @@
 //! One locked range, and whether two of them share a byte.
 
+use std::iter::once;
 use std::ops::Range;
 
 use saltpan_proto::{
@@ -8,7 +9,6 @@ use saltpan_proto::{
 use serde::{Deserialize, Serialize};
 
 use crate::budget::StepBudget;
-use crate::index::regions;
 
 /// Euclid's algorithm takes up to 87 divisions.
 const STRIDED_AXIS_STEPS: u64 = 16;
@@ -87,7 +87,7 @@ impl Claim {
 
     /// The spans under which it is indexed.
     pub(super) fn keys(&self) -> impl Iterator<Item = Range<u64>> {
-        regions::keys(self.selection.span(), self.axes.iter().skip(1).rev().map(Positions::span))
+        once(self.selection.span()).chain(self.axes.iter().skip(1).rev().map(Positions::span))
     }
 
     /// Meaningless once the budget has run out.
@@ -110,7 +110,7 @@ impl Claim {
 
     /// About its share of a voter's memory, with its entries in the index.
     pub(super) fn weight_bytes(&self) -> u64 {
-        128 + 40 * self.axes.len() as u64 + 64 * self.keys().count() as u64
+        256 + 40 * self.axes.len() as u64
     }
 }
 
@@ -121,7 +121,7 @@ pub(super) fn keys_of_byte(spec: &ArraySpec, offset: u64) -> impl Iterator<Item 
         let position = rest % length.max(1);
         (*axis, rest) = (position..position + 1, rest / length.max(1));
     }
-    regions::keys(offset..offset + 1, axes.into_iter().skip(1).rev())
+    once(offset..offset + 1).chain(axes.into_iter().skip(1).rev())
 }
 
 #[cfg(test)]

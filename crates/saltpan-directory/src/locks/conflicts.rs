@@ -194,7 +194,7 @@ impl Locks {
             Some(&claim.selection).filter(|selection| selection.touches(offset..offset + 1))
         };
         // Most transactions have few ranges, however many others hold locks nearby.
-        (0..4).find_map(has_it).or_else(|| {
+        (0..16).find_map(has_it).or_else(|| {
             let near = self.held.candidates(array, keys_of_byte(spec, offset), budget);
             near.filter(|&(ticket, _)| ticket == request.ticket).find_map(|(_, at)| has_it(at))
         })

@@ -3,15 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use itertools::Itertools;
 use saltpan_proto::ArrayId;
 
 use super::{Claim, Ticket};
 use crate::budget::StepBudget;
 use crate::index::regions::RegionIndex;
 
+/// A claim's byte span, which stands for axis 0, and its three innermost axes.
+const INDEXED_SPANS: usize = 4;
+
 /// Each claim is named by its request and its place there.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct ClaimIndex(BTreeMap<ArrayId, RegionIndex<(Ticket, u32)>>);
+pub(super) struct ClaimIndex(BTreeMap<ArrayId, RegionIndex<(Ticket, u32), INDEXED_SPANS>>);
 
 impl ClaimIndex {
     pub fn insert(&mut self, claim: &Claim, name: (Ticket, u32)) {
@@ -41,8 +45,11 @@ impl ClaimIndex {
 /// A claim that shares a byte with an earlier one of `claims`. Meaningless once the budget has run
 /// out.
 pub(crate) fn first_overlap<'a>(claims: &'a [Claim], budget: &StepBudget) -> Option<&'a Claim> {
+    if claims.iter().map(|it| it.array).sorted_unstable().dedup().count() == claims.len() {
+        return None;
+    }
     let mut earlier = ClaimIndex::default();
-    for (place, claim) in (0..).zip(claims).filter(|_| claims.len() > 1) {
+    for (place, claim) in (0..).zip(claims) {
         let mut near = earlier.candidates(claim.array, claim.keys(), budget);
         if near.any(|(_, other)| claims[other as usize].overlaps(claim, budget)) {
             return Some(claim);
