@@ -115,7 +115,7 @@ fn one_users_locks_take_a_bounded_memory_and_leave_room_for_others() {
     let taken = [1, 2, 3].map(|uid| (0..).take_while(|_| lock(uid, 4096).is_ok()).count());
     assert!((8..20).contains(&taken[0]) && taken[1] < taken[0] && taken[2] == 0, "{taken:?}");
     assert!(matches!(lock(1, 4096), Err(Error::NoSpace(_))));
-    assert!(matches!(lock(4, 10), Ok(Applied::Granted(_))));
+    assert!(matches!(lock(4, 10), Ok(Applied::Begun(_))));
 }
 
 #[test]
