@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from standins import COMMAND
+from standins import COMMAND, Program
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(sys.executable).parent  # Where the mpich wheel puts its commands.
@@ -168,6 +168,24 @@ def test_large_allocations_spill(build, stand_ins, public_dir, monkeypatch, sour
     assert stand_ins.total("oom_kills") == 0
 
 
+@pytest.mark.parametrize("source", ["restart.c", "restart.f90"])
+def test_a_program_outlives_a_restart_of_its_node(build, start_pool, monkeypatch, source):
+    monkeypatch.delenv("SALTPAN_RESTART_WAIT")
+    stand_ins, counting = (
+        start_pool(3, memory="192MiB"),
+        np.tile(np.arange(101, dtype="i1"), 1 << 19),
+    )
+    stand_ins.connect().create("a", len(counting), "i1")[:] = counting
+    command = [COMMAND, "exec", "--node", "2", "--", build(f"tests/native/{source}")]
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with Program(command, env=stand_ins.env, text=True, **pipes) as program:
+        program.hear()
+        stand_ins.stop(2)
+        program.tell()
+        stand_ins.up()
+        program.finish()
+
+
 @pytest.mark.parametrize("heap", ["", "0"], ids=["fits", "spills"])
 @pytest.mark.parametrize(
     "allocator", ["-lc", "-lmimalloc", "-fsanitize=thread", "-fsanitize=leak", "-fsanitize=address"]
@@ -199,3 +217,20 @@ def test_a_program_whose_system_call_fails_on_a_view_is_told_why(
     assert stand_ins.command(*command).stdout == "x" * (64 << 20)
     monkeypatch.setenv("SALTPAN_PRELOAD", "none")
     assert "saltpan exec -- PROGRAM" in stand_ins.command(*command, check=False).stderr
+
+
+@pytest.mark.parametrize("source", ["team.c", "team.f90"])
+def test_a_team_carries_on_from_its_last_step(build, stand_ins, pool, tmp_path, source):
+    program = build(f"tests/native/{source}")
+    command = "run", "--ranks", 3, "--name", source, "--", program, tmp_path / "pass"
+    assert stand_ins.command(*command, check=False).returncode == 9
+    assert pool.open("sums")[:].tolist() == [3 + 9] * 3
+    (tmp_path / "pass").touch()
+    stand_ins.command(*command)
+    assert pool.open("sums")[:].tolist() == [3 + 9 + 18 + 30] * 3
+    assert pool.open("sums").attrs["done"] == 1
+
+
+def test_the_c_example_of_a_team(build, stand_ins, pool):
+    stand_ins.command("run", "--ranks", 4, "--", build("examples/heat_team.c"), 101, 30)
+    np.testing.assert_array_equal(pool.open("heat/plate")[:], heated_plate(101, 30))

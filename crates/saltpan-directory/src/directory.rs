@@ -243,7 +243,7 @@ impl Directory {
                 Ok(Applied::Done)
             }
             Command::Ready { node, incarnation } => self.ready(node, incarnation).map(done),
-            Command::Drain { node, user } => self.drain(node, &user).map(done),
+            Command::Drain { node, mode, user } => self.drain(node, mode, &user).map(done),
             Command::Undrain { node, user } => self.undrain(node, &user).map(done),
             Command::Catalog { txn, user, change, fresh_id } => {
                 self.decide_catalog_change(txn, &user, change, fresh_id, budget)
@@ -285,6 +285,8 @@ impl Directory {
         match maintenance {
             Maintenance::Expire { node, incarnation } => self.expire(node, incarnation),
             Maintenance::Lapse { node, incarnation } => self.lapse(node, incarnation),
+            Maintenance::Exit { node, incarnation } => self.exit(node, incarnation),
+            Maintenance::AbandonBatch { txn } => self.abandon_batch(txn),
             Maintenance::Release { node, lapsed_at, keeps_shards } => {
                 self.release(node, lapsed_at, keeps_shards)
             }

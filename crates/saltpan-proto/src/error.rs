@@ -84,14 +84,18 @@ pub enum Reason {
     NoChange,
     /// A restore would take its owner past their quota.
     Quota,
+    /// The user keeps too many old versions to keep another.
+    OldVersions,
     /// A revision is more than one message or log entry may be.
     TooLarge,
     /// A part's batch is not open.
     NoBatch,
     /// The user has as many batches as one may.
     TooManyBatches,
-    /// The user keeps too many old versions to keep another.
-    OldVersions,
+    /// A rank or a node of the team is gone, or its ranks disagree.
+    TeamBroken,
+    /// A restart of the job would make this change twice.
+    NotRepeatable,
     /// The pool is starting, and still expects the nodes that hold some of the bytes.
     Starting,
 }
@@ -139,10 +143,12 @@ impl Reason {
             Self::TornListing => "torn_listing",
             Self::NoChange => "no_change",
             Self::Quota => "quota",
+            Self::OldVersions => "old_versions",
             Self::TooLarge => "too_large",
             Self::NoBatch => "no_batch",
             Self::TooManyBatches => "too_many_batches",
-            Self::OldVersions => "old_versions",
+            Self::TeamBroken => "team_broken",
+            Self::NotRepeatable => "not_repeatable",
             Self::Starting => "starting",
         }
     }
@@ -196,7 +202,8 @@ impl Error {
             | Reason::TooManyBatches
             | Reason::Starting => Self::Unavailable(message),
             Reason::Quota | Reason::OldVersions => Self::NoSpace(message),
-            Reason::TooLarge => Self::BadValue(message),
+            Reason::TeamBroken => Self::Unavailable(message),
+            Reason::TooLarge | Reason::NotRepeatable => Self::BadValue(message),
         }
     }
 }

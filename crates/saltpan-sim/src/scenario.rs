@@ -28,6 +28,9 @@ pub const FIRST_HISTORY_SEED: u64 = 30_000_000;
 pub const FIRST_RESUME_SEED: u64 = 50_000_000;
 /// A million seeds from this one have nodes that are slow, stutter or cannot be dialled.
 pub const FIRST_SLOW_NODE_SEED: u64 = 70_000_000;
+/// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
+/// as much on. The others keep their programs.
+pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -68,6 +71,8 @@ pub struct Scenario {
     pub has_resumes: bool,
     /// Whether most of its faults leave a node running, but slow or not to be dialled.
     pub has_slow_nodes: bool,
+    /// Whether some programs outlive their node's process, and return to the next.
+    pub has_survivors: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -102,6 +107,8 @@ impl Scenario {
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,
             has_resumes: seed >= FIRST_RESUME_SEED,
             has_slow_nodes: seed / 1_000_000 == FIRST_SLOW_NODE_SEED / 1_000_000,
+            has_survivors: (FIRST_SURVIVOR_SEED..FIRST_SURVIVOR_SEED + 1_000_000).contains(&seed)
+                || seed >= 20 * FIRST_SURVIVOR_SEED,
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };

@@ -29,6 +29,17 @@ pub struct Settings {
     /// Mid-stencil, kill the leader, another voter and the job; then restart it on the nodes left.
     #[arg(long, conflicts_with = "read_only")]
     pub kill_two: bool,
+    /// Start each job with `saltpan run`, and make each sweep a step. A fault then ends no job.
+    #[arg(long, conflicts_with_all = ["mpiexec", "batches", "scratch"])]
+    // Off by default, so that the campaign stays the one that every version was measured by. Use it to
+    // measure what a crash or a drain costs a running job. See journal/teams.md.
+    pub team: bool,
+    /// Mid-stencil, drain the leader's node and then switch it off. Implies --team.
+    #[arg(long, conflicts_with_all = ["read_only", "kill_two", "mpiexec", "batches", "scratch"])]
+    pub drain_one: bool,
+    /// From the second sweep on, restart every node in turn.
+    #[arg(long, requires = "team", conflicts_with_all = ["read_only", "kill_two", "drain_one"])]
+    pub restart_all: bool,
     /// Start the ranks with this mpiexec, and let them meet through MPI instead of the pool.
     #[arg(long, value_name = "PATH", num_args = 0..=1, default_missing_value = "mpiexec")]
     pub mpiexec: Option<PathBuf>,
@@ -61,6 +72,10 @@ impl FromStr for FieldSize {
 }
 
 impl Settings {
+    pub fn uses_team(&self) -> bool {
+        self.team || self.drain_one
+    }
+
     pub fn rows(&self) -> Result<i64> {
         let field = match self.field {
             FieldSize::Exactly(size) => size,
