@@ -104,7 +104,15 @@ impl Bench {
             let (index, owner) = (index_of(rank, on_tiles), LockOwner { pid: 1, thread: rank });
             let declare = |array| Declared { array, intent: Intent::Write(index.clone()) };
             let (user, ranges) = (operator(), variables().map(declare).collect());
-            let request = LockRequest { txn, user, owner, ranges, batch: None, may_wait: true };
+            let request = LockRequest {
+                txn,
+                user,
+                owner,
+                ranges,
+                batch: None,
+                may_wait: true,
+                despite_drain: false,
+            };
             locks.push(Command::Lock(request));
             commits.push(self.record_of(txn, &index));
         }
