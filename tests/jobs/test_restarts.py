@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from jobs.launching import failure, launched, python, report, wait_until_gone
+from standins import wait_until
 
 ANALYSIS = [sys.executable, Path(__file__).with_name("analysis.py")]
 COUNTING = """
@@ -85,6 +86,26 @@ def test_a_frozen_node_is_lost_to_the_job(start_pool, tmp_path):
         (tmp_path / "go").touch()
         job.finish()
     assert stand_ins.connect(1).open("counts")[:].tolist() == [4] * 3
+
+
+def test_a_drain_waits_for_the_step_and_repeats_nothing(start_pool, tmp_path):
+    stand_ins = start_pool(5)
+    with launched(stand_ins, 3, [*python(COUNTING), tmp_path / "go"], "--name", "moved") as job:
+        until_step_1(job, 3)
+        stand_ins.command("drain", 0, "--no-wait")
+        wait_until(lambda: _refuses_writes(stand_ins, 0), "node 0 to hear of its drain")
+        (tmp_path / "go").touch()
+        lines = [job.hear().split()[:3] for _ in range(6)]
+        assert job.finish() == ""
+    assert sorted(lines) == [[step, *it] for step in "23" for it in ("03", "11", "22")]
+    assert stand_ins.connect(1).open("counts")[:].tolist() == [4] * 3
+    [restart] = report(stand_ins, "moved")["latest_restarts"]
+    assert (restart["after_steps"], restart["why"]) == (2, "node 0 was drained")
+
+
+def _refuses_writes(stand_ins, node):
+    code = "saltpan.team(); pool.create('probe', 1)[0] = 1"
+    return "drain" in failure(stand_ins.start(node, code))[1]
 
 
 def test_paused_ranks_commit_nothing_once_the_job_has_gone_on(stand_ins, pool, tmp_path):
