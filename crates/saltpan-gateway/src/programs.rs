@@ -190,7 +190,7 @@ impl Programs {
     pub fn take_unchecked(&self, is_due: bool) -> Vec<Program> {
         let mut register = self.register.lock();
         let is_due = std::mem::take(&mut register.has_unchecked) || is_due;
-        let due = register.programs_by_number.values().filter(|it| is_due && it.has_views());
+        let due = register.programs_by_number.values().filter(|it| is_due && it.holds_slots());
         due.map(|registered| registered.program.clone()).collect()
     }
 
@@ -254,8 +254,8 @@ impl Programs {
 }
 
 impl Registered {
-    fn has_views(&self) -> bool {
-        self.want.flowing > 1
+    fn holds_slots(&self) -> bool {
+        self.want.flowing.max(self.want.most) > 1
     }
 }
 
@@ -285,7 +285,7 @@ impl Register {
             *writers.entry(registered.program.uid).or_default() += 1;
         }
         let mut sharers = BTreeMap::<&Arc<Path>, u32>::new();
-        let with_views = self.programs_by_number.values().filter(|it| it.has_views());
+        let with_views = self.programs_by_number.values().filter(|it| it.holds_slots());
         for dir in with_views.flat_map(|it| it.limits.iter().flatten()) {
             *sharers.entry(dir).or_default() += 1;
         }
@@ -293,7 +293,7 @@ impl Register {
             self.programs_by_number.values().zip(allowances_by_user(room, &asked))
         {
             let share = |dir| {
-                let sharers = sharers.get(dir).unwrap_or(&0) + u32::from(!registered.has_views());
+                let sharers = sharers.get(dir).unwrap_or(&0) + u32::from(!registered.holds_slots());
                 Some(self.job_slots.get(dir)? / sharers)
             };
             let own_slots = match &registered.limits {
@@ -373,9 +373,9 @@ impl Attachment {
     pub fn want(&self, want: Want) {
         let mut register = self.programs.register.lock();
         if let Some(registered) = register.programs_by_number.get_mut(&self.number) {
-            let had_views = registered.has_views();
+            let held_slots = registered.holds_slots();
             registered.want = want;
-            if registered.has_views() && !had_views {
+            if registered.holds_slots() && !held_slots {
                 register.ask_for_check();
             }
         }
