@@ -29,3 +29,21 @@ impl Joins {
         both.iter().filter(|it| self.mapped.contains(it)).count() as u64
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_neighbouring_blocks_in_neighbouring_slots_are_joined() {
+        let mut joins = Joins::default();
+        for (block, slot) in [(0, 0), (2, 2), (1, 1), (3, 9), (5, 10), (1, 1)] {
+            joins.insert(block, slot);
+        }
+        assert_eq!(joins.count, 2);
+        joins.remove(3, 3);
+        assert_eq!(joins.count, 2);
+        joins.remove(1, 1);
+        assert_eq!(joins.count, 0);
+    }
+}

@@ -182,3 +182,18 @@ fn a_strip_of_every_block_takes_one_request_for_each_holder_and_only_its_own_byt
     }
     assert_eq!(program.cache.metadata().unwrap().blocks(), 0);
 }
+
+#[test]
+fn pinning_what_is_cached_fetches_nothing_and_stops_at_the_misses() {
+    let pool = Pool::start(2);
+    let (mut program, mut writer) = (pool.connect(0), pool.connect(1));
+    let range = program.read(writer.filled("a", 8), 1);
+    let slots = [1, 2].map(|block| match program.call(Call::Pin { range, block, ahead: false }) {
+        Ok(Reply::Pinned { slot }) => Some(slot),
+        other => panic!("{other:?}"),
+    });
+    let fetched = program.flash_blocks();
+    let expected = Reply::PinnedRun(vec![None, slots[0], slots[1], None, None]);
+    assert_eq!(program.call(Call::PinCached { range, blocks: 0..8 }), Ok(expected));
+    assert_eq!(program.flash_blocks(), fetched);
+}
