@@ -238,6 +238,7 @@ impl HeldPages {
         };
         self.contents = if self.is_block {
             let mut slot = must_have(backing.link().memory.take_slot());
+            slot.populate();
             // SAFETY: no call or view has the slot yet.
             unsafe { slot.visit(withdraw_to) };
             Contents::Own(slot.into(), baselines.pop())
