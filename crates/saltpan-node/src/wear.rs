@@ -1,4 +1,5 @@
-//! Flash wear: what the node has written to its drive, over all its starts.
+//! Flash wear: what the node has written to its drive, over all its starts. The same file keeps the
+//! scrub's place, since a pass over a large drive takes days.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -17,6 +18,8 @@ const PUBLISH_EVERY: Duration = Duration::from_millis(250);
 /// A crash forgets no more than these, whichever is reached later.
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 const SAVE_EVERY_BYTES: u64 = 1 << 20;
+/// This many scrubbed bytes count as one of those, so a crash repeats about a minute of the scrub.
+const SCRUB_DISCOUNT: u64 = 1024;
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -24,6 +27,8 @@ struct Saved {
     since_s: u64,
     written_bytes: u64,
     written_by: Vec<(Payer, u64)>,
+    #[serde(default)]
+    scrub_position: u64,
 }
 
 /// The count is only a guide, so a file that cannot be read or written never stops the node.
@@ -42,9 +47,11 @@ impl Wear {
             since_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
             written_bytes: 0,
             written_by: Vec::new(),
+            scrub_position: 0,
         });
         engine.written_by(&earlier.written_by);
         metrics.counter("wear_since_s").set(earlier.since_s);
+        metrics.counter("scrub_position").set(earlier.scrub_position);
         let wear = Arc::new(Self { dir: dir.into(), engine, metrics, earlier, saving: ().into() });
         let followed = wear.clone();
         wear.publish();
@@ -56,7 +63,8 @@ impl Wear {
         let mut saved = (self.earlier.written_bytes, std::time::Instant::now());
         loop {
             std::thread::sleep(PUBLISH_EVERY);
-            let bytes = self.publish();
+            let bytes =
+                self.publish() + self.metrics.counter("scrubbed_bytes").get() / SCRUB_DISCOUNT;
             if bytes - saved.0 >= SAVE_EVERY_BYTES && saved.1.elapsed() >= SAVE_EVERY {
                 self.save();
                 saved = (bytes, std::time::Instant::now());
@@ -73,7 +81,8 @@ impl Wear {
     pub fn save(&self) {
         let _turn = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
         let (written_bytes, written_by) = (self.publish(), self.engine.written_by(&[]));
-        let saved = Saved { written_bytes, written_by, ..self.earlier };
+        let scrub_position = self.metrics.counter("scrub_position").get();
+        let saved = Saved { written_bytes, written_by, scrub_position, ..self.earlier };
         let save = || {
             let mut draft = File::create(self.dir.join(DRAFT))?;
             draft.write_all(toml::to_string(&saved).map_err(io::Error::other)?.as_bytes())?;

@@ -94,6 +94,7 @@ impl Agent {
                 flash_latency: Duration::ZERO,
                 repair_grace: saltpan_proto::directory::RESTART_GRACE,
                 peers: Default::default(),
+                activity: 0,
                 tasks_wanted: 0,
                 tasks_done: Vec::new(),
             };

@@ -10,6 +10,7 @@ use super::absences::Absences;
 use super::assignments::{Assignments, Target};
 use super::compaction::{self, Compaction};
 use super::leases::Leases;
+use super::pacing::Pacing;
 use super::rebalancing::Rebalancing;
 use super::recutting::Recutting;
 use super::repacking::Repacking;
@@ -40,6 +41,7 @@ const PAUSE_PER_STEP: Duration = Duration::from_nanos(500);
 #[derive(Debug)]
 pub(super) struct Dispatcher {
     assignments: Assignments,
+    pacing: Pacing,
     repair: Repair,
     compaction: Compaction,
     repacking: Repacking,
@@ -59,6 +61,7 @@ impl Dispatcher {
     pub fn new(directory: &Directory) -> Self {
         Self {
             assignments: Assignments::new(directory),
+            pacing: Pacing::default(),
             repair: Repair::default(),
             compaction: Compaction::default(),
             repacking: Repacking::default(),
@@ -76,6 +79,10 @@ impl Dispatcher {
         self.repair.inherit(absences);
     }
 
+    pub fn note_activity(&mut self, now: Duration) {
+        self.pacing.note_activity(now);
+    }
+
     pub fn poll(&mut self, now: Duration, directory: &Directory, leases: &Leases) {
         let membership = directory.membership().changed;
         let changed = std::mem::replace(&mut self.membership, membership) != membership;
@@ -89,6 +96,7 @@ impl Dispatcher {
                 (self.held_bytes, self.last_used) = (held_bytes, now);
             }
             self.assignments.reclaim(now, directory);
+            self.pacing.follow(&self.assignments);
             self.passed_on.retain(|&task, _| self.assignments.is_assigned(task));
             self.repair.grace = leases.repair_grace();
             self.rebalancing.survey(directory);
@@ -174,6 +182,9 @@ impl Dispatcher {
                     || !has_progressed(directory, target, given_at)
             });
         }
+        if !done.is_empty() {
+            self.pacing.follow(&self.assignments);
+        }
     }
 
     pub fn has_work_for(&self, node: NodeId) -> bool {
@@ -252,7 +263,9 @@ impl Dispatcher {
         directory: &Directory,
         node: NodeId,
     ) -> Option<(Target, Task)> {
-        let repair = self.repair.next(now, directory, &self.assignments, &mut self.recutting);
+        let admit = |work: &_| self.pacing.admit(now, directory, work);
+        let repair =
+            self.repair.next(now, directory, &self.assignments, &mut self.recutting, admit);
         if repair.is_some() || self.assignments.out_on(node) >= MAX_UNURGENT_PER_NODE {
             return repair;
         }
@@ -267,6 +280,7 @@ impl Dispatcher {
             let settled = self.version_aged(now, SETTLED);
             self.rebalancing.next(now, directory, &self.assignments, node, settled)
         })
+        .filter(|work| self.pacing.admit(now, directory, work))
     }
 
     /// Whether a compaction would only fail again for want of room. Its size is an estimate, which leaves

@@ -10,6 +10,7 @@ mod lapses;
 mod leases;
 mod orphans;
 mod overtaking;
+mod pacing;
 mod rebalancing;
 mod recutting;
 mod repacking;
@@ -154,6 +155,9 @@ impl Scheduler {
             slow.handle_latency(clock, node, heartbeat.flash_latency);
             reply.peers_to_time = slow.handle_report(clock, membership, node, &heartbeat.peers);
             reply.slow_nodes = slow.named(clock);
+            if self.leases.report(node).is_some_and(|last| last.activity < heartbeat.activity) {
+                self.dispatcher.note_activity(clock);
+            }
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
             // Programs can return only to versions that are still kept for them.
             heartbeat.programs.are_awaited &=

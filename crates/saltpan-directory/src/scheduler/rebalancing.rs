@@ -152,7 +152,13 @@ impl Rebalancing {
                 if let Some(&id) = ids.first() {
                     self.moves.insert(id, Move { extents: ids, from: source, to: node, bytes });
                     let (vacate, prefer) = (Some(source), Some(node));
-                    let task = Task::Reprotect { extents, vacate, prefer, scratch: false };
+                    let task = Task::Reprotect {
+                        extents,
+                        vacate,
+                        excused: Vec::new(),
+                        prefer,
+                        scratch: false,
+                    };
                     return Some((Target::Move(id), task));
                 }
             }

@@ -85,6 +85,7 @@ impl Leader {
             flash_latency: Duration::ZERO,
             repair_grace: saltpan_proto::directory::RESTART_GRACE,
             peers: Default::default(),
+            activity: 0,
             tasks_wanted: 2,
             tasks_done: self.done.remove(&node).unwrap_or_default(),
         }
@@ -165,7 +166,7 @@ impl Leader {
                 }
                 pool.must(Command::Relocate { txn, extents, incarnations });
             }
-            Task::Reprotect { mut extents, vacate, prefer, scratch } => {
+            Task::Reprotect { mut extents, vacate, prefer, scratch, .. } => {
                 let (txn, incarnations) = (pool.txn(node), pool.incarnations());
                 let stays = |id: NodeId| pool.state(id.0) == NodeState::Up && Some(id) != vacate;
                 for extent in &mut extents {

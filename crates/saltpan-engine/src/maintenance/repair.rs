@@ -1,5 +1,6 @@
 //! Repairs lost shards, by giving committed extents a full set of holders again. Drains,
-//! rebalancing, spreading and widening do the same.
+//! rebalancing, spreading and widening do the same. A shard whose holder still serves is only copied;
+//! the whole extent is read only to rebuild a shard, or to cut it anew.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,8 @@ pub(super) struct Goal {
     pub layout: Option<Layout>,
     /// The holders that they must leave.
     pub vacate: Vec<NodeId>,
+    /// The holders that they keep although those are away.
+    pub excused: Vec<NodeId>,
     /// The nodes that must get no new shard.
     pub shun: Vec<NodeId>,
     pub prefer: Option<NodeId>,
@@ -62,20 +65,9 @@ pub(super) async fn reprotect(
 
 async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Result<Placed> {
     let (payer, protection) = (Payer::Repair, goal.protection);
-    let location = Location::new(extent.clone());
-    let fits = extent.stored_len() <= node.config.most_extent_bytes();
-    let whole;
-    let contents = if fits {
-        let fetched =
-            fetch_whole(KEEP_TRYING_FOR, node, &location, true, (payer, protection)).await;
-        whole = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
-        Contents::InMemory(&whole.0)
-    } else {
-        Contents::OnHolders(node, &location)
-    };
-
-    let mut placed = Placed::listed(extent);
-    placed.vacate(|id| goal.vacate.contains(&id) || !node.roster.is_up(id));
+    let mut placed = Placed::listed(extent.clone());
+    let may_stay = |id| node.roster.is_up(id) || goal.excused.contains(&id);
+    placed.vacate(|id| goal.vacate.contains(&id) || !may_stay(id));
     let near = goal
         .prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
@@ -94,6 +86,23 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
         discards,
         is_needed: &|_, _| false,
         on_no_room: &drop,
+    };
+    if goal.layout.is_none_or(|layout| layout == extent.layout) && !placed.is_full() {
+        protector.forward(&mut placed, &extent).await;
+        if placed.is_full() {
+            return Ok(placed);
+        }
+    }
+    let location = Location::new(extent.clone());
+    let fits = extent.stored_len() <= node.config.most_extent_bytes();
+    let whole;
+    let contents = if fits {
+        let fetched =
+            fetch_whole(KEEP_TRYING_FOR, node, &location, true, (payer, protection)).await;
+        whole = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
+        Contents::InMemory(&whole.0)
+    } else {
+        Contents::OnHolders(node, &location)
     };
     match goal.layout {
         Some(layout) => protector.recut(placed, layout, contents).await,

@@ -113,6 +113,7 @@ async fn salvage(
             protection: Protection::Saved,
             layout: None,
             vacate: drained.to_vec(),
+            excused: Vec::new(),
             shun: drained.to_vec(),
             prefer: None,
             waits_for_holders: false,

@@ -118,25 +118,34 @@ async fn run_patiently(node: &Arc<Node>, task: Task, state: &Mutex<State>) -> Re
 
 async fn run(node: &Arc<Node>, task: Task, waits_for_holders: bool) -> Result<()> {
     match task {
-        Task::Reprotect { extents, scratch, vacate, prefer: Some(taker) } => {
+        Task::Reprotect { extents, scratch, vacate, excused, prefer: Some(taker) } => {
             // A shard that went elsewhere, or was cut narrower, would only have to move again.
             let members = node.roster.membership();
             let shun = members.members.keys().copied().filter(|&id| id != taker).collect();
             let (protection, vacate) = (Protection::of(scratch), Vec::from_iter(vacate));
             let layout = extents.first().map(|extent| extent.layout);
-            let goal =
-                Goal { protection, layout, vacate, shun, prefer: Some(taker), waits_for_holders };
+            let goal = Goal {
+                protection,
+                layout,
+                vacate,
+                excused,
+                shun,
+                prefer: Some(taker),
+                waits_for_holders,
+            };
             repair::reprotect(node, extents, goal).await
         }
-        Task::Reprotect { extents, scratch, vacate, prefer } => {
+        Task::Reprotect { extents, scratch, vacate, excused, prefer } => {
             let (protection, vacate) = (Protection::of(scratch), Vec::from_iter(vacate));
             let (layout, shun) = (None, vacate.clone());
-            let goal = Goal { protection, layout, vacate, shun, prefer, waits_for_holders };
+            let goal =
+                Goal { protection, layout, vacate, excused, shun, prefer, waits_for_holders };
             repair::reprotect(node, extents, goal).await
         }
         Task::Recut { extents, layout, vacate, shun } => {
-            let (protection, layout) = (Protection::Saved, Some(layout));
-            let goal = Goal { protection, layout, vacate, shun, prefer: None, waits_for_holders };
+            let (protection, layout, excused) = (Protection::Saved, Some(layout), Vec::new());
+            let goal =
+                Goal { protection, layout, vacate, excused, shun, prefer: None, waits_for_holders };
             repair::reprotect(node, extents, goal).await
         }
         Task::Compact { array, scratch, bytes, rewrite } => {

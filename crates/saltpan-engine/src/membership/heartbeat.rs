@@ -25,6 +25,9 @@ const HURRIED: Duration = Duration::from_millis(30);
 const COLLECTING: Duration = Duration::from_millis(10);
 /// A beat that takes longer is overtaken by the next, well inside the lease.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// The counters that grow only by what programs do: begins, writes, and reads that miss the node's caches.
+const ACTIVITY: [&str; 4] =
+    ["begins", "program_written_bytes", "hit_local_flash_bytes", "hit_peer_flash_bytes"];
 
 pub(crate) async fn keep_lease(node: Arc<Node>) {
     loop {
@@ -125,6 +128,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             flash_latency: node.store.latency(),
             repair_grace: node.config.repair_grace,
             peers,
+            activity: ACTIVITY.map(|name| node.host.metrics().counter(name).get()).iter().sum(),
             tasks_wanted: tasks.wanted(),
             tasks_done: tasks_done.clone(),
         };

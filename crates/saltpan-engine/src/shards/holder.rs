@@ -12,6 +12,7 @@ use saltpan_proto::share::Payer;
 use saltpan_proto::{NodeId, ShardKey};
 use saltpan_runtime::{Buffer, Handler, Message};
 
+use super::forward::forward;
 use super::inbox::Offered;
 use super::peer::{self, Failure, PART_BYTES, Reply, Request, SMALL_BYTES, ShardPart};
 use super::placement::RINGS;
@@ -48,6 +49,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             let _room = node.inbox.redeem(credit);
             put_part(node, (key, len), offset, body).await?
         }
+        Request::Forward(order) => Reply::Forwarded(Box::pin(forward(node, order)).await?),
         Request::Confirm { key } => acknowledge(node, key, Duration::ZERO)?,
         Request::Read { parts, sharing } => match refer(node, &parts, sharing) {
             Some(source) => Reply::Referred(source),

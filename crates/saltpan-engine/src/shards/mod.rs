@@ -9,6 +9,7 @@ mod encoded;
 mod extent_buffer;
 mod fetch;
 pub(crate) mod flash_shares;
+mod forward;
 mod frame_index;
 pub(crate) mod handoff;
 mod read_queue;

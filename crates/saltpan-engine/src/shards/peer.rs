@@ -69,6 +69,8 @@ pub(super) enum Request {
     Echo(Bytes),
     /// Asks for a new connection to be made to the caller, and closed again. Answered by `Dialled`.
     DialBack { caller: NodeId, address: String },
+    /// From a repair. Answered by `Forwarded` or `Failed`.
+    Forward(Forward),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -97,6 +99,17 @@ pub(super) enum Reply {
     PartWritten,
     Echo(Bytes),
     Dialled(Dialled),
+    /// The new holder has acknowledged the shard in this incarnation.
+    Forwarded(Incarnation),
+}
+
+/// Asks a node to put its shard of this name and length on another, under `key`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Forward {
+    pub key: ShardKey,
+    pub len: u64,
+    pub to: NodeId,
+    pub synced: bool,
 }
 
 /// How it went to dial a node that asked for it.
@@ -396,6 +409,14 @@ pub(crate) async fn dial_back(node: &Node, peer: NodeId) -> Dialled {
     match probe(node, peer, &Request::DialBack { caller, address }).await {
         Some(Reply::Dialled(dialled)) => dialled,
         _ => Dialled::CannotTell,
+    }
+}
+
+/// Has `source` send a shard on. The caller cannot tell which of the two nodes a failure is due to.
+pub(super) async fn forward(node: &Node, source: NodeId, order: Forward) -> Option<Incarnation> {
+    match probe(node, source, &Request::Forward(order)).await? {
+        Reply::Forwarded(incarnation) => Some(incarnation),
+        _ => None,
     }
 }
 

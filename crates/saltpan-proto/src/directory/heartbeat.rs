@@ -107,6 +107,8 @@ pub struct Heartbeat {
     pub repair_grace: Duration,
     /// How well it and its peers reach each other.
     pub peers: PeerReport,
+    /// Counts what its programs have done. While that grows on any node, background work yields.
+    pub activity: u64,
     /// How many more tasks it would take now.
     pub tasks_wanted: u32,
     /// The numbers of the tasks that it has finished or given up since its last answered heartbeat.
@@ -152,6 +154,8 @@ pub enum Task {
         extents: Vec<Extent>,
         scratch: bool,
         vacate: Option<NodeId>,
+        /// Holders that are away but expected back, and keep their places.
+        excused: Vec<NodeId>,
         prefer: Option<NodeId>,
     },
     /// Rewrite the written bytes of this window of an array as few extents.
