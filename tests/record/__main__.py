@@ -59,7 +59,11 @@ def main():
     option(
         "--faults",
         help="none, or only these: "
-        + ", ".join(dict.fromkeys(Resumption.EPISODES + Resumption.SINGLE + tuple(HARMS))),
+        + ", ".join(
+            dict.fromkeys(
+                Resumption.EPISODES + Resumption.ON_REQUEST + Resumption.SINGLE + tuple(HARMS)
+            )
+        ),
     )
     option(
         "--first",

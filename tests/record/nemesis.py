@@ -28,6 +28,7 @@ class Nemesis:
     SINGLE += ("bad-bits", "read-errors")
     EPISODES = ("pair",) * 5 + ("mid-call",) * 4 + ("flicker",) * 2 + ("clients", "three")
     EPISODES += ("power-cut", "drain-then-two", "repair", "lagging", "grow", "one-restart")
+    ON_REQUEST: tuple[str, ...] = ()  # Only with --faults, so that each seed keeps its episodes.
     BEYOND = ("three", "power-cut", "last-power-cut", "destroy")  # Any call may fail in these.
 
     def __init__(self, cluster, crew, log, args):
@@ -36,7 +37,7 @@ class Nemesis:
         singles = [k for k in self.SINGLE if cluster.has_net or k not in self.NETWORK]
         self.slow = [k for k in HARMS if cluster.has_net or k not in NEED_NETWORK]
         self.singles = [k for k in singles + self.slow if k in wanted] or singles + self.slow
-        episodes = [k for k in self.EPISODES if k in wanted] or self.EPISODES
+        episodes = [k for k in self.EPISODES + self.ON_REQUEST if k in wanted] or self.EPISODES
         self.deck = (
             k for _ in itertools.count() for k in self.draw.sample(episodes, len(episodes))
         )

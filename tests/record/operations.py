@@ -18,7 +18,15 @@ class Operator(Nemesis):
         *("early-disk", "stray-rebuild", "late-rebuild", "drain-pause", "rack", "hung-voter"),
         *("reboot", "view-pause", "slow-leader", "tight-drain", "move-some", "move-all"),
     )
-    BEYOND = (*Nemesis.BEYOND, "early-disk", "late-rebuild", "hung-voter", "move-all")
+    ON_REQUEST = ("staggered-boot", "held-reboot", "drain-past-silent")
+    BEYOND = (
+        *Nemesis.BEYOND,
+        "staggered-boot",
+        "early-disk",
+        "late-rebuild",
+        "hung-voter",
+        "move-all",
+    )
 
     def harm(self, kind, *nodes):
         self.harms += [{"kind": kind, "node": n, "t": now()} for n in nodes]
@@ -147,6 +155,44 @@ class Operator(Nemesis):
         self.mend()
         self.await_protection()
         self.crew.alone("newcomer")
+
+    def staggered_boot(self) -> None:
+        """After a power cut, nodes start two seconds apart. No saved byte may be called lost."""
+        cluster = self.cluster
+        self.cut_power()
+        voters = self.voters()
+        cluster.start(*voters)
+        for n in sorted({*cluster.nodes} - {*voters}):
+            time.sleep(2)
+            lost = (cluster.status(voters[0]) or {}).get("lost", [])
+            if saved := [name for name, _ in lost if "scratch" not in name]:
+                self.log(trouble=61, text=f"{saved[:3]} called lost during a boot", t=now())
+            cluster.start(n)
+
+    def held_reboot(self) -> None:
+        """A held node is away for longer than the grace, and then another is struck."""
+        cluster, n = self.cluster, self.aim()
+        cluster.run(n, "hold", n, "--for", "40s")
+        self.strike("kill", n)
+        time.sleep(15)
+        self.strike(self.draw.choice(self.singles), self.aim())
+        self.hold()
+
+    def drain_past_silent(self) -> None:
+        """A node is drained and wiped while another is paused with writes open."""
+        if len(self.cluster.nodes) < 7:
+            return self.pair()
+        self.strike("pause", self.aim("any"))
+        time.sleep(6)
+        n = self.aim("any")
+        self.harm("drain", n)
+        self.menders.append(lambda: self.undrain(n))
+        done = self.drain(self.aim("any"), n)
+        if not done or done.returncode:
+            text = f"drain {n} did not finish: {done and done.stderr[-300:]}"
+            return self.log(trouble=64, text=text, t=now())
+        self.log(drained=n, t=now())
+        self.strike("wipe", n)
 
     def hung_voter(self):
         """One voter is dead and another's disk hangs. A third restarts. `resume` must be enough."""

@@ -313,6 +313,7 @@ impl Control {
             membership.members.extend(news.members);
             (membership.quotas, membership.awaited) = (news.quotas, news.awaited);
             membership.drain_modes = news.drain_modes;
+            membership.latecomers = news.latecomers;
             self.shared.learn_membership(&membership);
         }
         membership

@@ -94,6 +94,7 @@ impl Nodes {
             quotas: self.membership.quotas.clone(),
             awaited: self.membership.awaited.clone(),
             drain_modes: self.membership.drain_modes.clone(),
+            latecomers: self.membership.latecomers.clone(),
         }
     }
 

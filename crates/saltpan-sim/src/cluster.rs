@@ -23,7 +23,7 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 12] = [
+const COUNTERS: [&str; 13] = [
     "commits_topped_up",
     "compacted_bytes",
     "damaged_shards",
@@ -33,6 +33,7 @@ const COUNTERS: [&str; 12] = [
     "shard_cache_read_bytes",
     "laggards_replaced",
     "leases_lost",
+    "forwarded_bytes",
     "repaired_bytes",
     "slow_peers_found",
     "topped_up_bytes",

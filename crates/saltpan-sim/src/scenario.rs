@@ -26,6 +26,8 @@ pub const FIRST_REVISION_SEED: u64 = 9_000_000;
 pub const FIRST_HISTORY_SEED: u64 = 30_000_000;
 /// Seeds below this have no voter that is declared lost after a power cut.
 pub const FIRST_RESUME_SEED: u64 = 50_000_000;
+/// A million seeds from this one on have holds and staggered boots.
+pub const FIRST_REBOOT_SEED: u64 = 4_000_000;
 /// A million seeds from this one have nodes that are slow, stutter or cannot be dialled.
 pub const FIRST_SLOW_NODE_SEED: u64 = 70_000_000;
 /// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
@@ -69,6 +71,7 @@ pub struct Scenario {
     pub has_histories: bool,
     /// Whether the directory is resumed without nodes that return late from a power cut.
     pub has_resumes: bool,
+    pub has_reboots: bool,
     /// Whether most of its faults leave a node running, but slow or not to be dialled.
     pub has_slow_nodes: bool,
     /// Whether some programs outlive their node's process, and return to the next.
@@ -105,6 +108,7 @@ impl Scenario {
             changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,
+            has_reboots: seed / 1_000_000 == FIRST_REBOOT_SEED / 1_000_000,
             has_resumes: seed >= FIRST_RESUME_SEED,
             has_slow_nodes: seed / 1_000_000 == FIRST_SLOW_NODE_SEED / 1_000_000,
             has_survivors: (FIRST_SURVIVOR_SEED..FIRST_SURVIVOR_SEED + 1_000_000).contains(&seed)

@@ -6,9 +6,9 @@ use std::sync::OnceLock;
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
-    FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_RESUME_SEED,
-    FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_SURVIVOR_SEED, Promise, Summary, run, run_all,
-    run_with,
+    FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_REBOOT_SEED,
+    FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_SURVIVOR_SEED, Promise,
+    Summary, run, run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -47,6 +47,7 @@ fn every_promise_holds_under_every_fault() {
         "nodes: compacted_bytes",
         "nodes: damaged_shards",
         "nodes: degraded_read_bytes",
+        "nodes: forwarded_bytes",
         "nodes: leases_lost",
         "nodes: repaired_bytes",
         "reads: RangeLost",
@@ -173,6 +174,16 @@ fn every_promise_holds_when_nodes_are_slow_or_cannot_be_dialled() {
     for path in
         ["faults: BlockDialling", "faults: SlowLink", "faults: Stutter", "nodes: slow_peers_found"]
     {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_through_holds_and_staggered_boots() {
+    let summary = run_all((FIRST_REBOOT_SEED..).take(16), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in ["faults: Hold", "faults: StaggeredBoot"] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }

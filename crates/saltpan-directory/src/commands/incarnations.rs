@@ -47,6 +47,9 @@ impl Directory {
         }
         let incarnation = member.incarnation;
         self.outcomes.start_incarnation(node, incarnation);
+        if !self.membership().members.contains_key(&node) && self.series.all_held_bytes() > 0 {
+            self.nodes.membership.note_latecomer(node);
+        }
         self.nodes.membership.members.insert(node, member);
         self.change_member(node, |_, record| {
             (record.leased, record.directory_bytes) = (true, directory_bytes);

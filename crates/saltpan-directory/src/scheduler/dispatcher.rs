@@ -9,6 +9,7 @@ use saltpan_proto::{NodeId, Version};
 use super::absences::Absences;
 use super::assignments::{Assignments, Target};
 use super::compaction::{self, Compaction};
+use super::homing::Homing;
 use super::leases::Leases;
 use super::pacing::Pacing;
 use super::rebalancing::Rebalancing;
@@ -45,6 +46,7 @@ pub(super) struct Dispatcher {
     repair: Repair,
     compaction: Compaction,
     repacking: Repacking,
+    homing: Homing,
     rebalancing: Rebalancing,
     recutting: Recutting,
     /// Tasks that were too large for the node that asked. Each waits for its own node's heartbeat.
@@ -65,6 +67,7 @@ impl Dispatcher {
             repair: Repair::default(),
             compaction: Compaction::default(),
             repacking: Repacking::default(),
+            homing: Homing::default(),
             rebalancing: Rebalancing::default(),
             recutting: Recutting::default(),
             passed_on: BTreeMap::new(),
@@ -99,6 +102,7 @@ impl Dispatcher {
             self.pacing.follow(&self.assignments);
             self.passed_on.retain(|&task, _| self.assignments.is_assigned(task));
             self.repair.grace = leases.repair_grace();
+            self.homing.survey(directory, &self.assignments);
             self.rebalancing.survey(directory);
             self.recutting.survey(now, directory, &self.assignments, leases.narrowest_coding());
             self.recutting.find_narrow(directory, self.version_aged(now, SETTLED));
@@ -277,6 +281,9 @@ impl Dispatcher {
         let task =
             compaction.or_else(|| self.recutting.next_widening(now, directory, &self.assignments));
         task.or_else(|| {
+            if !self.homing.is_done() {
+                return self.homing.next(now, directory, &self.assignments);
+            }
             let settled = self.version_aged(now, SETTLED);
             self.rebalancing.next(now, directory, &self.assignments, node, settled)
         })

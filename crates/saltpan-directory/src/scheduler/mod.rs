@@ -6,6 +6,7 @@ mod assignments;
 mod compaction;
 mod dispatcher;
 mod holds;
+mod homing;
 mod lapses;
 mod leases;
 mod orphans;

@@ -20,7 +20,7 @@ const FAIR_SHARE: f64 = 0.85;
 /// Likewise while some node is nearly full. Users' writes are refused only a few points later.
 const FAIR_SHARE_WHEN_FULL: f64 = 0.95;
 /// A node that is this full gives shards to any that is short of its share.
-const NEARLY_FULL: f64 = 0.8;
+pub(super) const NEARLY_FULL: f64 = 0.8;
 /// Less than this is not worth moving anything for, unless it is a hundredth of the node's flash.
 const MIN_SHORTFALL_BYTES: f64 = (1 << 20) as f64;
 const SOURCES_TRIED: usize = 4;
@@ -54,7 +54,7 @@ fn capacity(directory: &Directory, node: NodeId) -> f64 {
 }
 
 /// How full a node would be with `extra_bytes` more.
-fn fill(directory: &Directory, node: NodeId, extra_bytes: f64) -> f64 {
+pub(super) fn fill(directory: &Directory, node: NodeId, extra_bytes: f64) -> f64 {
     (directory.series.held_bytes(node) as f64 + extra_bytes) / capacity(directory, node)
 }
 

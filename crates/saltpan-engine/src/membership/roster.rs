@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::directory::{Membership, NodeState};
+use saltpan_proto::directory::{Membership, NodeState, Rings};
 use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::slow_nodes::SlowNodes;
-use crate::shards::placement::{Candidates, Load, Rings};
+use crate::shards::placement::{Candidates, Load};
 use crate::slowness::findings::Findings;
 use crate::slowness::waits::Waits;
 
@@ -210,7 +210,7 @@ impl Roster {
         self.peers.lock().values().any(|peer| peer.load.full_percent >= percent)
     }
 
-    fn load(&self, node: NodeId) -> Load {
+    pub fn load(&self, node: NodeId) -> Load {
         self.peers.lock().get(&node).map(|peer| peer.load).unwrap_or_default()
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use futures::future::BoxFuture;
 use saltpan_flash::{Durability, PartialPut, StoreError};
+use saltpan_proto::directory::RINGS;
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{NodeId, ShardKey};
@@ -15,7 +16,6 @@ use saltpan_runtime::{Buffer, Handler, Message};
 use super::forward::forward;
 use super::inbox::Offered;
 use super::peer::{self, Failure, PART_BYTES, Reply, Request, SMALL_BYTES, ShardPart};
-use super::placement::RINGS;
 use super::referrals::Sharing;
 use super::{ShardUse, admit, check_room};
 use crate::budget::Reservation;
@@ -49,7 +49,11 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             let _room = node.inbox.redeem(credit);
             put_part(node, (key, len), offset, body).await?
         }
-        Request::Forward(order) => Reply::Forwarded(Box::pin(forward(node, order)).await?),
+        Request::Forward(order) => {
+            let incarnation = Box::pin(forward(node, order)).await?;
+            let full_percent = node.roster.load(order.to).full_percent;
+            Reply::Stored { incarnation, full_percent, flash_time: Duration::ZERO }
+        }
         Request::Confirm { key } => acknowledge(node, key, Duration::ZERO)?,
         Request::Read { parts, sharing } => match refer(node, &parts, sharing) {
             Some(source) => Reply::Referred(source),

@@ -69,7 +69,7 @@ pub(super) enum Request {
     Echo(Bytes),
     /// Asks for a new connection to be made to the caller, and closed again. Answered by `Dialled`.
     DialBack { caller: NodeId, address: String },
-    /// From a repair. Answered by `Forwarded` or `Failed`.
+    /// From a repair. Answered with the new holder's answer to a `Put`.
     Forward(Forward),
 }
 
@@ -99,8 +99,6 @@ pub(super) enum Reply {
     PartWritten,
     Echo(Bytes),
     Dialled(Dialled),
-    /// The new holder has acknowledged the shard in this incarnation.
-    Forwarded(Incarnation),
 }
 
 /// Asks a node to put its shard of this name and length on another, under `key`.
@@ -414,10 +412,8 @@ pub(crate) async fn dial_back(node: &Node, peer: NodeId) -> Dialled {
 
 /// Has `source` send a shard on. The caller cannot tell which of the two nodes a failure is due to.
 pub(super) async fn forward(node: &Node, source: NodeId, order: Forward) -> Option<Incarnation> {
-    match probe(node, source, &Request::Forward(order)).await? {
-        Reply::Forwarded(incarnation) => Some(incarnation),
-        _ => None,
-    }
+    let reply = probe(node, source, &Request::Forward(order)).await?;
+    acknowledgement(node, order.to, order.len, reply).ok()
 }
 
 /// A call whose time and outcome are not held against the peer.

@@ -1,12 +1,13 @@
-//! A reboot is not a loss: the grace, holds, and a pool that is starting.
+//! Maintenance moves no more than it must: reboots, holds, a pool that is starting, drains and new nodes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use saltpan_engine::Config;
 use saltpan_proto::directory::REBOOT_GRACE;
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{Error, Intent, NodeId, Result};
+use saltpan_proto::{Error, ExtentId, Intent, NodeId, Result};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
@@ -204,4 +205,75 @@ fn a_starting_pool_gives_its_nodes_up_after_the_grace_or_on_an_operators_word() 
             assert!(status(&voters[0]).await.lost_bytes > 0);
         });
     }
+}
+
+/// The holders of each extent.
+fn holders(nodes: &[Node]) -> BTreeSet<(ExtentId, usize)> {
+    let on = |at: usize| nodes[at].store.keys().into_iter().map(move |it| (it.name.extent, at));
+    (0..nodes.len()).flat_map(on).collect()
+}
+
+#[test]
+fn a_drain_copies_only_its_own_shards_and_they_come_back_to_their_copysets() {
+    World::run(5, async |world| {
+        let (_pool, nodes) = Pool::found(world, 32, machines_in_eight_racks).await;
+        fill(&nodes).await;
+        let (before, engine) = (holders(&nodes), &nodes[0].engine);
+        let held_bytes = status(&nodes[0]).await.held_bytes[&NodeId(20)];
+        let traffic =
+            || ["shards_received_bytes", "shards_served_bytes"].map(|it| total(&nodes, it));
+        let [written_bytes, _] = traffic();
+        engine.drain(&operator(), NodeId(20)).await.unwrap();
+        wait_s(10).await;
+        assert_eq!(nodes[20].store.shard_count(), 0);
+        assert_eq!(traffic(), [written_bytes + held_bytes, 0]);
+        let stand_ins = BTreeSet::from_iter(holders(&nodes).difference(&before).map(|it| it.1));
+        assert!(stand_ins.len() <= 2, "each of its two copysets takes one: {stand_ins:?}");
+
+        engine.undrain(&operator(), NodeId(20)).await.unwrap();
+        wait_s(30).await;
+        assert!(holders(&nodes) == before);
+        assert_eq!(traffic(), [written_bytes + 2 * held_bytes, 0]);
+        check(&nodes[0], 32).await.unwrap();
+    });
+}
+
+#[test]
+fn a_new_node_of_a_large_pool_takes_over_whole_seats() {
+    World::run(6, async |world| {
+        let (mut pool, mut nodes) = Pool::found(world, 32, |it| it).await;
+        fill(&nodes).await;
+        let count_sets = |nodes: &[Node]| {
+            let all = Vec::from_iter(holders(nodes));
+            let sets = all.chunk_by(|a, b| a.0 == b.0);
+            BTreeSet::from_iter(sets.map(|set| Vec::from_iter(set.iter().map(|it| it.1)))).len()
+        };
+        let (before, new) = (count_sets(&nodes), pool.add_machine());
+        nodes.push(pool.start(new).await);
+        wait_s(60).await;
+        assert_eq!((count_sets(&nodes), nodes[new].store.shard_count()), (before, 16));
+        check(&nodes[new], 32).await.unwrap();
+    });
+}
+
+#[test]
+fn a_drain_leaves_the_shards_of_a_rebooting_node_where_they_are() {
+    World::run(7, async |world| {
+        let (pool, mut nodes) = Pool::found(world, 16, machines_in_eight_racks).await;
+        fill(&nodes).await;
+        let before = status(&nodes[0]).await.held_bytes;
+        [7, 15].iter().for_each(|&node| nodes[node].host.kill());
+        wait_s(20).await;
+        nodes[0].engine.drain(&operator(), NodeId(6)).await.unwrap();
+        wait_s(20).await;
+        assert_eq!(nodes[6].store.shard_count(), 0);
+        assert_eq!(total(&nodes, "forwarded_bytes"), before[&NodeId(6)]);
+        assert_eq!(total(&nodes, "shards_served_bytes"), 0);
+        for node in [7, 15] {
+            nodes[node] = pool.start(node).await;
+        }
+        wait_s(5).await;
+        assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0);
+        check(&nodes[0], 16).await.unwrap();
+    });
 }

@@ -74,6 +74,9 @@ pub struct Membership {
     /// The mode of each node's last drain.
     #[serde(default)]
     pub drain_modes: BTreeMap<NodeId, DrainMode>,
+    /// The members that joined after the rings were laid, in that order.
+    #[serde(default)]
+    pub latecomers: Vec<NodeId>,
 }
 
 impl Membership {

@@ -7,6 +7,7 @@ mod command;
 mod heartbeat;
 mod membership;
 mod query;
+mod rings;
 mod slowness;
 
 pub use command::{
@@ -22,4 +23,5 @@ pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, Query, SeriesVerdict,
     Verdict,
 };
+pub use rings::{Home, RINGS, Rings};
 pub use slowness::{Finding, PeerReport, Slowness};

@@ -6,6 +6,7 @@ mod clone;
 mod domains;
 mod fault;
 mod histories;
+mod reboots;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -63,6 +64,14 @@ impl Nemesis {
         if scenario.nodes < 5 {
             // So small a pool has no node to spare for a third copy, or no voter.
             self.cluster.excuse(Excuse::Outage);
+        }
+        if scenario.has_reboots && self.rng.percent(50) {
+            self.announce("Hold", format_args!("every node"));
+            reboots::hold_all(&self.cluster, &self.rng).await;
+        }
+        if scenario.has_reboots && self.rng.percent(30) {
+            self.announce("StaggeredBoot", format_args!("every node"));
+            return reboots::boot_in_turn(&self.cluster, &self.rng).await;
         }
         if scenario.changes_domains && self.rng.percent(50) {
             return self.change_domains().await;

@@ -6,15 +6,13 @@
 //! few others.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use saltpan_proto::directory::{Membership, NodeState};
+use saltpan_proto::directory::{Home, Membership, NodeState, RINGS, Rings};
 use saltpan_proto::{Layout, NodeId, TOLERATED_LOSSES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// More rings spread a dead node's repair wider; fewer make a triple loss less likely to matter.
-pub(super) const RINGS: u64 = 4;
 /// A writer that must leave its own copysets stays with another for this many placements, because
 /// the directory keeps a list of each set that it uses.
 const PLACEMENTS_PER_VISIT: u64 = 64;
@@ -32,6 +30,8 @@ const RELIEVE_FROM_PERCENT: u8 = 33;
 const RELIEF_MARGIN_PERCENT: u8 = 4;
 /// except in one of this many placements: a writer learns how full a node is only by writing to it.
 const PLACEMENTS_PER_LOOK: u64 = 13;
+/// A stand-in takes a whole copyset's shards, so one that is this full gives way to the next.
+const STAND_IN_BELOW_PERCENT: u8 = 80;
 
 /// What an extent must survive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,48 +64,6 @@ pub(crate) struct Load {
     /// How long its last one took.
     pub latency: Duration,
     pub full_percent: u8,
-}
-
-/// The order of the members on each ring. It changes only with the membership.
-#[derive(Default)]
-pub(crate) struct Rings([Vec<NodeId>; RINGS as usize]);
-
-impl Rings {
-    /// Nodes that are down keep their places, so that copysets stay the same when one fails.
-    pub fn of(membership: &Membership) -> Self {
-        Self(std::array::from_fn(|ring| lay_ring(membership, ring as u64)))
-    }
-
-    /// Once round a ring: `anchor`'s copyset of `width`, starting at `anchor`, and then the rest.
-    /// Parity goes last and is rarely read, so it falls to other nodes for each writer and ring.
-    fn around(&self, ring: u64, anchor: NodeId, width: usize) -> impl Iterator<Item = NodeId> {
-        let order = &self.0[ring as usize];
-        let at = order.iter().position(|&id| id == anchor).unwrap_or(0);
-        let (start, width) = (at - at % width, width.min(order.len()));
-        let steps = (at - start..width).chain(0..at - start).chain(width..order.len());
-        steps.map(move |step| order[(start + step) % order.len()])
-    }
-
-    fn members(&self) -> &[NodeId] {
-        &self.0[0]
-    }
-}
-
-/// Takes one node of each domain in turn, the largest domains first. A copyset with two nodes of one
-/// domain would have to borrow from the next, whose node would then carry both loads.
-fn lay_ring(membership: &Membership, ring: u64) -> Vec<NodeId> {
-    let rank = |id: &NodeId| xxh3_64_with_seed(&id.0.to_le_bytes(), ring);
-    let mut domains: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
-    for (&id, member) in &membership.members {
-        if member.state != NodeState::Drained {
-            domains.entry(&member.domain).or_default().push(id);
-        }
-    }
-    let mut domains = Vec::from_iter(domains.into_values());
-    domains.iter_mut().for_each(|nodes| nodes.sort_by_cached_key(rank));
-    domains.sort_by_cached_key(|nodes| (Reverse(nodes.len()), rank(&nodes[0])));
-    let rounds = 0..domains.first().map_or(0, Vec::len);
-    rounds.flat_map(|at| domains.iter().map_while(move |nodes| nodes.get(at))).copied().collect()
 }
 
 /// The nodes to choose from.
@@ -154,6 +112,9 @@ impl Candidates<'_> {
     /// A holder for each position: the one in `kept` if there is one, else a new one. `near` is
     /// among them if it can be, so that a writer's first copy is local.
     pub fn fill(&self, kept: &[Option<NodeId>], near: NodeId) -> Option<Vec<NodeId>> {
+        if let Some(set) = self.fill_at_home(kept) {
+            return Some(set);
+        }
         let anchor = kept
             .iter()
             .flatten()
@@ -183,6 +144,18 @@ impl Candidates<'_> {
         let fullness = |set: &[NodeId]| self.worst(set, |load| load.full_percent);
         let goes_away = fullness(&home) > fullness(&away).saturating_add(FULLNESS_MARGIN_PERCENT);
         Some(self.relieve(if goes_away { away } else { home }, kept))
+    }
+
+    /// Completes a set as its copyset's writers would, so that an absence makes one new set and not many.
+    fn fill_at_home(&self, kept: &[Option<NodeId>]) -> Option<Vec<NodeId>> {
+        let holders = Vec::from_iter(kept.iter().flatten().copied());
+        let Home { ring, anchor } = self.rings.home_of(&holders, kept.len())?;
+        let is_full = |&id: &NodeId| (self.load)(id).full_percent >= STAND_IN_BELOW_PERCENT;
+        let near = self.rings.around(ring, anchor, kept.len()).take(4 * kept.len());
+        let avoid = &near.filter(is_full).chain(self.avoid.iter().copied()).collect();
+        Candidates { avoid, ..*self }
+            .fill_from_ring(kept, anchor, ring)
+            .filter(|set| set.iter().all(|id| holders.contains(id) || !is_full(id)))
     }
 
     /// Replaces the fullest new holders. On a short ring the copysets overlap, and the nodes that are in

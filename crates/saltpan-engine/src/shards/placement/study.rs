@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use saltpan_proto::NodeId;
-use saltpan_proto::directory::Membership;
+use saltpan_proto::directory::{Member, Membership, NodeState};
 
 use super::tests::pool;
 use super::{Candidates, Load, Rings};
@@ -174,4 +174,67 @@ fn a_storm_goes_round_a_slow_machine_but_not_round_small_differences() {
     assert!(figures.iter().all(|&(busiest, _)| busiest <= 1.15));
     // Taking the copysets strictly in turn, these would be 29 and 97.
     assert!(slow.iter().all(|&(_, seconds)| seconds < 20.0));
+}
+
+impl Study {
+    /// Takes in a change of the membership: old data is repaired and homed, and new data is written.
+    fn settle(&mut self, sets: BTreeSet<Vec<NodeId>>) -> BTreeSet<Vec<NodeId>> {
+        self.rings = Rings::of(&self.membership);
+        let is_up = |id: &NodeId| self.membership.members[id].state == NodeState::Up;
+        let mut settled = Vec::new();
+        for mut set in sets {
+            let kept = Vec::from_iter(set.iter().map(|id| Some(*id).filter(is_up)));
+            if kept.contains(&None) {
+                let tasks = kept.iter().flatten().cartesian_product(0..super::RINGS);
+                settled.extend(tasks.map(|(&near, turn)| self.place(&kept, near, turn)));
+                continue;
+            }
+            while let Some(&(from, to)) = self.rings.moves_home(&self.membership, &set).first() {
+                set = set.into_iter().map(|id| if id == from { to } else { id }).collect();
+            }
+            settled.push(set);
+        }
+        let writes = (0..self.nodes).map(NodeId).filter(is_up).cartesian_product(0..super::RINGS);
+        settled.extend(writes.map(|(writer, turn)| self.place(&[None; WIDTH], writer, turn)));
+        settled.into_iter().map(|set| set.into_iter().sorted().collect()).collect()
+    }
+}
+
+#[test]
+fn maintenance_does_not_add_to_the_triples_that_lose_data() {
+    for (domains, joins) in [(16, false), (16, true)] {
+        let mut study = Study::new(512, domains, &[]);
+        let mut sets = study.settle(BTreeSet::new());
+        let (first, mut away) = (study.fatal_percent(&sets), Vec::new());
+        for change in 0..200 {
+            let members = &mut study.membership;
+            if joins && change % 5 == 0 {
+                let member =
+                    Member { domain: "new".into(), ..pool(1, 1, &[]).members[&NodeId(0)].clone() };
+                members.note_latecomer(NodeId(study.nodes));
+                members.members.insert(NodeId(study.nodes), member);
+                study.nodes += 1;
+            } else {
+                let (id, state) = match away.len() {
+                    5 => (away.remove(0), NodeState::Up),
+                    _ => (
+                        NodeId(change * 197 % 512),
+                        [NodeState::Drained, NodeState::Down][change as usize / 2 % 2],
+                    ),
+                };
+                away.extend((state != NodeState::Up).then_some(id));
+                members.members.get_mut(&id).unwrap().state = state;
+            }
+            sets = study.settle(sets);
+        }
+        let last = study.fatal_percent(&sets);
+        let most = sets.iter().flatten().counts().into_values().max().unwrap();
+        println!(
+            "{domains} domains, 200 changes, ending with {} nodes: fatal triples go from {first:.3}% to \
+             {last:.3}%, in {} sets, of which no node is in more than {most}",
+            study.nodes,
+            sets.len()
+        );
+        assert!(last < 1.1 * first && most <= 7);
+    }
 }
