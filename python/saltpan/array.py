@@ -28,8 +28,8 @@ from saltpan.errors import Error, NoSpace, Refused, Unavailable
 from saltpan.transaction import Intent, Range, Transaction, checked_scalar, may_be_masked
 
 # "random" is off by default, since a sweep needs blocks fetched ahead and the pager finds most
-# orders by itself. It saves fetching blocks that are never used; the gain was not measured. Use it
-# when `saltpan job` reports many of those. See journal/any-order.md.
+# orders by itself. It saves fetching blocks that are never used, and on a large node it maps cached
+# ones at once. Use it for scattered points or patches. See journal/huge-pages.md.
 Pattern = Literal["sequential", "random"]
 
 _SMALL_WRITE_BYTES = 256 << 10

@@ -9,6 +9,7 @@ use saltpan_paging::{Forecast, PageSetId};
 use saltpan_proto::local::{Handle, Reply};
 
 use super::PinUser;
+use super::fault_around::Probe;
 use super::origin::Origin;
 use crate::link::OwnedLink;
 use crate::memory::Slot;
@@ -35,6 +36,13 @@ pub(super) enum Event {
         batch: PageSetId,
         reply: Result<Reply>,
         slot: Option<Slot>,
+    },
+    /// The answer to a [`Probe`], which counted as the load `number`.
+    Probed {
+        view: u64,
+        number: PageSetId,
+        probe: Probe,
+        reply: Result<Reply>,
     },
     Stored {
         view: u64,
