@@ -58,6 +58,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [pco](pco.md) | Should a library replace our codec? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
+| [repair-pacing](repair-pacing.md) | How little can a drain copy, and how does repair yield to programs? |
+| [stable-copysets](stable-copysets.md) | How do copysets stay few through drains, repairs and new nodes? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
 | [storm](storm.md) | What happens when 1,000 writers end at once? |
 | [storm-tails](storm-tails.md) | Why was a storm uneven, and why were its slowest end calls long? |
@@ -553,7 +555,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST43](bug-ST43-a-draining-node-that-is-away.md) | A drain stopped waiting for a silent writer when its own node was away |
 | [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waited five minutes for a writer that had died |
 | [ST45](bug-ST45-no-space-after-a-hung-disk.md) | A write that had waited at a hung disk failed for a shortage that had ended |
-| [ST46](bug-ST46-top-up-holds-the-collection.md) | A commit's top-up holds up the collection that it waits for (open) |
+| [ST46](bug-ST46-top-up-holds-the-collection.md) | A commit's top-up held up the collection that it waited for |
 | [ST47](bug-ST47-small-user-as-the-flash-fills.md) | A small user was turned down at once as the flash filled (open) |
 
 The designs and checks that several of them share:

@@ -248,7 +248,6 @@ def test_a_kept_version_that_an_operator_rewrites_leaves_flash_for_a_small_user(
         assert np.array_equal(small.open("small/1")[:], noise(2, 1 << 16))
 
 
-@pytest.mark.open_bug("ST46", raises=saltpan.NoSpace, shows="often")
 def test_a_commit_that_replaces_a_dead_holder_takes_room_that_is_freed_meanwhile():
     with machines(6, "64MiB") as cluster:
         cluster.start(*cluster.nodes)

@@ -88,3 +88,13 @@ def test_a_pool_that_is_starting_waits_for_its_nodes_and_so_do_its_readers(
         assert np.array_equal(reader.result(), data)
     stand_ins.wait_for_health()
     assert repaired_bytes(stand_ins) == 0
+
+
+def test_a_scrub_keeps_its_place_across_a_restart(start_pool: Callable[..., StandIns]) -> None:
+    stand_ins = start_pool(1, "--set", "scrub_rest_s=1", "--set", "scrub_rate=1KiB")
+    stand_ins.connect().create("a", 16 * MIB, "u1")[:] = noise(3, 16 * MIB)
+    wait_until(lambda: stand_ins.total("scrubbed_bytes"), "the scrub to begin")
+    position = stand_ins.total("scrub_position")
+    stand_ins.command("down")
+    stand_ins.up("--set", "scrub_rest_s=600")
+    assert stand_ins.total("scrub_position") == position > 0

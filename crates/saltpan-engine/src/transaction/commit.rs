@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltpan_proto::directory::{
-    Answer, Applied, ArrayWrite, Command, Commit, Pin, Query, Revised, SeenLength, Stage,
+    Answer, Applied, ArrayWrite, Command, Commit, NodeState, Pin, Query, Revised, SeenLength, Stage,
 };
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{
-    ArrayId, Committed, Error, ExtentId, Intent, MAX_COMMIT_PIECES, Outcome, Reason, Result,
-    Revision, Series, Source, TxnId, Version,
+    ArrayId, Committed, Error, ExtentId, Incarnation, Intent, MAX_COMMIT_PIECES, NodeId, Outcome,
+    Reason, Result, Revision, Series, Source, TxnId, Version,
 };
 use saltpan_runtime::{Caller, Counter};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -239,6 +239,18 @@ pub(super) fn abort_now(txn: &Transaction) -> impl Future<Output = ()> + use<> {
     }
 }
 
+/// Whether one of these incarnations is known to be over.
+async fn has_any_ended(node: &Node, incarnations: &[(NodeId, Incarnation)]) -> bool {
+    let _ = refresh_membership(node).await;
+    let membership = node.roster.membership();
+    incarnations.iter().any(|&(id, incarnation)| {
+        membership.members.get(&id).is_some_and(|it| {
+            it.incarnation > incarnation
+                || (it.incarnation == incarnation && it.state == NodeState::Down)
+        })
+    })
+}
+
 async fn protect_and_publish(
     txn: &Transaction,
     job: &Job,
@@ -276,6 +288,7 @@ async fn protect_and_publish(
             | Command::Stage(Stage { commit, .. }) => commit.incarnations.clone(),
             _ => Vec::new(),
         };
+        let is_first_in_doubt = held.low_watermark.is_none();
         held.low_watermark.get_or_insert_with(|| txn.node.pins.low_watermark());
         let next_low_watermark = Some(txn.node.pins.low_watermark());
         txn.outgoing.mark_proposed();
@@ -305,6 +318,10 @@ async fn protect_and_publish(
             }
             Ok(Ok(Applied::StaleHolders(stale))) => {
                 txn.node.count("commits_topped_up", 1);
+                if is_first_in_doubt && Box::pin(has_any_ended(&txn.node, &vouched)).await {
+                    // No late copy of this record can land, and the top-up may need a collection.
+                    held.low_watermark = None;
+                }
                 let doubt =
                     |id, incarnation| stale.contains(&id) && vouched.contains(&(id, incarnation));
                 txn.outgoing.repair(&doubt).await?;
