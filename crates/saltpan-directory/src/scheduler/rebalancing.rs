@@ -69,7 +69,7 @@ fn movable(
     let (series, liveness) = (&record.series, directory.series.liveness());
     let is_beside = |holder| liveness.domain_of(holder) == liveness.domain_of(to);
     let suits = |set: &HolderSet| {
-        liveness.spares_left(set) >= liveness.wanted_spares(false)
+        liveness.spares_left(set) >= liveness.spares_to_restore(set, false)
             && set.nodes().any(|holder| holder == from)
             && !liveness.shares_domain(set)
             && set.nodes().all(|holder| holder == from || !is_beside(holder))

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use saltpan_proto::{ArrayId, Extent, ExtentId, HolderSet, NodeId, SeriesId};
+use saltpan_proto::{ArrayId, Extent, ExtentId, HolderSet, NodeId, SeriesId, TOLERATED_LOSSES};
 use serde::{Deserialize, Serialize};
 
 use super::record::Record;
@@ -32,6 +32,12 @@ impl Liveness {
     /// How many losses an extent should survive in a pool of this size.
     pub fn wanted_spares(&self, scratch: bool) -> i16 {
         if scratch { 0 } else { self.spares }
+    }
+
+    /// How many spares repair gives a set: the wanted ones, or all of a layout that has more than is promised.
+    pub fn spares_to_restore(&self, set: &HolderSet, scratch: bool) -> i16 {
+        let spare = set.layout.spare;
+        if spare > TOLERATED_LOSSES { spare.into() } else { self.wanted_spares(scratch) }
     }
 
     /// How many more losses the extents on a set can take. Negative if they have had too many.
@@ -95,21 +101,22 @@ impl Health {
         let state = |set| {
             let left = liveness.spares_left(set);
             let is_short = left < wanted || (wanted > 0 && liveness.shares_domain(set));
-            (left, is_short, liveness.leaving_holder(set).is_some())
+            // A stripe with three parities keeps the promise after one loss, but is repaired all the same.
+            let lacks_holder = left < liveness.spares_to_restore(set, record.scratch);
+            (left, is_short, lacks_holder || liveness.leaving_holder(set).is_some())
         };
-        if series.sets().iter().map(state).all(|(_, is_short, is_leaving)| !is_short && !is_leaving)
-        {
+        if series.sets().iter().map(state).all(|(_, is_short, must_move)| !is_short && !must_move) {
             return;
         }
         let states: Vec<_> = series.sets().iter().map(state).collect();
         let beyond_repair = series.sets_beyond_repair(|node| liveness.serves(node));
         let (mut exposed_bytes, mut salvageable_bytes, mut steps) = (0, 0, BTreeSet::new());
         for extent in series.extents() {
-            let (left, is_short, is_leaving) = states[extent.set_number];
+            let (left, is_short, must_move) = states[extent.set_number];
             if let Some(present) = &beyond_repair[extent.set_number] {
                 let lost_bytes: u64 = extent.lost(present).map(|lost| length(&lost)).sum();
                 salvageable_bytes += extent.plain_len() - lost_bytes;
-            } else if is_short || is_leaving {
+            } else if is_short || must_move {
                 exposed_bytes += if is_short { extent.plain_len() } else { 0 };
                 if steps.insert(Record::step_key(&extent)) {
                     let first = series.id.extent(extent.number);

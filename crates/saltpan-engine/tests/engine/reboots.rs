@@ -277,3 +277,58 @@ fn a_drain_leaves_the_shards_of_a_rebooting_node_where_they_are() {
         check(&nodes[0], 16).await.unwrap();
     });
 }
+
+#[test]
+fn repair_yields_to_programs_unless_data_has_no_loss_to_spare() {
+    let repair_ms = |losses: usize, is_busy: bool| {
+        World::run(8, async |world| {
+            let (pool, nodes) = Pool::found(world, 8, |it| it).await;
+            fill(&nodes).await;
+            (0..8).for_each(|node| pool.set_delay_ms(node, 20..21));
+            nodes[8 - losses..].iter().for_each(|node| node.host.kill());
+            let mut started = Instant::now();
+            while total(&nodes, "repaired_bytes") < 8 * SLAB_BYTES as u64 {
+                if total(&nodes, "shards_served_bytes") == 0 {
+                    started = Instant::now();
+                }
+                if is_busy {
+                    begin(&nodes[0].engine, Intent::Read, 0..1).await.unwrap();
+                }
+                sleep(Duration::from_millis(50)).await;
+            }
+            let took = started.elapsed();
+            check(&nodes[0], 8).await.unwrap();
+            took.as_millis()
+        })
+    };
+    let [idle, busy, urgent] = [repair_ms(1, false), repair_ms(1, true), repair_ms(2, true)];
+    assert!(busy > 3 * idle && urgent < 2 * idle, "{idle} {busy} {urgent}");
+}
+
+#[test]
+fn wide_stripes_get_their_third_parity_back_and_survive_three_losses() {
+    World::run(9, async |world| {
+        let (_pool, nodes) = Pool::found(world, 16, |it| Config { wide_stripes: true, ..it }).await;
+        let (data, engine) = (contents(6), &nodes[0].engine);
+        create(engine, data.len()).await;
+        let txn = begin(engine, Intent::Write, 0..data.len()).await.unwrap();
+        txn.write(0, &[(0, &data)]).await.unwrap();
+        txn.commit(Duration::from_secs(9)).await.unwrap();
+        let stored_bytes =
+            async || status(&nodes[0]).await.held_bytes.values().sum::<u64>() as usize;
+        assert_eq!(stored_bytes().await, data.len() * 15 / 12);
+
+        let is_victim = |it: &&Node| !it.control.role().voter && it.store.shard_count() == 4;
+        let victims = Vec::from_iter(nodes[1..].iter().filter(is_victim));
+        victims[0].host.kill();
+        wait_s(6).await;
+        assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0);
+        wait_s(20).await;
+        assert_eq!(total(&nodes, "repaired_bytes"), data.len() as u64);
+        victims[1..4].iter().for_each(|node| node.host.kill());
+        check(&nodes[0], 6).await.unwrap();
+        wait_s(20).await;
+        assert_eq!(stored_bytes().await, data.len() * 8 / 6, "twelve nodes take only 6+2");
+        check(&nodes[0], 6).await.unwrap();
+    });
+}
