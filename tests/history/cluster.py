@@ -105,6 +105,7 @@ class Cluster:
                 "flash_cache": "32MiB" if node % 2 else "0B",
                 "layout": layout,
                 "log": "text",
+                "repair_grace_s": 10,  # These machines restart as stand-ins do.
             }
             _write_settings(self._config(node), settings | of_nodes.get(node, {}))
             self._knobs(node).write_bytes(bytes(8 * len(_KNOBS)))

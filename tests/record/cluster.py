@@ -50,6 +50,7 @@ class Cluster:
                 "domain": f"node-{n}",
                 "seeds": addresses[:-2],
                 "log": "text",
+                "repair_grace_s": 10,  # These machines restart as stand-ins do.
             }
             settings |= {
                 "dir": f"{dir}/node-{n}",
