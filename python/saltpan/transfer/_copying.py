@@ -17,8 +17,7 @@ from saltpan._indexing import slabs
 from saltpan.errors import Error
 from saltpan.pool import Pool
 from saltpan.transaction import Transaction
-
-Tile = tuple[slice, ...]
+from saltpan.transfer._chunked import Tile
 
 MOST_TILE_BYTES = 64 << 20
 _LEAST_RUN_BYTES = 256 << 10
@@ -27,6 +26,10 @@ _LEAST_RUN_BYTES = 256 << 10
 
 class SourceError(OSError):
     """A file cannot be loaded, and the message says which."""
+
+
+class MissingFilter(Exception):
+    """A sound file is compressed in a way that this machine cannot undo."""
 
 
 class OpenRange:
@@ -70,7 +73,9 @@ def copy_variables(
         running: set[Future[int]] = set()
         for variable, target in zip(variables, targets, strict=True):
             bar.set_postfix_str(variable.path)
-            chunks = getattr(target, "chunks", None) or variable.storage.get("chunks")
+            # Zarr rewrites a shard whole, so two tiles in one would lose each other's values.
+            chunks = getattr(target, "shards", None) or getattr(target, "chunks", None)
+            chunks = chunks or variable.storage.get("chunks")
             shape = tile_shape(variable.shape, variable.dtype.itemsize, chunks, tile_bytes)
             if is_to_pool:
                 shape = with_long_runs(variable.shape, variable.dtype.itemsize, shape)
@@ -138,6 +143,8 @@ def read_tile(variable: Variable, tile: Tile, file: object = "the file") -> NDAr
     except (Error, MemoryError, SourceError):
         raise
     except Exception as error:  # Every codec has exceptions of its own.
+        if isinstance(error, MissingFilter):
+            raise SourceError(f"cannot read {variable.path!r} of {file}: {error}") from None
         raise SourceError(
             f"cannot read {variable.path!r}, so {file} is damaged: {error}"
         ) from error

@@ -32,12 +32,12 @@ from saltpan.errors import Error, NotFound, Unavailable
 from saltpan.pool import Pool
 from saltpan.transaction import Transaction
 from saltpan.transfer import _planning
+from saltpan.transfer._chunked import Tile
 from saltpan.transfer._coding import Coding, InexactError
 from saltpan.transfer._copying import (
     MOST_TILE_BYTES,
     OpenRange,
     SourceError,
-    Tile,
     copy_variables,
     read_tile,
     tile_shape,

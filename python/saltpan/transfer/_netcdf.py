@@ -17,13 +17,21 @@ import numpy as np
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan.transfer import _classic, _libnetcdf
+from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._coding import CONVERTIBLE
-from saltpan.transfer._copying import fixed_width, write_back
+from saltpan.transfer._copying import MissingFilter, fixed_width, write_back
 
 _LIBRARY = threading.RLock()
 """libnetcdf is not thread-safe. The pool's side of a copy still runs in parallel."""
 
 _MOST_MAPPED_BYTES = 32 << 20
+_RESERVED = {
+    *("CLASS", "DIMENSION_LIST", "NAME", "REFERENCE_LIST", "_ARRAY_DIMENSIONS", "_Codecs"),
+    *("_Format", "_IsNetcdf4", "_NCProperties", "_Netcdf4Coordinates", "_Netcdf4Dimid"),
+    *("_SuperblockVersion", "_nc3_strict", "_nczarr_array", "_nczarr_attr", "_nczarr_group"),
+    "_nczarr_superblock",
+}
+"""The attributes that libnetcdf keeps for itself."""
 _TIME_UNITS = {
     "D": "days",
     "h": "hours",
@@ -50,8 +58,16 @@ class _Raw:
         self._variable, self._name, self._written = variable, variable.name, written
 
     def __getitem__(self, tile: Any) -> Any:
-        with _LIBRARY:
-            return self._read_by_lines(tile) if any(self._unlimited) else self._variable[tile]
+        try:
+            with _LIBRARY:
+                return self._read_by_lines(tile) if any(self._unlimited) else self._variable[tile]
+        except RuntimeError as error:
+            if "undefined filter" not in str(error):  # netCDF4 drops the library's number.
+                raise
+            raise MissingFilter(
+                "its HDF5 filter, which `ncdump -hs` shows, has no plug-in here; name a folder "
+                "that has one in HDF5_PLUGIN_PATH, or import a copy that is compressed with zlib"
+            ) from None
 
     def _read_by_lines(self, tile: Any) -> Any:
         """Read with one index either of every unlimited axis, or of all axes before the last.
@@ -198,7 +214,8 @@ def _storage(owner: Any, attrs: dict[str, Any]) -> dict[str, Any]:
 
 
 def _variable(path: str, variable: Any) -> Variable:
-    data, attrs = _Raw(variable), _attrs(variable)
+    raw, attrs = _Raw(variable), _attrs(variable)
+    data = Chunked(raw, variable.shape, raw.chunks)
     dtype = fixed_width(data, variable.shape) if variable.dtype is str else variable.dtype
     filters = variable.filters() or {}
     storage = {"chunks": data.chunks} | _storage(variable, attrs)
@@ -215,7 +232,7 @@ def _variable(path: str, variable: Any) -> Variable:
 
 
 @contextlib.contextmanager
-def writing(path: Path, dataset: Dataset) -> Iterator[list[_Raw]]:
+def writing(path: Path, dataset: Dataset) -> Iterator[list[Chunked]]:
     """A new file laid out for a dataset, and where each variable's values go."""
     with contextlib.ExitStack() as stack:
         with _LIBRARY:
@@ -224,8 +241,8 @@ def writing(path: Path, dataset: Dataset) -> Iterator[list[_Raw]]:
                 _set_attrs(_group_at(file, at), group.attrs, group.storage)
             dims = dataset.named_dims()
             _create_dimensions(file, dataset, dims)
-            targets = [_Raw(_create(file, it, dims[it.path]), path) for it in dataset.variables]
-        yield targets
+            made = [(it, _Raw(_create(file, it, dims[it.path]), path)) for it in dataset.variables]
+        yield [Chunked(raw, variable.shape, raw.chunks) for variable, raw in made]
 
 
 def _group_at(file: Any, path: str) -> Any:
@@ -346,7 +363,7 @@ def _storable_type(variable: Variable) -> tuple[Any, dict[str, Any]]:
 
 def _set_attrs(owner: Any, attrs: dict[str, Any], storage: dict[str, Any]) -> None:
     """Text is written as its file had it, or else as characters, which every tool reads."""
-    for name, value in attrs.items():
+    for name, value in _without_reserved(attrs).items():
         if not _is_storable(value):
             value = json.dumps(value, default=lambda numpy_value: numpy_value.tolist())
         if not isinstance(value, str):
@@ -356,6 +373,19 @@ def _set_attrs(owner: Any, attrs: dict[str, Any], storage: dict[str, Any]) -> No
         else:
             is_unchanged = raw.decode(errors="replace").replace("\0", "") == value
             _libnetcdf.put_text(owner, name, raw if is_unchanged else value.encode())
+
+
+def _without_reserved(attrs: dict[str, Any]) -> dict[str, Any]:
+    """A classic file or a Zarr store may have such names. They get an underscore at their end."""
+    renamed = {}
+    for given, value in attrs.items():
+        name = given
+        while given in _RESERVED and name in attrs:
+            name += "_"
+        if name != given:
+            warnings.warn(f"netCDF reserves {given!r}, so the file has {name!r}", stacklevel=1)
+        renamed[name] = value
+    return renamed
 
 
 def _is_storable(value: Any) -> bool:

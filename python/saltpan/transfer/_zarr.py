@@ -17,6 +17,7 @@ import zarr
 from zarr.storage import LocalStore
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
+from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._coding import same
 from saltpan.transfer._copying import fixed_width, tile_shape, write_back
 from saltpan.transfer._formats import ZARR_CHUNK, ZARR_METADATA
@@ -148,8 +149,11 @@ def _variable(path: str, array: Any, attrs: dict[str, Any]) -> Variable:
         "fill_value": array.fill_value,
         "variable_width": array.dtype.kind in "OT",
     }
+    if array.shards:
+        storage["shards"] = list(array.shards)
+    data = Chunked(array, array.shape, array.chunks)
     names = tuple(dims) if dims and None not in dims else None
-    return Variable(path, names, array.shape, dtype, attrs, array, storage)
+    return Variable(path, names, array.shape, dtype, attrs, data, storage)
 
 
 def _decode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
@@ -251,6 +255,7 @@ def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
         if missing is not None:
             attrs["_FillValue"] = _encode_fill(missing, dtype)
         options = {"fill_value": storage.get("fill_value", missing), "dimension_names": dims}
+        options["shards"] = tuple(storage.get("shards", ())) or None
     # With no fill value a missing chunk is undefined. And Zarr compares some types loosely.
     if (root.metadata.zarr_format == 2 and missing is None) or dtype.kind in "cV":
         options["config"] = {"write_empty_chunks": True}

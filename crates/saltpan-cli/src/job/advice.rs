@@ -32,7 +32,12 @@ fn for_bytes(job: &JobRecord, all: &Activity) -> String {
     let [ahead, unused, declined] =
         ["prefetched_blocks", "prefetch_wasted_blocks", "prefetch_declined_blocks"]
             .map(|name| total(job, name) as f64);
-    if unused > ahead / 4.0 {
+    if all.written_bytes > 0 && total(job, "commits") == 0 {
+        format!(
+            "It wrote {} and has committed nothing. Unless a write is still open, those were temporaries that did not fit in memory. Work on smaller pieces, or in place, or run fewer processes on each node.",
+            Size(all.written_bytes)
+        )
+    } else if unused > ahead / 4.0 {
         let share = percent(unused / ahead.max(unused));
         format!(
             "{share} of what was fetched ahead was never used. Open ranges that are read in no order with pattern=\"random\"."
@@ -111,7 +116,10 @@ mod tests {
         assert!(advice(&[stalled, read, ("declared_bytes", 100)]).contains("3.0 times"));
         assert!(advice(&[stalled, read, ("declared_bytes", 300)]).contains("more nodes"));
         assert!(advice(&[stalled, ("prefetch_wasted_blocks", 9)]).contains("random"));
-        assert!(advice(&[stalled, ("program_written_bytes", 9)]).contains("scratch"));
+        assert!(advice(&[stalled, ("program_written_bytes", 9)]).contains("temporaries"));
+        assert!(
+            advice(&[stalled, ("program_written_bytes", 9), ("commits", 1)]).contains("scratch")
+        );
         assert!(advice(&[("begin_us", 500_000), ("transactions", 2)]).contains("locks"));
         assert!(advice(&[("end_us", 500_000), ("commits", 400)]).contains("400 commits"));
     }
