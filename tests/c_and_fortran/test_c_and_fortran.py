@@ -217,3 +217,20 @@ def test_a_program_whose_system_call_fails_on_a_view_is_told_why(
     assert stand_ins.command(*command).stdout == "x" * (64 << 20)
     monkeypatch.setenv("SALTPAN_PRELOAD", "none")
     assert "saltpan exec -- PROGRAM" in stand_ins.command(*command, check=False).stderr
+
+
+@pytest.mark.parametrize("source", ["team.c", "team.f90"])
+def test_a_team_carries_on_from_its_last_step(build, stand_ins, pool, tmp_path, source):
+    program = build(f"tests/native/{source}")
+    command = "run", "--ranks", 3, "--name", source, "--", program, tmp_path / "pass"
+    assert stand_ins.command(*command, check=False).returncode == 9
+    assert pool.open("sums")[:].tolist() == [3 + 9] * 3
+    (tmp_path / "pass").touch()
+    stand_ins.command(*command)
+    assert pool.open("sums")[:].tolist() == [3 + 9 + 18 + 30] * 3
+    assert pool.open("sums").attrs["done"] == 1
+
+
+def test_the_c_example_of_a_team(build, stand_ins, pool):
+    stand_ins.command("run", "--ranks", 4, "--", build("examples/heat_team.c"), 101, 30)
+    np.testing.assert_array_equal(pool.open("heat/plate")[:], heated_plate(101, 30))

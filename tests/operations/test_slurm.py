@@ -13,8 +13,9 @@ NETWORK = 'ip link set lo up && ip address add 10.0.0.1/32 dev lo && "$@"'
 
 @pytest.mark.skipif(not os.path.exists("/usr/sbin/slurmctld"), reason="needs Slurm")
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can run slurmd")
-def test_the_slurm_files_work_under_a_real_slurm():
-    scenarios = Path(__file__).parents[1] / "slurm" / "scenarios.py"
+@pytest.mark.parametrize("file", ["scenarios.py", "team_scenarios.py"])
+def test_the_slurm_files_work_under_a_real_slurm(file):
+    scenarios = Path(__file__).parents[1] / "slurm" / file
     namespaces = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
     command = [sys.executable, "-m", "pytest", "-xq", "-p", "no:cacheprovider", scenarios]
     assert subprocess.run([*namespaces, "sh", "-c", NETWORK, "-", *command]).returncode == 0
@@ -55,7 +56,12 @@ _BAD_FAN = " State=IDLE+DRAIN\n Reason=bad fan [root@now]"
         (1, " State=IDLE", " State=IDLE", [f"State=DRAIN Reason={_SILENT}"]),
         (1, " State=IDLE", _BAD_FAN, []),
         (0, *[_BAD_FAN.replace("bad fan", _SILENT)] * 2, ["State=RESUME"]),
-        (0, _BAD_FAN.replace("bad fan", _SILENT), _BAD_FAN.replace("IDLE", "MIXED"), []),
+        (
+            0,
+            _BAD_FAN.replace("bad fan", _SILENT),
+            _BAD_FAN.replace("IDLE", "MIXED"),
+            ["Comment=saltpan: KEEP ON: node 3"],
+        ),
     ],
 )
 def test_the_hook_keeps_a_drain_that_is_ordered_during_its_ping(
@@ -64,6 +70,26 @@ def test_the_hook_keeps_a_drain_that_is_ordered_during_its_ping(
     tools = _TOOLS | {"saltpan": f"cp later facts; echo node 3; exit {status}"}
     updates = _run_hook(tmp_path, tools, facts, later)
     assert updates == [f"update NodeName=m3 {each}" for each in written]
+
+
+@pytest.mark.parametrize(
+    ("state", "option"),
+    [
+        ("IDLE+DRAIN", "--no-wait"),
+        ("ALLOCATED+DRAIN", "--prepare"),
+        ("IDLE+COMPLETING+DRAIN", "--prepare"),
+        ("MIXED", None),
+        ("DOWN+DRAIN", None),
+    ],
+)
+def test_the_hook_prepares_a_drain_at_once_and_completes_it_when_the_machine_is_idle(
+    tmp_path: Path, state: str, option: str | None
+) -> None:
+    facts = f" State={state}\n Reason=see /IDLE DRAIN [root@now]"
+    updates = _run_hook(tmp_path, _TOOLS | {"saltpan": 'echo node 3 "$2"'}, facts, facts)
+    assert updates == [f"update NodeName=m3 Comment=saltpan: KEEP ON: node 3 {option}"] * bool(
+        option
+    )
 
 
 def _run_hook(tmp_path, tools, facts, later) -> list[str]:

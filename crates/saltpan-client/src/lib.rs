@@ -51,6 +51,7 @@ mod restart_wait;
 mod session;
 mod signals;
 pub mod spill;
+pub mod team;
 mod transaction;
 mod trap;
 pub mod trust;

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use saltpan_proto::directory::DrainMode;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
@@ -13,6 +14,7 @@ use crate::connection::{self, Connection};
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
+use crate::team::guard;
 use crate::wire::{unexpected, unpack};
 use crate::{
     ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, Hints, Index, Intent,
@@ -123,7 +125,10 @@ impl Pool {
 
     /// [`Self::change`], for a caller with a further step that may fail after the change is made.
     pub fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
-        let mut change = change.spelled_out();
+        guard::change(self, change.spelled_out(), |change| self.send_change(change))
+    }
+
+    fn send_change(&self, mut change: CatalogChange) -> Result<TxnId> {
         if let CatalogChange::Revise { revision, .. } = &mut change {
             apply_umask(revision);
         }
@@ -171,8 +176,8 @@ impl Pool {
     }
 
     /// Starts draining a node. [`Self::status`] shows the progress.
-    pub fn drain(&self, node: NodeId) -> Result<()> {
-        unpack!(self.call_now(Call::Drain { node })?, Reply::Done => ())
+    pub fn drain(&self, node: NodeId, mode: DrainMode) -> Result<()> {
+        unpack!(self.call_now(Call::Drain { node, mode })?, Reply::Done => ())
     }
 
     /// Puts a draining or drained node back in service.
@@ -240,8 +245,10 @@ impl Pool {
         ranges: &[(Declared, Hints)],
         options: BeginOptions,
     ) -> Result<Transaction> {
-        self.repeating_within(options.timeout, |session, timeout| {
-            self.begin_in(session, ranges, BeginOptions { timeout, ..options })
+        guard::begin(self, ranges, options, |options| {
+            self.repeating_within(options.timeout, |session, timeout| {
+                self.begin_in(session, ranges, BeginOptions { timeout, ..options })
+            })
         })
     }
 
@@ -299,6 +306,7 @@ impl Pool {
             let reply =
                 session.link.call(Call::BeginBatch { txn: remote.handle, thread }, wait_limit)?;
             let begun = unpack!(reply, Reply::Begun { id, version, .. } => (id, version))?;
+            guard::fence_in(self, begun.0);
             Ok(Batch(Transaction::of_batch((&self.connection, session), remote, begun, thread)))
         })
     }

@@ -70,6 +70,7 @@ impl Leader {
             },
             open_writers: self.open_writers,
             membership: self.pool.directory.membership().changed,
+            has_dependants: false,
             has_lapsed_writers: self.has_lapsed_writers,
             programs: self.programs.clone(),
             flash_need: None,
