@@ -15,7 +15,9 @@ mod segment;
 mod tiles;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use imbl::{OrdMap, OrdSet};
 use saltpan_proto::directory::Pin;
 use saltpan_proto::{ArrayId, Error, Result, Version};
 use serde::{Deserialize, Serialize};
@@ -32,32 +34,33 @@ pub(crate) use self::metadata::Metadata;
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
 pub(crate) use self::tiles::TileSegment;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
-use crate::doubts::Doubts;
+use crate::doubts::records::Doubts;
 use crate::index::sets::set_member;
 use crate::series::SeriesTable;
 use crate::tree::Tree;
 use crate::usage::{Account, Cost, LAPSES, Payer, Usage};
 
+/// All that grows with the number of arrays is copied on write, so a clone for a checkpoint is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arrays {
-    by_id: BTreeMap<ArrayId, Array>,
+    by_id: OrdMap<ArrayId, Arc<Array>>,
     pub tree: Tree,
-    with_old_versions: BTreeSet<ArrayId>,
+    with_old_versions: OrdSet<ArrayId>,
     /// Those with overwritten data that no collection has looked at.
-    with_garbage: BTreeSet<ArrayId>,
-    fragmented: BTreeSet<ArrayId>,
-    overlaid: BTreeSet<ArrayId>,
+    with_garbage: OrdSet<ArrayId>,
+    fragmented: OrdSet<ArrayId>,
+    overlaid: OrdSet<ArrayId>,
     pub usage: Usage,
     pub holds: Holds,
     /// No version up to this one is collected, since a silent node may be reading any of them.
     pub kept_through: Option<Version>,
     /// The old versions that snapshots have let go, each with when, and who pays. A reader's pin may not
     /// have been reported yet, so they stay until every node has reported since.
-    let_go: BTreeMap<(ArrayId, Version), (Version, u32)>,
+    let_go: OrdMap<(ArrayId, Version), (Version, u32)>,
     /// The date of the entry that is being applied, in seconds since 1970. No promise depends on it.
     pub unix_s: u64,
     /// What the pinners of each array's old versions were charged at the last collection.
-    charged: BTreeMap<ArrayId, BTreeMap<Payer, Cost>>,
+    charged: OrdMap<ArrayId, BTreeMap<Payer, Cost>>,
     map_entries: u64,
     description_bytes: u64,
     /// The horizon of the last collection.
@@ -77,7 +80,7 @@ pub(crate) struct Arrays {
 
 impl Arrays {
     pub fn get(&self, id: ArrayId) -> Option<&Array> {
-        self.by_id.get(&id)
+        self.by_id.get(&id).map(Arc::as_ref)
     }
 
     /// An array that has not been deleted.
@@ -92,6 +95,18 @@ impl Arrays {
             None => ("array", id.to_string()),
         };
         Error::NotFound(format!("{kind} {name} has been deleted; create it or open it again"))
+    }
+
+    /// Fails for an array or a group that is in doubt. A snapshot's version may be read all the same,
+    /// unless it may have been purged.
+    pub fn check_not_in_doubt(&self, id: ArrayId, read_at: Option<Version>) -> Result<()> {
+        if !self.doubts.has_names() {
+            return Ok(());
+        }
+        match self.get(id).zip(read_at).is_some_and(|(it, at)| it.snapshots.contains_key(&at)) {
+            true => self.doubts.check_not_purged(&self.name(id)),
+            false => self.doubts.check_name(&self.name(id)),
+        }
     }
 
     /// Its name now, or when it was deleted. A batch's staging array has its target's.
@@ -111,13 +126,13 @@ impl Arrays {
         self.usage.recharge(owner_of(&array), Cost::default(), array.owners_cost());
         self.description_bytes += array.description_bytes();
         self.copies.add(&array);
-        self.by_id.insert(array.id, array);
+        self.by_id.insert(array.id, Arc::new(array));
     }
 
     /// Works out anew what each user pays for arrays and their old versions, and forgets all else.
     pub fn recount(&mut self) {
         self.usage = Usage::default();
-        self.description_bytes = self.by_id.values().map(Array::description_bytes).sum();
+        self.description_bytes = self.by_id.values().map(|it| it.description_bytes()).sum();
         let newest = self.by_id.values().map(|array| (owner_of(array), array.owners_cost()));
         let older = self.charged.values().flatten().map(|(&payer, &cost)| (payer, cost));
         newest
@@ -132,7 +147,7 @@ impl Arrays {
 
     /// The one way to change an array, so that the totals and indexes stay true.
     pub fn update(&mut self, id: ArrayId, change: impl FnOnce(&mut Array)) {
-        let Some(array) = self.by_id.get_mut(&id) else { return };
+        let Some(array) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         self.touched.iter_mut().for_each(|touched| _ = touched.insert(id));
         let entries = |array: &Array| {
             (array.map.live.entries() + array.overlay.live.entries() + array.retired_entries())
@@ -190,7 +205,7 @@ impl Arrays {
 
     /// In order, from `first` on.
     pub fn all_from(&self, first: ArrayId) -> impl Iterator<Item = &Array> {
-        self.by_id.range(first..).map(|(_, array)| array)
+        self.by_id.range(first..).map(|(_, array)| &**array)
     }
 
     pub fn has_overlay(&self, id: ArrayId) -> bool {
@@ -263,12 +278,14 @@ impl Arrays {
         }
         self.horizon = horizon;
         self.holds.collect(horizon);
-        self.let_go.retain(|_, &mut (end, _)| end > horizon);
+        let passed =
+            self.let_go.iter().filter(|(_, (end, _))| *end <= horizon).map(|(&key, _)| key);
+        Vec::from_iter(passed).iter().for_each(|key| _ = self.let_go.remove(key));
         let budget = StepBudget::new(COLLECTION_STEPS, PUBLISHING);
         for _ in 0..self.with_old_versions.len() {
-            let mut in_turn =
-                self.with_old_versions.range(self.next_to_collect..).chain(&self.with_old_versions);
-            let Some(&id) = in_turn.next().filter(|_| !budget.is_spent()) else { break };
+            let old = &self.with_old_versions;
+            let in_turn = old.get_next(&self.next_to_collect).or(old.get_min());
+            let Some(&id) = in_turn.filter(|_| !budget.is_spent()) else { break };
             self.next_to_collect = ArrayId(id.0.wrapping_add(1));
             let pins = self.get(id).map(|it| self.pins_on(it, pins, &budget)).unwrap_or_default();
             self.update(id, |array| {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::sync::Arc;
 
 use saltpan_proto::{ArrayId, ArrayInfo, Conflict, Result, User, Version, check_name};
 
@@ -74,6 +75,7 @@ impl Directory {
         let mut charges = Vec::new();
         for snapshot in self.catalog.snapshots.values_mut() {
             if let Some(ids) = removed.get(&snapshot.version) {
+                let snapshot = Arc::make_mut(snapshot);
                 for &id in ids {
                     self.arrays.let_go(id, snapshot.version, snapshot.owner, self.version);
                 }

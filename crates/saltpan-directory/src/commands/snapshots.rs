@@ -25,11 +25,12 @@ impl Directory {
         }
         let is_hidden = format!("{prefix}/").starts_with(STAGING_PREFIX);
         let all = || self.names().under(prefix, "").take_while(|_| !is_hidden);
-        let kept = || all().filter(|it| it.record.is_group || it.record.may_read(user));
-        let readable = || kept().map(|it| it.record).filter(|it| !it.is_group);
+        let kept =
+            Vec::from_iter(all().filter(|it| it.record.is_group || it.record.may_read(user)));
+        let readable = || kept.iter().map(|it| it.record).filter(|it| !it.is_group);
         let ancestors = self.names().ancestors(prefix);
         let texts =
-            kept().map(|it| it.text_bytes()).chain(ancestors.iter().map(|it| it.text_bytes()));
+            kept.iter().map(|it| it.text_bytes()).chain(ancestors.iter().map(|it| it.text_bytes()));
         self.shares().check_catalog_room(user, user.uid, 0, weight_of_snapshot_of(&name, texts))?;
         self.shares().check_flash(user, user.uid, 0)?;
         // It would keep a version as a view does.
@@ -37,7 +38,7 @@ impl Directory {
             self.shares().check_may_pin(user, array, epoch)?;
         }
         let (mut arrays, mut groups) = (Vec::new(), Vec::new());
-        kept().for_each(|it| match it.record.is_group {
+        kept.into_iter().for_each(|it| match it.record.is_group {
             true => groups.push(it.group_info(true)),
             false => arrays.push(it.array_info(true)),
         });
@@ -66,7 +67,7 @@ impl Directory {
         if !purged.is_empty() {
             self.purged.insert(snapshot.name.clone(), purged);
         }
-        self.catalog.snapshots.insert(snapshot.name.clone(), snapshot);
+        self.catalog.snapshots.insert(snapshot.name.clone(), snapshot.into());
     }
 
     pub(crate) fn delete_snapshot(

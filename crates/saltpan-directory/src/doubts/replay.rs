@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use saltpan_proto::directory::{Command, Maintenance};
 use saltpan_proto::{ArrayId, CatalogChange, Doubt, GroupInfo, SnapshotInfo, TxnId, Version};
 
-use super::{Other, Record, outermost_first, with_inner};
+use super::records::{Other, Record, outermost_first, with_inner};
 use crate::Directory;
 use crate::arrays::Arrays;
 use crate::outcomes::{Outcomes, TxnState};

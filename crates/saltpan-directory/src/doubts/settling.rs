@@ -7,7 +7,7 @@ use saltpan_proto::{
     SnapshotInfo, User, Version,
 };
 
-use super::{Other, Record};
+use super::records::{Other, Record};
 use crate::Directory;
 use crate::arrays::{Array, Metadata};
 use crate::budget::StepBudget;
@@ -87,7 +87,8 @@ impl Directory {
     fn is_back(&self, deleted: &SnapshotInfo) -> bool {
         let doubts = &self.arrays.doubts;
         let in_doubt = doubts.open.values().flat_map(Record::deleted);
-        let mut all = self.catalog.snapshots.get(&deleted.name).into_iter().chain(in_doubt);
+        let mut all =
+            self.catalog.snapshots.get(&deleted.name).map(|it| &**it).into_iter().chain(in_doubt);
         all.any(|it| it.name == deleted.name && it.version == deleted.version)
     }
 

@@ -2,10 +2,27 @@
 
 use std::collections::BTreeSet;
 
-pub(crate) fn set_member<T: Ord>(set: &mut BTreeSet<T>, value: T, is_member: bool) {
-    if is_member {
-        set.insert(value);
-    } else {
-        set.remove(&value);
+use imbl::OrdSet;
+
+pub(crate) fn set_member<T>(set: &mut impl IndexSet<T>, value: T, is_member: bool) {
+    set.set(value, is_member);
+}
+
+pub(crate) trait IndexSet<T> {
+    fn set(&mut self, value: T, is_member: bool);
+}
+
+impl<T: Ord> IndexSet<T> for BTreeSet<T> {
+    fn set(&mut self, value: T, is_member: bool) {
+        _ = if is_member { self.insert(value) } else { self.remove(&value) };
+    }
+}
+
+impl<T: Ord + Clone> IndexSet<T> for OrdSet<T> {
+    /// Even a change that does nothing would copy the nodes that a clone shares.
+    fn set(&mut self, value: T, is_member: bool) {
+        if self.contains(&value) != is_member {
+            _ = if is_member { self.insert(value) } else { self.remove(&value) };
+        }
     }
 }

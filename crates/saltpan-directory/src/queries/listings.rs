@@ -64,7 +64,7 @@ impl Directory {
                 return Page { items, is_last: false };
             }
             bytes += ITEM_BYTES + name.len();
-            let SnapshotInfo { owner, version, created_s, .. } = *snapshot;
+            let SnapshotInfo { owner, version, created_s, .. } = **snapshot;
             let (name, arrays) = (name.clone(), snapshot.arrays.len() as u64);
             items.push(SnapshotSummary { name, owner, version, created_s, arrays });
         }

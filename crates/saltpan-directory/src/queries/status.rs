@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::Pin;
 use saltpan_proto::status::{DirectoryStatus, LockCursor, LockPage, LockStatus, OldVersion};
+use saltpan_proto::{ArrayId, ArrayInfo, SnapshotInfo, Version};
 
 use super::loss_report::{LossReport, MAX_LISTED};
 use crate::Directory;
+use crate::arrays::Epoch;
 
 /// How many under-protected series are looked at for the names of their arrays.
 const MAX_SERIES_NAMED: usize = 32 << 10;
@@ -77,15 +79,41 @@ impl Directory {
         LockPage { locks, next: claims.next().map(|(request, place, _)| (request.ticket, place)) }
     }
 
+    /// It starts from the arrays that have changed, since a snapshot may have millions that have not.
     fn kept_by_snapshots(&self) -> impl Iterator<Item = OldVersion> {
+        let has_any = !self.catalog.snapshots.is_empty();
+        let kept = self.arrays.old().take_while(|_| has_any).flat_map(|array| {
+            let has_changed = |at: &&Version| array.epoch(**at).is_some_and(Epoch::has_ended);
+            array.snapshots.keys().filter(has_changed).map(|&at| (at, array.id))
+        });
+        let mut changed = BTreeMap::<_, BTreeSet<_>>::new();
+        kept.take(MAX_LISTED).for_each(|(at, id)| _ = changed.entry(at).or_default().insert(id));
         self.catalog.snapshots.values().flat_map(move |snapshot| {
-            snapshot.arrays.iter().filter_map(move |info| {
+            let found = changed.get(&snapshot.version).map(|ids| self.find_in(snapshot, ids));
+            found.into_iter().flatten().filter_map(move |info| {
                 let pin = Pin { array: info.id, version: snapshot.version, uid: snapshot.owner };
                 let old = self.old_version(pin, || format!("snapshot {:?}", snapshot.name))?;
                 // An array that was replaced has since been moved to a hidden name.
                 Some(OldVersion { array: info.spec.name.clone(), ..old })
             })
         })
+    }
+
+    /// Some arrays of a snapshot, in its order. It is read whole only if one has been renamed.
+    fn find_in<'a>(
+        &self,
+        snapshot: &'a SnapshotInfo,
+        ids: &BTreeSet<ArrayId>,
+    ) -> Vec<&'a ArrayInfo> {
+        let all = &snapshot.arrays;
+        let place = |&id: &ArrayId| {
+            let name = self.arrays.name(id);
+            all.binary_search_by(|it| it.spec.name.cmp(&name)).ok().filter(|&at| all[at].id == id)
+        };
+        match ids.iter().map(place).collect::<Option<BTreeSet<_>>>() {
+            Some(places) => places.into_iter().map(|at| &all[at]).collect(),
+            None => all.iter().filter(|it| ids.contains(&it.id)).collect(),
+        }
     }
 
     /// Describes what a pin holds, if the array has changed since.

@@ -90,7 +90,7 @@ impl<'a> Names<'a> {
     pub fn snapshot(self, name: &str) -> Result<&'a SnapshotInfo> {
         check_name(name)?;
         self.arrays.doubts.check_snapshot(Some(name))?;
-        self.catalog.snapshots.get(name).ok_or_else(|| {
+        self.catalog.snapshots.get(name).map(|it| &**it).ok_or_else(|| {
             Error::NotFound(format!("there is no snapshot {name:?}; see `saltpan snapshot ls`"))
         })
     }

@@ -5,17 +5,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::{
-    Coding, FlashNeed, Heartbeat, Maintenance, Pin, PinReport, REBOOT_GRACE,
+    Coding, FlashNeed, Heartbeat, Maintenance, Pin, PinReport, REBOOT_GRACE, heartbeat_interval,
 };
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 
 use crate::Directory;
 
-/// Eight of the slowest heartbeats. With an election on top, locks are still freed within 10 s.
+/// Four of the slowest heartbeats. With an election on top, locks are still freed within 10 s.
 const LEASE: Duration = Duration::from_secs(4);
-/// A node that has been silent for this long is probed.
-const OVERDUE: Duration = Duration::from_millis(750);
+/// A node whose heartbeat is this late is probed.
+const LATE: Duration = Duration::from_millis(350);
 pub(super) const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
 /// A node finds what does not fit by asking for verdicts.
 const MAX_QUEUED_GARBAGE: usize = 32_768;
@@ -51,6 +51,8 @@ impl NodeReport {
 pub(super) struct Leases {
     leases: BTreeMap<NodeId, NodeReport>,
     membership: Version,
+    /// For how long a node of this pool may be silent before it is probed.
+    overdue_after: Duration,
     /// The membership that each node last reported before its lease ended, if this leader heard it.
     last_knew: BTreeMap<NodeId, Option<Version>>,
     /// Before when nothing more is to be proposed about a node.
@@ -64,6 +66,7 @@ impl Leases {
         if std::mem::replace(&mut self.membership, membership.changed) == membership.changed {
             return;
         }
+        self.overdue_after = heartbeat_interval(membership.members.len()) + LATE;
         let ended =
             self.leases.extract_if(.., |&node, it| !directory.nodes.is_alive(node, it.incarnation));
         self.last_knew.extend(ended.map(|(node, it)| (node, it.report.map(|it| it.membership))));
@@ -103,14 +106,15 @@ impl Leases {
     }
 
     pub fn silent(&self, now: Duration) -> impl Iterator<Item = NodeId> {
-        let overdue = self.leases.iter().filter(move |(_, lease)| now >= lease.heard + OVERDUE);
+        let overdue =
+            self.leases.iter().filter(move |(_, lease)| now >= lease.heard + self.overdue_after);
         overdue.map(|(&node, _)| node)
     }
 
     /// Counts only while the node is silent: otherwise the failed probe may be of its last incarnation.
     pub fn note_probed(&mut self, now: Duration, node: NodeId, probed: Probed) {
         if let Some(lease) = self.leases.get_mut(&node) {
-            lease.probed = (now >= lease.heard + OVERDUE).then_some(probed);
+            lease.probed = (now >= lease.heard + self.overdue_after).then_some(probed);
         }
     }
 

@@ -23,6 +23,19 @@ fn a_lease_ends_after_four_seconds_of_silence_or_sooner_if_nothing_listens() {
 }
 
 #[test]
+fn in_a_pool_of_any_size_a_node_is_overdue_only_after_its_next_heartbeat_was_due() {
+    for nodes in [3, 1900] {
+        let mut leader = Leader::new(Pool::new(nodes));
+        leader.silent.extend(0..nodes);
+        leader.run_ms(heartbeat_interval(nodes as usize).as_millis() as u64 + 250);
+        assert_eq!(leader.scheduler.silent_nodes(leader.now), []);
+        leader.run_ms(200);
+        assert_eq!(leader.scheduler.silent_nodes(leader.now).len(), nodes as usize);
+    }
+    assert_eq!(heartbeat_interval(100_000), Duration::from_secs(1));
+}
+
+#[test]
 fn hazard_10_a_paused_leader_or_a_clock_jump_expires_nobody() {
     let mut leader = Leader::new(Pool::new(3));
     for now_s in [5000, 10, 86_400] {

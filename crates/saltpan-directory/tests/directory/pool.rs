@@ -1,8 +1,9 @@
 //! A directory with nodes in it, and short ways to say what they would say.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use saltpan_directory::{Directory, first_allowance, next_allowance};
+use saltpan_directory::{Directory, Frozen, first_allowance, next_allowance};
 use saltpan_proto::directory::*;
 use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::*;
@@ -72,6 +73,8 @@ pub struct Pool {
     /// The entries since [`Self::start_tail`].
     pub tail: Option<Vec<(Version, Command, u64)>>,
     counter: u64,
+    /// A frozen copy from the last [`Self::restore`], and how it encoded then.
+    frozen: Option<Arc<(Frozen, Vec<u8>)>>,
 }
 
 impl Pool {
@@ -521,5 +524,9 @@ impl Pool {
         let restored = codec::decode(&codec::encode(&self.directory)).expect("it decodes");
         assert!(self.directory == restored, "a snapshot changed the directory");
         self.directory = restored;
+        let frozen = Arc::new((self.directory.freeze(), codec::encode(&self.directory).to_vec()));
+        if let Some(last) = self.frozen.replace(frozen) {
+            assert!(codec::encode(&last.0) == last.1, "a frozen copy has changed");
+        }
     }
 }

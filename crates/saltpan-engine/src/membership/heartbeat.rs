@@ -7,6 +7,7 @@ use std::time::Duration;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, Membership, NodeState, PeerReport, Query,
+    heartbeat_interval, least_heartbeat_interval,
 };
 use saltpan_proto::{Incarnation, NodeId, Result};
 use tokio::time::{sleep, timeout};
@@ -19,7 +20,6 @@ use crate::maintenance::{self, TaskRunner};
 use crate::node::Node;
 use crate::slowness::watch;
 
-const INTERVAL: Duration = Duration::from_millis(400);
 const HURRIED: Duration = Duration::from_millis(30);
 /// While large writes wait for their old versions to be collected.
 const COLLECTING: Duration = Duration::from_millis(10);
@@ -155,13 +155,13 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
 
         let expects_garbage = node.lease.expects_garbage(node.host.now());
         let wanted = if reply.hurry && expects_garbage { COLLECTING } else { HURRIED };
-        let least = shortest_interval(node.roster.membership().members.len());
+        let members = node.roster.membership().members.len();
+        let (least, usual) = (least_heartbeat_interval(members), heartbeat_interval(members));
         let shortest = wanted.max(least);
         let rest = async {
             sleep(shortest).await;
             if !reply.hurry && !expects_garbage {
-                let _ =
-                    timeout(INTERVAL.saturating_sub(shortest), node.lease.news.notified()).await;
+                let _ = timeout(usual.saturating_sub(shortest), node.lease.news.notified()).await;
             }
         };
         let new_pins = async {
@@ -184,9 +184,4 @@ fn holds_writes_of(node: &Node, membership: &Membership) -> Option<Vec<(NodeId, 
         let writers = node.garbage_candidates.writers().into_iter();
         writers.filter(|&(id, _)| !state(id).is_some_and(NodeState::serves)).collect()
     })
-}
-
-/// Even when every node hurries, the leader hears no more than 2,500 beats a second.
-fn shortest_interval(members: usize) -> Duration {
-    Duration::from_micros(400) * members as u32
 }

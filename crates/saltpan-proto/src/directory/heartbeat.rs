@@ -17,6 +17,17 @@ pub const REBOOT_GRACE: Duration = Duration::from_secs(600);
 /// Likewise for a stand-in, of which only a process can restart.
 pub const RESTART_GRACE: Duration = Duration::from_secs(10);
 
+/// The least time between two heartbeats of a node in a pool of so many members. Up to 2,500 members,
+/// the leader hears no more than 2,500 a second. Beyond, it hears more, since a lease is no longer.
+pub fn least_heartbeat_interval(members: usize) -> Duration {
+    Duration::from_micros(400) * members.min(2500) as u32
+}
+
+/// The time between two heartbeats of a node that has no news.
+pub fn heartbeat_interval(members: usize) -> Duration {
+    least_heartbeat_interval(members).max(Duration::from_millis(400))
+}
+
 /// A version of an array that something is reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pin {

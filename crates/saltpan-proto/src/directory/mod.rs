@@ -15,7 +15,7 @@ pub use command::{
 };
 pub use heartbeat::{
     Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, REBOOT_GRACE, RESTART_GRACE,
-    Rewrite, SLOW_FLASH_LATENCY, Task,
+    Rewrite, SLOW_FLASH_LATENCY, Task, heartbeat_interval, least_heartbeat_interval,
 };
 pub use membership::{Member, Membership, NodeState};
 pub use query::{
