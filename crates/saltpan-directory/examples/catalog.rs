@@ -64,7 +64,7 @@ fn main() {
     apply(directory, Command::Ready { node: NODE, incarnation: INCARNATION });
     timed(&format!("make {arrays} arrays"), || (0..arrays).for_each(|it| create(directory, it)));
     checkpoint(directory, arrays);
-    let snapshot = CatalogChange::Snapshot { name: "all".into(), prefix: "cmip".into() };
+    let snapshot = CatalogChange::CreateSnapshot { name: "all".into(), prefix: "cmip".into() };
     timed("a named snapshot of them all", || change(directory, snapshot));
     checkpoint(directory, arrays + 1000);
 }
