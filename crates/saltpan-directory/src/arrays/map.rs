@@ -350,8 +350,25 @@ impl VersionedMap {
             .map(|it| &it.tile)
     }
 
+    /// Whether a page of `bytes` would look through more than so many tiles.
+    pub fn has_more_tiles(&self, version: Version, bytes: &Range<u64>, most: usize) -> bool {
+        let retired = (version < self.last_death).then(|| self.retired.tiles(version));
+        let all = retired.into_iter().flatten().chain([self.live.tiles()]);
+        all.flat_map(|tiles| tiles::near(tiles, bytes, 0).flatten()).nth(most).is_some()
+    }
+
     /// The parts of a version's tiles that `cutter` has too. Too few if the budget runs out.
     pub fn tiles_under(&self, version: Version, cutter: &Tile, budget: &StepBudget) -> Vec<Tile> {
+        self.tiles_meeting(version, cutter, budget).into_iter().map(|(_, part)| part).collect()
+    }
+
+    /// Likewise, each after its whole tile.
+    pub fn tiles_meeting(
+        &self,
+        version: Version,
+        cutter: &Tile,
+        budget: &StepBudget,
+    ) -> Vec<(&Tile, Tile)> {
         let (grid, span) = (self.live.grid(), &cutter.span);
         let bounds = grid.bounds(cutter);
         let retired = (version < self.last_death).then(|| self.retired.tiles(version));
@@ -361,7 +378,7 @@ impl VersionedMap {
             .filter(|it| grid.may_meet(it.tile.corners(), &bounds) && budget.try_spend(TILE_STEPS))
             .filter_map(|it| Some((it, grid.restrict(&it.tile, &bounds, span)?)));
         let all = self.live.tiles_under(cutter, budget).into_iter().chain(retired);
-        all.filter(|(it, _)| it.is_seen_by(version)).map(|(_, part)| part).collect()
+        all.filter(|(it, _)| it.is_seen_by(version)).map(|(it, part)| (&it.tile, part)).collect()
     }
 
     /// The start of `bytes`, which is not empty, at a version that is kept: how far the answer

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use saltpan_proto::directory::MapPage;
-use saltpan_proto::{ArrayId, Piece, Version};
+use saltpan_proto::{ArrayId, Piece, Selection, Tile, Version};
 
 use super::{Array, VersionedMap};
+use crate::budget::StepBudget;
 
 /// Each array comes with the start of the reader's epoch. Later changes to a map, within that epoch,
 /// are those of a batch that is not yet visible.
@@ -13,6 +14,9 @@ pub(crate) struct MapAt<'a> {
     pub array: (&'a Array, Version),
     pub staged: Option<(&'a Array, Version)>,
 }
+
+/// The runs and the tiles of each layer, the lowest first.
+type Layers = ([Vec<Piece>; 3], [Vec<Tile>; 3]);
 
 impl MapAt<'_> {
     /// The array and the version by which nodes cache it. Equal names mean equal maps.
@@ -30,7 +34,7 @@ impl MapAt<'_> {
 
     /// The start of `bytes`, which is not empty, without the descriptors of its series.
     pub fn page(&self, mut covers: Range<u64>, tiles_from: Option<u64>, as_of: Version) -> MapPage {
-        let (mut runs, mut tiles): ([Vec<_>; 3], [Vec<_>; 3]) = Default::default();
+        let (mut runs, mut tiles): Layers = Default::default();
         for (((_, map), from), runs) in self.layers().zip(&mut runs) {
             (covers, *runs) = map.page(from, covers);
         }
@@ -41,11 +45,44 @@ impl MapAt<'_> {
             more_tiles = more_tiles.into_iter().chain(more).min();
         }
         let more_tiles = more_tiles.filter(|&it| it < covers.end);
+        let may_lack_tiles = more_tiles.or(tiles_from).is_some();
+        MapPage { more_tiles, ..self.assemble(covers, (runs, tiles), may_lack_tiles, as_of) }
+    }
+
+    /// A [boxed](MapPage::is_boxed) page for a `selection`, which is `range` as a tile. `None` if it
+    /// has more runs in its span than a page takes, or if the budget runs out.
+    pub fn boxed_page(
+        &self,
+        range: &Tile,
+        selection: &Selection,
+        as_of: Version,
+        budget: &StepBudget,
+    ) -> Option<MapPage> {
+        let (mut runs, mut tiles): Layers = Default::default();
+        for (layer, ((_, map), from)) in self.layers().enumerate() {
+            let (covers, mut pieces) = map.page(from, range.span.clone());
+            (budget.try_spend(8 * pieces.len() as u64) && covers == range.span).then_some(())?;
+            pieces.retain(|piece| selection.touches(piece.bytes.clone()));
+            runs[layer] = pieces;
+            tiles[layer]
+                .extend(map.tiles_meeting(from, range, budget).iter().map(|it| it.0.clone()));
+        }
+        let page = self.assemble(range.span.clone(), (runs, tiles), false, as_of);
+        (!budget.is_spent()).then_some(MapPage { is_boxed: true, ..page })
+    }
+
+    /// An upper layer's runs are given as tiles wherever they `may_hide_tiles`.
+    fn assemble(
+        &self,
+        covers: Range<u64>,
+        (runs, mut tiles): Layers,
+        mut may_hide_tiles: bool,
+        as_of: Version,
+    ) -> MapPage {
         let grid = self.array.0.map.live.grid().clone();
         let clipped =
             |runs: &[Piece]| Vec::from_iter(runs.iter().filter_map(|it| it.clip(&covers)));
         let mut pieces = clipped(&runs[0]);
-        let mut may_hide_tiles = more_tiles.or(tiles_from).is_some();
         for layer in 1..runs.len() {
             may_hide_tiles |= !tiles[layer - 1].is_empty();
             if may_hide_tiles {
@@ -55,7 +92,18 @@ impl MapAt<'_> {
             }
         }
         let ([tiles, overlay, staged], series) = (tiles, Vec::new());
-        MapPage { covers, pieces, tiles, overlay, staged, more_tiles, as_of, grid, series }
+        MapPage {
+            covers,
+            pieces,
+            tiles,
+            overlay,
+            staged,
+            more_tiles: None,
+            as_of,
+            grid,
+            series,
+            is_boxed: false,
+        }
     }
 }
 

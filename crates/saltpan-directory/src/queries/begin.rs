@@ -8,6 +8,7 @@ use saltpan_proto::{
     ArrayId, ArrayInfo, ArraySpec, Error, Index, Intent, Opened, Result, Selection, Source, Version,
 };
 
+use super::boxed_pages::BoxedPages;
 use crate::Directory;
 use crate::arrays::{Array, Arrays, Epoch, MapAt, PAGE_PIECES};
 use crate::budget::{ANSWERING, LEVEL_STEPS, RANGE_STEPS, StepBudget};
@@ -36,6 +37,7 @@ struct FirstPages {
     pieces: usize,
     /// The maps, each at a version, whose changes it has.
     changed: Vec<(ArrayId, Version)>,
+    boxed: BoxedPages,
 }
 
 impl FirstPages {
@@ -120,7 +122,12 @@ impl Directory {
                 begun.unchecked.push(begun.ranges.len());
             }
             let span = opened.selection.span();
-            let cached = cached.filter(|_| id == array.id && reads);
+            let add_series = |page| self.with_series(page);
+            let boxed = reads.then(|| {
+                pages.boxed.page((&map, self.version), &opened.selection, budget, add_series)
+            });
+            let (uses_cache, boxed) = (matches!(boxed, Some(None)), boxed.flatten());
+            let cached = cached.filter(|_| id == array.id && uses_cache);
             let older = cached.filter(|&cached| cached < map_version);
             let is_short = span.end - span.start <= SHORT_RANGE_BYTES;
             let most = if is_short { MAX_CHANGES_FOR_SHORT_RANGE } else { usize::MAX };
@@ -137,18 +144,17 @@ impl Directory {
             let has_changes = older.is_some() && pages.changed.contains(&(id, map_version));
             let is_cached = cached == Some(map_version)
                 || (has_changes && !is_short && !declared.intent.writes());
-            let needs_map = reads && !is_cached && pages.wants(id, map_version, span.start);
+            let needs_map = uses_cache && !is_cached && pages.wants(id, map_version, span.start);
             let page = needs_map.then(|| self.page(&map, span.clone(), None));
-            if let Some(MapPage { covers, pieces, tiles, overlay, staged, more_tiles, .. }) = &page
-            {
+            if let Some(page @ MapPage { covers, more_tiles, .. }) = &page {
                 pages.given.push((id, map_version, covers.clone()));
                 pages.pieces += if covers.end < span.end || more_tiles.is_some() {
                     PAGE_PIECES
                 } else {
-                    pieces.len() + tiles.len() + overlay.len() + staged.len()
+                    page.entries()
                 };
             }
-            begun.first_pages.push(page);
+            begun.first_pages.push(boxed.or(page));
             begun.map_versions.push(map_version);
             begun.ranges.push(opened);
             begun.part.iter_mut().for_each(|part| part.arrays.push(id));
@@ -248,7 +254,10 @@ impl Directory {
     }
 
     fn page(&self, map: &MapAt, bytes: Range<u64>, tiles_from: Option<u64>) -> MapPage {
-        let page = map.page(bytes, tiles_from, self.version);
+        self.with_series(map.page(bytes, tiles_from, self.version))
+    }
+
+    fn with_series(&self, page: MapPage) -> MapPage {
         let tiles = page.tiles.iter().chain(&page.overlay).chain(&page.staged).map(|it| it.source);
         let sources = page.pieces.iter().map(|it| it.source).chain(tiles);
         let ids: BTreeSet<_> = sources.filter_map(Source::series).collect();

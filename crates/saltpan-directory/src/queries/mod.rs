@@ -1,6 +1,7 @@
 //! Answers to questions. None of them changes anything.
 
 pub(crate) mod begin;
+mod boxed_pages;
 mod listings;
 pub(crate) mod loss_report;
 mod shown;

@@ -550,3 +550,67 @@ fn a_range_that_steps_over_very_many_lost_tiles_stays_readable() {
     let lost = pool.begin(array, Index(vec![Axis::ALL, last_is_lost]), None).err();
     assert_eq!(lost, Some(Error::RangeLost { array: "a".into(), bytes: 119_998..119_999 }));
 }
+
+const CROWDED_SHAPE: [u64; 3] = [2, 36, 36];
+
+fn box_among_many() -> impl Strategy<Value = Index> {
+    let stretch = |length: u64| {
+        let part = (0..length as i64, 1..7i64).prop_map(|(at, len)| Axis::range(at, at + len));
+        prop_oneof![5 => part, 1 => Just(Axis::ALL)]
+    };
+    CROWDED_SHAPE.map(stretch).prop_map(|axes| Index(axes.into()))
+}
+
+/// An array of 324 tiles, each with bytes in both rows.
+fn crowded_array(pool: &mut Pool) -> ArrayId {
+    let array = pool.create(spec("a", &CROWDED_SHAPE));
+    for nth in 0..18 * 18 {
+        let [y, x] = [nth / 18, nth % 18].map(|it| Axis::range(2 * it, 2 * it + 2));
+        write_tile(pool, array, &Index(vec![Axis::ALL, y, x]), 0..8, false);
+    }
+    array
+}
+
+#[test]
+fn a_range_among_many_tiles_is_given_only_those_that_it_meets() {
+    let mut pool = Pool::new(3);
+    let array = crowded_array(&mut pool);
+    for (stretch, tiles) in [(Axis::range(9, 10), 1), (Axis::range(7, 11), 9)] {
+        let index = Index(vec![Axis::ALL, stretch, stretch]);
+        let page = pool.begin(array, index, None).unwrap().first_pages.remove(0).unwrap();
+        assert_eq!((page.is_boxed, page.entries(), page.series.len()), (true, tiles, tiles));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn a_boxed_page_maps_its_range_as_the_whole_map_does_at_every_version(
+        writes in prop::collection::vec((box_among_many(), 0..5u8), 0..12),
+        ranges in prop::collection::vec(box_among_many(), 20),
+    ) {
+        let mut pool = Pool::new(3);
+        let array = crowded_array(&mut pool);
+        let mut versions = vec![pool.version()];
+        for (index, kind) in writes {
+            let len = index.resolve(&CROWDED_SHAPE, 1).unwrap().0.len();
+            write_tile(&mut pool, array, &index, 0..len, kind == 0);
+            versions.push(pool.version());
+        }
+        let mut boxed = 0;
+        for version in versions {
+            let whole = read(&pool, array, version, 0..CROWDED_SHAPE.iter().product()).unwrap();
+            for index in &ranges {
+                let mut begun = pool.begin(array, index.clone(), Some(version)).unwrap();
+                let Some(page) = begun.first_pages.remove(0).filter(|it| it.is_boxed) else { continue };
+                let (selection, mut places) = (&begun.ranges[0].selection, vec![None; whole.len()]);
+                prop_assert_eq!(&page.covers, &selection.span());
+                paint(page, 0, &mut places);
+                prop_assert!(selection.runs().flatten().all(|at| places[at as usize] == whole[at as usize]));
+                boxed += 1;
+            }
+        }
+        prop_assert!(boxed > 0);
+    }
+}

@@ -68,13 +68,16 @@ impl MapCache {
         self.arrays.get(&array).map(|cached| cached.map.changed)
     }
 
-    /// The map that last changed at `version`, with `page` added to it.
+    /// The map that last changed at `version`, with `page` added to it. A boxed page is not shared.
     pub fn adopt(
         &mut self,
         array: ArrayId,
         version: Version,
         page: Option<MapPage>,
     ) -> Arc<ArrayMap> {
+        if page.as_ref().is_some_and(|page| page.is_boxed) {
+            return self.private_from(array, page);
+        }
         self.clock += 1;
         let map = match self.arrays.get_mut(&array) {
             Some(cached) if cached.map.changed == version => {

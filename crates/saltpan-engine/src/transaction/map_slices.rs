@@ -149,6 +149,7 @@ mod tests {
             grid,
             as_of,
             more_tiles,
+            is_boxed: false,
         })
     }
 

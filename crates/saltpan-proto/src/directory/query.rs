@@ -191,9 +191,17 @@ pub struct MapPage {
     /// The descriptors of the short series that the page names. Nodes keep the long ones from one
     /// version to the next, so they ask for those by themselves.
     pub series: Vec<Arc<Series>>,
+    /// It speaks only for the bytes of the range that it came with, so no other may use it. It covers
+    /// that range's whole span.
+    pub is_boxed: bool,
 }
 
 impl MapPage {
+    /// How many pieces and tiles it lists.
+    pub fn entries(&self) -> usize {
+        self.pieces.len() + self.tiles.len() + self.overlay.len() + self.staged.len()
+    }
+
     /// Takes in the answer that goes on from [`Self::more_tiles`]. A tile that had not been sent may
     /// have been cut into runs since the last answer, so each brings its pieces, and the new ones count.
     ///
