@@ -73,6 +73,14 @@ impl Observation<'_> {
             return Some(Step::Settle);
         }
         let wanted = self.wanted();
+        // Directory-only nodes have taken every place.
+        if !wanted.contains(&leader) && !self.is_leaving(leader) {
+            let is_ready =
+                |it: &&NodeId| voter_set.voters.contains(it) && self.caught_up.contains_key(it);
+            if let Some(&successor) = wanted.iter().find(is_ready) {
+                return Some(Step::HandOver(successor));
+            }
+        }
         if let Some(learner) = voter_set.learners().find(|node| !wanted.contains(node)) {
             return Some(Step::DropLearner(learner));
         }
@@ -85,11 +93,16 @@ impl Observation<'_> {
         (voters != voter_set.voters && can_agree).then_some(Step::ChangeVoters(voters))
     }
 
-    /// The best voters: those that are fit, spread over the most domains with the fewest moves.
+    /// The best voters: those that are fit, spread over the most domains, directory-only if possible,
+    /// and with the fewest moves.
     fn wanted(&self) -> BTreeSet<NodeId> {
-        let up = self.membership.members.iter().filter(|(_, member)| member.state == NodeState::Up);
-        let mut candidates: BTreeSet<NodeId> = up.map(|(&node, _)| node).collect();
-        candidates.extend(&self.voter_set.voters);
+        let electable = self.membership.electable(None);
+        let ready = electable
+            .filter(|(node, it)| it.state == NodeState::Up || self.voter_set.voters.contains(node));
+        let mut candidates: BTreeSet<NodeId> = ready.map(|(node, _)| node).collect();
+        candidates.extend(
+            self.voter_set.voters.iter().filter(|it| !self.membership.members.contains_key(it)),
+        );
         candidates.retain(|&node| self.is_fit(node));
         let mut wanted = BTreeSet::new();
         while wanted.len() < VOTERS {
@@ -97,6 +110,7 @@ impl Observation<'_> {
                 let crowd = wanted.iter().filter(|&&other| self.share_domain(node, other)).count();
                 (
                     crowd,
+                    !self.is_directory_only(node),
                     node != self.leader,
                     !self.voter_set.votes(node),
                     !self.voter_set.contains(node),
@@ -133,6 +147,10 @@ impl Observation<'_> {
     fn is_leaving(&self, node: NodeId) -> bool {
         let state = self.membership.members.get(&node).map(|member| member.state);
         matches!(state, Some(NodeState::Draining | NodeState::Drained))
+    }
+
+    fn is_directory_only(&self, node: NodeId) -> bool {
+        self.membership.members.get(&node).is_some_and(|member| member.is_directory_only())
     }
 
     fn is_fit(&self, node: NodeId) -> bool {
@@ -174,6 +192,28 @@ mod tests {
 
     proptest! {
         #[test]
+        fn directory_only_nodes_get_the_votes(are_dedicated in prop::collection::vec(any::<bool>(), 5..14)) {
+            let member = |(node, &is_dedicated): (u32, &bool)| (NodeId(node), Member {
+                address: String::new(),
+                domain: node.to_string(),
+                incarnation: Incarnation(1),
+                instance: 1,
+                state: NodeState::Up,
+                capacity_bytes: u64::from(!is_dedicated),
+            });
+            let members = (0..).zip(&are_dedicated).map(member).collect();
+            let membership = Membership { members, ..Membership::default() };
+            let mut voter_set = VoterSet { voters: (0..5).map(NodeId).collect(), ..VoterSet::default() };
+            voter_set.addresses = voter_set.voters.iter().map(|&node| (node, String::new())).collect();
+
+            settle(&mut voter_set, &membership);
+
+            let voting = voter_set.voters.iter().filter(|it| are_dedicated[it.0 as usize]).count();
+            prop_assert_eq!(voting, are_dedicated.iter().filter(|&&it| it).count().min(VOTERS));
+            prop_assert!(voter_set.voters.len() == VOTERS && voter_set.learners().next().is_none());
+        }
+
+        #[test]
         fn hazard_2_voters_settle_on_the_most_domains_and_leave_draining_nodes(
             nodes in prop::collection::vec((0..6u8, 0..6u8), 1..12),
             voters in 1..=VOTERS,
@@ -188,7 +228,7 @@ mod tests {
                     1 => NodeState::Draining,
                     _ => NodeState::Up,
                 },
-                capacity_bytes: 0,
+                capacity_bytes: 1 << 30,
             };
             let members = (0..).map(NodeId).zip(nodes.iter().map(member)).collect();
             let membership = Membership { members, ..Membership::default() };

@@ -41,7 +41,7 @@ pub(crate) struct Lapse {
 pub(crate) struct Nodes {
     pub membership: Membership,
     pub records: BTreeMap<NodeId, NodeRecord>,
-    /// The least that any member would give the directory, since any may have to vote.
+    /// The least memory that any member which may have to vote would give the directory.
     pub room_bytes: u64,
     /// The flash of all members together.
     pub flash_bytes: u64,
@@ -80,7 +80,7 @@ impl Nodes {
 
     pub fn up(&self) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.membership.members.iter().map(|(&node, member)| (node, member));
-        members.filter(|(_, member)| member.state == NodeState::Up)
+        members.filter(|(_, member)| member.takes_shards())
     }
 
     /// The membership without those members that have been as they are since `known`.
@@ -100,7 +100,7 @@ impl Nodes {
     fn shared_domains(&self) -> BTreeMap<NodeId, NodeId> {
         let mut domains = BTreeMap::<_, Vec<_>>::new();
         for (&node, member) in &self.membership.members {
-            if member.state != NodeState::Drained {
+            if member.is_storage_node() {
                 domains.entry(&member.domain).or_default().push(node);
             }
         }
@@ -108,22 +108,25 @@ impl Nodes {
         shared.flat_map(|nodes| nodes.iter().map(|&node| (node, nodes[0]))).collect()
     }
 
-    pub fn least_room_bytes(&self) -> u64 {
-        let members = self.records.iter();
-        let staying = members.filter(|&(&node, _)| self.state(node) != Some(NodeState::Drained));
-        staying.map(|(_, record)| record.directory_bytes).min().unwrap_or(0)
+    /// The least room of any node that may have to vote, once the one that is `leaving` has gone.
+    pub fn least_room_bytes(&self, leaving: Option<NodeId>) -> u64 {
+        let electable = self.membership.electable(leaving);
+        electable
+            .filter_map(|(node, _)| Some(self.records.get(&node)?.directory_bytes))
+            .min()
+            .unwrap_or(0)
     }
 
     pub fn total_flash_bytes(&self) -> u64 {
         let members = self.membership.members.values();
-        let staying = members.filter(|member| member.state != NodeState::Drained);
+        let staying = members.filter(|member| member.is_storage_node());
         staying.fold(0, |sum, member| sum.saturating_add(member.capacity_bytes))
     }
 
     pub fn liveness(&self) -> Liveness {
         let members = &self.membership.members;
-        let in_pool = members.values().filter(|member| member.state != NodeState::Drained).count();
-        let serving = members.iter().filter(|(_, member)| member.state.serves());
+        let in_pool = members.values().filter(|member| member.is_storage_node()).count();
+        let serving = members.iter().filter(|(_, it)| it.state.serves() && it.is_storage_node());
         let leaving = self.records.iter().filter(|(_, record)| record.drain.is_some());
         Liveness {
             serving: serving.map(|(&node, _)| node).collect(),

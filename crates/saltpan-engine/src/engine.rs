@@ -105,13 +105,13 @@ impl Engine {
         &self.0.network
     }
 
-    /// The other nodes that are in service, with their addresses.
+    /// The other storage nodes that are in service, with their addresses.
     pub fn peers(&self) -> Vec<(NodeId, String)> {
         let membership = self.0.roster.membership();
         let others = membership
             .members
             .iter()
-            .filter(|&(&id, member)| id != self.node() && member.state == NodeState::Up);
+            .filter(|&(&id, member)| id != self.node() && member.takes_shards());
         others.map(|(&id, member)| (id, member.address.clone())).collect()
     }
 

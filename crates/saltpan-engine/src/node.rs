@@ -104,6 +104,11 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// The flash that the pool may count on for shards.
+    pub fn offered_flash_bytes(&self) -> u64 {
+        if self.config.is_directory_only { 0 } else { self.store.capacity_bytes() }
+    }
+
     /// An id for a transaction that will not commit.
     pub fn read_only_id(&self) -> TxnId {
         self.ids.next_read_only(self.config.node, self.lease.incarnation())

@@ -67,7 +67,8 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
     let role = node.control.role();
     let mut counters = node.host.metrics().read();
     counters.insert("flash_used_bytes".into(), node.store.used_bytes());
-    counters.insert("flash_capacity_bytes".into(), node.store.capacity_bytes());
+    counters.insert("flash_capacity_bytes".into(), node.offered_flash_bytes());
+    counters.insert("directory_only".into(), node.config.is_directory_only.into());
     let membership = node.roster.membership();
     let up = membership.members.values().filter(|member| member.state == NodeState::Up);
     counters.insert("nodes_known_up".into(), up.count() as u64);

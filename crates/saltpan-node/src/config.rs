@@ -54,6 +54,11 @@ pub struct Config {
     pub flash: Option<Size>,
     /// The most of `flash` that goes to copies of other nodes' shards, for sweeps that read them again.
     pub flash_cache: Option<Size>,
+    /// Whether it only keeps the range directory: it holds no shards, runs no programs, and is preferred as a voter.
+    // Off by default: it takes a machine away from programs and storage. It keeps their load off the
+    // voters, and lets the directory outgrow the other nodes' memory; no gain in speed was measured. Set
+    // it on five or more nodes of a pool of thousands, or for a large catalog. See journal/directory-only-nodes.md.
+    pub directory_only: Option<bool>,
     /// A memory cgroup that the node shares with its programs. It is only ever read.
     // Off by default: only the site can put the node and its programs in one cgroup. It lets the
     // node go by the kernel's own count instead of adding up resident sizes; that gain was not

@@ -31,6 +31,9 @@ impl Directory {
 
     fn check_room_without(&self, node: NodeId) -> Result<()> {
         let members = &self.nodes.membership.members;
+        if members.get(&node).is_some_and(|member| member.is_directory_only()) {
+            return self.check_directory_fits_without(node);
+        }
         let others: Vec<_> =
             self.nodes.up().filter(|&(other, _)| other != node).map(|(_, member)| member).collect();
         let mut domains: BTreeSet<_> = others.iter().map(|member| &member.domain).collect();
@@ -59,6 +62,18 @@ impl Directory {
                 "draining node {node} would leave {} MiB of flash for {} MiB of data; add a node or delete arrays first",
                 offered >> 20,
                 held >> 20
+            )));
+        }
+        Ok(())
+    }
+
+    fn check_directory_fits_without(&self, node: NodeId) -> Result<()> {
+        let room_bytes = self.nodes.least_room_bytes(Some(node));
+        if room_bytes < self.nodes.room_bytes.min(self.footprint_bytes()) {
+            return Err(Error::NoSpace(format!(
+                "draining node {node} would move its vote to a node with {} MiB for a directory of {} MiB; add a directory-only node first",
+                room_bytes >> 20,
+                self.footprint_bytes() >> 20
             )));
         }
         Ok(())

@@ -133,7 +133,7 @@ impl Directory {
         change(&mut member.state, record);
         record.changed = self.version;
         self.nodes.membership.changed = self.version;
-        self.nodes.room_bytes = self.nodes.least_room_bytes();
+        self.nodes.room_bytes = self.nodes.least_room_bytes(None);
         self.nodes.flash_bytes = self.nodes.total_flash_bytes();
         self.series.set_liveness(self.nodes.liveness());
     }

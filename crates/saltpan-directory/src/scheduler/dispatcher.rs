@@ -193,7 +193,7 @@ impl Dispatcher {
     ) -> Vec<(u64, Task)> {
         let waiting = self.passed_on.extract_if((node, 0)..=(node, u64::MAX), |_, _| true);
         let mut tasks: Vec<_> = waiting.map(|((_, number), task)| (number, task)).collect();
-        if directory.nodes.state(node) != Some(NodeState::Up) {
+        if !directory.membership().members.get(&node).is_some_and(|it| it.takes_shards()) {
             return tasks;
         }
         let count = self.assignments.room_on(node).min(wanted as usize).min(self.repair.share());

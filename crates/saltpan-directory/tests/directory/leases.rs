@@ -295,3 +295,28 @@ fn a_collection_names_one_pin_for_each_epoch_and_user() {
     assert_eq!(named.max(), Some(2));
     assert!(pins.iter().all(|(_, pin)| leader.pool.map(array, pin.version, 0..100).is_ok()));
 }
+
+#[test]
+fn five_directory_only_nodes_let_the_directory_outgrow_the_others_and_must_then_stay_five() {
+    let mut pool = Pool::default();
+    let start = |pool: &mut Pool, node, flash_bytes, room_bytes| {
+        let mut join = pool.join_command(node);
+        let Command::Join { capacity_bytes, directory_bytes, .. } = &mut join else { panic!() };
+        (*capacity_bytes, *directory_bytes) = (flash_bytes, room_bytes);
+        pool.must(join);
+        pool.must(Command::Ready { node: NodeId(node), incarnation: pool.incarnation(node) });
+    };
+    let fits = |pool: &mut Pool, names: std::ops::Range<u32>| {
+        let create = |nth| CatalogChange::Create { spec: spec(&format!("a{nth}"), &[1]), mode: 0 };
+        names.map(create).all(|change| pool.catalog(0, change).is_ok())
+    };
+    (0..3).for_each(|node| start(&mut pool, node, 1 << 30, 1 << 20));
+    (3..7).for_each(|node| start(&mut pool, node, 0, 1 << 30));
+    assert!(!fits(&mut pool, 0..500));
+    start(&mut pool, 7, 0, 1 << 30);
+    assert!(fits(&mut pool, 500..1000));
+    assert!(matches!(pool.drain(7), Err(Error::NoSpace(_))));
+    start(&mut pool, 8, 0, 1 << 30);
+    assert!(pool.drain(7).is_ok());
+    assert!(matches!(pool.drain(6), Err(Error::NoSpace(_))));
+}

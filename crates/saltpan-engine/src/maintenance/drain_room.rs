@@ -76,7 +76,7 @@ struct Taker {
 impl Plan {
     fn new(membership: &Membership, held: &BTreeMap<NodeId, u64>, drained: NodeId) -> Self {
         let members = membership.members.iter();
-        let up = members.filter(|&(&id, it)| id != drained && it.state == NodeState::Up);
+        let up = members.filter(|&(&id, it)| id != drained && it.takes_shards());
         let domains: BTreeMap<_, _> = up.clone().rev().map(|(&id, it)| (&it.domain, id)).collect();
         let by_domain = domains.len() > TOLERATED_LOSSES.into();
         let takers = up.map(|(&id, member)| {

@@ -70,7 +70,7 @@ async fn join(node: &Node) -> Result<Incarnation> {
             instance,
             address: config.address.clone(),
             domain: config.domain.clone(),
-            capacity_bytes: node.store.capacity_bytes(),
+            capacity_bytes: node.offered_flash_bytes(),
             directory_bytes: config.directory_bytes,
         }
     };

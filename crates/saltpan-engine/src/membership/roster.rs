@@ -142,7 +142,7 @@ impl Roster {
 
     /// Whether the node takes new shards.
     pub fn is_up(&self, node: NodeId) -> bool {
-        self.state(node) == Some(NodeState::Up)
+        self.membership.borrow().members.get(&node).is_some_and(|member| member.takes_shards())
     }
 
     /// Whether the node's shards count as copies.

@@ -25,7 +25,9 @@ pub(crate) fn has_lost_writer(membership: &Membership, txn: TxnId) -> bool {
 /// The nodes in service, in the order in which they are offered a series' shards. Every failure domain
 /// has a turn before any has a second.
 pub(crate) fn ranked_takers(membership: &Membership, series: SeriesId) -> Vec<NodeId> {
-    let mut takers = Vec::from_iter(membership.members.iter().filter(|(_, it)| it.state.serves()));
+    let mut takers = Vec::from_iter(
+        membership.members.iter().filter(|(_, it)| it.state.serves() && it.is_storage_node()),
+    );
     takers.sort_by_cached_key(|(id, _)| xxh3_64_with_seed(&id.0.to_le_bytes(), series.0[0].into()));
     let mut turns = BTreeMap::new();
     let with_turn = takers.into_iter().map(|(&id, member)| {

@@ -150,8 +150,7 @@ fn on_flash(bytes: u64) -> u64 {
 
 fn count_nodes_out(node: &Node) -> usize {
     let membership = node.roster.membership();
-    let states = membership.members.values().map(|it| it.state);
-    states.filter(|it| !matches!(it, NodeState::Up | NodeState::Drained)).count()
+    membership.members.values().filter(|it| it.is_storage_node() && !it.takes_shards()).count()
 }
 
 /// What is here of a user's transactions whose nodes have lost their leases.

@@ -20,7 +20,7 @@ fn contents(nodes: usize) -> Vec<u8> {
 }
 
 /// Each node writes a stripe to two of its copysets.
-async fn fill(nodes: &[Node]) {
+pub async fn fill(nodes: &[Node]) {
     let data = contents(nodes.len());
     create(&nodes[0].engine, data.len()).await;
     for (node, start) in nodes.iter().chain(nodes).zip((0..).step_by(STRIPE_BYTES)) {
@@ -30,17 +30,17 @@ async fn fill(nodes: &[Node]) {
     }
 }
 
-async fn check(asked: &Node, nodes: usize) -> Result<()> {
+pub async fn check(asked: &Node, nodes: usize) -> Result<()> {
     let txn = begin(&asked.engine, Intent::Read, 0..nodes * SLAB_BYTES).await?;
     assert!(read(&txn).await? == contents(nodes));
     Ok(())
 }
 
-async fn status(asked: &Node) -> DirectoryStatus {
+pub async fn status(asked: &Node) -> DirectoryStatus {
     asked.engine.status().await.directory.unwrap()
 }
 
-async fn wait_s(seconds: u64) {
+pub async fn wait_s(seconds: u64) {
     sleep(Duration::from_secs(seconds)).await;
 }
 

@@ -43,8 +43,25 @@ pub struct Member {
     pub instance: u64,
     /// Its standing.
     pub state: NodeState,
-    /// The flash that it offers.
+    /// The flash that it offers for shards. None if it is [directory-only](Self::is_directory_only).
     pub capacity_bytes: u64,
+}
+
+impl Member {
+    /// Whether it only keeps the directory, and so holds no shards and runs no programs.
+    pub fn is_directory_only(&self) -> bool {
+        self.capacity_bytes == 0
+    }
+
+    /// Whether it is one of the nodes over which shards are spread, even if it is away.
+    pub fn is_storage_node(&self) -> bool {
+        self.state != NodeState::Drained && !self.is_directory_only()
+    }
+
+    /// Whether it may be given new shards now.
+    pub fn takes_shards(&self) -> bool {
+        self.state == NodeState::Up && !self.is_directory_only()
+    }
 }
 
 /// Every node that has ever joined.
@@ -62,10 +79,23 @@ pub struct Membership {
 }
 
 impl Membership {
+    /// The members that may be made voters, besides one that is `leaving`. If there are enough
+    /// directory-only ones, then no other may, and the directory can outgrow the others' memory.
+    pub fn electable(&self, leaving: Option<NodeId>) -> impl Iterator<Item = (NodeId, &Member)> {
+        let members = self.members.iter().map(|(&node, member)| (node, member));
+        let staying = members
+            .filter(move |&(node, it)| Some(node) != leaving && it.state != NodeState::Drained);
+        let directory_only = staying
+            .clone()
+            .filter(|(_, it)| it.is_directory_only() && it.state != NodeState::Draining);
+        let are_enough = directory_only.count() >= crate::VOTERS;
+        staying.filter(move |(_, it)| !are_enough || it.is_directory_only())
+    }
+
     /// Whether only two failure domains are up, for want of no more nodes than the pool promises to
     /// carry on without.
     pub fn has_lost_third_domain(&self) -> bool {
-        let staying = || self.members.values().filter(|it| it.state != NodeState::Drained);
+        let staying = || self.members.values().filter(|it| it.is_storage_node());
         let up = staying().filter(|it| it.state == NodeState::Up);
         let domains: BTreeSet<_> = up.map(|it| &it.domain).collect();
         let elsewhere: Vec<_> = staying().filter(|it| !domains.contains(&it.domain)).collect();

@@ -97,7 +97,7 @@ fn lay_ring(membership: &Membership, ring: u64) -> Vec<NodeId> {
     let rank = |id: &NodeId| xxh3_64_with_seed(&id.0.to_le_bytes(), ring);
     let mut domains: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
     for (&id, member) in &membership.members {
-        if member.state != NodeState::Drained {
+        if member.is_storage_node() {
             domains.entry(&member.domain).or_default().push(id);
         }
     }
@@ -288,7 +288,7 @@ impl Candidates<'_> {
 
     fn is_eligible(&self, id: NodeId) -> bool {
         let member = self.membership.members.get(&id);
-        member.is_some_and(|member| member.state == NodeState::Up) && !self.avoid.contains(&id)
+        member.is_some_and(|member| member.takes_shards()) && !self.avoid.contains(&id)
     }
 
     /// With fewer than three domains, holders can only be kept on different nodes.
@@ -335,7 +335,7 @@ mod tests {
             domain: (id % domains).to_string(),
             incarnation: Incarnation(1),
             state: if down.contains(&id) { NodeState::Down } else { NodeState::Up },
-            capacity_bytes: 0,
+            capacity_bytes: 1 << 30,
         };
         Membership {
             members: (0..nodes).map(|id| (NodeId(id), member(id))).collect(),
