@@ -54,6 +54,7 @@ nav:
       - docs/mount.md
       - docs/mpi.md
       - docs/c-and-fortran.md
+      - docs/restarts.md
       - docs/slow-jobs.md
       - docs/api.md
   - For operators:
