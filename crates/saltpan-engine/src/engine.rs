@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
-use saltpan_proto::directory::{
-    Answer, Applied, Command, LockOwner, Maintenance, NodeState, Query,
-};
+use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, Maintenance, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed, check_address};

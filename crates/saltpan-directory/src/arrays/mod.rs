@@ -145,7 +145,17 @@ impl Arrays {
         self.by_id.values().for_each(|array| self.copies.add(array));
     }
 
-    /// The one way to change an array, so that the totals and indexes stay true.
+    /// Has a user's named snapshot hold an array's `version`, or with no user, no longer.
+    pub fn set_snapshot(&mut self, id: ArrayId, version: Version, owner: Option<u32>) {
+        let Some(array) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
+        self.touched.iter_mut().for_each(|touched| _ = touched.insert(id));
+        match owner {
+            Some(uid) => array.snapshots.insert(version, uid),
+            None => array.snapshots.remove(&version),
+        };
+    }
+
+    /// The one way to change anything else of an array, so that the totals and indexes stay true.
     pub fn update(&mut self, id: ArrayId, change: impl FnOnce(&mut Array)) {
         let Some(array) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         self.touched.iter_mut().for_each(|touched| _ = touched.insert(id));

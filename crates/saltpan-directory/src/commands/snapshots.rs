@@ -62,7 +62,7 @@ impl Directory {
         let SnapshotInfo { owner, version, .. } = snapshot;
         self.recharge_snapshot(owner, 0, weight_with(&snapshot, &purged));
         for info in &snapshot.arrays {
-            self.arrays.update(info.id, |array| _ = array.snapshots.insert(version, owner));
+            self.arrays.set_snapshot(info.id, version, Some(owner));
         }
         if !purged.is_empty() {
             self.purged.insert(snapshot.name.clone(), purged);
@@ -113,7 +113,7 @@ impl Directory {
     /// Its arrays no longer keep a snapshot's version.
     pub(crate) fn let_go_of(&mut self, snapshot: &SnapshotInfo) {
         for info in &snapshot.arrays {
-            self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
+            self.arrays.set_snapshot(info.id, snapshot.version, None);
             self.arrays.let_go(info.id, snapshot.version, snapshot.owner, self.version);
         }
     }

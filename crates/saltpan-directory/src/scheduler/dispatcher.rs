@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{NodeState, Task};
+use saltpan_proto::directory::Task;
 use saltpan_proto::{NodeId, Version};
 
 use super::absences::Absences;

@@ -1,6 +1,5 @@
 //! Who may put more on this node's flash.
 
-use saltpan_proto::directory::NodeState;
 use saltpan_proto::share::{
     Limit, OPERATOR_FLASH_PERCENT, Payer, USERS_FLASH_PERCENT, is_within_share,
 };

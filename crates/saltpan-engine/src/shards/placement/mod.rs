@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Membership, NodeState};
+use saltpan_proto::directory::Membership;
 use saltpan_proto::{Layout, NodeId, TOLERATED_LOSSES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -324,7 +324,7 @@ mod study;
 #[cfg(test)]
 mod tests {
     use saltpan_proto::Incarnation;
-    use saltpan_proto::directory::Member;
+    use saltpan_proto::directory::{Member, NodeState};
 
     use super::*;
 
