@@ -55,6 +55,7 @@ nav:
       - docs/mpi.md
       - docs/c-and-fortran.md
       - docs/restarts.md
+      - docs/jobs.md
       - docs/slow-jobs.md
       - docs/api.md
   - For operators:

@@ -30,4 +30,12 @@ bool end(saltpan_txn *txn);
 /* Joins ranks that meet through the pool. `attempt` tells this start of the job from earlier ones. */
 team *join_through_pool(const char *job, const char *attempt, int rank, int size);
 
+/* Joins the team of `saltpan run`. */
+team *join_launched(const char *job);
+/* For that team: enters a loop of steps; commits the open one and gives the next one's number, or -1;
+ * and gives the open one's batch. */
+void begin_steps(int count);
+int next_step(void);
+const char *step_batch(void);
+
 #endif

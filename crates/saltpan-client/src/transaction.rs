@@ -17,6 +17,7 @@ use crate::per_process::ProcessOwned;
 use crate::remote::{Remote, RemoteRange};
 use crate::renewal::{Begun, Renewals};
 use crate::session::Session;
+use crate::team::guard;
 use crate::view::interleaved;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
@@ -157,6 +158,16 @@ impl Transaction {
     /// Its ranges, resolved at that version.
     pub fn ranges(&self) -> &[Opened] {
         &self.opened
+    }
+
+    /// Copies many small runs of a read range out, with few calls to the node.
+    pub fn gather(&self, range: usize, lattice: crate::Lattice<'_>, out: &mut [u8]) -> Result<()> {
+        let open = self.open()?;
+        let range = open.range(range, 0, 0)?;
+        if range.intent.writes() {
+            return Err(Error::BadValue("only a read range can be gathered from".into()));
+        }
+        open.reading(range, |remote, _| crate::gather::read(remote, lattice, out))
     }
 
     /// Copies bytes of a range out, the transaction's own writes included. Of a write-only
@@ -305,6 +316,10 @@ impl Transaction {
 
     /// [`Self::commit`], with a revision that happens with it or refuses it.
     pub fn commit_revised(&self, revision: Option<Revision>) -> Result<Committed> {
+        guard::commit(self.id, revision, |revision| self.send_commit(revision))
+    }
+
+    fn send_commit(&self, revision: Option<Revision>) -> Result<Committed> {
         let deadline = running_time() + END_LIMIT;
         let open = self.end()?.ok_or_else(ended)?;
         if !open.writes() && revision.is_none() {
@@ -339,6 +354,7 @@ impl Transaction {
     /// Ends the transaction and discards its writes. Views that are kept stay readable, with what
     /// they held. Aborting a transaction that has ended does nothing.
     pub fn abort(&self) -> Result<()> {
+        guard::forget(self.id);
         let start = running_time();
         let Some(open) = self.end()? else { return Ok(()) };
         if !open.writes() {

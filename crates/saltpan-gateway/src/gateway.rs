@@ -13,8 +13,10 @@ use crate::config::GatewayConfig;
 use crate::governor::Governor;
 use crate::jobs::Jobs;
 use crate::programs::Programs;
+use crate::session::dependants::Sessions;
 use crate::session::inheritance::Inheritable;
 use crate::session::restart::Restart;
+use crate::teams::Teams;
 use crate::tiers::Tiers;
 
 pub(crate) struct Gateway {
@@ -23,7 +25,9 @@ pub(crate) struct Gateway {
     pub blocks: Arc<BlockCache>,
     pub tiers: Tiers,
     pub programs: Arc<Programs>,
+    pub sessions: Arc<Sessions>,
     pub jobs: Arc<Jobs>,
+    pub teams: Arc<Teams>,
     pub admission: Admission,
     pub blocklist: Blocklist,
     pub inheritable: Inheritable,
@@ -41,15 +45,18 @@ impl Gateway {
         let tiers = Tiers::start(&engine, &blocks, &config)?;
         let account = Arc::new(Account::of_node(host.metrics()));
         let admission = Admission::new(engine.clone(), config.memory_bytes);
-        let jobs = Jobs::start(&engine, &programs, config.memory_bytes);
+        let sessions = Arc::default();
+        let jobs = Jobs::start(&engine, &programs, &sessions, config.memory_bytes);
         let inheritable = Inheritable::default();
         Ok(Self {
             blocklist: Blocklist::new(config.socket.clone()),
+            teams: Teams::start(&engine, config.memory_bytes),
             config,
             engine,
             blocks,
             tiers,
             programs,
+            sessions,
             jobs,
             admission,
             inheritable,

@@ -19,9 +19,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::directory::DrainMode;
 use crate::job::JobRecord;
 use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
+use crate::team::{TeamCall, TeamReply};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
     Doubt, Error, GroupInfo, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision,
@@ -218,7 +220,7 @@ pub enum Call {
     /// The user's own job of this name, or its latest ones; for an operator, anyone's. Answers `Jobs`.
     Jobs { name: Option<String> },
     /// Starts draining a node. Answers `Done`; watch the status for progress.
-    Drain { node: NodeId },
+    Drain { node: NodeId, mode: DrainMode },
     /// Puts a draining or drained node back in service. Answers `Done`.
     Undrain { node: NodeId },
     /// Draws the id of a catalog change, so that the program can ask for its outcome if the node is
@@ -271,6 +273,8 @@ pub enum Call {
     Resume(Resume),
     /// Records a stopped node's new address. For operators. Answers `Done`.
     MoveNode { node: NodeId, address: String },
+    /// A call of a job's rank or launcher. Answers `Team`.
+    Team(TeamCall),
     /// Holds back the repair of these nodes' shards, or with 0 ends that. Answers `Done`.
     Hold { nodes: Vec<NodeId>, for_s: u32 },
     /// Begins a transaction over one range that the same user had at an earlier process of this node.
@@ -389,4 +393,5 @@ pub enum Reply {
     Doubts(Vec<Doubt>),
     Accepted(Accepted),
     Resumed(Resumed),
+    Team(TeamReply),
 }

@@ -180,7 +180,7 @@ impl Pool {
     }
 
     pub fn drain(&mut self, node: u32) -> Result<Applied> {
-        self.apply(Command::Drain { node: NodeId(node), user: user(0) })
+        self.apply(Command::Drain { node: NodeId(node), mode: Default::default(), user: user(0) })
     }
 
     pub fn txn(&mut self, node: u32) -> TxnId {
@@ -217,6 +217,7 @@ impl Pool {
         let owner = LockOwner { pid: 7, thread };
         self.apply(Command::Lock(LockRequest {
             may_wait: false,
+            despite_drain: false,
             txn,
             user: user(1),
             owner,
@@ -249,6 +250,7 @@ impl Pool {
             ranges,
             batch,
             may_wait: false,
+            despite_drain: false,
         }));
         txn
     }
