@@ -24,6 +24,9 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [map-slices](map-slices.md) | How do lookups survive thousands of commits a second? |
 | [waiting-for-memory](waiting-for-memory.md) | Where do a small commit's 30 µs go, and a small update's? |
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
+| [maps-by-box](maps-by-box.md) | How does a read among 32,768 tiles learn only of its own? |
+| [large-catalog](large-catalog.md) | What does the leader's thread do that grows with the catalog? |
+| [directory-only-nodes](directory-only-nodes.md) | What does a pool of 2,500 nodes need from its voters? |
 | [cuts](cuts.md) | How do tiles land on other writes without ever being refused? |
 | [overlays](overlays.md) | How do a thousand ranks commit tiles over slabs without a million cuts? |
 | [pages-in-several-answers](pages-in-several-answers.md) | Why did a few pages of a field of 3,000 tiles read as zeros? |

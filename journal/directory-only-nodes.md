@@ -1,0 +1,32 @@
+# What does a pool of 2,500 nodes need from its voters?
+
+## Heartbeats
+
+A node rested for at least 400 µs for each member, so that the leader heard 2,500 beats a second at most. The leader probed any node that had been
+silent for 750 ms. From 1,875 members on, every sound node was overdue before each beat, and at 10,000 its lease would have ended.
+
+| Option | |
+|---|---|
+| Beat every 400 ms at any size | 6,250 beats a second at 2,500 nodes, on the thread that commits. |
+| Let the interval, the mark and the lease all grow | A lease over 4 s, with an election on top, no longer frees locks within 10 s. |
+| **The interval grows to 1 s, and the mark lies 350 ms behind it** | Up to 1,000 nodes nothing changes. At 2,500 a dead node is probed 600 ms later than before. Beyond, the leader hears more beats. |
+
+Both ends now take the interval from one function in `proto`. The directory's test runs a leader with 1,900 members.
+
+## Voters that do nothing else
+
+| Option | |
+|---|---|
+| A drained node that may vote | Placement already leaves such a node out. But so do the recovery poll and the watermarks, and they must count every voter. |
+| A new `NodeState` | It is lost when the node goes down, just when the counts of missing storage nodes need it. |
+| **A member that offers no flash** | `Join` already records the flash on offer, and no real node offered under 8 MiB. Nothing stored changes. To consensus it is a member like any other. |
+
+Everything that counts or chooses holders asks `Member::is_storage_node` or `takes_shards`. So two storage nodes beside five voters keep two copies, and are not under-protected.
+
+The directory's room was the least of all members, since any might have to vote. With five directory-only members, only they are electable, and the room is the least of theirs.
+One that is down still counts, or its loss would shrink the room and move its vote to a node that cannot hold the directory. The price is four voters until it returns, unless there is a sixth.
+
+The leader used to be always among the wanted voters. Now five others can take every place, so it hands over, and is then replaced like any voter.
+
+**Not done.** The engine's tests cover this on the fake network, with a lost leader and two lost storage nodes. The seeded simulation has no such nodes yet, since its programs and
+its final reads use every node. No speed was measured, and no pool of 2,500 has run.
