@@ -214,6 +214,25 @@ def test_kept_views_survive_a_clean_restart(five):
     assert program.finish().split() == expected
 
 
+def test_hundreds_of_views_survive_where_faults_come_by_a_signal(five, monkeypatch):
+    monkeypatch.setenv("SALTPAN_FAULTS", "signal")
+    code = """
+    a, rows = pool.create("a", (300, 1 << 19), "u2"), []
+    for n in range(len(a)):
+        with a.write(n) as row:
+            row[:] = n + 1
+        rows.append(row)
+    print("kept"); input()
+    print(all(row.min() == row.max() == n + 1 for n, row in enumerate(rows)))
+    """
+    program = five.start(NODE, code)
+    program.hear()
+    restart(five)
+    restart(five)
+    program.tell()
+    assert program.finish() == "True"
+
+
 _STEPPER = """
     import select
     arrays, step, repeats = [pool.open("even"), pool.open("odd")], 0, 0

@@ -102,6 +102,11 @@ impl Engine {
         Handover::of(&self.0, all).await
     }
 
+    /// Waits until the node is in service, and fails if the directory has been rebuilt since `from` began.
+    pub async fn check_same_history(&self, from: TxnId) -> Result<()> {
+        returning::check_same_history(&self.0, from).await
+    }
+
     /// Begins again what the transaction `from` of an earlier process read, once the node is in service.
     pub async fn read_again(&self, from: TxnId, request: BeginRequest) -> Result<Transaction> {
         returning::read_again(&self.0, from, request).await

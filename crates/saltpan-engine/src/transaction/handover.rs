@@ -83,6 +83,19 @@ pub struct Unclaimed {
     pub txn: Transaction,
 }
 
+impl Unclaimed {
+    /// Whether it shows only its own writes, and so needs no map from the directory.
+    pub fn is_self_contained(&self) -> bool {
+        self.txn.ranges.iter().all(|range| range.map.is_none())
+    }
+
+    /// Its transaction, under an id of the node's present incarnation.
+    pub fn claim(mut self) -> Transaction {
+        self.txn.id = self.txn.node.read_only_id();
+        self.txn
+    }
+}
+
 impl Handover {
     /// Describes transactions that take no more calls, each with the name of its first range and its
     /// process. They must not be dropped afterwards, which would free their shards.

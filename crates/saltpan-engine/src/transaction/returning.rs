@@ -47,11 +47,7 @@ pub(crate) async fn read_again(
     from: TxnId,
     request: BeginRequest,
 ) -> Result<Transaction> {
-    node.lease.ready().await;
-    // A rebuilt directory may lack the commit that the version stood for.
-    if node.control.last_rebuild().is_some_and(|(first, _)| from.incarnation < first) {
-        return Err(Error::Unavailable("the directory has been rebuilt since; begin again".into()));
-    }
+    check_same_history(node, from).await?;
     begin(node, request, None).await
 }
 
@@ -74,4 +70,14 @@ pub(crate) async fn adopt_batch(
     let job = Job::adopt(node, txn, incarnation, (user.uid, owner))?;
     node.count("batches_adopted", 1);
     Ok(batch_of_job(node, job, version, user, owner))
+}
+
+/// Waits until the node is in service, and fails if the directory has been rebuilt since `from` began.
+/// It may then lack the commit that a version stood for, and would show older bytes.
+pub(crate) async fn check_same_history(node: &Node, from: TxnId) -> Result<()> {
+    node.lease.ready().await;
+    if node.control.last_rebuild().is_some_and(|(first, _)| from.incarnation < first) {
+        return Err(Error::Unavailable("the directory has been rebuilt since; begin again".into()));
+    }
+    Ok(())
 }

@@ -94,10 +94,23 @@ pub(super) fn inherit(session: &Session, handle: Handle, from: TxnId, range: u32
 
 pub(super) fn reclaim(session: Arc<Session>, handle: Handle, claim: Claim) -> Result<Work> {
     let reservation = session.transactions.reserve(handle, 1)?;
-    let use_of = move |writable| [RangeUse { hints: claim.hints, writable, placed: !writable }];
-    if let Some(txn) = session.gateway.restart.take(session.user.uid, &claim) {
-        let uses = use_of(txn.is_writable(0));
-        return Ok(future::ready(open(&session, reservation, txn, &uses)).boxed());
+    let (forgotten, hints) = (reservation.forgotten.clone(), claim.hints);
+    let work = async move {
+        let txn = find_claimed(&session, claim).await?;
+        let writable = txn.is_writable(0);
+        open(&session, reservation, txn, &[RangeUse { hints, writable, placed: !writable }])
+    };
+    Ok(until_cancelled(work.boxed(), forgotten, FORGOTTEN))
+}
+
+/// The range as the last process handed it over, or else begun again.
+async fn find_claimed(session: &Session, claim: Claim) -> Result<Transaction> {
+    let (restart, uid) = (&session.gateway.restart, session.user.uid);
+    if !restart.is_self_contained(uid, &claim) {
+        session.gateway.engine.check_same_history(claim.from).await?;
+    }
+    if let Some(txn) = restart.take(uid, &claim) {
+        return Ok(txn);
     }
     let ReadRange { array, index, version } = claim.reads.ok_or_else(|| {
         let node = session.gateway.engine.node();
@@ -113,12 +126,7 @@ pub(super) fn reclaim(session: Arc<Session>, handle: Handle, claim: Claim) -> Re
         batch: None,
         may_defer_lock: false,
     };
-    let forgotten = reservation.forgotten.clone();
-    let work = async move {
-        let txn = session.gateway.engine.read_again(claim.from, request).await?;
-        open(&session, reservation, txn, &use_of(false))
-    };
-    Ok(until_cancelled(work.boxed(), forgotten, FORGOTTEN))
+    session.gateway.engine.read_again(claim.from, request).await
 }
 
 /// Hands the program a transaction that the engine has begun.

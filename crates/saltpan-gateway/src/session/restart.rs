@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use saltpan_engine::{Engine, Handover, Transaction, Unclaimed};
 use saltpan_proto::TxnId;
@@ -75,6 +74,14 @@ impl Restart {
         }
     }
 
+    /// False if a claim is for a range that is kept, and that shows committed bytes.
+    pub(super) fn is_self_contained(&self, uid: u32, claim: &Claim) -> bool {
+        self.kept
+            .lock()
+            .get(&(uid, (claim.from, claim.range)))
+            .is_none_or(|it| it.range.is_self_contained())
+    }
+
     /// Gives a user a range of theirs, once. A store that the node had started on may have changed its
     /// slot, or have been overtaken, so a program that would send such a one again gets nothing.
     pub(super) fn take(&self, uid: u32, claim: &Claim) -> Option<Transaction> {
@@ -82,7 +89,7 @@ impl Restart {
         claim
             .resends_from
             .is_none_or(|first| kept.last_store < Some(first))
-            .then_some(kept.range.txn)
+            .then(|| kept.range.claim())
     }
 
     /// Must come before a call is started. Keep the result until its answer is written. Once the node is
@@ -133,8 +140,7 @@ impl Restart {
         let (mut all, mut last_stores) = (Vec::new(), HashMap::new());
         for (pid, txn) in &open {
             // A store that ends from now on would be answered, and be missing from the handover.
-            if txn.ranges.iter().all(|range| range.write_order.after_all().now_or_never().is_some())
-            {
+            if txn.ranges.iter().all(|range| range.write_order.is_idle()) {
                 let id = txn.engine.id();
                 all.push(((id, 0), *pid, &txn.engine));
                 let ids = txn.ranges.iter().map(|range| range.last_store.load(Ordering::SeqCst));

@@ -61,6 +61,12 @@ impl WriteOrder {
         self.after(self.queue.lock().issued)
     }
 
+    /// Whether they are.
+    pub fn is_idle(&self) -> bool {
+        let issued = self.queue.lock().issued;
+        *self.finished.borrow() >= issued
+    }
+
     /// Whether every store succeeded. One that failed or was cancelled has finished, but not succeeded.
     pub fn all_fulfilled(&self) -> bool {
         self.queue.lock().unfulfilled == 0

@@ -8,15 +8,16 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use saltpan_consensus::Control;
-use saltpan_engine::Engine;
+use saltpan_engine::{Engine, Unclaimed};
 use saltpan_flash::{DirectDisk, ShardStore, StoreConfig};
-use saltpan_gateway::GatewayConfig;
-use saltpan_proto::{NodeId, PoolId};
+use saltpan_gateway::{GatewayConfig, LastStores};
+use saltpan_proto::{NodeId, PoolId, TxnId, User};
 use saltpan_runtime::{Host, Metrics};
 use tempfile::TempDir;
 use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
 
 use crate::program::Program;
 use crate::wires::{Meddling, Plug, Wires};
@@ -37,6 +38,7 @@ pub struct Pool {
 struct Node {
     dir: PathBuf,
     engine: Engine,
+    stop: CancellationToken,
     gateway: JoinHandle<std::io::Result<saltpan_gateway::Parting>>,
 }
 
@@ -103,6 +105,24 @@ impl Pool {
         *self.wires.meddling.lock() = meddling;
     }
 
+    /// Stops a gateway cleanly, and starts another that has been handed these temporaries of root's.
+    pub fn restart_gateway(&mut self, node: usize, spills: &[TxnId]) {
+        let Node { dir, engine, stop, gateway } = self.nodes.remove(node);
+        stop.cancel();
+        let parting = self.runtime.block_on(gateway).expect("it ends").expect("it had started");
+        fs::remove_file(dir.join("socket")).expect("it is ours");
+        let (root, _entered) =
+            (User { uid: 0, gids: vec![0], operator: true }, self.runtime.enter());
+        let spill = |&id| Unclaimed {
+            name: (id, 0),
+            uid: 0,
+            pid: 0,
+            txn: engine.spill(&root, MIB).expect("a spill"),
+        };
+        let left = (spills.iter().map(spill).collect(), parting.last_stores);
+        self.nodes.insert(node, start_gateway(dir, engine, left));
+    }
+
     pub fn stop_gateway(&mut self, node: usize) {
         self.nodes[node].gateway.abort();
         let _ = self.runtime.block_on(&mut self.nodes[node].gateway);
@@ -135,7 +155,11 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
         ..saltpan_engine::Config::new(node, address, MEMORY_BYTES)
     };
     let engine = Engine::start(host, network, control, store, config);
+    start_gateway(dir, engine, Default::default())
+}
 
+fn start_gateway(dir: PathBuf, engine: Engine, left: (Vec<Unclaimed>, LastStores)) -> Node {
+    let stop = CancellationToken::new();
     fs::write(dir.join("memory.current"), "0").expect("a file");
     fs::write(dir.join("memory.stat"), "").expect("a file");
     let listener = UnixListener::bind(dir.join("socket")).expect("a socket");
@@ -152,8 +176,8 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
         engine.clone(),
         listener,
         config,
-        Default::default(),
-        std::future::pending(),
+        left,
+        stop.clone().cancelled_owned(),
     );
-    Node { gateway: tokio::spawn(serve), dir, engine }
+    Node { gateway: tokio::spawn(serve), dir, engine, stop }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, SealFlags};
 use rustix::process::{Gid, Uid};
-use saltpan_proto::local::{Call, HeapClaim, Reply, ToNode};
+use saltpan_proto::local::{Call, Claim, HeapClaim, RangeRef, Reply, ToNode};
 use saltpan_proto::{ArraySpec, CatalogChange, Error, Index, Intent, NodeId};
 
 use crate::pool::{CACHE_BLOCKS, MIB, Pool, wait_until};
@@ -250,4 +250,27 @@ fn holes_of_the_cache_that_a_program_reads_are_not_taken_for_blocks() {
     pool.set_used_bytes(0, 9 * MIB);
     wait_until("a measurement", || pool.counter(0, "memory_used_bytes") >= 9 * MIB);
     assert!(pool.counter(0, "cache_bytes") <= CACHE_BLOCKS * MIB);
+}
+
+#[test]
+fn a_range_is_handed_over_once_to_its_own_user_who_repeats_no_started_store() {
+    let mut pool = Pool::start(1);
+    let mut owner = pool.connect(0);
+    let [first, second] = [100, 101].map(|txn| {
+        let begun = owner.call(Call::BeginSpill { txn, bytes: MIB });
+        let Ok(Reply::Begun { id, .. }) = begun else { panic!("{begun:?}") };
+        let (range, packed) = (RangeRef { txn, range: 0 }, vec![0..1, 2..3]);
+        let store = owner.send(Call::Store { range, packed, slot: 0 });
+        assert_eq!(owner.answer(store), Ok(Reply::Done));
+        (id, store)
+    });
+    pool.restart_gateway(0, &[first.0, second.0]);
+    let is_given = |from, resends_from| {
+        let claim = Claim { from, range: 0, hints: Default::default(), resends_from, reads: None };
+        pool.connect(0).call(Call::Reclaim { txn: 1, claim: claim.into() }).is_ok()
+    };
+    as_second_user(2000, || assert!(!is_given(first.0, None)));
+    assert!(is_given(first.0, Some(first.1 + 1)));
+    assert!(!is_given(first.0, None));
+    assert!(!is_given(second.0, Some(second.1)));
 }
