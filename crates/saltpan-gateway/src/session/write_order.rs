@@ -69,8 +69,8 @@ impl WriteOrder {
 
     /// Whether they are.
     pub fn is_idle(&self) -> bool {
-        let issued = self.queue.lock().issued;
-        *self.finished.borrow() >= issued
+        let queue = self.queue.lock();
+        queue.finished >= queue.issued
     }
 
     /// Whether every store succeeded. One that failed or was cancelled has finished, but not succeeded.
