@@ -19,6 +19,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::directory::DrainMode;
 use crate::job::JobRecord;
 use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
@@ -42,6 +43,15 @@ pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
 /// The size of the cache's and the workspace's address space. Only slots in use take memory.
 pub const ARENA_BYTES: u64 = 1 << 40;
+
+/// Two slots can share a huge page, of this size.
+pub const HUGE_PAGE_BYTES: u64 = 2 * BLOCK_BYTES;
+
+/// A node with less memory uses no huge pages, of which some are always half empty.
+pub const LEAST_NODE_FOR_HUGE_PAGES: u64 = 1 << 30;
+
+/// The most blocks in one [`Call::PinCached`].
+pub const MAX_BLOCKS_OF_CALL: u64 = 64;
 
 /// The most runs in one [`Call::Gather`] or [`Call::Scatter`].
 pub const MAX_RUNS_OF_CALL: usize = 256;
@@ -219,7 +229,7 @@ pub enum Call {
     /// The user's own job of this name, or its latest ones; for an operator, anyone's. Answers `Jobs`.
     Jobs { name: Option<String> },
     /// Starts draining a node. Answers `Done`; watch the status for progress.
-    Drain { node: NodeId },
+    Drain { node: NodeId, mode: DrainMode },
     /// Puts a draining or drained node back in service. Answers `Done`.
     Undrain { node: NodeId },
     /// Draws the id of a catalog change, so that the program can ask for its outcome if the node is
@@ -276,6 +286,8 @@ pub enum Call {
     Team(TeamCall),
     /// Holds back the repair of these nodes' shards, or with 0 ends that. Answers `Done`.
     Hold { nodes: Vec<NodeId>, for_s: u32 },
+    /// Pins those of some blocks of a read-only range that are cached, and fetches none. Answers `PinnedRun`.
+    PinCached { range: RangeRef, blocks: Range<u64> },
     /// Begins a transaction over one range that the same user had at an earlier process of this node.
     /// Like one from `Inherit`, it is never committed. Answers `Begun`.
     Reclaim { txn: Handle, claim: Box<Claim> },
@@ -392,5 +404,7 @@ pub enum Reply {
     Doubts(Vec<Doubt>),
     Accepted(Accepted),
     Resumed(Resumed),
+    /// The slot of each block, as in `Pinned`. The list ends early where blocks are not cached.
+    PinnedRun(Vec<Option<u32>>),
     Team(TeamReply),
 }

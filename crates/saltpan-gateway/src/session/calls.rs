@@ -59,6 +59,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::Reclaim { txn, claim } => beginning::reclaim(shared, txn, *claim),
         Call::BeginSpill { txn, bytes } => beginning::begin_spill(&shared, txn, bytes),
         Call::Inherit { txn, from, range } => beginning::inherit(&shared, txn, from, range),
+        Call::PinCached { range, blocks } => reading::pin_cached(shared, range, blocks),
         Call::Pin { range, block, ahead } => reading::pin(shared, range, block, ahead),
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
         Call::Locate { range, from } => reading::locate(shared, range, from),
@@ -178,7 +179,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
             Ok(Reply::Jobs(engine.jobs(user, name).await))
         }
-        Call::Drain { node } => engine.drain(user, node).await.map(|()| Reply::Done),
+        Call::Drain { node, mode } => engine.drain_in(mode, user, node).await.map(|()| Reply::Done),
         Call::Hold { nodes, for_s } => engine.hold(user, nodes, for_s).await.map(|()| Reply::Done),
         Call::Undrain { node } => engine.undrain(user, node).await.map(|()| Reply::Done),
         Call::AcceptRebuild { destroyed } => {
