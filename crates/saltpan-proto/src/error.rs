@@ -84,6 +84,8 @@ pub enum Reason {
     NoChange,
     /// A restore would take its owner past their quota.
     Quota,
+    /// The user keeps too many old versions to keep another.
+    OldVersions,
     /// A revision is more than one message or log entry may be.
     TooLarge,
     /// A part's batch is not open.
@@ -141,6 +143,7 @@ impl Reason {
             Self::TornListing => "torn_listing",
             Self::NoChange => "no_change",
             Self::Quota => "quota",
+            Self::OldVersions => "old_versions",
             Self::TooLarge => "too_large",
             Self::NoBatch => "no_batch",
             Self::TooManyBatches => "too_many_batches",
@@ -198,7 +201,7 @@ impl Error {
             | Reason::NoChange
             | Reason::TooManyBatches
             | Reason::Starting => Self::Unavailable(message),
-            Reason::Quota => Self::NoSpace(message),
+            Reason::Quota | Reason::OldVersions => Self::NoSpace(message),
             Reason::TeamBroken => Self::Unavailable(message),
             Reason::TooLarge | Reason::NotRepeatable => Self::BadValue(message),
         }
