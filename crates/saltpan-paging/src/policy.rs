@@ -11,11 +11,13 @@ use crate::nest::Heading;
 use crate::predictor::Predictor;
 use crate::residency::{PageSet, PageSetId, Runs, State};
 use crate::stream::{Reach, Stream};
-use crate::view::{Diagnosis, RESIDENT_BLOCKS, View, ViewId, ViewInfo};
+use crate::view::{Diagnosis, RESIDENT_BLOCKS, View, ViewId, ViewInfo, ViewKind};
 use crate::views::{Action, Ground, Views};
 
 /// A guess that the program has not reached after this many faults was wrong.
 const GUESS_TICKS: u64 = 128;
+/// What writable views read ahead goes to the program's own memory. This covers 20 ms at 100 Gbit/s.
+const MOST_COPIED_AHEAD_BYTES: u64 = 256 * BLOCK_BYTES;
 
 /// What a thread needs.
 #[derive(Clone, Debug)]
@@ -97,6 +99,11 @@ impl Policy {
         self.views.get(id).expect_reuse();
     }
 
+    /// Takes in a block that costs nothing to have. Returns its page set, unless some of it is held.
+    pub fn handle_cached(&mut self, id: ViewId, block: Range<u64>) -> Option<PageSetId> {
+        self.views.adopt(id, block)
+    }
+
     /// Takes in where the program says that it will go next in a view.
     pub fn handle_forecast(&mut self, id: ViewId, forecast: Forecast) {
         self.views.get(id).forecast = forecast;
@@ -176,7 +183,7 @@ impl Policy {
         let window = passed
             .filter(|_| has_credit && view.refault_at(offset).is_none())
             .and_then(|it| it.window_at(offset, &view.info.offsets));
-        let is_new = window.is_none() && !view.info.hints.random;
+        let is_new = window.is_none();
         let (runs, ground) = match window {
             Some(runs) => (runs, Ground::Probed),
             None => {
@@ -207,9 +214,9 @@ impl Policy {
         // A thread needs its window of each view, and some of the one before.
         let (threads, streams) = self.predictor.threads_and_views(&stream, self.now);
         let unsent_bytes = self.views.all[&id].unsent_share_bytes;
-        let most_bytes = ((self.room.bytes * 2 / 5).min(credit_bytes.min(unsent_bytes) / 2)
-            / streams)
-            .max(if takes_block { BLOCK_BYTES } else { PAGE_BYTES });
+        let afforded_bytes =
+            (self.room.bytes * 2 / 5).min(credit_bytes.min(unsent_bytes) / 2) / streams;
+        let most_bytes = afforded_bytes.max(if takes_block { BLOCK_BYTES } else { PAGE_BYTES });
         let (index_bytes, stride) = (stream.nest.bytes_per_index(level), stream.nest.stride(level));
         // The least step, such as the next page of every row, may take more than that.
         let most_of_least = (self.room.bytes * 3 / 4 / threads).min(credit_bytes).max(most_bytes);
@@ -233,7 +240,10 @@ impl Policy {
             last_extent: view.strides.last_extent(stride),
         };
         let offsets = view.info.offsets.clone();
-        let runs = stream.advance(heading, offset, reach, &offsets);
+        let mut runs = stream.advance(heading, offset, reach, &offsets);
+        if let ([window], true) = (&mut runs[..], is_sweep && afforded_bytes >= BLOCK_BYTES) {
+            view.end_on_huge_page(window, heading.backwards);
+        }
         let ground = if is_sweep && !is_lost { Ground::Trusted } else { Ground::Probed };
         stream.current = self.give(id, offset, runs, ground);
         stream.probes = self.probes_in(id, &stream.current);
@@ -254,13 +264,18 @@ impl Policy {
     /// How large a stream's windows should be, and how much it should read ahead.
     fn wanted_bytes(&self, stream: &Stream, level: usize, is_remote: bool) -> (u64, u64) {
         let others = self.predictor.active(self.now).filter(|it| it.is_remote == is_remote).count();
-        let depth = self.budget.ahead_bytes / self.room.programs / (others as u64 + 1);
+        let info = &self.views.all[&stream.view].info;
+        let is_copied = is_remote && info.kind != ViewKind::ReadOnly;
+        let most_bytes = if is_copied { MOST_COPIED_AHEAD_BYTES } else { u64::MAX };
+        let depth =
+            (self.budget.ahead_bytes / self.room.programs).min(most_bytes) / (others as u64 + 1);
         let depth = depth.clamp(2 * BLOCK_BYTES, 128 * BLOCK_BYTES);
         // Each fault costs a thread's waking, and each row of a window a read of its own.
         let window = if is_remote { depth / 4 } else { (depth / 8).max(2 * BLOCK_BYTES) };
         let of_rows = if level == 0 { stream.nest.rows() * BLOCK_BYTES } else { BLOCK_BYTES };
         let window = window.max(of_rows).min(self.budget.keep_bytes * 2 / 5);
-        (window, if is_remote { depth.max(window) } else { 0 })
+        // In no order, a stream is one patch. Its windows save faults, but what lies beyond is of no use.
+        (window, if is_remote && !info.hints.random { depth.max(window) } else { 0 })
     }
 
     /// Shows the program some runs for a fault, and takes those for used that have no probes.
@@ -371,6 +386,12 @@ impl Policy {
     /// Whether a view is small, and kept whole as a matter of course.
     pub fn is_resident(&self, id: ViewId) -> bool {
         self.views.all[&id].is_small() && self.views.all[&id].is_kept_whole()
+    }
+
+    /// For a large view of which all is to be kept: whether there is room for that.
+    pub fn keeps_whole(&self, id: ViewId) -> Option<bool> {
+        let view = &self.views.all[&id];
+        (!view.is_small() && view.reuse_bytes >= view.bytes()).then(|| view.is_kept_whole())
     }
 
     /// Why a view makes the program slow, once that has cost it seconds.
