@@ -67,10 +67,15 @@ impl Rings {
     /// Nodes that are down keep their seats. So do drained ones, in a large pool that has few of them.
     pub fn of(membership: &Membership) -> Self {
         let Membership { members, latecomers, .. } = membership;
+        let members = BTreeMap::from_iter(
+            members.iter().filter(|(_, it)| !it.is_directory_only()).map(|(&id, it)| (id, it)),
+        );
         let stays = |id: &NodeId| members.get(id).is_some_and(|it| it.state != NodeState::Drained);
         let staying = members.keys().filter(|id| stays(id)).count();
         let is_stable = staying >= STABLE_FROM_NODES && staying * 4 >= members.len() * 3;
-        let latecomers = if is_stable { &latecomers[..] } else { &[] };
+        let latecomers = Vec::from_iter(
+            latecomers.iter().copied().filter(|id| is_stable && members.contains_key(id)),
+        );
         let first =
             members.keys().filter(|id| (is_stable || stays(id)) && !latecomers.contains(id));
         let first = Vec::from_iter(first.copied());

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use saltpan_proto::directory::{Home, Membership, NodeState, RINGS, Rings};
+use saltpan_proto::directory::{Home, Membership, RINGS, Rings};
 use saltpan_proto::{Layout, NodeId, TOLERATED_LOSSES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -261,7 +261,7 @@ impl Candidates<'_> {
 
     fn is_eligible(&self, id: NodeId) -> bool {
         let member = self.membership.members.get(&id);
-        member.is_some_and(|member| member.state == NodeState::Up) && !self.avoid.contains(&id)
+        member.is_some_and(|member| member.takes_shards()) && !self.avoid.contains(&id)
     }
 
     /// With fewer than three domains, holders can only be kept on different nodes.
@@ -297,7 +297,7 @@ mod study;
 #[cfg(test)]
 mod tests {
     use saltpan_proto::Incarnation;
-    use saltpan_proto::directory::Member;
+    use saltpan_proto::directory::{Member, NodeState};
 
     use super::*;
 
@@ -308,7 +308,7 @@ mod tests {
             domain: (id % domains).to_string(),
             incarnation: Incarnation(1),
             state: if down.contains(&id) { NodeState::Down } else { NodeState::Up },
-            capacity_bytes: 0,
+            capacity_bytes: 1 << 30,
         };
         Membership {
             members: (0..nodes).map(|id| (NodeId(id), member(id))).collect(),
