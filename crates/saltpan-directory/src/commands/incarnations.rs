@@ -47,6 +47,9 @@ impl Directory {
         }
         let incarnation = member.incarnation;
         self.outcomes.start_incarnation(node, incarnation);
+        if !self.membership().members.contains_key(&node) && self.series.all_held_bytes() > 0 {
+            self.nodes.membership.note_latecomer(node);
+        }
         self.nodes.membership.members.insert(node, member);
         self.change_member(node, |_, record| {
             (record.leased, record.directory_bytes) = (true, directory_bytes);
@@ -161,7 +164,7 @@ impl Directory {
         change(&mut member.state, record);
         record.changed = self.version;
         self.nodes.membership.changed = self.version;
-        self.nodes.room_bytes = self.nodes.least_room_bytes();
+        self.nodes.room_bytes = self.nodes.least_room_bytes(None);
         self.nodes.flash_bytes = self.nodes.total_flash_bytes();
         self.series.set_liveness(self.nodes.liveness());
     }

@@ -7,6 +7,7 @@ mod command;
 mod heartbeat;
 mod membership;
 mod query;
+mod rings;
 mod slowness;
 
 pub use command::{
@@ -15,11 +16,12 @@ pub use command::{
 };
 pub use heartbeat::{
     Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, ProgramNeeds, REBOOT_GRACE,
-    RESTART_GRACE, Rewrite, SLOW_FLASH_LATENCY, Task,
+    RESTART_GRACE, Rewrite, SLOW_FLASH_LATENCY, Task, heartbeat_interval, least_heartbeat_interval,
 };
 pub use membership::{DrainMode, Member, Membership, NodeState};
 pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, Query, SeriesVerdict,
     Verdict,
 };
+pub use rings::{Home, RINGS, Rings};
 pub use slowness::{Finding, PeerReport, Slowness};
