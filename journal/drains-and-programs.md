@@ -12,6 +12,9 @@ A job's rank on that node failed every later write.
 | The node's pins | They miss spills and write-only views. |
 | A process that holds a transaction's handle, or a seat in a team | Chosen. A handle lives as long as its transaction, view or spill. |
 
+A handle that only a private copy keeps is left out. At first it counted, and the leftover `y` of `with array.write() as y` on one element held a drain for ever.
+The node knows that only of views up to 16 KiB. Copies of up to 256 KiB are still waited for, since saying so would cost each small transaction a message.
+
 The node says so in its heartbeat, so the state `drained` carries the promise, and not only the command's return. Slurm's hook and monitoring go by that state.
 A program that reads in a loop may be caught between two transactions. It goes on reading while the drained node runs, and holds nothing when that is switched off.
 

@@ -37,6 +37,9 @@ pub const MAX_ACCESSES: usize = 1024;
 
 /// Where a real machine's node listens, unless it is told otherwise.
 pub const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
+/// A view up to this size is always a copy in its program's memory, which needs no node after its end
+/// call. An end call can send as many of these as a transaction can have.
+pub const ALWAYS_TINY_BYTES: u64 = 16 << 10;
 
 /// The largest frame that either side accepts.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;

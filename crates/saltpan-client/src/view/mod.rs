@@ -12,7 +12,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use saltpan_paging::{Forecast, RESIDENT_BLOCKS};
-use saltpan_proto::local::{BlockGrid, ReadRange};
+use saltpan_proto::local::{ALWAYS_TINY_BYTES, BlockGrid, ReadRange};
 
 pub(crate) use self::inherit::paged_bytes;
 use self::tiny::Tiny;
@@ -26,8 +26,6 @@ use crate::{Error, Hints, Opened, Result, copy, mapping};
 
 /// Views up to this size are private copies.
 const TINY_BYTES: u64 = 256 << 10;
-/// An end call can send as many of these as a transaction can have.
-const ALWAYS_TINY_BYTES: u64 = 16 << 10;
 
 /// The bytes of a range, packed end to end behind one pointer. Clones share them.
 ///

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use saltpan_engine::{Transaction, WrittenBlock};
-use saltpan_proto::local::{Handle, RangeRef, Reply};
+use saltpan_proto::local::{ALWAYS_TINY_BYTES, Handle, RangeRef, Reply};
 use saltpan_proto::{ArrayId, Error, Opened, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -201,12 +201,17 @@ impl Transactions {
             .for_each(|txn| txn.poison(error));
     }
 
-    /// How many handles are taken, and how many of those are of spills.
+    /// How many of them need the node, and how many of those are spills.
     pub fn count_with_spills(&self) -> (u32, u32) {
         let entries = self.entries.lock();
-        let open =
-            entries.values().filter_map(|entry| entry.open.as_ref()?.engine.ranges().first());
-        (entries.len() as u32, open.filter(|range| range.array.id == ArrayId(0)).count() as u32)
+        let open = || entries.values().filter_map(|entry| entry.open.as_ref());
+        let copied = open().filter(|txn| {
+            txn.committing.load(Ordering::Relaxed)
+                && txn.engine.ranges().iter().all(|it| it.selection.len() <= ALWAYS_TINY_BYTES)
+        });
+        let spills =
+            open().filter(|txn| txn.engine.ranges().iter().any(|it| it.array.id == ArrayId(0)));
+        ((entries.len() - copied.count()) as u32, spills.count() as u32)
     }
 
     pub fn forget_all(&self) {
