@@ -2,7 +2,7 @@
 
     python bench/catalog.py [--arrays 100000] [--nodes 3]
 
-It makes the arrays, forces checkpoints of the directory, lists the arrays and takes a named snapshot.
+It makes the arrays, forces checkpoints, lists the arrays and takes a named snapshot.
 For each phase it prints the longest commit of a bystander, as a line of JSON.
 """
 

@@ -11,7 +11,8 @@ def test_a_drained_node_can_come_back_to_vote_and_do_nothing_else(start_pool):
     array[:] = data
     stand_ins.kill(5)
     refused = stand_ins.command("up", "--node", 5, "--set", "directory_only=true", check=False)
-    assert refused.returncode != 0 and "saltpan drain 5" in refused.stderr, refused.stderr
+    assert refused.returncode != 0
+    assert "saltpan drain 5" in refused.stderr, refused.stderr
 
     stand_ins.up("--node", 5, "--set", "directory_only=false")
     stand_ins.command("drain", 5)
