@@ -127,7 +127,7 @@ impl Nodes {
     pub fn liveness(&self) -> Liveness {
         let members = &self.membership.members;
         let in_pool = members.values().filter(|member| member.is_storage_node()).count();
-        let serving = members.iter().filter(|(_, it)| it.state.serves() && it.is_storage_node());
+        let serving = members.iter().filter(|(_, member)| member.state.serves());
         let leaving = self.records.iter().filter(|(_, record)| record.drain.is_some());
         Liveness {
             serving: serving.map(|(&node, _)| node).collect(),
