@@ -61,6 +61,30 @@ pub(crate) async fn fetch_for(
     }
 }
 
+/// As [`fetch`], but the bytes go into `out`. Returns their frames too, if the extent is compressed.
+pub(crate) async fn fetch_into(
+    node: &Arc<Node>,
+    location: &Arc<Location>,
+    bytes: Range<u64>,
+    route: &Route<'_>,
+    out: &mut [u8],
+) -> Result<Option<Encoded>, FetchError> {
+    if location.extent().compressed_len.is_some() {
+        let frames = fetch(node, location, bytes, route).await?;
+        frames.decode(0, out).ok_or_else(FetchError::undecodable)?;
+        return Ok(Some(frames));
+    }
+    let mut retry = Retry::new(bytes.clone(), KEEP_TRYING_FOR);
+    loop {
+        let extent = location.extent();
+        let reader = Reader { node, location, extent: &extent, route };
+        match reader.read_into(bytes.clone(), out).await {
+            Ok(()) => return Ok(None),
+            Err(_) => retry.after_failure(&reader).await?,
+        }
+    }
+}
+
 async fn read_frames(reader: &Reader<'_>, bytes: &Range<u64>) -> Result<Encoded, Failure> {
     let extent = reader.extent;
     if extent.compressed_len.is_none() {

@@ -1,6 +1,7 @@
 //! What one engine asks of another, and the calling side of it.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::NodeReport;
 use saltpan_proto::{BLOCK_BYTES, Incarnation, NodeId, ShardKey, ShardName, TxnId};
-use saltpan_runtime::{Lane, Message, Service};
+use saltpan_runtime::{Destination, Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -285,17 +286,18 @@ pub(crate) async fn read(
     bytes: Range<u64>,
     urgency: Urgency,
 ) -> Result<Bytes, Failure> {
-    match read_many(node, holder, vec![(name, bytes)], urgency, None).await {
+    match read_many(node, holder, (vec![(name, bytes)], None), urgency, None).await {
         ReadReply::Parts(mut reads) => reads.pop().unwrap_or(Err(Failure::Unresponsive)),
         ReadReply::Referred(_) => Err(Failure::Unresponsive),
     }
 }
 
-/// Several parts of one holder's shards, in one request.
+/// Several parts of one holder's shards, in one request. A lone part that has gone `into` a
+/// destination comes back empty.
 pub(super) async fn read_many(
     node: &Node,
     holder: NodeId,
-    parts: Vec<ShardPart>,
+    (parts, into): (Vec<ShardPart>, Option<Arc<dyn Destination>>),
     urgency: Urgency,
     sharing: Option<Sharing>,
 ) -> ReadReply {
@@ -313,13 +315,18 @@ pub(super) async fn read_many(
     let lane = if is_small && urgency == Urgency::Demand { Lane::Urgent } else { Lane::Read };
     node.count("read_requests_sent", 1);
     let started = node.host.now();
-    match call(node, holder, lane, Message::new(&Request::Read { parts, sharing })).await {
+    let (request, has_destination) =
+        (Message::new(&Request::Read { parts, sharing }), into.is_some());
+    match call_into(node, holder, lane, request, into).await {
         Ok((Reply::Parts(results), mut body)) if results.len() == lens.len() => {
             if !is_small {
                 node.cache_policy.lock().handle_remote_read(node.host.now() - started, bytes);
             }
             if results.contains(&Err(Failure::Unresponsive)) {
                 node.roster.suspect(holder, node.host.now());
+            }
+            if has_destination && body.is_empty() {
+                return ReadReply::Parts(vec![results[0].map(|()| body)]);
             }
             let mut take =
                 |len| (len <= body.len()).then(|| body.split_to(len)).ok_or(Failure::Unresponsive);
@@ -430,15 +437,29 @@ fn address_of(node: &Node, peer: NodeId) -> Option<String> {
     }
 }
 
-async fn call(
+fn call(
     node: &Node,
     peer: NodeId,
     lane: Lane,
     request: Message,
+) -> impl Future<Output = Result<(Reply, Bytes), Failure>> {
+    call_into(node, peer, lane, request, None)
+}
+
+async fn call_into(
+    node: &Node,
+    peer: NodeId,
+    lane: Lane,
+    request: Message,
+    into: Option<Arc<dyn Destination>>,
 ) -> Result<(Reply, Bytes), Failure> {
     let address = address_of(node, peer).ok_or(Failure::Unresponsive)?;
     let _waiting = (peer != node.config.node).then(|| Waiting::begin(node, peer));
-    let answer = timeout(DISK_WITHIN, node.network.call(&address, lane, Service::Engine, request));
+    let answer = match into {
+        Some(into) => node.network.call_into(&address, lane, Service::Engine, request, into),
+        None => node.network.call(&address, lane, Service::Engine, request),
+    };
+    let answer = timeout(DISK_WITHIN, answer);
     let answer = node.roster.slow_nodes.unless_found(peer, answer).await;
     let answer = answer.ok_or(Failure::Unresponsive)?;
     if matches!(answer, Ok(Err(_))) {

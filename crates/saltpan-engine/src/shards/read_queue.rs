@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltpan_proto::{BLOCK_BYTES, NodeId, ShardName};
+use saltpan_runtime::Destination;
 use tokio::sync::oneshot;
 
 use super::peer::{self, Failure, ReadReply, SMALL_BYTES, Urgency};
@@ -79,7 +81,7 @@ impl Route<'_> {
     }
 
     /// Part of a shard, checked by its holder. A reader that `has_room` has reserved it already, and
-    /// must not wait for more.
+    /// must not wait for more. A large part may go `into` a destination, and is then not returned.
     pub(super) async fn read(
         &self,
         node: &Node,
@@ -87,6 +89,7 @@ impl Route<'_> {
         name: ShardName,
         bytes: Range<u64>,
         has_room: bool,
+        into: Option<Arc<dyn Destination>>,
     ) -> Result<Bytes, Failure> {
         let Some(reads) = self.reads else {
             return peer::read(node, holder, name, bytes, self.urgency).await;
@@ -98,6 +101,7 @@ impl Route<'_> {
             bytes,
             is_data: self.is_data,
             has_room,
+            into,
             reply,
         });
         replied.await.unwrap_or(Err(Failure::Unresponsive))
@@ -110,6 +114,7 @@ struct Queued {
     bytes: Range<u64>,
     is_data: bool,
     has_room: bool,
+    into: Option<Arc<dyn Destination>>,
     reply: oneshot::Sender<Result<Bytes, Failure>>,
 }
 
@@ -249,7 +254,10 @@ impl Part {
     fn deliver(self, read: &Result<Bytes, Failure>) {
         let offset = |at: u64| (at - self.bytes.start) as usize;
         for Queued { bytes, reply, .. } in self.readers {
-            let slice = |read: Bytes| read.slice(offset(bytes.start)..offset(bytes.end));
+            let slice = |read: Bytes| match read.is_empty() {
+                true => read,
+                false => read.slice(offset(bytes.start)..offset(bytes.end)),
+            };
             drop(reply.send(read.clone().map(slice)));
         }
     }
@@ -268,7 +276,9 @@ impl Request {
             false => None,
         };
         let parts: Vec<_> = self.parts.iter().map(|part| (part.name, part.bytes.clone())).collect();
-        match peer::read_many(node, self.holder, parts, urgency, self.sharing).await {
+        // A large part has the request to itself.
+        let into = self.parts[0].readers[0].into.clone().filter(|_| self.small_bytes == 0);
+        match peer::read_many(node, self.holder, (parts, into), urgency, self.sharing).await {
             ReadReply::Referred(source) => return (self, Some(source)),
             ReadReply::Parts(reads) => {
                 self.parts.drain(..).zip(&reads).for_each(|(part, read)| part.deliver(read));

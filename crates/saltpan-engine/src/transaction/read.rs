@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Grid, Result, Selection, SeriesId};
 use saltpan_runtime::Buffer;
@@ -15,7 +15,7 @@ use super::pacer::Pacer;
 use super::plan::{Origin, Part, Plan};
 use super::tile_parts::{BRIDGED_GAP_BYTES, Crossing, Runs, TilePart, TileWindow};
 use crate::node::Node;
-use crate::shards::{Encoded, FetchError, Location, Route, fetch};
+use crate::shards::{Encoded, FetchError, Location, Route, fetch, fetch_into};
 
 /// A plan of more parts is decoded as they come, since each may bring a frame for a few bytes.
 const MOST_UNDECODED_PARTS: usize = 8;
@@ -51,6 +51,19 @@ pub(super) fn working_bytes(plan: &Plan) -> Option<u64> {
     is_scattered(plan).then(|| at_once.sum::<u64>().min(MOST_FETCHED_BYTES))
 }
 
+/// [`read_into`] if there is a place for the bytes, and otherwise [`read`].
+pub(super) async fn carry_out(
+    node: &Arc<Node>,
+    plan: &Plan,
+    route: &Route<'_>,
+    out: Option<&mut [u8]>,
+) -> Result<Encoded> {
+    match out {
+        Some(out) => read_into(node, plan, route, out).await,
+        None => read(node, plan, route).await,
+    }
+}
+
 /// A plan's bytes: as they are stored if its parts are few and contiguous, and otherwise verbatim.
 pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result<Encoded> {
     match read_layers(node, plan, route).await {
@@ -62,14 +75,42 @@ pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Re
     }
 }
 
+/// Fills `out` with a plan's bytes. Returns their frames too if they were all stored compressed and
+/// contiguous, and otherwise nothing.
+async fn read_into(
+    node: &Arc<Node>,
+    plan: &Plan,
+    route: &Route<'_>,
+    mut out: &mut [u8],
+) -> Result<Encoded> {
+    // Programs can see `out`, so the overwritten bytes under an upper layer must never be in it.
+    if plan.tiles.iter().any(|part| part.layer > Layer::Map) {
+        Box::pin(read(node, plan, route)).await?.decode_part(0, out)?;
+        return Ok(Encoded::default());
+    }
+    if is_scattered(plan) || plan.has_unwritten() {
+        Box::pin(assemble_layers(node, plan, out, route)).await?;
+        return Ok(Encoded::default());
+    }
+    let (windows, mut filled) = (Vec::from_iter(part_windows(plan)), plan.packed.start);
+    let mut take = |end: u64| {
+        let len = end - std::mem::replace(&mut filled, end);
+        out.split_off_mut(..len as usize).expect("it is as long as the plan")
+    };
+    let fetches = Vec::from_iter(windows.iter().map(|window| {
+        take(window.packed.start).fill(0);
+        let fetch = fetch_window_into(node, window, route, take(window.packed.end));
+        fetch.map_err(|error| explain(plan, window, error))
+    }));
+    take(plan.packed.end).fill(0);
+    let frames = Option::from_iter(try_join_all(fetches).await?);
+    Ok(frames.map(|frames| join(plan, &windows, frames)).unwrap_or_default())
+}
+
 async fn read_layers(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result<Encoded> {
     if is_scattered(plan) || plan.has_unwritten() {
         let mut plain = Buffer::new(plan.len() as usize);
-        assemble(node, plan, &mut plain, route).await?;
-        for layer in Layer::ALL {
-            let tiles = plan.tiles.iter().filter(|part| part.layer == layer).collect();
-            add_tiles(node, plan, tiles, &mut plain, route).await?;
-        }
+        assemble_layers(node, plan, &mut plain, route).await?;
         return Ok(Encoded::verbatim(plain.freeze()));
     }
     let windows: Vec<_> = part_windows(plan).collect();
@@ -77,13 +118,32 @@ async fn read_layers(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result
         let fetched = fetch_window(node, window, route).await;
         fetched.map_err(|error| explain(plan, window, error))
     });
+    Ok(join(plan, &windows, try_join_all(Vec::from_iter(fetches)).await?))
+}
+
+/// What was `fetched` for each window, with zeros between them.
+fn join(plan: &Plan, windows: &[PartRead], fetched: Vec<Encoded>) -> Encoded {
     let mut encoded = Encoded::default();
-    for (window, fetched) in windows.iter().zip(try_join_all(Vec::from_iter(fetches)).await?) {
+    for (window, fetched) in windows.iter().zip(fetched) {
         encoded.push_zeros((window.packed.start - plan.packed.start) as usize - encoded.len());
         encoded.append(fetched);
     }
     encoded.push_zeros(plan.len() as usize - encoded.len());
-    Ok(encoded)
+    encoded
+}
+
+async fn assemble_layers(
+    node: &Arc<Node>,
+    plan: &Plan,
+    out: &mut [u8],
+    route: &Route<'_>,
+) -> Result<()> {
+    assemble(node, plan, out, route).await?;
+    for layer in Layer::ALL {
+        let tiles = plan.tiles.iter().filter(|part| part.layer == layer).collect();
+        add_tiles(node, plan, tiles, out, route).await?;
+    }
+    Ok(())
 }
 
 /// Decodes each part into its place in `out`, with a bounded number under way.
@@ -223,6 +283,22 @@ async fn fetch_window(
         return Ok(Encoded::verbatim(vec![0; window.bytes.clone().count()].into()));
     }
     fetched
+}
+
+async fn fetch_window_into(
+    node: &Arc<Node>,
+    window: &PartRead<'_>,
+    route: &Route<'_>,
+    out: &mut [u8],
+) -> Result<Option<Encoded>, FetchError> {
+    if let Origin::Committed(location) = &window.part.origin
+        && !Bug::ZerosForLost.is_planted()
+    {
+        return fetch_into(node, location, window.bytes.clone(), route, out).await;
+    }
+    let fetched = Box::pin(fetch_window(node, window, route)).await?;
+    fetched.decode(0, out).ok_or_else(FetchError::undecodable)?;
+    Ok(Some(fetched))
 }
 
 /// Copies a window's selected bytes out of all that was `fetched` for it.

@@ -248,7 +248,8 @@ fn shards_that_are_read_again_are_cached_up_to_a_bound_and_for_as_long_as_they_a
         let (reader, used_bytes) = (&nodes[0], nodes[0].store.used_bytes());
         let txn = begin(&reader.engine, Intent::Read, 0..BYTES).await.unwrap();
         let plan = txn.plan(0, 0..BYTES as u64).await.unwrap();
-        let fetched = txn.fetch(&plan, saltpan_engine::Urgency::Demand).await.unwrap();
+        let fetched =
+            txn.fetch(&plan, &mut vec![0; BYTES], saltpan_engine::Urgency::Demand).await.unwrap();
         reader.engine.expect_rereads(&fetched.sources, Duration::from_secs(3));
         for sweep in 1..=4 {
             sleep(Duration::from_secs(20)).await;

@@ -100,8 +100,7 @@ impl BlockRead {
     async fn read_uncached(&self, session: &Session, out: &mut [u8]) -> Result<()> {
         let tiers = &session.gateway.tiers;
         let wanted = (&self.txn.engine, &self.plan);
-        let found = tiers.read(wanted, (self.access, Urgency::Demand), None).await?;
-        found.encoded.decode_part(0, out)?;
+        let found = tiers.read(wanted, (self.access, Urgency::Demand), None, out).await?;
         session.account.add(found.metric, self.plan.len());
         if self.range().writable {
             tiers.supersede(&self.plan, self.access);
@@ -168,10 +167,20 @@ impl BlockRead {
         let Some(mut filling) = txn.wait_for(&self.plan, pinned.claim_fill()).await else {
             return Ok(None);
         };
+        // The node does not map a sparse slot.
+        let (is_sparse, mut staged) = (filling.slot().shape() == Shape::Sparse, Vec::new());
+        let out = if is_sparse {
+            staged.resize(self.plan.len() as usize, 0);
+            &mut staged
+        } else {
+            filling.slot().bytes_mut(pinned.bytes.clone())
+        };
         let cached_as = self.is_large().then_some(pinned.key);
-        let found = tiers.read((txn, &self.plan), (self.access, urgency), cached_as).await?;
-        let decode = |out: &mut [u8]| found.encoded.decode_part(0, out);
-        filling.slot().fill(pinned.bytes.clone(), decode).map_err(memory_failure)??;
+        let found = tiers.read((txn, &self.plan), (self.access, urgency), cached_as, out).await?;
+        if is_sparse {
+            let copy = |out: &mut [u8]| out.copy_from_slice(&staged);
+            filling.slot().fill(pinned.bytes.clone(), copy).map_err(memory_failure)?;
+        }
         filling.finish();
         Ok(Some(found))
     }

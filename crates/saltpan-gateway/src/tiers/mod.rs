@@ -47,6 +47,7 @@ pub(crate) struct Tiers {
 
 /// Bytes that one of the tiers, or their holders, gave.
 pub(crate) struct Found {
+    /// May be empty if they were not compressed, and have been put in their place.
     pub encoded: Encoded,
     /// Where from.
     pub metric: Metric,
@@ -64,8 +65,9 @@ impl Found {
         Self { encoded, metric, sources }
     }
 
-    fn in_memory(encoded: Encoded, metric: Metric) -> Self {
-        Self { encoded, metric, sources: Sources::default() }
+    fn in_memory(encoded: Encoded, metric: Metric, out: &mut [u8]) -> Result<Self> {
+        encoded.decode_part(0, out)?;
+        Ok(Self { encoded, metric, sources: Sources::default() })
     }
 }
 
@@ -89,31 +91,32 @@ impl Tiers {
         Ok(Self { engine, blocks, tiers, memory, compress, expanded_bytes })
     }
 
-    /// A plan's bytes from the nearest tier that has them, or else from their holders. They are
-    /// `cached_as` some key if other nodes can get them from here afterwards.
+    /// Fills `out` with a plan's bytes, from the nearest tier that has them or else from their holders.
+    /// They are `cached_as` some key if other nodes can get them from here afterwards.
     pub async fn read(
         &self,
         (txn, plan): (&Transaction, &Plan),
         (access, urgency): (Access, Urgency),
         cached_as: Option<Key>,
+        out: &mut [u8],
     ) -> Result<Found> {
         let ttl = self.reuse(access).map_or(Duration::ZERO, |reuse| reuse.ttl);
         let content = plan.key();
         for tier in &self.tiers {
             let copy = tier.get(content, access, ttl).await;
             if let Some(encoded) = copy.and_then(|copy| self.open(copy, plan)) {
-                return Ok(Found::in_memory(encoded, tier.metric()));
+                return Found::in_memory(encoded, tier.metric(), out);
             }
         }
         let fetched = match cached_as.and_then(|key| Some((key, relay::name(key)?))) {
-            None => txn.fetch(plan, urgency).await,
-            Some((key, name)) => match txn.fetch_shared(plan, urgency, name).await {
+            None => txn.fetch(plan, out, urgency).await,
+            Some((key, name)) => match txn.fetch_shared(plan, out, urgency, name).await {
                 Ok(fetched) => fetched,
                 Err(source) => match relay::fetch(&self.engine, source, key, plan.len()).await {
                     Some(encoded) => {
-                        return Ok(Found::in_memory(encoded, Metric::PeerMemoryHitBytes));
+                        return Found::in_memory(encoded, Metric::PeerMemoryHitBytes, out);
                     }
-                    None => txn.fetch(plan, urgency).await,
+                    None => txn.fetch(plan, out, urgency).await,
                 },
             },
         };
