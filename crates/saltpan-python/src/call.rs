@@ -43,6 +43,12 @@ pub fn interrupted() -> bool {
     cancel
 }
 
+/// Has this thread's calls wait at most so long for a node that has gone. Gives the limit that it had.
+#[pyfunction]
+pub fn limit_restart_wait(seconds: Option<f64>) -> PyResult<Option<f64>> {
+    Ok(saltpan_client::limit_restart_wait(timeout(seconds)?).map(|it| it.as_secs_f64()))
+}
+
 /// A timeout in seconds. `None` and infinity mean for ever.
 pub fn timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {
     match seconds {
@@ -79,6 +85,8 @@ fn made<'py>(py: Python<'py>, message: &str, error: Error) -> PyResult<Bound<'py
         Error::Because { reason, ref name, .. } => {
             let exception = match reason {
                 Reason::Conflict(_) => plain("Conflict")?,
+                Reason::TeamBroken => plain("TeamBroken")?,
+                Reason::NotRepeatable => plain("NotRepeatable")?,
                 Reason::InDoubt => plain("InDoubt")?,
                 _ => made(py, message, error.clone().without_reason())?,
             };

@@ -72,6 +72,12 @@ impl Launcher {
         (0..size).map(launch).collect()
     }
 
+    /// A job under `saltpan run`, on the nodes that are in service.
+    pub fn team(&self, job: Job, pool: &Standins, ranks: u32) -> Launch {
+        let words = [pool.on_all_nodes(ranks), self.rank(job, &["--team".into()])].concat();
+        Launch { name: format!("the {job} job"), words }
+    }
+
     fn under_mpiexec(&self, mpiexec: &Path, job: Job, pool: &Standins, nodes: &[u32]) -> Launch {
         // An MPI that is installed under its own prefix is not on the loader's path.
         let library = mpiexec.with_file_name("../lib/libmpi.so.12");

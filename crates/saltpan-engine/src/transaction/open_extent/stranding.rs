@@ -7,7 +7,6 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, ShardKey};
 use tokio::time::{Instant, sleep};
@@ -15,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{OpenExtent, Stage};
 use crate::budget::Reservation;
 use crate::node::Node;
-use crate::shards::{Discards, Location, Placed, ShardUse, Stored, admit};
+use crate::shards::{Location, Placed, ShardUse, Stored, admit};
 use crate::stranded::StrandedCharge;
 use crate::transaction::write_state::WriteState;
 
@@ -51,15 +50,7 @@ impl OpenExtent {
     /// What stands in its place in a fork that has lost it.
     pub fn as_lost(&self) -> Arc<Self> {
         let problem = "this node's flash had no room for a temporary that was inherited by a fork";
-        Arc::new(Self {
-            id: self.txn.node.new_series_id().extent(0),
-            protection: self.protection,
-            txn: self.txn.clone(),
-            stage: Mutex::new(Stage::Failed(Error::NoSpace(problem.into()))),
-            repairing: <_>::default(),
-            discards: Discards::default(),
-            is_lost: false.into(),
-        })
+        Self::finished(&self.txn, Err(Error::NoSpace(problem.into())))
     }
 }
 
