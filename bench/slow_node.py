@@ -96,8 +96,6 @@ def measure(cluster: Cluster, harm: str, options: argparse.Namespace) -> dict:
             assert all(each.is_alive() for each in ranks), "a rank has failed"
             time.sleep(0.1)
         ends.append(queue.get())
-    for each in ranks:
-        each.kill()
     mend()
     sweeps = [(end, end - start) for start, end in pairwise(ends)]
     usual = mean(took for end, took in sweeps if started + WARM_UP_S < end < struck)
@@ -137,6 +135,8 @@ def main() -> None:
             try:
                 print(json.dumps(measure(cluster, harm, options)), flush=True)
             finally:
+                for each in multiprocessing.active_children():
+                    each.kill()
                 cluster.kill(*cluster.processes)
                 cluster.remove_spaces()
                 if options.logs:
