@@ -92,7 +92,7 @@ fn named(nodes: &[Node]) -> Vec<usize> {
 enum Harm {
     Link { mbit_per_s: u64 },
     LostPackets,
-    Stutter,
+    Stutter { stopped_ms: u64 },
 }
 
 impl Harm {
@@ -112,8 +112,9 @@ impl Harm {
                     let conditions = Conditions { stall_percent: 30, ..Conditions::default() };
                     network.set_conditions_at(&address(slow), Some(conditions));
                 }
-                Self::Stutter => loop {
-                    host.stutter(Duration::from_millis(190), Duration::from_millis(10)).await;
+                Self::Stutter { stopped_ms } => loop {
+                    host.stutter(Duration::from_millis(stopped_ms), Duration::from_millis(10))
+                        .await;
                 },
             }
             std::future::pending().await
@@ -169,13 +170,13 @@ fn a_node_that_loses_packets_is_named_and_avoided_until_it_recovers() {
 
 #[test]
 fn a_node_that_stutters_is_named_and_avoided_until_it_recovers() {
-    costs_no_more_than_a_dead_node(Harm::Stutter, 8, false);
-    costs_no_more_than_a_dead_node(Harm::Stutter, 8, true);
+    costs_no_more_than_a_dead_node(Harm::Stutter { stopped_ms: 190 }, 8, false);
+    costs_no_more_than_a_dead_node(Harm::Stutter { stopped_ms: 190 }, 8, true);
 }
 
 #[test]
 fn a_leader_that_stutters_gives_way_although_no_data_moves() {
-    for seed in 0..8 {
+    for (seed, stopped_ms) in (0..).zip([190; 8].into_iter().chain([240, 300, 450, 550, 690])) {
         World::run(seed, async |world| {
             let (pool, nodes) = found(world, [3, 5, 8][seed as usize % 3]).await;
             let slow = leader(&nodes);
@@ -188,7 +189,7 @@ fn a_leader_that_stutters_gives_way_although_no_data_moves() {
                     sleep(Duration::from_secs(1)).await;
                 }
             };
-            Harm::Stutter.during((&pool, &nodes), slow, harmed).await;
+            Harm::Stutter { stopped_ms }.during((&pool, &nodes), slow, harmed).await;
         });
     }
 }

@@ -1,8 +1,8 @@
 //! Slow-leader detection.
 //!
 //! A leader whose own flash or own link is slow makes every commit slow, yet Raft keeps it for as
-//! long as its heartbeats get through. So it watches itself, and gives way. It counts time in ticks,
-//! which stop when its process does. So it is for its peers to find that it stutters.
+//! long as its heartbeats get through. So it watches itself, and gives way. It also does when its
+//! peers have found it slow, as they do if it stutters.
 
 use std::time::Duration;
 
@@ -27,6 +27,11 @@ const MAX_TOTAL_LAG: Duration = Duration::from_millis(1500);
 const SLOW_ROUND_TICKS: u64 = 6;
 /// How long all rounds may be slow.
 const MAX_SLOW_LINK_TICKS: u64 = 30;
+/// A process that is stopped for this long at a time may not get to hear of its peers' findings. It
+/// gives way by itself after this many such stops in a row, if they have lasted this long in all.
+const LONG_STOP: Duration = Duration::from_millis(250);
+const MIN_STOPS: u32 = 3;
+const MAX_STOPPED: Duration = Duration::from_secs(2);
 /// An idle leader times a round this often.
 const ROUND_EVERY_TICKS: u64 = 10;
 /// A hand-over needs the link that may be at fault. After this long the leader just steps down.
@@ -41,6 +46,7 @@ enum Complaint {
     SlowLink,
     SlowFlash,
     Named,
+    Stops,
 }
 
 impl Complaint {
@@ -48,6 +54,7 @@ impl Complaint {
         match self {
             Self::SlowLink => "its messages are slow",
             Self::SlowFlash => "its flash is slower than the other voters'",
+            Self::Stops => "its process keeps stopping",
             Self::Named => "its peers find that it answers slowly",
         }
     }
@@ -86,6 +93,25 @@ impl FlashLag {
     }
 }
 
+/// An unbroken run of ticks that came long after the one before. A single pause, or a jump of the
+/// clock, is a run of one.
+#[derive(Default)]
+struct Stops {
+    ticked_at: Option<Duration>,
+    count: u32,
+    total: Duration,
+}
+
+impl Stops {
+    /// Says whether the run has become too long.
+    fn handle_tick(&mut self, now: Duration) -> bool {
+        let gap = now.saturating_sub(self.ticked_at.replace(now).unwrap_or(now));
+        (self.count, self.total) =
+            if gap >= LONG_STOP { (self.count + 1, self.total + gap) } else { Default::default() };
+        self.count >= MIN_STOPS && self.total >= MAX_STOPPED
+    }
+}
+
 /// What one leadership has seen of itself.
 #[derive(Default)]
 pub(super) struct SlowLeaderDetector {
@@ -101,6 +127,7 @@ pub(super) struct SlowLeaderDetector {
     slow_round_ticks: u64,
     last_slow_round_ended: u64,
     has_been_quick: bool,
+    stops: Stops,
     first_tick: Option<u64>,
     giving_way_since: Option<u64>,
 }
@@ -173,6 +200,8 @@ impl SlowLeaderDetector {
         let is_rested = hand_over.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS);
         let is_fitful = faltered > VOTERS / 2 || self.recent_slow_ticks(now) > MAX_SLOW_LINK_TICKS;
         let complaint = complaint.or((is_rested && is_fitful).then_some(Complaint::SlowLink));
+        let keeps_stopping = self.stops.handle_tick(cx.now());
+        let complaint = complaint.or((is_rested && keeps_stopping).then_some(Complaint::Stops));
         let complaint = complaint.filter(|_| self.has_been_quick || is_rested);
         let Some(why) = complaint.or(is_named(cx.node()).then_some(Complaint::Named)) else {
             return;
