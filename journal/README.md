@@ -48,6 +48,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 |---|---|
 | [extent-store](extent-store.md) | A file for each shard, or slabs? |
 | [disk-faults](disk-faults.md) | What happens when files vanish, reads fail for a while, or one disk crawls? |
+| [slow-nodes](slow-nodes.md) | How is a slow link or processor told from a busy one? What if a node cannot be dialled? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
@@ -89,6 +90,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [real-machines](real-machines.md) | What killed jobs under Slurm's limits, `hidepid` and strict overcommit? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
+| [reads-in-place](reads-in-place.md) | Which copies does a cold read need? Why is there one cache on flash? Where do a stand-in's hits go? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
 | [random-reads](random-reads.md) | What should the cache keep when reads come in no order? |
 | [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |
