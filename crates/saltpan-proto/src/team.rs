@@ -69,7 +69,7 @@ pub enum Note {
     Ping,
     /// It has reached a loop of steps, so the job may be restarted.
     UsesSteps,
-    /// The pool has failed a call of the present step, for a reason that may pass.
+    /// The pool has failed a call since the present step began, for a reason that may pass.
     Disturbed,
 }
 

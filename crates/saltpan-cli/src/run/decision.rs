@@ -19,6 +19,8 @@ const RECOVERY: Duration = Duration::from_secs(2);
 const SETTLING: Duration = Duration::from_millis(500);
 /// How long ranks get to exit by themselves, or to show that the job uses steps.
 const GRACE: Duration = Duration::from_secs(10);
+/// How long a job waits while none of its nodes is in service yet.
+const POOL_START: Duration = Duration::from_secs(60);
 
 /// An agent's post.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub struct Decider {
     in_contact_since: Instant,
     attempt_since: (u32, Instant),
     trouble_since: Option<Instant>,
+    /// How many agents have posted, and since when.
+    arrived_since: (usize, Instant),
 }
 
 /// The nodes whose ranks have not all exited with success.
@@ -72,6 +76,7 @@ impl Decider {
             last_contact: now,
             in_contact_since: now,
             attempt_since,
+            arrived_since: (0, now),
             trouble_since: None,
         }
     }
@@ -96,9 +101,13 @@ impl Decider {
         let mut plan = plan.clone();
         plan.uses_steps |= board.values().any(|it| it.status.uses_steps);
         if plan.phase == Phase::Starting {
-            let is_time = board.len() >= self.limits.expected_nodes
-                || now - self.attempt_since.1 > LOST_AFTER;
-            return is_time.then(|| self.start(plan, board));
+            if board.len() > self.arrived_since.0 {
+                self.arrived_since = (board.len(), now);
+            }
+            let waited = now - self.arrived_since.1;
+            let is_time = board.len() >= self.limits.expected_nodes || waited > LOST_AFTER;
+            return (is_time && !self.awaits_joining(board, waited))
+                .then(|| self.start(plan, board));
         }
         let survey = self.survey(&plan, board, now);
         if survey.lost.is_empty() && survey.silence.is_none() {
@@ -118,6 +127,7 @@ impl Decider {
             troubled < GRACE && survey.posts.iter().any(|(_, it)| is_awaited(&it.ranks))
         };
         match (fault, failure) {
+            (Some(_), _) if plan.uses_steps && self.awaits_joining(board, troubled) => None,
             (Some(why), _) if plan.uses_steps => Some(self.restart(plan, board, why, now_s)),
             (Some(_), _) if waits_for(|ranks| ranks.running > 0) => None,
             (Some(why), _) => Some(stop(
@@ -128,6 +138,14 @@ impl Decider {
             _ if waits_for(|ranks| ranks.is_culprit_running) => None,
             (None, failure) => failure.map(|it| stop(plan, it.status, it.words.clone())),
         }
+    }
+
+    /// Whether to wait longer for a node that answers, but is not yet in service.
+    fn awaits_joining(&self, board: &Board, waited: Duration) -> bool {
+        let reports =
+            || board.values().filter(|it| it.age <= self.limits.fresh).map(|it| &it.status.report);
+        let limit = if reports().any(|it| it.is_up) { LOST_AFTER } else { POOL_START };
+        waited < limit && reports().any(|it| !(it.is_up || it.is_draining || it.is_drained))
     }
 
     fn survey<'a>(&self, plan: &Plan, board: &'a Board, now: Instant) -> Survey<'a> {
@@ -227,5 +245,73 @@ fn finish(plan: Plan, board: &Board) -> Plan {
             stop(plan, 1, format!("step {step} was aborted, because the program exited inside it"))
         }
         None => Plan { phase: Phase::Finished, ..plan },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(100);
+
+    /// Runs a job on nodes 0 to 2 until its plan changes, and gives after how many ticks. `script`
+    /// changes what a node posts in a tick, and says whether it posts at all. Node 0 decides.
+    fn outcome(script: impl Fn(u32, u32, &mut Status) -> bool) -> Option<(u32, Plan)> {
+        let placement = Vec::from_iter((0..3).map(NodeId));
+        let plan =
+            Plan { ranks: 3, attempt: 1, placement, phase: Phase::Running, ..Plan::default() };
+        let (start, mut board) = (Instant::now(), Board::new());
+        let limits = Limits { expected_nodes: 3, max_restarts: 1, fresh: 16 * TICK };
+        let mut decider = Decider::new(limits, start);
+        (0..300).find_map(|tick| {
+            board.values_mut().for_each(|heard| heard.age += TICK);
+            for node in 0..3 {
+                let mut status = Status { attempt: 1, uses_steps: true, ..Status::default() };
+                (status.ranks.running, status.report.is_up) = (1, true);
+                if script(tick, node, &mut status) {
+                    board.insert(NodeId(node), Heard { age: Duration::ZERO, status });
+                }
+            }
+            let now = board[&NodeId(0)].age.is_zero().then_some(start + tick * TICK)?;
+            decider.note_contact(1, now);
+            Some((tick, decider.decide(&plan, &board, (now, 0))?))
+        })
+    }
+
+    fn fail(status: &mut Status) {
+        let failure = Failure { status: 7, words: "failed".into(), is_culprit: true, age_ms: 0 };
+        status.ranks = Standing { failure: Some(failure), ..Standing::default() };
+    }
+
+    #[test]
+    fn a_death_is_the_ranks_own_only_if_no_node_goes_silent_with_it() {
+        let ended = |silent_from| {
+            outcome(|tick, node, status| {
+                if node == 1 && tick >= 10 {
+                    fail(status);
+                }
+                node != 2 || tick < silent_from
+            })
+        };
+        assert_eq!(ended(999).unwrap().1.phase, Phase::Stopped { status: 7, why: "failed".into() });
+        let (tick, plan) = ended(13).unwrap();
+        assert_eq!((tick, plan.attempt, &*plan.restarts[0].why), (62, 2, "node 2 was lost"));
+    }
+
+    #[test]
+    fn neither_a_short_absence_nor_an_outage_of_the_whole_pool_loses_a_node() {
+        assert_eq!(outcome(|tick, node, _| node != 1 || !(10..55).contains(&tick)), None);
+        assert_eq!(outcome(|tick, node, _| !(10..200 + 7 * node).contains(&tick)), None);
+    }
+
+    #[test]
+    fn a_node_that_restarts_gets_its_ranks_back_once_it_has_joined() {
+        let ended = outcome(|tick, node, status| {
+            status.is_disrupted = node == 1 && tick >= 10;
+            status.report.is_up = node != 1 || !(10..30).contains(&tick);
+            true
+        });
+        let (tick, plan) = ended.unwrap();
+        assert_eq!((tick, plan.placement), (30, Vec::from_iter((0..3).map(NodeId))));
     }
 }

@@ -67,7 +67,8 @@ pub fn end_repeatable() {
     let _ = REPEATABLE_DEPTH.fetch_update(SeqCst, SeqCst, |depth| depth.checked_sub(1));
 }
 
-pub(super) fn note_team() {
+pub(super) fn note_team(seat: Option<Arc<Session>>) {
+    local().seat = seat;
     HAS_TEAM.store(true, SeqCst);
 }
 
@@ -79,9 +80,8 @@ pub(super) fn exempt<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// From now on, changes outside a step are refused. Fails if there has been one.
-pub(super) fn start_steps(seat: Option<Arc<Session>>) -> Result<()> {
+pub(super) fn start_steps() -> Result<()> {
     USES_STEPS.store(true, SeqCst);
-    local().seat = seat;
     match HAS_CHANGED_OUTSIDE.load(SeqCst) {
         true => Err(not_repeatable("this program changed the pool before its first step")),
         false => Ok(()),
@@ -144,9 +144,11 @@ pub(crate) fn begin(
         admit("write")?;
     }
     if !writes || options.batch.is_some() || fence(pool).is_none() {
-        return call(options);
+        return call(options).map_err(report);
     }
-    call(BeginOptions { may_defer_lock: false, ..options }).inspect(|txn| fence_in(pool, txn.id()))
+    call(BeginOptions { may_defer_lock: false, ..options })
+        .map_err(report)
+        .inspect(|txn| fence_in(pool, txn.id()))
 }
 
 /// Makes the commit of a transaction or a batch conditional on the job's record.
@@ -171,7 +173,7 @@ pub(crate) fn commit<T>(
     }
     let result = call(revision);
     forget(id);
-    result.map_err(if writer == Some(Writer::PartOfStep) { explain } else { Fence::explain })
+    result.map_err(if writer == Some(Writer::PartOfStep) { explain } else { report })
 }
 
 /// A transaction has ended.
@@ -199,10 +201,10 @@ pub(crate) fn change<T>(
         // The other kinds take no conditions, so the fence is tried just before.
         (Some(condition), _) => {
             let trial = Revision { expected: vec![condition], ..Revision::default() };
-            call(trial.into()).map_err(Fence::explain)?;
+            call(trial.into()).map_err(report)?;
         }
     }
-    call(change).map_err(Fence::explain)
+    call(change).map_err(report)
 }
 
 fn only_makes(revision: &Revision) -> bool {
@@ -231,6 +233,16 @@ pub(crate) fn is_as_asked(found: &ArraySpec, asked: &ArraySpec) -> bool {
         found.dims.clone_from(&asked.dims);
     }
     found == *asked
+}
+
+/// Tells the launcher if a call outside the steps has failed for want of contact.
+pub(super) fn report(error: Error) -> Error {
+    if matches!(error, Error::Unavailable(_) | Error::Refused(_) | Error::OutcomeUnknown(_))
+        && is_job()
+    {
+        explain(error.clone());
+    }
+    Fence::explain(error)
 }
 
 /// Tells the launcher if the pool has failed a call of a step. If the team is broken, that is why.

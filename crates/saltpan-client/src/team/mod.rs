@@ -53,8 +53,8 @@ impl Team {
         let Origin { rank, team, keeping } = Origin::of_this_process()?;
         let size = team.size;
         let mut channel = Channel::join(pool.filter(|_| !keeping.has_launcher()), team, rank)?;
-        let steps = Steps::new(&mut channel, keeping)?;
-        guard::note_team();
+        guard::note_team(channel.session());
+        let steps = Steps::new(&mut channel, keeping).map_err(guard::report)?;
         let team = Self { rank, size, pid: std::process::id(), calls: (channel, steps).into() };
         Ok(joined.insert(Box::leak(Box::new(team))))
     }

@@ -216,7 +216,8 @@ pub(super) fn claim(pool: &Pool, job: &str, requeues: u32, ranks: u32) -> Result
         .map_err(|error| crate::system_error("read the command line", error))?;
     let folder = std::env::current_dir().unwrap_or_default();
     let line = std::os::unix::ffi::OsStringExt::from_vec(line);
-    let command = digest([line, folder.into(), ranks.to_string().into()]);
+    let label = crate::trust::variable("SALTPAN_JOB").unwrap_or_default();
+    let command = digest([line, folder.into(), label, ranks.to_string().into()]);
     let (mut run, phase) = (0, Phase::Running);
     let mut plan = Plan { command, ranks, requeues, uses_steps: true, phase, ..Plan::default() };
     loop {
@@ -229,7 +230,10 @@ pub(super) fn claim(pool: &Pool, job: &str, requeues: u32, ranks: u32) -> Result
             Some(record) => record.replace(pool, &plan),
             None => Record::create(pool, &name, &plan),
         };
-        if !matches!(claimed, Err(Error::AlreadyExists(_))) {
+        if !matches!(
+            claimed,
+            Err(Error::AlreadyExists(_) | Error::Because { reason: Reason::Conflict(_), .. })
+        ) {
             claimed?;
             let record = Record::read(pool, &name)?.filter(|it| it.plan == plan);
             return Ok(record.ok_or(Break::Superseded)?.fence(pool)?.ok_or(Break::Superseded)?);

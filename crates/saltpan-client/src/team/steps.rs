@@ -114,7 +114,7 @@ impl Steps {
             Position::Abandoned(step) => return Err(Error::BadValue(exit::abandoned(step))),
             _ => return Err(Error::BadValue("loops of steps cannot be nested".into())),
         }
-        guard::start_steps(channel.session())?;
+        guard::start_steps()?;
         if self.loops == 0 && count > 0 {
             // If the team is broken, the next round says so.
             let _ = channel.note(Note::UsesSteps);

@@ -161,9 +161,11 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Arrays(listing) => engine.arrays(listing).await.map(Reply::Arrays),
         Call::Snapshots { after } => engine.snapshots(after).await.map(Reply::Snapshots),
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
-        Call::Team(call) => {
-            session.seat.call(&session.gateway.teams, user.uid, call).await.map(Reply::Team)
-        }
+        Call::Team(call) => session
+            .seat
+            .call(&session.gateway.teams, (user.uid, &session.share), call)
+            .await
+            .map(Reply::Team),
         Call::Account => Ok(Reply::Account(session.account.read())),
         Call::CheckDiallable => engine.check_diallable().map(|()| Reply::Done),
         Call::Status => Ok(Reply::Status(engine.status().await)),

@@ -12,6 +12,7 @@ use super::peers::{Request, TeamId};
 use super::round::Partial;
 use super::team::Team;
 use super::{Held, Teams};
+use crate::admission::{Charge, UserShare};
 
 /// An announcement may hold an error's message.
 const MAX_ANNOUNCEMENT_BYTES: usize = 8 << 10;
@@ -25,6 +26,8 @@ struct Taken {
     held: Arc<Held>,
     /// A launcher has none.
     rank: Option<u32>,
+    /// For what the team keeps of its last round, once that call is no longer charged.
+    kept: Charge,
 }
 
 impl Drop for Taken {
@@ -33,12 +36,29 @@ impl Drop for Taken {
     }
 }
 
+/// Charges a seat when its call ends, or is cancelled and leaves its part behind.
+struct Kept<'a> {
+    seat: &'a Seat,
+    bytes: usize,
+}
+
+impl Drop for Kept<'_> {
+    fn drop(&mut self) {
+        self.seat.0.lock().iter_mut().for_each(|taken| taken.kept.set(self.bytes as u64));
+    }
+}
+
 impl Seat {
     pub fn is_rank(&self) -> bool {
         self.0.lock().as_ref().is_some_and(|taken| taken.rank.is_some())
     }
 
-    pub async fn call(&self, teams: &Teams, uid: u32, call: TeamCall) -> Result<TeamReply> {
+    pub async fn call(
+        &self,
+        teams: &Teams,
+        (uid, share): (u32, &Arc<UserShare>),
+        call: TeamCall,
+    ) -> Result<TeamReply> {
         match call {
             TeamCall::Join { team, rank } => {
                 let mut seat = self.0.lock();
@@ -47,7 +67,7 @@ impl Seat {
                 }
                 let held = teams.hold(checked(uid, team)?);
                 held.0.join(rank)?;
-                *seat = Some(Taken { held, rank: Some(rank) });
+                *seat = Some(Taken { held, rank: Some(rank), kept: share.open() });
                 Ok(TeamReply::Done)
             }
             TeamCall::Form => Ok(TeamReply::Limits(self.rank(teams)?.0.form().await?.limits)),
@@ -62,14 +82,18 @@ impl Seat {
                 if bytes.len() > most_bytes {
                     return Err(Error::BadValue(format!("this round takes {most_bytes} bytes")));
                 }
+                let mut kept = Kept { seat: self, bytes: bytes.len() };
                 let partial = Partial::of_rank(rank, op, bytes, has_more);
-                Ok(TeamReply::Round(team.take_from_rank(rank, partial).await?))
+                let result = team.take_from_rank(rank, partial).await?;
+                let sharers = if op == Op::Gather { 1 } else { team.local_ranks() };
+                kept.bytes = result.parts.iter().map(|(_, it)| it.len()).sum::<usize>() / sharers;
+                Ok(TeamReply::Round(result))
             }
             TeamCall::Note(note) => Ok(self.rank(teams)?.0.note(note).map(|()| TeamReply::Done)?),
             TeamCall::Follow { team, exited } => {
                 let (held, mut seat) = (teams.hold(checked(uid, team)?), self.0.lock());
                 if !seat.as_ref().is_some_and(|it| Arc::ptr_eq(&it.held, &held)) {
-                    *seat = Some(Taken { held: held.clone(), rank: None });
+                    *seat = Some(Taken { held: held.clone(), rank: None, kept: share.open() });
                 }
                 if let Some(rank) = exited {
                     held.0.fail(Break::RankLeft(rank));

@@ -89,6 +89,10 @@ impl Team {
         is_free.then_some(()).ok_or(Break::DuplicateRank(rank))
     }
 
+    pub fn local_ranks(&self) -> usize {
+        self.ranks.borrow().len()
+    }
+
     /// Waits until every rank has joined.
     pub async fn form(&self) -> Result<&Place, Break> {
         let limit = self.id.spec.join_timeout_ms.map_or(Duration::MAX, Duration::from_millis);
@@ -155,7 +159,7 @@ impl Team {
         } else {
             round.partial = Some(partial);
         }
-        if round.given.len() == self.ranks.borrow().len() + place.children.len()
+        if round.given.len() == self.local_ranks() + place.children.len()
             && let Some(partial) = round.partial.take()
         {
             let (number, last) = (round.number, outcome.clone());
