@@ -2,12 +2,15 @@
 
 import os
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import numpy as np
+import pytest
 
+from history.network import isolating_command
 from jobs.launching import failure, launched, python, report, wait_until_gone
 from standins import wait_until
 
@@ -176,3 +179,9 @@ def test_restarts_are_bounded_and_a_job_without_steps_has_none(start_pool, tmp_p
             1,
             "saltpan: node 1 was lost, and a job that has begun no step is not restarted",
         )
+
+
+@pytest.mark.skipif(not isolating_command(), reason="needs network namespaces and nftables")
+def test_a_job_leaves_a_node_that_is_cut_off_from_all_or_from_one(public_dir):
+    command = [*isolating_command(), sys.executable, "-m", "jobs.partitions", public_dir]
+    assert subprocess.run(command, cwd=Path(__file__).parents[1]).returncode == 0

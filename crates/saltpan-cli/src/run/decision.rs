@@ -107,7 +107,7 @@ impl Decider {
             let waited = now - self.arrived_since.1;
             let is_time = board.len() >= self.limits.expected_nodes || waited > LOST_AFTER;
             return (is_time && !self.awaits_joining(board, waited))
-                .then(|| self.start(plan, board));
+                .then(|| self.start(plan, board, None));
         }
         let survey = self.survey(&plan, board, now);
         if survey.lost.is_empty() && survey.silence.is_none() {
@@ -128,7 +128,9 @@ impl Decider {
         };
         match (fault, failure) {
             (Some(_), _) if plan.uses_steps && self.awaits_joining(board, troubled) => None,
-            (Some(why), _) if plan.uses_steps => Some(self.restart(plan, board, why, now_s)),
+            (Some(why), _) if plan.uses_steps => {
+                Some(self.restart(plan, board, survey.unreachable(), (why, now_s)))
+            }
             (Some(_), _) if waits_for(|ranks| ranks.running > 0) => None,
             (Some(why), _) => Some(stop(
                 plan,
@@ -168,7 +170,13 @@ impl Decider {
         survey
     }
 
-    fn restart(&self, mut plan: Plan, board: &Board, why: String, now_s: u64) -> Plan {
+    fn restart(
+        &self,
+        mut plan: Plan,
+        board: &Board,
+        unreachable: Option<NodeId>,
+        (why, now_s): (String, u64),
+    ) -> Plan {
         let before = plan.restarts.last().map_or(0, |restart| restart.after_steps);
         let steps = board.values().map(|it| it.status.total_steps).fold(before, u64::max);
         plan.fruitless_restarts = if steps > before { 1 } else { plan.fruitless_restarts + 1 };
@@ -176,16 +184,21 @@ impl Decider {
         if plan.fruitless_restarts > most {
             return stop(plan, 1, format!("{why}, and --max-restarts is {most}"));
         }
-        let mut plan = self.start(plan, board);
+        // Two nodes may both reach the pool and not each other. One gets a second chance, and then goes.
+        let shunned = unreachable.filter(|_| plan.fruitless_restarts > 1);
+        let mut plan = self.start(plan, board, shunned);
         if plan.phase == Phase::Running {
             plan.note_restart(now_s, steps, why);
         }
         plan
     }
 
-    fn start(&self, plan: Plan, board: &Board) -> Plan {
+    fn start(&self, plan: Plan, board: &Board, shunned: Option<NodeId>) -> Plan {
         let is_usable = |it: &Heard| it.age <= self.limits.fresh && it.status.report.is_up;
-        let nodes = Vec::from_iter(board.iter().filter(|it| is_usable(it.1)).map(|it| *it.0));
+        let mut nodes = Vec::from_iter(board.iter().filter(|it| is_usable(it.1)).map(|it| *it.0));
+        if nodes.len() > 1 {
+            nodes.retain(|&node| Some(node) != shunned);
+        }
         if nodes.is_empty() {
             return stop(plan, 1, "none of the job's nodes is in service".into());
         }
@@ -200,19 +213,25 @@ impl Survey<'_> {
         let nodes = |has: fn(&Status) -> bool| {
             Vec::from_iter(self.posts.iter().filter(|it| has(it.1)).map(|it| it.0))
         };
-        let unreachable = self.posts.iter().find_map(|(_, it)| match it.report.broken {
-            Some(Break::NodeLost(node)) => Some(node),
-            _ => None,
-        });
         let is_leaving = !nodes(|it| it.report.verdict.is_leaving).is_empty();
         let draining = nodes(|it| it.report.is_draining);
         let is_disturbed = !nodes(|it| it.report.is_disturbed).is_empty();
         (said(&self.lost, "lost").or_else(|| said(&nodes(|it| it.is_disrupted), "restarted")))
-            .or_else(|| said(unreachable.as_slice(), "out of reach"))
+            .or_else(|| said(self.unreachable().as_slice(), "out of reach"))
             .or_else(|| {
                 is_leaving.then(|| said(&draining, "drained").unwrap_or("a drain began".into()))
             })
             .or_else(|| self.failure().filter(|_| is_disturbed).map(|it| it.words.clone()))
+    }
+
+    /// A node that the team could not reach, although none has been lost or has restarted.
+    fn unreachable(&self) -> Option<NodeId> {
+        let unreachable = self.posts.iter().find_map(|(_, it)| match it.report.broken {
+            Some(Break::NodeLost(node)) => Some(node),
+            _ => None,
+        });
+        let is_explained = !self.lost.is_empty() || self.posts.iter().any(|it| it.1.is_disrupted);
+        unreachable.filter(|_| !is_explained)
     }
 
     /// That of the rank which broke the team, or else the earliest.

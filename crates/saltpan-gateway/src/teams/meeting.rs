@@ -18,6 +18,7 @@ const POLL: Duration = Duration::from_millis(500);
 /// A meeting outlives its last registration by this long, for nodes that are between two.
 const LINGER: Duration = Duration::from_secs(3);
 const RADIX: usize = 8;
+const MAX_ROUND_BYTES: u64 = 8 << 20;
 
 /// One node's part of a team. The nonce tells it from an earlier team with the same key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +32,7 @@ pub(super) struct Entry {
     pub branch: Branch,
     pub ranks: Vec<u32>,
     pub broken: Option<Break>,
+    pub memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,26 +47,22 @@ pub(super) struct Place {
 struct Meeting {
     nonces: BTreeMap<NodeId, u64>,
     ranks: BTreeMap<u32, Branch>,
+    /// What one round may hold on the smallest node.
+    round_bytes: Option<u64>,
     outcome: Option<Result<BTreeMap<Branch, Place>, Break>>,
 }
 
 /// The meetings that are held on this node.
+#[derive(Default)]
 pub(super) struct Meetings {
-    /// What one round may hold on one node.
-    round_bytes: u64,
     open: Mutex<HashMap<TeamId, Weak<watch::Sender<Meeting>>>>,
 }
 
 impl Meetings {
-    pub fn new(memory_bytes: u64) -> Self {
-        Self { round_bytes: (memory_bytes / 32).min(8 << 20), open: Mutex::default() }
-    }
-
     pub async fn register(&self, id: TeamId, entry: Entry) -> Response {
         let (branch, size) = (entry.branch, id.spec.size);
         let meeting = self.find(id, branch);
-        meeting
-            .send_if_modified(|it| it.outcome.is_none() && it.add(entry, size, self.round_bytes));
+        meeting.send_if_modified(|it| it.outcome.is_none() && it.add(entry, size));
         let mut seen = meeting.subscribe();
         let _ = tokio::time::timeout(POLL, seen.wait_for(|it| it.outcome.is_some())).await;
         let response = match &*seen.borrow() {
@@ -98,7 +96,9 @@ impl Meetings {
 
 impl Meeting {
     /// Whether that has decided the outcome.
-    fn add(&mut self, Entry { branch, ranks, mut broken }: Entry, size: u32, bytes: u64) -> bool {
+    fn add(&mut self, Entry { branch, ranks, mut broken, memory_bytes }: Entry, size: u32) -> bool {
+        let bytes = self.round_bytes.unwrap_or(MAX_ROUND_BYTES).min(memory_bytes / 32);
+        self.round_bytes = Some(bytes);
         if self.nonces.insert(branch.node, branch.nonce).is_some_and(|old| old != branch.nonce) {
             broken = Some(Break::NodeLost(branch.node));
         }

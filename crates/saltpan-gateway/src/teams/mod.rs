@@ -31,6 +31,7 @@ use self::team::Team;
 
 pub(crate) struct Teams {
     peers: Peers,
+    memory_bytes: u64,
     /// Those that some connection has a seat in.
     by_id: Mutex<HashMap<TeamId, Weak<Held>>>,
     /// Also those that are still telling their neighbours why they broke.
@@ -48,7 +49,8 @@ impl Teams {
             peers: Peers(engine.clone()),
             by_id: Mutex::default(),
             by_nonce: Mutex::default(),
-            meetings: Meetings::new(memory_bytes),
+            memory_bytes,
+            meetings: Meetings::default(),
             boards: Boards::new(memory_bytes),
         });
         engine.network().serve(Service::Team, Arc::new(Server(Arc::downgrade(&teams))));
@@ -60,7 +62,7 @@ impl Teams {
         if let Some(held) = by_id.get(&id).and_then(Weak::upgrade) {
             return held;
         }
-        let held = Arc::new(Held(Team::start(id.clone(), self.peers.clone())));
+        let held = Arc::new(Held(Team::start(id.clone(), self.peers.clone(), self.memory_bytes)));
         by_id.retain(|_, it| it.strong_count() > 0);
         by_id.insert(id, Arc::downgrade(&held));
         let mut by_nonce = self.by_nonce.lock();

@@ -13,7 +13,7 @@ use super::meeting::{Entry, Place};
 use super::round::Partial;
 
 /// So many nodes stand by for one name, so that one is left after two losses.
-const HOMES: usize = 3;
+pub(super) const HOMES: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct TeamId {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::team::{Announcement, Break, Note, Op, Report, RoundResult, Verdict};
@@ -13,7 +15,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
 use super::meeting::{Branch, Entry, Place};
-use super::peers::{Peers, Request, Response, TeamId};
+use super::peers::{HOMES, Peers, Request, Response, TeamId};
 use super::round::Partial;
 
 const PING_EVERY: Duration = Duration::from_secs(1);
@@ -54,6 +56,7 @@ pub(super) struct Team {
     pub id: TeamId,
     pub nonce: u64,
     peers: Peers,
+    memory_bytes: u64,
     /// Those that have joined on this node.
     ranks: watch::Sender<BTreeSet<u32>>,
     /// How many have joined on all nodes.
@@ -66,11 +69,12 @@ pub(super) struct Team {
 
 impl Team {
     /// Its background task runs until it breaks, as it does when any seat is given up.
-    pub fn start(id: TeamId, peers: Peers) -> Arc<Self> {
+    pub fn start(id: TeamId, peers: Peers, memory_bytes: u64) -> Arc<Self> {
         let team = Arc::new(Self {
             id,
             nonce: peers.0.host().random(),
             peers,
+            memory_bytes,
             ranks: watch::Sender::default(),
             joined: watch::Sender::default(),
             place: SetOnce::new(),
@@ -264,17 +268,21 @@ impl Team {
     }
 
     async fn keep_in_touch(self: Arc<Self>) {
-        if let Some(place) = self.register().await {
+        // All homes give the same places. If one link is cut, some home still hears from every node.
+        let mut meetings = FuturesUnordered::from_iter((0..HOMES).map(|nth| self.register(nth)));
+        while let Some(found) = meetings.next().await {
+            let Some(place) = found else { continue };
             let neighbours = Vec::from_iter(place.children.iter().copied().chain(place.parent));
             let _ = self.place.set(place);
-            join_all(neighbours.into_iter().map(|it| self.watch(it))).await;
+            join(meetings.count(), join_all(neighbours.into_iter().map(|it| self.watch(it)))).await;
+            return;
         }
     }
 
-    /// Gives this node's place, unless the team breaks first. A break is repeated for ranks that
-    /// join late, for as long as the team has a seat here.
-    async fn register(self: &Arc<Self>) -> Option<Place> {
-        let (mut ranks, mut misses) = (self.ranks.subscribe(), 0);
+    /// Gives this node's place by the `nth` home, unless the team breaks first. A break is repeated
+    /// for ranks that join late, for as long as the team has a seat here.
+    async fn register(self: &Arc<Self>, nth: usize) -> Option<Place> {
+        let mut ranks = self.ranks.subscribe();
         tokio::select! {
             _ = ranks.wait_for(|ranks| !ranks.is_empty()) => {}
             // A launcher also follows the team on nodes that have no part in it.
@@ -283,20 +291,25 @@ impl Team {
         let branch = Branch { node: self.peers.0.node(), nonce: self.nonce };
         loop {
             sleep(JOIN_PAUSE).await;
-            let (is_last, broken) = (Arc::strong_count(self) == 1, self.broken.get().cloned());
-            let own = ranks.borrow_and_update().iter().copied().collect();
-            let request = Request::Register(self.id.clone(), Entry { branch, ranks: own, broken });
+            let is_last = Arc::strong_count(self) == 1 || self.place.initialized();
+            let entry = Entry {
+                branch,
+                ranks: ranks.borrow_and_update().iter().copied().collect(),
+                broken: self.broken.get().filter(|_| !self.place.initialized()).cloned(),
+                memory_bytes: self.memory_bytes,
+            };
+            let request = Request::Register(self.id.clone(), entry);
             let homes = self.peers.homes(&self.id);
-            let home = homes.get(misses % homes.len().max(1)).copied().unwrap_or(branch.node);
+            let home = homes.get(nth).or(homes.first()).copied().unwrap_or(branch.node);
             let response = tokio::select! {
                 response = self.peers.call(self.id.uid, home, &request) => response,
                 _ = ranks.changed() => continue,
             };
-            misses = if response.is_some() { 0 } else { misses + 1 };
             match response {
                 Some(Response::Placed(place)) => return Some(place),
-                Some(Response::Waiting { joined }) => {
-                    self.joined.send_if_modified(|it| std::mem::replace(it, joined) != joined);
+                Some(Response::Waiting { joined }) if !is_last => {
+                    self.joined
+                        .send_if_modified(|it| std::mem::replace(it, joined.max(*it)) < joined);
                     continue;
                 }
                 Some(Response::Broken(cause)) => drop(self.fail(cause)),
