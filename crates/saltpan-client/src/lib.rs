@@ -50,6 +50,7 @@ mod renewal;
 mod restart_wait;
 mod session;
 mod signals;
+mod slot_pairs;
 pub mod spill;
 pub mod team;
 mod transaction;

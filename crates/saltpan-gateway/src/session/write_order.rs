@@ -67,6 +67,12 @@ impl WriteOrder {
         queue.after(queue.issued)
     }
 
+    /// Whether they are.
+    pub fn is_idle(&self) -> bool {
+        let queue = self.queue.lock();
+        queue.finished >= queue.issued
+    }
+
     /// Whether every store succeeded. One that failed or was cancelled has finished, but not succeeded.
     pub fn all_fulfilled(&self) -> bool {
         self.queue.lock().unfulfilled == 0
