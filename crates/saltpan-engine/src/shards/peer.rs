@@ -69,6 +69,8 @@ pub(super) enum Request {
     Echo(Bytes),
     /// Asks for a new connection to be made to the caller, and closed again. Answered by `Dialled`.
     DialBack { caller: NodeId, address: String },
+    /// From a repair. Answered with the new holder's answer to a `Put`.
+    Forward(Forward),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -97,6 +99,15 @@ pub(super) enum Reply {
     PartWritten,
     Echo(Bytes),
     Dialled(Dialled),
+}
+
+/// Asks a node to put its shard of this name and length on another, under `key`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Forward {
+    pub key: ShardKey,
+    pub len: u64,
+    pub to: NodeId,
+    pub synced: bool,
 }
 
 /// How it went to dial a node that asked for it.
@@ -397,6 +408,12 @@ pub(crate) async fn dial_back(node: &Node, peer: NodeId) -> Dialled {
         Some(Reply::Dialled(dialled)) => dialled,
         _ => Dialled::CannotTell,
     }
+}
+
+/// Has `source` send a shard on. The caller cannot tell which of the two nodes a failure is due to.
+pub(super) async fn forward(node: &Node, source: NodeId, order: Forward) -> Option<Incarnation> {
+    let reply = probe(node, source, &Request::Forward(order)).await?;
+    acknowledgement(node, order.to, order.len, reply).ok()
 }
 
 /// A call whose time and outcome are not held against the peer.
