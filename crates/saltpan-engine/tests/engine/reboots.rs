@@ -1,12 +1,13 @@
-//! A reboot is not a loss: the grace, holds, and a pool that is starting.
+//! Maintenance moves no more than it must: reboots, holds, a pool that is starting, drains and new nodes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use saltpan_engine::Config;
 use saltpan_proto::directory::REBOOT_GRACE;
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{Error, Intent, NodeId, Result};
+use saltpan_proto::{Error, ExtentId, Intent, NodeId, Result};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
@@ -204,4 +205,130 @@ fn a_starting_pool_gives_its_nodes_up_after_the_grace_or_on_an_operators_word() 
             assert!(status(&voters[0]).await.lost_bytes > 0);
         });
     }
+}
+
+/// The holders of each extent.
+fn holders(nodes: &[Node]) -> BTreeSet<(ExtentId, usize)> {
+    let on = |at: usize| nodes[at].store.keys().into_iter().map(move |it| (it.name.extent, at));
+    (0..nodes.len()).flat_map(on).collect()
+}
+
+#[test]
+fn a_drain_copies_only_its_own_shards_and_they_come_back_to_their_copysets() {
+    World::run(5, async |world| {
+        let (_pool, nodes) = Pool::found(world, 32, machines_in_eight_racks).await;
+        fill(&nodes).await;
+        let (before, engine) = (holders(&nodes), &nodes[0].engine);
+        let held_bytes = status(&nodes[0]).await.held_bytes[&NodeId(20)];
+        let traffic =
+            || ["shards_received_bytes", "shards_served_bytes"].map(|it| total(&nodes, it));
+        let [written_bytes, _] = traffic();
+        engine.drain(&operator(), NodeId(20)).await.unwrap();
+        wait_s(10).await;
+        assert_eq!(nodes[20].store.shard_count(), 0);
+        assert_eq!(traffic(), [written_bytes + held_bytes, 0]);
+        let stand_ins = BTreeSet::from_iter(holders(&nodes).difference(&before).map(|it| it.1));
+        assert!(stand_ins.len() <= 2, "each of its two copysets takes one: {stand_ins:?}");
+
+        engine.undrain(&operator(), NodeId(20)).await.unwrap();
+        wait_s(30).await;
+        assert!(holders(&nodes) == before);
+        assert_eq!(traffic(), [written_bytes + 2 * held_bytes, 0]);
+        check(&nodes[0], 32).await.unwrap();
+    });
+}
+
+#[test]
+fn a_new_node_of_a_large_pool_takes_over_whole_seats() {
+    World::run(6, async |world| {
+        let (mut pool, mut nodes) = Pool::found(world, 32, |it| it).await;
+        fill(&nodes).await;
+        let count_sets = |nodes: &[Node]| {
+            let all = Vec::from_iter(holders(nodes));
+            let sets = all.chunk_by(|a, b| a.0 == b.0);
+            BTreeSet::from_iter(sets.map(|set| Vec::from_iter(set.iter().map(|it| it.1)))).len()
+        };
+        let (before, new) = (count_sets(&nodes), pool.add_machine());
+        nodes.push(pool.start(new).await);
+        wait_s(60).await;
+        assert_eq!((count_sets(&nodes), nodes[new].store.shard_count()), (before, 16));
+        check(&nodes[new], 32).await.unwrap();
+    });
+}
+
+#[test]
+fn a_drain_leaves_the_shards_of_a_rebooting_node_where_they_are() {
+    World::run(7, async |world| {
+        let (pool, mut nodes) = Pool::found(world, 16, machines_in_eight_racks).await;
+        fill(&nodes).await;
+        let before = status(&nodes[0]).await.held_bytes;
+        [7, 15].iter().for_each(|&node| nodes[node].host.kill());
+        wait_s(20).await;
+        nodes[0].engine.drain(&operator(), NodeId(6)).await.unwrap();
+        wait_s(20).await;
+        assert_eq!(nodes[6].store.shard_count(), 0);
+        assert_eq!(total(&nodes, "forwarded_bytes"), before[&NodeId(6)]);
+        assert_eq!(total(&nodes, "shards_served_bytes"), 0);
+        for node in [7, 15] {
+            nodes[node] = pool.start(node).await;
+        }
+        wait_s(5).await;
+        assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0);
+        check(&nodes[0], 16).await.unwrap();
+    });
+}
+
+#[test]
+fn repair_yields_to_programs_unless_data_has_no_loss_to_spare() {
+    let repair_ms = |losses: usize, is_busy: bool| {
+        World::run(8, async |world| {
+            let (pool, nodes) = Pool::found(world, 8, |it| it).await;
+            fill(&nodes).await;
+            (0..8).for_each(|node| pool.set_delay_ms(node, 20..21));
+            nodes[8 - losses..].iter().for_each(|node| node.host.kill());
+            let mut started = Instant::now();
+            while total(&nodes, "repaired_bytes") < 8 * SLAB_BYTES as u64 {
+                if total(&nodes, "shards_served_bytes") == 0 {
+                    started = Instant::now();
+                }
+                if is_busy {
+                    begin(&nodes[0].engine, Intent::Read, 0..1).await.unwrap();
+                }
+                sleep(Duration::from_millis(50)).await;
+            }
+            let took = started.elapsed();
+            check(&nodes[0], 8).await.unwrap();
+            took.as_millis()
+        })
+    };
+    let [idle, busy, urgent] = [repair_ms(1, false), repair_ms(1, true), repair_ms(2, true)];
+    assert!(busy > 3 * idle && urgent < 2 * idle, "{idle} {busy} {urgent}");
+}
+
+#[test]
+fn wide_stripes_get_their_third_parity_back_and_survive_three_losses() {
+    World::run(9, async |world| {
+        let (_pool, nodes) = Pool::found(world, 16, |it| Config { wide_stripes: true, ..it }).await;
+        let (data, engine) = (contents(6), &nodes[0].engine);
+        create(engine, data.len()).await;
+        let txn = begin(engine, Intent::Write, 0..data.len()).await.unwrap();
+        txn.write(0, &[(0, &data)]).await.unwrap();
+        txn.commit(Duration::from_secs(9)).await.unwrap();
+        let stored_bytes =
+            async || status(&nodes[0]).await.held_bytes.values().sum::<u64>() as usize;
+        assert_eq!(stored_bytes().await, data.len() * 15 / 12);
+
+        let is_victim = |it: &&Node| !it.control.role().voter && it.store.shard_count() == 4;
+        let victims = Vec::from_iter(nodes[1..].iter().filter(is_victim));
+        victims[0].host.kill();
+        wait_s(6).await;
+        assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0);
+        wait_s(20).await;
+        assert_eq!(total(&nodes, "repaired_bytes"), data.len() as u64);
+        victims[1..4].iter().for_each(|node| node.host.kill());
+        check(&nodes[0], 6).await.unwrap();
+        wait_s(20).await;
+        assert_eq!(stored_bytes().await, data.len() * 8 / 6, "twelve nodes take only 6+2");
+        check(&nodes[0], 6).await.unwrap();
+    });
 }
