@@ -13,3 +13,4 @@ That the directory called a holder stale is not enough: a drained one is stale t
 **Cost.** One more question to the directory in a commit that must replace a holder.
 
 **Test.** `test_a_commit_that_replaces_a_dead_holder_takes_room_that_is_freed_meanwhile`, in `tests/limits/test_room.py`.
+It failed the first fix, which forgot that the loop holds a second watermark for the next record.

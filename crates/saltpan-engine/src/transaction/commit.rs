@@ -320,7 +320,7 @@ async fn protect_and_publish(
                 txn.node.count("commits_topped_up", 1);
                 if is_first_in_doubt && Box::pin(has_any_ended(&txn.node, &vouched)).await {
                     // No late copy of this record can land, and the top-up may need a collection.
-                    held.low_watermark = None;
+                    drop((held.low_watermark.take(), next_low_watermark));
                 }
                 let doubt =
                     |id, incarnation| stale.contains(&id) && vouched.contains(&(id, incarnation));
