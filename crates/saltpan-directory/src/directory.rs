@@ -138,7 +138,7 @@ impl Directory {
     }
 
     pub(crate) fn protection(&self) -> Protection<'_> {
-        Protection { nodes: &self.nodes, series: &self.series }
+        Protection { nodes: &self.nodes, series: &self.series, outcomes: &self.outcomes }
     }
 
     pub(crate) fn names(&self) -> Names<'_> {

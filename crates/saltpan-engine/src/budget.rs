@@ -25,6 +25,10 @@ impl ByteSemaphore {
         self.free.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed")
     }
 
+    pub fn reserved_bytes(&self) -> u64 {
+        u64::from(self.total_bytes) - self.free.available_permits() as u64
+    }
+
     /// Takes `bytes` if they are free now.
     pub fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
         self.free.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()

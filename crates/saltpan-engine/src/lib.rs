@@ -17,6 +17,7 @@ mod node;
 mod outbox;
 mod programs;
 mod refusals;
+mod registry;
 mod shards;
 mod slowness;
 mod status;

@@ -14,7 +14,7 @@ use saltpan_flash::{Durability, ShardStore, StoreError};
 use saltpan_proto::directory::{Answer, Applied, Command, Membership, NodeState, Query};
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::Dependant;
-use saltpan_proto::{Error, Result, SeriesId, ShardKey, TxnId};
+use saltpan_proto::{ArrayId, Error, Result, SeriesId, ShardKey, TxnId};
 use saltpan_runtime::{Counter, Host, Network, Shares};
 use tokio::sync::Notify;
 
@@ -30,6 +30,7 @@ use crate::membership::roster::Roster;
 use crate::outbox::Outbox;
 use crate::programs::Programs;
 use crate::refusals::Refusals;
+use crate::registry::Registry;
 use crate::shards::cache::ShardCache;
 use crate::shards::cache_policy::CachePolicy;
 use crate::shards::flash_shares::FlashShares;
@@ -62,6 +63,8 @@ pub(crate) struct Node {
     pub pins: Pins,
     pub open_writes: OpenWrites,
     pub begins: BeginQueue,
+    /// The small ranges that may share extents, by user, array and batch.
+    pub pack_groups: Registry<(u32, ArrayId, Option<TxnId>)>,
     pub waiting: Waiting,
     pub recent_arrays: RecentArrays,
     pub maps: Mutex<MapCache>,
@@ -124,6 +127,7 @@ impl Node {
             aborts: Aborts::default(),
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
+            pack_groups: Registry::new(),
             open_writes: OpenWrites::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),

@@ -22,6 +22,8 @@ pub(crate) struct Outbox {
     room: ByteSemaphore,
     /// A little more, so that a small write need not queue behind large ones or behind repair.
     small_room: ByteSemaphore,
+    /// The part of `room` that extents may have which wait for their end calls.
+    held: ByteSemaphore,
     /// Only one extent of each user waits for the budget itself. So a user with a thousand writers
     /// delays another user by one extent, not by a thousand.
     waiting: Shares<Payer>,
@@ -72,6 +74,7 @@ impl Outbox {
         Self {
             room: ByteSemaphore::new(bytes),
             small_room: ByteSemaphore::new(bytes / 32),
+            held: ByteSemaphore::new(bytes / 2),
             waiting: Shares::new(1),
             small_placings,
             pace: watch::Sender::new(pace),
@@ -98,6 +101,16 @@ impl Outbox {
             room = self.small_room.reserve(bytes), if is_small => room,
             room = in_turn => room,
         }
+    }
+
+    /// Room for an extent that will wait for its end call, and its count among such, unless those
+    /// would exceed `most_held_bytes` or it would have to wait.
+    pub fn try_hold(&self, bytes: u64, most_held_bytes: u64) -> Option<[Reservation; 2]> {
+        let held = self
+            .held
+            .try_reserve(bytes)
+            .filter(|_| self.held.reserved_bytes() <= most_held_bytes)?;
+        Some([self.room.try_reserve(bytes)?, held])
     }
 
     /// Waits until an extent of this size may go to its holders. Keep the result until it is there.

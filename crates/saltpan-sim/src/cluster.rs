@@ -231,6 +231,7 @@ impl Cluster {
         saltpan_engine::Config {
             record_pieces: if self.scenario.has_batches { 64 } else { usual.record_pieces },
             least_tile_runs: 0,
+            least_packed_ranges: 2,
             domain: format!("rack-{}", self.domains.lock()[number]),
             layout: self.scenario.layout,
             data_shards: self.scenario.data_shards,

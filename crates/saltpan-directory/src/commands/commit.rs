@@ -5,7 +5,8 @@ use std::ops::Range;
 use saltpan_proto::directory::{ArrayWrite, Commit, SeenLength};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
-    ArrayId, Error, Grid, Piece, Result, Selection, Series, SeriesId, Source, Tile, TxnId, Version,
+    ArrayId, Committed, Error, Grid, Piece, Result, Selection, Series, SeriesId, Source, Tile,
+    TxnId, Version,
 };
 
 use crate::Directory;
@@ -14,7 +15,7 @@ use crate::batches::SEVERAL_LENGTHS;
 use crate::budget::{PIECE_STEPS, StepBudget, TILE_STEPS, steps_to_list};
 use crate::commands::overlays::Layers;
 use crate::outcomes::Attempt;
-use crate::rules::protection::NewSeries;
+use crate::rules::protection::{NewSeries, packer_of};
 use crate::rules::writes::by_array;
 use crate::series::malformed;
 
@@ -40,10 +41,8 @@ impl Directory {
             }
             checked => budget.check().and(checked)?,
         }
-        if let Some(unprotected) =
-            self.protection().unprotected(commit.txn, &commit.series, &new, &commit.incarnations)
-        {
-            return Ok(unprotected);
+        if let Some(attempt) = self.find_unfit_series(&commit, &new) {
+            return Ok(attempt);
         }
         let overlaid = match self.choose_layers(&commit, budget)? {
             Layers::Overlaid(arrays) => arrays,
@@ -70,6 +69,23 @@ impl Directory {
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
         appends.for_each(|write| self.locks.mark_stale(write.array));
         Ok(Attempt::Published(appended_at))
+    }
+
+    /// What to answer if a record's writer must place some of its series anew.
+    ///
+    /// A pack's other bytes count as dead until their own records come, which may be never. So close
+    /// to a quota each transaction brings its own extents, and is judged by those alone.
+    pub(crate) fn find_unfit_series(&self, commit: &Commit, new: &NewSeries) -> Option<Attempt> {
+        let Commit { txn, user, series, incarnations, .. } = commit;
+        let packs = || {
+            series.iter().filter(|it| packer_of(it).is_some() && self.series.get(it.id).is_none())
+        };
+        let bytes = packs().map(Series::bytes).sum();
+        let mut payers = packs().flat_map(|pack| [new.owner(pack.id), user.uid]);
+        if bytes > 0 && payers.any(|uid| self.shares().check_quota(uid, 0, bytes).is_err()) {
+            return Some(Attempt::Stale(Vec::new()));
+        }
+        self.protection().unprotected(*txn, series, new, incarnations)
     }
 
     /// Checks a record's writes against its user's rights, its locks and its `new` series.
@@ -197,6 +213,14 @@ impl Directory {
     pub(crate) fn list(&mut self, all: Vec<Series>, new: &NewSeries) -> Vec<SeriesId> {
         let ids = all.iter().map(|series| series.id).collect();
         for series in all {
+            if let Some(job) = packer_of(&series) {
+                if self.series.get(series.id).is_some() {
+                    continue;
+                }
+                self.outcomes
+                    .decide(job, Ok(Committed { version: self.version, appended_at: Vec::new() }));
+                self.series.close(job..=job);
+            }
             let (scratch, owner) = (new.is_scratch(series.id), new.owner(series.id));
             self.series.insert(series, scratch, owner, self.version);
         }

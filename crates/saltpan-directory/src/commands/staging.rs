@@ -112,10 +112,8 @@ impl Directory {
         let claims =
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
         let memory_bytes = self.check_stagings(id, &commit, &writes)?;
-        if let Some(unprotected) =
-            self.protection().unprotected(commit.txn, &commit.series, &new, &commit.incarnations)
-        {
-            return Ok(unprotected);
+        if let Some(attempt) = self.find_unfit_series(&commit, &new) {
+            return Ok(attempt);
         }
         // Their entries may be split from here on, even if the record is not staged.
         writes.iter().for_each(|it| drop(self.outliners.remove(&it.staging)));

@@ -11,9 +11,9 @@ use crate::arrays::Array;
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::index::spans::length;
 use crate::nodes::Nodes;
-use crate::outcomes::Attempt;
+use crate::outcomes::{Attempt, Outcomes, TxnState};
 use crate::rules::verdicts::lists;
-use crate::series::{SeriesTable, check_shape, malformed};
+use crate::series::{Record, SeriesTable, check_shape, malformed};
 
 /// A record's new series, each with its size, whether only scratch arrays use it, and their owner.
 pub(crate) struct NewSeries(BTreeMap<SeriesId, (u64, bool, u32)>);
@@ -84,6 +84,13 @@ impl NewSeries {
 pub(crate) struct Protection<'a> {
     pub nodes: &'a Nodes,
     pub series: &'a SeriesTable,
+    pub outcomes: &'a Outcomes,
+}
+
+/// The job that placed a series, if that is a [pack](TxnId::FIRST_PACK).
+pub(crate) fn packer_of(series: &Series) -> Option<TxnId> {
+    let holder = series.sets().first()?.holders.iter().flatten().next()?;
+    Some(holder.placed_by).filter(|job| job.is_pack() && series.count() == 1)
 }
 
 impl Protection<'_> {
@@ -92,12 +99,20 @@ impl Protection<'_> {
         for series in all {
             check_shape(series)?;
             // A shard that anyone else placed may have been called garbage already.
+            let is_beside =
+                |job: &TxnId| (job.node, job.incarnation) == (txn.node, txn.incarnation);
+            let packer = packer_of(series).filter(is_beside);
             let mut holders = series.sets().iter().flat_map(|set| &set.holders).flatten();
-            if holders.any(|holder| holder.placed_by != txn) {
+            if holders.any(|holder| holder.placed_by != packer.unwrap_or(txn)) {
                 return Err(malformed("a shard was placed by another transaction"));
             }
             let is_repeated = new.insert(series.id, (series.bytes(), true, 0)).is_some();
-            if is_repeated || series.id.is_virtual() || self.series.get(series.id).is_some() {
+            let is_another =
+                |listed: &Record| packer.is_none() || listed.series.bytes() != series.bytes();
+            if is_repeated
+                || series.id.is_virtual()
+                || self.series.get(series.id).is_some_and(is_another)
+            {
                 return Err(malformed("the id of a series is in use"));
             }
         }
@@ -123,7 +138,7 @@ impl Protection<'_> {
     }
 
     /// The shards or holders to replace, if the series are not safe to publish. The list is empty when
-    /// they only need more holders, as when the pool has grown since they were placed.
+    /// they only need more holders, as when the pool has grown since they were placed, or a pack is unusable.
     pub fn unprotected(
         self,
         txn: TxnId,
@@ -144,7 +159,18 @@ impl Protection<'_> {
             let wanted = liveness.wanted_spares(new.is_scratch(series.id));
             series.sets().iter().any(|set| liveness.spares_left(set) < wanted)
         };
-        (!stale.is_empty() || all.iter().any(has_too_few)).then_some(Attempt::Stale(stale))
+        // The record that lists a pack decides its job. If it is no longer listed, its shards are deleted.
+        let is_unusable_pack = |series: &Series| {
+            packer_of(series).is_some_and(|job| match self.series.get(series.id) {
+                Some(listed) => has_too_few(&listed.series),
+                None => {
+                    self.outcomes.state(job) != TxnState::Undecided
+                        || self.find_missing(job, descriptor).is_some()
+                }
+            })
+        };
+        let is_unsafe = all.iter().any(|series| has_too_few(series) || is_unusable_pack(series));
+        (!stale.is_empty() || is_unsafe).then_some(Attempt::Stale(stale))
     }
 
     /// Turns down an attempt to publish extents, if it counts on a shard that has been lost.

@@ -23,6 +23,10 @@ use crate::index::spans::length;
 const QUIET: Duration = Duration::from_secs(2);
 /// and moved for the sake of balance after this long.
 const SETTLED: Duration = Duration::from_secs(10);
+/// A job with a rank on every core has this many tiles, and may soon write them again. Merged into runs
+/// they would cost it a change of shape at every step, so they are left alone for longer.
+const MANY_TILES: usize = 1024;
+const QUIET_OF_MANY_TILES: Duration = Duration::from_secs(120);
 /// A pool is idle once nothing has been locked, stored or freed for this long. By then, a task that keeps
 /// failing has had two more attempts.
 const IDLE_AFTER: Duration = Duration::from_secs(90);
@@ -81,7 +85,7 @@ impl Dispatcher {
         let changed = std::mem::replace(&mut self.membership, membership) != membership;
         if changed || self.history.back().is_none_or(|&(last, _)| now >= last + SURVEY_EVERY) {
             self.history.push_back((now, directory.version()));
-            while self.history.get(1).is_some_and(|&(then, _)| now >= then + SETTLED) {
+            while self.history.get(1).is_some_and(|&(then, _)| now >= then + QUIET_OF_MANY_TILES) {
                 self.history.pop_front();
             }
             let held_bytes = directory.series.all_held_bytes();
@@ -138,6 +142,15 @@ impl Dispatcher {
         match target {
             Target::Move(id) => self.repair.due(directory, &self.recutting, id).is_some(),
             Target::Defragment(id, number) => {
+                let has_time = |it: &Array| {
+                    it.map.live.tiles().len() >= MANY_TILES
+                        && !directory.shares().is_flash_filling()
+                        && directory.shares().could_double(it.access.owner, false)
+                };
+                let quiet = match directory.arrays.get(id).is_some_and(has_time) {
+                    true => self.version_aged(now, QUIET_OF_MANY_TILES),
+                    false => quiet,
+                };
                 // One that fills the directory cannot wait for repacking.
                 let quiet = if self.repacking.has_claimed(id) { Version(0) } else { quiet };
                 !is_held(id) && compaction::is_window_due(directory, id, number, quiet)

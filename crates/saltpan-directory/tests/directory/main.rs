@@ -16,6 +16,7 @@ mod model;
 mod model_check;
 mod moved_bytes;
 mod overlays;
+mod packs;
 mod pool;
 mod regressions;
 mod revisions;

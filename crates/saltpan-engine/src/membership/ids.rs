@@ -29,6 +29,7 @@ struct State {
     /// The jobs that have not ended, each with its user and its start.
     running: BTreeMap<TxnId, (Option<u32>, Instant)>,
     read_only_count: u64,
+    pack_count: u64,
 }
 
 impl Ids {
@@ -43,6 +44,15 @@ impl Ids {
         };
         let id = TxnId { node, incarnation: state.last.0, sequence: state.last.1 };
         state.running.insert(id, (uid, Instant::now()));
+        id
+    }
+
+    /// The next id for a job that places a pack. It is `uid`'s until retired.
+    pub fn next_pack(&self, node: NodeId, incarnation: Incarnation, uid: u32) -> TxnId {
+        let mut state = self.0.lock();
+        state.pack_count += 1;
+        let id = TxnId { node, incarnation, sequence: TxnId::FIRST_PACK + state.pack_count };
+        state.running.insert(id, (Some(uid), Instant::now()));
         id
     }
 

@@ -75,6 +75,13 @@ impl Job {
         Ok(Self::new(node, id, id.incarnation, uid))
     }
 
+    /// A job that places a pack for `user`'s transactions. `None` if the node has no lease.
+    pub fn start_pack(node: &Arc<Node>, user: &User) -> Option<Self> {
+        let id = node.ids.next_pack(node.config.node, node.lease.incarnation()?, user.uid);
+        node.lease.writers.lock().insert(id);
+        Some(Self::new(node, id, id.incarnation, Some(user.uid)))
+    }
+
     /// Takes over an earlier process's batch, which the directory has said in `incarnation` is open.
     pub fn adopt(
         node: &Arc<Node>,

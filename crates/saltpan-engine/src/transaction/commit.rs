@@ -12,13 +12,15 @@ use saltpan_proto::directory::{
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{
-    ArrayId, Committed, Error, ExtentId, Intent, MAX_COMMIT_PIECES, Outcome, Reason, Result,
-    Revision, Series, Source, TxnId, Version,
+    ArrayId, Committed, Error, Intent, MAX_COMMIT_PIECES, Outcome, Reason, Result, Revision,
+    Series, Source, TxnId, Version,
 };
 use saltpan_runtime::{Caller, Counter};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::deferred_lock::{DeferredLock, await_grant};
+use super::open_extent::OpenExtent;
+use super::packing::{Member, Packed};
 use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
 use crate::calls::{Backoff, unexpected};
@@ -60,6 +62,7 @@ pub(super) async fn commit(
         staged: None,
         sent: Sent::Whole,
         is_costly: false,
+        packed: Packed::default(),
         revised,
     };
     let stop_at = deadline - LAST_WORD.min(within / 2);
@@ -79,6 +82,7 @@ pub(super) async fn commit(
         }
     };
     job.mark_committed();
+    held.packed.note_committed();
     txn.outgoing.note_outcome(Outcome::Committed);
     if txn.is_lock_deferred() {
         txn.node.recent_arrays.note(&txn.opened[0].array);
@@ -113,6 +117,7 @@ struct Held<'a> {
     sent: Sent,
     /// The directory has found its one record too costly, so it is staged in small ones.
     is_costly: bool,
+    packed: Packed,
     /// Goes with the last record.
     revised: Option<Box<Revised>>,
 }
@@ -251,9 +256,13 @@ async fn protect_and_publish(
                 .into(),
         ));
     }
-    for range in &txn.ranges {
-        range.write_set.finish().await;
-    }
+    let finish = async {
+        for range in &txn.ranges {
+            range.write_set.finish().await;
+        }
+    };
+    // In this order, or the extents that are held would be sent off too.
+    futures::join!(held.packed.pack(packable(txn)), finish);
     txn.outgoing.landed().await?;
     if !job.has_lapsed() {
         // The directory takes holders that share a failure domain, so it is for the writer to spread them.
@@ -268,6 +277,10 @@ async fn protect_and_publish(
         }
         if unsent.is_empty() {
             unsent = commands(txn, held)?.into_iter().skip(staged_records).collect();
+            // A transaction could not give its packs up once it had staged some records.
+            if unsent.len() > 1 && unpack(txn, held).await? {
+                unsent = commands(txn, held)?.into();
+            }
         }
         let command = unsent.pop_front().ok_or_else(|| unexpected("too many staged records"))?;
         let vouched = match &command {
@@ -299,6 +312,12 @@ async fn protect_and_publish(
                 held.staged = Some(pin_written(txn, Some(txn.id), version));
                 (held.low_watermark, staged_records) = (next_low_watermark, staged_records + 1);
             }
+            Ok(Ok(Applied::StaleHolders(_) | Applied::MissingShards(_)))
+                if !held.packed.is_empty() =>
+            {
+                unpack(txn, held).await?;
+                unsent.clear();
+            }
             Ok(Ok(Applied::StaleHolders(stale))) if stale.is_empty() => {
                 add_spares(txn).await?;
                 unsent.clear();
@@ -328,6 +347,27 @@ async fn protect_and_publish(
             Err(silence) => return Err(Error::Refused(silence.why)),
         }
     }
+}
+
+/// The extents of the ranges that may share packs.
+fn packable(txn: &Transaction) -> Vec<(&Member, Arc<OpenExtent>)> {
+    let mut all = Vec::new();
+    for range in &txn.ranges {
+        if let Some(member) = range.write_set.packing.get() {
+            all.extend(range.write_set.extents().into_iter().map(|extent| (member, extent)));
+        }
+    }
+    all
+}
+
+/// Protects by themselves the extents that are in packs. Says whether there were any.
+async fn unpack(txn: &Transaction, held: &mut Held<'_>) -> Result<bool> {
+    if held.packed.is_empty() {
+        return Ok(false);
+    }
+    txn.node.count("commits_unpacked", 1);
+    held.packed = Packed::default();
+    txn.outgoing.landed().await.map(|()| true)
 }
 
 /// The directory wants more spares than the extents have: they were placed when the pool, as far as
@@ -456,6 +496,7 @@ fn with_own_appends(txn: &Transaction, committed: Committed) -> Result<Committed
 
 fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let extents = txn.ranges.iter().flat_map(|range| range.write_set.extents());
+    let extents = extents.map(|extent| extent.home().0.clone());
     let extents: BTreeMap<_, _> = extents.map(|extent| (extent.id(), extent)).collect();
     let placed: Option<Vec<_>> = extents.values().map(|extent| extent.placed()).collect();
     let placed = placed.ok_or_else(|| Error::Refused("a write was cut short".into()))?;
@@ -463,9 +504,10 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let extents: Vec<_> = placed.into_iter().map(|placed| placed.extent).collect();
     let series = extents.chunk_by(|a, b| a.id.series() == b.id.series()).map(Series::of);
     let mut series: BTreeMap<_, _> = series.map(|series| (series.id, series)).collect();
-    let start_of = |extent: ExtentId| {
-        let id = extent.series();
-        Source::Series { id, offset: series[&id].bytes_of(extent.number()).start }
+    let start_of = |extent: &Arc<OpenExtent>| {
+        let (home, offset) = extent.home();
+        let (id, number) = (home.id().series(), home.id().number());
+        Source::Series { id, offset: series[&id].bytes_of(number).start + offset }
     };
     let writes: Vec<_> = (txn.ranges.iter().filter(|range| range.intent.writes()))
         .map(|range| {

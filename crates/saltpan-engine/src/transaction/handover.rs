@@ -107,6 +107,8 @@ impl Handover {
             Written::Fill => SavedRun::Fill,
             Written::Zeros => SavedRun::Zeros,
             Written::In { extent, shift } => {
+                let (extent, offset) = extent.home();
+                let shift = shift + offset as i64;
                 if !self.extents.contains_key(&extent.id()) {
                     self.extents.extend(extent.placed().map(|it| (extent.id(), it.extent)));
                 }

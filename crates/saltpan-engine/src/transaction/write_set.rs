@@ -1,15 +1,15 @@
 //! What a transaction has written to one range so far, by packed offset.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
 use saltpan_proto::{
-    BLOCK_BYTES, Error, ExtentId, FRAME_BYTES, Grid, Opened, PAGE_BYTES, Piece, Result, SeriesId,
-    Source, TOO_MANY_PIECES, Tile,
+    BLOCK_BYTES, Error, FRAME_BYTES, Grid, Opened, PAGE_BYTES, Piece, Result, SeriesId, Source,
+    TOO_MANY_PIECES, Tile,
 };
 
 use super::compaction::Compaction;
@@ -17,6 +17,7 @@ use super::edge_copier::EdgeCopier;
 use super::islands::Islands;
 use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
+use super::packing::Member;
 use super::streams::{Stream, Streams};
 use crate::config::Config;
 use crate::shards::{Compressor, Encoded, Protection};
@@ -76,6 +77,8 @@ pub(super) struct WriteSet {
     /// What zeros are, given the array's fill value.
     zeros: Written,
     pub compressor: Compressor,
+    /// Present if its bytes may share an extent with other transactions'.
+    pub packing: OnceLock<Member>,
     /// All that was written, counting overwrites.
     taken_bytes: AtomicU64,
     written: Mutex<RangeMap<u64, Written>>,
@@ -96,6 +99,7 @@ impl WriteSet {
             protection,
             zeros: if opened.array.spec.fill.is_zeros() { Written::Fill } else { Written::Zeros },
             compressor: Compressor::new(Grain::of(opened)),
+            packing: OnceLock::new(),
             taken_bytes: AtomicU64::new(0),
             written: Mutex::default(),
             streams: tokio::sync::Mutex::default(),
@@ -283,11 +287,18 @@ impl WriteSet {
         }
         let compressor = if for_strips { self.compressor.off() } else { self.compressor.clone() };
         let most = (self.likely_rest(next), stream.most_stored_bytes());
-        stream.open = Some(
-            outgoing
-                .add(OpenExtent::open(outgoing, &stream.ids, self.protection, compressor, most))
-                .await,
-        );
+        let open = async {
+            // Only a range's first extent is held, so that one which is written over and over sends the rest.
+            let member =
+                self.packing.get().filter(|_| self.taken_bytes.load(Ordering::Relaxed) == 0);
+            match member.and_then(|it| it.open_held(outgoing, compressor.clone(), self.len)) {
+                Some(held) => held,
+                None => {
+                    OpenExtent::open(outgoing, &stream.ids, self.protection, compressor, most).await
+                }
+            }
+        };
+        stream.open = Some(outgoing.add(open).await);
         outgoing.check_writable()
     }
 
@@ -409,7 +420,7 @@ impl WriteSet {
     pub fn pieces(
         &self,
         opened: &Opened,
-        start_of: impl Fn(ExtentId) -> Source,
+        start_of: impl Fn(&Arc<OpenExtent>) -> Source,
         least_tile_runs: u64,
         most: usize,
     ) -> Result<(Vec<Piece>, Vec<Tile>)> {
@@ -440,7 +451,7 @@ impl WriteSet {
                 Written::Fill => Source::Hole,
                 Written::Zeros => Source::Series { id: SeriesId::ZEROS, offset: 0 },
                 Written::In { extent, shift } => {
-                    start_of(extent.id()).advanced_by(packed.start.wrapping_add_signed(*shift))
+                    start_of(extent).advanced_by(packed.start.wrapping_add_signed(*shift))
                 }
             };
             Piece { bytes: packed.clone(), source }
@@ -464,7 +475,7 @@ impl WriteSet {
         }
         let is_scattered = self.islands.lock().len() > MOST_ISLANDS_WITH_EDGES;
         if let Some(edges) = self.edges.as_ref().filter(|_| !is_scattered) {
-            tiles = edges.divide(tiles, |extent| start_of(extent.id()));
+            tiles = edges.divide(tiles, start_of);
             tiles.retain(|tile| grid.as_run(tile).map(|run| pieces.push(run)).is_none());
             pieces.sort_by_key(|piece| piece.bytes.start);
         }

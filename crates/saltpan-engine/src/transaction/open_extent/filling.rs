@@ -57,7 +57,7 @@ impl OpenExtent {
         let Stage::Filling(buffer, _) = &mut *stage else { return None };
         let (taken, is_full) = (append(buffer), buffer.is_full());
         drop(stage);
-        if is_full {
+        if is_full && self.hold.lock().is_none() {
             self.seal();
         }
         taken

@@ -4,13 +4,14 @@
 //! replaced, and no holder ever has part of a shard.
 
 mod filling;
+mod held;
 mod placing;
 mod stranding;
 mod top_up;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use saltpan_proto::{Error, Extent, ExtentId, NodeId, Result, Series};
@@ -36,11 +37,25 @@ pub(super) struct OpenExtent {
     discards: Discards,
     /// Its last top-up could not read it.
     is_lost: AtomicBool,
+    /// Present while it is filling, and is held for a pack. Locked after `stage`.
+    hold: Mutex<Option<Hold>>,
+    /// The pack that has a copy of it, and where that starts.
+    pack: OnceLock<(Arc<OpenExtent>, u64)>,
+}
+
+/// What counts an extent among those that are held.
+pub(super) struct Hold {
+    pub _room: Reservation,
+    pub _counted: Arc<()>,
 }
 
 enum Stage {
     Filling(ExtentBuffer, Reservation),
     Sealed(Stored),
+    /// Its end call is trying to commit it as part of a pack.
+    Packing(Stored, Reservation),
+    /// That has happened.
+    Packed,
     Placed(Placed, Arc<Location>),
     /// No flash has taken it.
     Stranded {
@@ -82,16 +97,8 @@ impl OpenExtent {
         let compress_from_bytes = node.config.compress_from_bytes();
         let limits =
             Limits { stored_bytes: capacity, plain_bytes: most_bytes, compress_from_bytes };
-        let stage = Mutex::new(Stage::Filling(ExtentBuffer::new(limits, compressor), room));
-        let extent = Arc::new(Self {
-            id: ids.next(node),
-            protection,
-            txn: txn.clone(),
-            stage,
-            repairing: <_>::default(),
-            discards: Discards::default(),
-            is_lost: false.into(),
-        });
+        let stage = Stage::Filling(ExtentBuffer::new(limits, compressor), room);
+        let extent = Self::new(ids.next(node), protection, txn, stage);
         node.host.spawn(seal_when_idle(Arc::downgrade(&extent), capacity, planned));
         extent
     }
@@ -102,20 +109,26 @@ impl OpenExtent {
             Ok(it) => (it.id, Stage::Placed(Placed::listed(it.clone()), Location::new(it))),
             Err(error) => (txn.node.new_series_id().extent(0), Stage::Failed(error)),
         };
-        Arc::new(Self {
-            id,
-            protection: Protection::of(true),
-            txn: txn.clone(),
-            stage: Mutex::new(stage),
-            repairing: <_>::default(),
-            discards: Discards::default(),
-            is_lost: false.into(),
-        })
+        Self::new(id, Protection::of(true), txn, stage)
     }
 
     /// Waits until it is no longer on its way to its holders, once it is sealed.
     pub async fn landed(&self) {
         let _ = self.txn.landed().await;
+    }
+
+    fn new(id: ExtentId, protection: Protection, txn: &Arc<WriteState>, stage: Stage) -> Arc<Self> {
+        Arc::new(Self {
+            id,
+            protection,
+            txn: txn.clone(),
+            stage: stage.into(),
+            repairing: <_>::default(),
+            discards: Discards::default(),
+            is_lost: false.into(),
+            hold: Mutex::default(),
+            pack: OnceLock::new(),
+        })
     }
 
     pub fn id(&self) -> ExtentId {
@@ -147,10 +160,23 @@ impl OpenExtent {
 
     /// Reads some of it back, from wherever it is by now.
     pub async fn read(&self, bytes: Range<u64>, route: &Route<'_>) -> Result<Encoded, FetchError> {
+        match (self.read_own(bytes.clone(), route).await, self.pack.get()) {
+            // Also if it has been sent off since: a record that named the pack may have landed unheard.
+            (Err(_), Some((pack, offset))) => {
+                Box::pin(pack.read_own(offset + bytes.start..offset + bytes.end, route)).await
+            }
+            (read, _) => read,
+        }
+    }
+
+    async fn read_own(&self, bytes: Range<u64>, route: &Route<'_>) -> Result<Encoded, FetchError> {
         let location = match &*self.stage.lock() {
             Stage::Filling(buffer, _) => return Ok(buffer.read(bytes)),
-            Stage::Sealed(stored) | Stage::Stranded { stored, .. } => return Ok(stored.read(bytes)),
+            Stage::Sealed(stored) | Stage::Packing(stored, _) | Stage::Stranded { stored, .. } => {
+                return Ok(stored.read(bytes));
+            }
             Stage::Placed(_, location) => location.clone(),
+            Stage::Packed => return Err(FetchError::Unavailable("it is in a pack".into())),
             Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
         };
         fetch(&self.txn.node, &location, bytes, route).await

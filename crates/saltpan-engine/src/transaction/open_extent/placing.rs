@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 use saltpan_flash::{Durability, StoreError};
 use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::{Error, Holder, NodeId, Result, ShardKey, TxnId};
 
 use super::{OpenExtent, Stage};
+use crate::budget::Reservation;
 use crate::shards::peer::Failure;
 use crate::shards::{Location, Placed, Protection, Protector, ShardUse, Stored, admit, finish};
 use crate::throughput::Sending;
@@ -16,6 +18,7 @@ impl OpenExtent {
     /// Takes no more bytes, and starts placing the extent.
     pub fn seal(self: &Arc<Self>) {
         let mut stage = self.stage.lock();
+        self.hold.lock().take();
         let (stored, room) =
             match std::mem::replace(&mut *stage, Stage::Sealed(Stored::verbatim(Bytes::new()))) {
                 Stage::Filling(buffer, room) if buffer.len() > 0 => {
@@ -24,6 +27,24 @@ impl OpenExtent {
                 Stage::Filling(..) => return,
                 later => return *stage = later,
             };
+        self.start_placing(stage, stored, room);
+    }
+
+    /// Starts placing an extent that was to be packed.
+    pub fn send_unpacked(self: &Arc<Self>) {
+        let mut stage = self.stage.lock();
+        match std::mem::replace(&mut *stage, Stage::Packed) {
+            Stage::Packing(stored, room) => self.start_placing(stage, stored, room),
+            other => *stage = other,
+        }
+    }
+
+    fn start_placing(
+        self: &Arc<Self>,
+        mut stage: MutexGuard<Stage>,
+        stored: Stored,
+        room: Reservation,
+    ) {
         *stage = Stage::Sealed(stored.clone());
         // Counted before the lock is released, or a commit could find it neither filling nor in flight.
         let in_flight = self.txn.start_placing();

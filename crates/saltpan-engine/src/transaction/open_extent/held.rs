@@ -1,0 +1,67 @@
+//! A small extent that is held in memory, and then copied into a pack.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltpan_proto::Incarnation;
+
+use super::{ExtentIds, OpenExtent, Stage};
+use crate::budget::Reservation;
+use crate::shards::{Compressor, ExtentBuffer, Limits, Protection};
+use crate::transaction::write_state::WriteState;
+
+impl OpenExtent {
+    /// An extent of `bytes` that is not sealed by being full.
+    pub fn held(
+        txn: &Arc<WriteState>,
+        protection: Protection,
+        compressor: Compressor,
+        (bytes, room): (u64, Reservation),
+        hold: super::Hold,
+    ) -> Arc<Self> {
+        let limits =
+            Limits { stored_bytes: bytes, plain_bytes: bytes, compress_from_bytes: u64::MAX };
+        let stage = Stage::Filling(ExtentBuffer::new(limits, compressor), room);
+        let extent = Self::new(ExtentIds::default().next(&txn.node), protection, txn, stage);
+        *extent.hold.lock() = Some(hold);
+        extent
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.txn.id.incarnation
+    }
+
+    /// Takes no more bytes, and is not sent off either. False unless it was held.
+    pub fn start_packing(&self) -> bool {
+        let mut stage = self.stage.lock();
+        let was_held = self.hold.lock().take().is_some();
+        *stage = match std::mem::replace(&mut *stage, Stage::Packed) {
+            Stage::Filling(buffer, room) if was_held => Stage::Packing(buffer.finish(), room),
+            other => other,
+        };
+        was_held
+    }
+
+    /// Empty once its end call no longer waits for a pack.
+    pub fn bytes_to_pack(&self) -> Bytes {
+        match &*self.stage.lock() {
+            Stage::Packing(stored, _) => stored.bytes.clone(),
+            _ => Bytes::new(),
+        }
+    }
+
+    pub fn note_packed(&self, pack: Arc<Self>, offset: u64) {
+        let _ = self.pack.set((pack, offset));
+    }
+
+    /// Frees its memory, once a record that names its pack has committed.
+    pub fn keep_only_packed(&self) {
+        *self.stage.lock() = Stage::Packed;
+    }
+
+    /// The extent that has its bytes for the directory, which is its pack or itself, and where they start there.
+    pub fn home(self: &Arc<Self>) -> (&Arc<Self>, u64) {
+        let is_packed = matches!(*self.stage.lock(), Stage::Packing(..) | Stage::Packed);
+        self.pack.get().filter(|_| is_packed).map_or((self, 0), |(pack, offset)| (pack, *offset))
+    }
+}
