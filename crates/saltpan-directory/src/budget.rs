@@ -113,7 +113,9 @@ pub fn first_allowance(command: &Command) -> u64 {
         | Command::Stage(Stage { commit, .. }) => {
             let pieces = commit.writes.iter().map(|write| write.pieces.len() + 1).sum();
             let tiles = commit.writes.iter().map(|write| write.tiles.len() as u64).sum::<u64>();
-            record(pieces, &commit.series) + tiles * 64 * TILE_STEPS
+            // A run may lie over tiles, and each write looks for those.
+            let searches = 64 * tiles + 16 * commit.writes.len() as u64;
+            record(pieces, &commit.series) + searches * TILE_STEPS
         }
         Command::Remap(remap) => record(remap.pieces.len() + 1024, &remap.series),
         // These take no budget. They touch as many arrays as their user's quota allows.

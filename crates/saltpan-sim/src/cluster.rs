@@ -23,8 +23,11 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 12] = [
+const COUNTERS: [&str; 15] = [
+    "command_groups",
     "commits_topped_up",
+    "commits_unpacked",
+    "packs_placed",
     "compacted_bytes",
     "damaged_shards",
     "degraded_read_bytes",
@@ -231,7 +234,11 @@ impl Cluster {
         saltpan_engine::Config {
             record_pieces: if self.scenario.has_batches { 64 } else { usual.record_pieces },
             least_tile_runs: 0,
-            least_packed_ranges: 2,
+            least_packed_ranges: if self.scenario.has_ranks {
+                2
+            } else {
+                usual.least_packed_ranges
+            },
             domain: format!("rack-{}", self.domains.lock()[number]),
             layout: self.scenario.layout,
             data_shards: self.scenario.data_shards,

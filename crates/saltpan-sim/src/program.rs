@@ -25,6 +25,8 @@ const PULSE_REST_MS: Range<u64> = 300..1200;
 const SWEEP_EVERY_MS: u64 = 1500;
 /// How many slabs the field is cut into for sweeps.
 const SLABS: usize = 8;
+/// How many ranks share a slab, where a scenario has ranks.
+const RANKS: usize = 10;
 
 #[derive(Clone, Copy)]
 enum Role {
@@ -37,7 +39,11 @@ enum Role {
 pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
     let _ = cluster.arrays.subscribe().wait_for(Option::is_some).await;
     if cluster.scenario.has_sweeps && node.number < SLABS {
-        node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).sweep());
+        let ranks =
+            if cluster.scenario.has_ranks { (0..RANKS).map(Some).collect() } else { vec![None] };
+        for rank in ranks {
+            node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).sweep(rank));
+        }
     }
     if !cluster.scenario.competes(node.number) {
         return Program::new(cluster, node).run(Role::Pulse).await;
@@ -103,8 +109,8 @@ impl Program {
         }
     }
 
-    /// Rewrites this node's slab of the field whenever the other nodes rewrite theirs.
-    async fn sweep(self) {
+    /// Rewrites this node's slab of the field, or a rank's tile of it, whenever the other nodes rewrite theirs.
+    async fn sweep(self, rank: Option<usize>) {
         let rows = Array::Field.geometry().0 / SLABS;
         let slab = Slice::of(self.node.number * rows..(self.node.number + 1) * rows);
         loop {
@@ -113,7 +119,15 @@ impl Program {
             if self.cluster.is_winding_down() {
                 return;
             }
-            let _ = self.perform(Script::sweep(slab, &self.rng)).await;
+            let script = match rank.map(|rank| Slice::of(2 * rank..2 * rank + 2)) {
+                Some(columns) => {
+                    let tile =
+                        Tile { array: Array::Field, purpose: Purpose::Write, rows: slab, columns };
+                    Script::of_rank(tile, &self.rng)
+                }
+                None => Script::sweep(slab, &self.rng),
+            };
+            let _ = self.perform(script).await;
         }
     }
 

@@ -28,6 +28,8 @@ pub const FIRST_HISTORY_SEED: u64 = 30_000_000;
 pub const FIRST_RESUME_SEED: u64 = 50_000_000;
 /// A million seeds from this one have nodes that are slow, stutter or cannot be dialled.
 pub const FIRST_SLOW_NODE_SEED: u64 = 70_000_000;
+/// A million seeds from this one have many ranks on each node, whose commits share extents.
+pub const FIRST_RANK_SEED: u64 = 4_000_000;
 /// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
 /// as much on. The others keep their programs.
 pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;
@@ -61,6 +63,8 @@ pub struct Scenario {
     pub has_batches: bool,
     /// Whether every node also rewrites a slab of its own, all at the same moments.
     pub has_sweeps: bool,
+    /// Whether several ranks write each node's part of a sweep, as tiles.
+    pub has_ranks: bool,
     /// Whether nodes move between failure domains, and whole domains lose their shards.
     pub changes_domains: bool,
     /// Whether some commits carry a revision.
@@ -102,6 +106,7 @@ impl Scenario {
             has_hung_flash: seed >= FIRST_HUNG_FLASH_SEED && seed % 4 == 3,
             has_batches: seed >= FIRST_BATCH_SEED,
             has_sweeps: false,
+            has_ranks: seed / 1_000_000 == FIRST_RANK_SEED / 1_000_000,
             changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,

@@ -92,6 +92,12 @@ impl Script {
         Self::ended_anyhow(vec![Tile::of_rows(Array::Field, Purpose::Write, rows)], actions, rng)
     }
 
+    /// Writes a tile without a pause, so as to end together with the node's other ranks.
+    pub fn of_rank(tile: Tile, rng: &SeededRng) -> Self {
+        let write = if rng.percent(85) { Action::WriteAll(0) } else { Action::WriteParts(0) };
+        Self::ended_anyhow(vec![tile], vec![(Duration::ZERO, write)], rng)
+    }
+
     fn ended_anyhow(tiles: Vec<Tile>, actions: Vec<(Duration, Action)>, rng: &SeededRng) -> Self {
         let ending = match rng.index(20) {
             0..=1 => Ending::Abort,

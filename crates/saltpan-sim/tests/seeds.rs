@@ -6,9 +6,9 @@ use std::sync::OnceLock;
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
-    FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_RESUME_SEED,
-    FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_SURVIVOR_SEED, Promise, Summary, run, run_all,
-    run_with,
+    FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_RANK_SEED,
+    FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_SURVIVOR_SEED, Promise,
+    Summary, run, run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -163,6 +163,14 @@ fn every_promise_holds_when_voters_are_declared_lost_and_return() {
     let summary = run_all((FIRST_RESUME_SEED..).take(30), threads(), run);
     assert_all_pass(&summary);
     assert!(summary.counts().get("faults: ResumeWithoutSome").is_some_and(|&count| count > 0));
+}
+
+#[test]
+fn every_promise_holds_when_a_nodes_ranks_commit_together() {
+    let summary = run_all((FIRST_RANK_SEED..).take(12), threads(), run);
+    assert_all_pass(&summary);
+    let paths = ["nodes: command_groups", "nodes: commits_unpacked", "nodes: packs_placed"];
+    assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 3]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use saltpan_directory::{first_allowance, next_allowance};
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
-use crate::{Bench, NODES, operator};
+use crate::{Bench, LAYOUT, NODES, operator};
 
 const SIDE: u64 = 256;
 const RANKS: u64 = SIDE * SIDE;
@@ -60,23 +60,27 @@ impl Bench {
         print!("{what} {:.2?} in {entries} entries; ", thread_time() - start);
     }
 
-    fn new_series(&mut self, placed_by: TxnId, len: u64, layout: Layout) -> Series {
-        let nodes = (0..layout.width() as u32).map(|at| NodeId((placed_by.node.0 + at) % NODES));
+    fn new_pack(&mut self, placed_by: TxnId) -> Series {
+        let nodes = (0..LAYOUT.width() as u32).map(|at| NodeId((placed_by.node.0 + at) % NODES));
         Series::of(&[Extent {
             id: SeriesId([(); 3].map(|()| self.random() as u32)).extent(0),
-            len,
+            len: RANKS_PER_NODE * PIECE_BYTES,
             compressed_len: None,
-            layout,
+            layout: LAYOUT,
             holders: nodes.map(|node| Some(Holder { node, placed_by })).collect(),
             generation: 0,
         }])
     }
 
-    fn record_of(&mut self, txn: TxnId, index: &Index) -> Command {
-        let series = variables().map(|_| self.new_series(txn, PIECE_BYTES, Layout::copies(3)));
-        let series = Vec::from_iter(series);
+    fn record_of(
+        &mut self,
+        txn: TxnId,
+        index: &Index,
+        series: Vec<Series>,
+        offset: u64,
+    ) -> Command {
         let write = |(array, series): (ArrayId, &Series)| {
-            let (spec, source) = (spec_of(array), Source::Series { id: series.id, offset: 0 });
+            let (spec, source) = (spec_of(array), Source::Series { id: series.id, offset });
             let (grid, range) =
                 (Grid::of(&spec), index.resolve(&spec.shape, 1).expect("it fits").0);
             let mut write =
@@ -99,6 +103,7 @@ impl Bench {
 
     fn step(&mut self, on_tiles: bool) {
         let (mut locks, mut commits) = (Vec::new(), Vec::new());
+        let mut packs = Vec::new();
         for rank in 0..RANKS {
             let txn = self.txn_on(NodeId((rank / RANKS_PER_NODE) as u32));
             let (index, owner) = (index_of(rank, on_tiles), LockOwner { pid: 1, thread: rank });
@@ -114,7 +119,15 @@ impl Bench {
                 despite_drain: false,
             };
             locks.push(Command::Lock(request));
-            commits.push(self.record_of(txn, &index));
+            let offset = rank % RANKS_PER_NODE * PIECE_BYTES;
+            if offset == 0 {
+                let job = |array: ArrayId| TxnId {
+                    sequence: TxnId::FIRST_PACK + txn.sequence + array.0,
+                    ..txn
+                };
+                packs = variables().map(|array| self.new_pack(job(array))).collect();
+            }
+            commits.push(self.record_of(txn, &index, packs.clone(), offset));
         }
         print!("{}: ", if on_tiles { "tiles" } else { "slabs" });
         self.log_all("locks", locks);

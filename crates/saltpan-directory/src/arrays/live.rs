@@ -131,24 +131,36 @@ impl LiveMap {
 
     /// The whole segments that share a byte with `tile`, each with how many. Where many lie between two
     /// of its runs, it skips to the next run.
-    fn segments_under(&self, tile: &Tile, budget: &StepBudget) -> Vec<(&Segment, u64)> {
-        let (mut near, mut found, mut misses) =
-            (self.segments.from(tile.span.start + 1), Vec::new(), 0);
+    fn segments_under<'a>(
+        &'a self,
+        tile: &'a Tile,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = (&'a Segment, u64)> {
+        let (mut near, mut misses) = (self.segments.from(tile.span.start + 1), 0);
         let mask = LazyCell::new(|| self.grid.selection(tile).0);
-        while let Some(it) =
-            near.next().filter(|it| it.start < tile.span.end && budget.try_spend(2))
-        {
-            let shared = length(&mask.packed_within(intersection(&it.bytes(), &tile.span)));
-            misses = if shared > 0 { 0 } else { misses + 1 };
-            if shared > 0 {
-                found.push((it, shared));
-            } else if misses == MISSES_BEFORE_SKIP {
-                let rest = it.bytes().end.min(tile.span.end)..tile.span.end;
-                let Some((_, run)) = mask.first_run_within(rest) else { break };
-                (near, misses) = (self.segments.from(run.start + 1), 0);
+        std::iter::from_fn(move || {
+            loop {
+                let it =
+                    near.next().filter(|it| it.start < tile.span.end && budget.try_spend(2))?;
+                let shared = length(&mask.packed_within(intersection(&it.bytes(), &tile.span)));
+                misses = if shared > 0 { 0 } else { misses + 1 };
+                if shared > 0 {
+                    return Some((it, shared));
+                } else if misses == MISSES_BEFORE_SKIP {
+                    let rest = it.bytes().end.min(tile.span.end)..tile.span.end;
+                    (near, misses) =
+                        (self.segments.from(mask.first_run_within(rest)?.1.start + 1), 0);
+                }
             }
-        }
-        found
+        })
+    }
+
+    /// Whether a tile plainly cuts `count` entries. It looks no further than that, and may be wrong either way.
+    pub fn plainly_cuts(&self, tile: &Tile, count: usize, budget: &StepBudget) -> bool {
+        let runs = self.segments_under(tile, budget).take(count);
+        self.tiles.same_as(tile).is_none()
+            && (runs.filter(|&(run, shared)| shared < run.len).count() == count
+                || self.tiles.count_crossed(&self.grid, tile, count, budget) == count)
     }
 
     /// How many of these bytes are stored, in runs or in tiles.
@@ -162,8 +174,7 @@ impl LiveMap {
         if let Some(same) = self.tiles.same_as(tile) {
             return Under { bytes: same.len, covered: 1, cut: 0 };
         }
-        let runs =
-            self.segments_under(tile, budget).into_iter().map(|(it, shared)| (it.len, shared));
+        let runs = self.segments_under(tile, budget).map(|(it, shared)| (it.len, shared));
         let tiles = self.tiles_under(tile, budget).into_iter();
         let mut under = Under::default();
         for (len, shared) in runs.chain(tiles.map(|(it, part)| (it.len, self.grid.len(&part)))) {
@@ -211,7 +222,7 @@ impl LiveMap {
             return (vec![(same.clone(), true)], TILE_STEPS);
         }
         let (is_run, search) = (self.grid.as_run(cutter).is_some(), StepBudget::unlimited());
-        let runs = if is_run { Vec::new() } else { self.segments_under(cutter, &search) };
+        let runs = if is_run { Vec::new() } else { self.segments_under(cutter, &search).collect() };
         let runs =
             runs.into_iter().map(|(run, shared)| (TileSegment::of_run(&self.grid, run), shared));
         let tiles = self.tiles_under(cutter, &search).into_iter();

@@ -151,6 +151,21 @@ impl LiveTiles {
         from.take_while(move |it| it.place.0 == corners).map(|it| it.key)
     }
 
+    /// About how many tiles stick out of `tile`, up to `most`.
+    pub fn count_crossed(
+        &self,
+        grid: &Grid,
+        tile: &Tile,
+        most: usize,
+        budget: &StepBudget,
+    ) -> usize {
+        let (bounds, span) = (grid.tight_bounds(tile), &tile.span);
+        let boxes = self.boxes.candidates(bounds.iter().cloned(), budget);
+        let boxes = boxes.filter(|&it| grid.may_meet(it, &bounds) && budget.try_spend(8));
+        let firsts = boxes.filter_map(|it| self.of_box(it, span.start).next());
+        firsts.filter(|key| key.1 < span.end && key.0 > size_class(span)).take(most).count()
+    }
+
     /// Those that share a byte with `tile`, each with the part that it shares. Too few if the budget
     /// runs out.
     pub fn touching(

@@ -82,15 +82,22 @@ impl Directory {
         }
         let boxes = outline(below.grid(), runs, tiles);
         let cuts_overlay = boxes.iter().any(|it| above.under(it, budget).bytes > 0);
-        let under = Vec::from_iter(boxes.iter().map(|it| below.under(it, budget)));
-        let cuts: usize = under.iter().map(|it| it.cut).sum();
-        let is_crossing = cuts >= MANY_CUTS * boxes.len().max(1);
+        // In a map without holes a write hides as many bytes as it has, so the first few cuts are enough.
+        let is_plain = below.bytes() == array.spec.bytes()
+            && matches!(&boxes[..], [only] if below.plainly_cuts(only, MANY_CUTS, budget));
+        let (is_crossing, hidden_bytes) = if is_plain {
+            (true, below.grid().len(&boxes[0]))
+        } else {
+            let under = Vec::from_iter(boxes.iter().map(|it| below.under(it, budget)));
+            let cuts: usize = under.iter().map(|it| it.cut).sum();
+            (cuts >= MANY_CUTS * boxes.len().max(1), under.iter().map(|it| it.bytes).sum())
+        };
         let overlays = is_crossing && self.may_overlay(txn, array, budget);
         budget.check()?;
         Ok(if cuts_overlay || (is_crossing && !overlays && array.has_overlay()) {
             Layer::MergedMap
         } else if overlays {
-            Layer::Overlay(under.iter().map(|it| it.bytes).sum())
+            Layer::Overlay(hidden_bytes)
         } else {
             Layer::Map
         })

@@ -142,15 +142,17 @@ impl Dispatcher {
         match target {
             Target::Move(id) => self.repair.due(directory, &self.recutting, id).is_some(),
             Target::Defragment(id, number) => {
-                let has_time = |it: &Array| {
-                    it.map.live.tiles().len() >= MANY_TILES
+                let may_wait = |it: &Array| {
+                    let (tiles, entries) = (it.map.live.tiles().len(), it.map.live.entries());
+                    tiles >= MANY_TILES.max(entries / 4)
+                        && it.last_write > self.version_aged(now, QUIET_OF_MANY_TILES)
+                        && !it.has_overlay()
                         && !directory.shares().is_flash_filling()
                         && directory.shares().could_double(it.access.owner, false)
                 };
-                let quiet = match directory.arrays.get(id).is_some_and(has_time) {
-                    true => self.version_aged(now, QUIET_OF_MANY_TILES),
-                    false => quiet,
-                };
+                if directory.arrays.get(id).is_some_and(may_wait) {
+                    return false;
+                }
                 // One that fills the directory cannot wait for repacking.
                 let quiet = if self.repacking.has_claimed(id) { Version(0) } else { quiet };
                 !is_held(id) && compaction::is_window_due(directory, id, number, quiet)

@@ -15,6 +15,7 @@ type Places = Vec<Option<(SeriesId, u64)>>;
 #[derive(Clone, Debug)]
 enum Step {
     Write(Range<u64>),
+    WritePacked(Range<u64>),
     Zero(Range<u64>),
     Append(u64),
     Compact { bytes: Range<u64>, versions_ago: u64 },
@@ -29,6 +30,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         6 => bytes().prop_map(Step::Write),
         2 => bytes().prop_map(Step::Zero),
+        3 => bytes().prop_map(Step::WritePacked),
         1 => (1..9u64).prop_map(Step::Append),
         2 => (bytes(), 0..8u64).prop_map(|(bytes, versions_ago)| Step::Compact { bytes, versions_ago }),
         2 => Just(Step::Pin),
@@ -48,6 +50,8 @@ struct Model {
     pins: Vec<Version>,
     horizon: Version,
     extents: BTreeSet<SeriesId>,
+    /// The pack that writes share until it has been freed.
+    pack: Option<Extent>,
 }
 
 impl Model {
@@ -65,6 +69,7 @@ impl Model {
             pins: vec![],
             horizon,
             extents: [].into(),
+            pack: None,
         }
     }
 
@@ -87,6 +92,21 @@ impl Model {
         }
         self.history.insert(version, places);
         self.extents.extend(extent);
+    }
+
+    fn commit_packed(&mut self, txn: TxnId, bytes: Range<u64>) {
+        let job = TxnId { sequence: TxnId::FIRST_PACK + txn.sequence, ..txn };
+        let pack = self.pack.get_or_insert_with(|| self.pool.extent(job, 64, 1, &[0, 1, 2]));
+        let (id, mut commit) = (pack.id.series(), self.pool.record(txn, self.array, 0, pack));
+        commit.writes[0].pieces = vec![piece(bytes.clone(), pack, 0)];
+        let was_freed = self.pool.garbage.iter().any(|(_, it)| it.key.series == id);
+        let applied = self.pool.must(Command::Commit(commit));
+        assert_eq!(matches!(applied, Applied::Committed(_)), !was_freed);
+        if was_freed {
+            self.pack = None;
+            return self.commit_packed(txn, bytes);
+        }
+        self.wrote(bytes, Some(id));
     }
 
     fn compact(&mut self, bytes: Range<u64>, read_at: Version) {
@@ -129,6 +149,10 @@ impl Model {
             Step::Write(bytes) => {
                 let extent = self.pool.write(self.array, bytes.clone());
                 self.wrote(bytes, Some(extent.id.series()));
+            }
+            Step::WritePacked(bytes) => {
+                let txn = self.pool.lock(0, &[update(self.array, bytes.clone())]);
+                self.commit_packed(txn, bytes);
             }
             Step::Zero(bytes) => {
                 let txn = self.pool.lock(0, &[update(self.array, bytes.clone())]);

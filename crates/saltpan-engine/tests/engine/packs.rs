@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use saltpan_engine::{Config, Engine, Transaction};
 use saltpan_proto::{ArraySpec, CatalogChange, Error, Intent};
 use saltpan_runtime::fake::World;
@@ -20,13 +20,12 @@ fn contents(rank: usize) -> Vec<u8> {
 }
 
 async fn write_all(engine: &Engine, ranks: usize) -> Vec<Transaction> {
-    let write = async |rank| {
-        let bytes = rank * BYTES..(rank + 1) * BYTES;
-        let txn = begin_as(user(), engine, Intent::Write, bytes).await.unwrap();
+    let begin = |rank| begin_as(user(), engine, Intent::Write, rank * BYTES..(rank + 1) * BYTES);
+    let txns = try_join_all((0..ranks).map(begin)).await.unwrap();
+    for (rank, txn) in txns.iter().enumerate() {
         txn.write(0, &[(0, &contents(rank))]).await.unwrap();
-        txn
-    };
-    join_all((0..ranks).map(write)).await
+    }
+    txns
 }
 
 /// The array has just the committed ranks' bytes, and each rank can still read its own.
