@@ -119,7 +119,10 @@ impl VersionedMap {
 
     /// Unmaps the segments in `bytes`, in bulk if they are many. Tiles stay.
     fn retire_runs(&mut self, edit: &mut Edit, bytes: &Range<u64>) {
-        if self.live.within(bytes.clone()).nth(BULK_SEGMENTS).is_some() {
+        let found = self.live.within(bytes.clone()).take(BULK_SEGMENTS + 1).count();
+        if found == 0 {
+            return;
+        } else if found > BULK_SEGMENTS {
             let segments = self.live.cut_in_bulk(bytes);
             self.retired.insert_in_bulk((segments, Default::default()), edit.version);
             self.last_death = edit.version;

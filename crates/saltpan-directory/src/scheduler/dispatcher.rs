@@ -26,6 +26,7 @@ const SETTLED: Duration = Duration::from_secs(10);
 /// A job with a rank on every core has this many tiles, and may soon write them again. Merged into runs
 /// they would cost it a change of shape at every step, so they are left alone for longer.
 const MANY_TILES: usize = 1024;
+const LEAST_RANK_TILE_BYTES: u64 = 8 << 10;
 const QUIET_OF_MANY_TILES: Duration = Duration::from_secs(120);
 /// A pool is idle once nothing has been locked, stored or freed for this long. By then, a task that keeps
 /// failing has had two more attempts.
@@ -145,6 +146,7 @@ impl Dispatcher {
                 let may_wait = |it: &Array| {
                     let (tiles, entries) = (it.map.live.tiles().len(), it.map.live.entries());
                     tiles >= MANY_TILES.max(entries / 4)
+                        && it.map.live.bytes() >= tiles as u64 * LEAST_RANK_TILE_BYTES
                         && it.last_write > self.version_aged(now, QUIET_OF_MANY_TILES)
                         && !it.has_overlay()
                         && !directory.shares().is_flash_filling()

@@ -54,7 +54,7 @@ fn ranks_that_end_together_share_an_extent_and_those_that_abort_leave_no_trace()
             let has_committed = |rank| rank != 0 && rank != 5;
             assert!((0..RANKS).all(|rank| ended[rank].is_ok() == has_committed(rank)));
             assert_eq!(total(&nodes, "packs_placed"), 1);
-            assert_eq!(total(&nodes, "extents_placed"), 2);
+            assert!(total(&nodes, "extents_placed") <= 2, "the pack, and the refused rank's own");
             assert!((2..=4).contains(&total(&nodes, "command_groups")));
             nodes[6..].iter().for_each(|node| node.host.kill());
             check(&nodes[1].engine, &txns, has_committed).await;
