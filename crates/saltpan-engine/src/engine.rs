@@ -6,7 +6,7 @@ use std::time::Duration;
 use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
-    Answer, Applied, Command, DrainMode, LockOwner, Maintenance, NodeState, Query,
+    Answer, Applied, Command, DrainMode, LockOwner, Maintenance, Query,
 };
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
@@ -158,13 +158,13 @@ impl Engine {
         self.0.roster.membership()
     }
 
-    /// The other nodes that are in service, with their addresses.
+    /// The other storage nodes that are in service, with their addresses.
     pub fn peers(&self) -> Vec<(NodeId, String)> {
         let membership = self.0.roster.membership();
         let others = membership
             .members
             .iter()
-            .filter(|&(&id, member)| id != self.node() && member.state == NodeState::Up);
+            .filter(|&(&id, member)| id != self.node() && member.takes_shards());
         others.map(|(&id, member)| (id, member.address.clone())).collect()
     }
 

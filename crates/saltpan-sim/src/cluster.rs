@@ -23,7 +23,7 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 15] = [
+const COUNTERS: [&str; 16] = [
     "command_groups",
     "commits_topped_up",
     "commits_unpacked",
@@ -36,6 +36,7 @@ const COUNTERS: [&str; 15] = [
     "shard_cache_read_bytes",
     "laggards_replaced",
     "leases_lost",
+    "forwarded_bytes",
     "repaired_bytes",
     "slow_peers_found",
     "topped_up_bytes",

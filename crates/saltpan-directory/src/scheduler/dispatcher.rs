@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{NodeState, Task};
+use saltpan_proto::directory::Task;
 use saltpan_proto::{NodeId, Version};
 
 use super::absences::Absences;
 use super::assignments::{Assignments, Target};
 use super::compaction::{self, Compaction};
+use super::homing::Homing;
 use super::leases::Leases;
+use super::pacing::Pacing;
 use super::rebalancing::Rebalancing;
 use super::recutting::Recutting;
 use super::repacking::Repacking;
@@ -45,9 +47,11 @@ const PAUSE_PER_STEP: Duration = Duration::from_nanos(500);
 #[derive(Debug)]
 pub(super) struct Dispatcher {
     assignments: Assignments,
+    pacing: Pacing,
     repair: Repair,
     compaction: Compaction,
     repacking: Repacking,
+    homing: Homing,
     rebalancing: Rebalancing,
     recutting: Recutting,
     /// Tasks that were too large for the node that asked. Each waits for its own node's heartbeat.
@@ -64,9 +68,11 @@ impl Dispatcher {
     pub fn new(directory: &Directory) -> Self {
         Self {
             assignments: Assignments::new(directory),
+            pacing: Pacing::default(),
             repair: Repair::default(),
             compaction: Compaction::default(),
             repacking: Repacking::default(),
+            homing: Homing::default(),
             rebalancing: Rebalancing::default(),
             recutting: Recutting::default(),
             passed_on: BTreeMap::new(),
@@ -79,6 +85,10 @@ impl Dispatcher {
 
     pub fn inherit(&mut self, absences: &Absences) {
         self.repair.inherit(absences);
+    }
+
+    pub fn note_activity(&mut self, now: Duration) {
+        self.pacing.note_activity(now);
     }
 
     pub fn poll(&mut self, now: Duration, directory: &Directory, leases: &Leases) {
@@ -94,8 +104,10 @@ impl Dispatcher {
                 (self.held_bytes, self.last_used) = (held_bytes, now);
             }
             self.assignments.reclaim(now, directory);
+            self.pacing.follow(&self.assignments);
             self.passed_on.retain(|&task, _| self.assignments.is_assigned(task));
             self.repair.grace = leases.repair_grace();
+            self.homing.survey(directory, &self.assignments);
             self.rebalancing.survey(directory);
             self.recutting.survey(now, directory, &self.assignments, leases.narrowest_coding());
             self.recutting.find_narrow(directory, self.version_aged(now, SETTLED));
@@ -191,6 +203,9 @@ impl Dispatcher {
                     || !has_progressed(directory, target, given_at)
             });
         }
+        if !done.is_empty() {
+            self.pacing.follow(&self.assignments);
+        }
     }
 
     pub fn has_work_for(&self, node: NodeId) -> bool {
@@ -210,7 +225,7 @@ impl Dispatcher {
     ) -> Vec<(u64, Task)> {
         let waiting = self.passed_on.extract_if((node, 0)..=(node, u64::MAX), |_, _| true);
         let mut tasks: Vec<_> = waiting.map(|((_, number), task)| (number, task)).collect();
-        if directory.nodes.state(node) != Some(NodeState::Up) {
+        if !directory.membership().members.get(&node).is_some_and(|it| it.takes_shards()) {
             return tasks;
         }
         let count = self.assignments.room_on(node).min(wanted as usize).min(self.repair.share());
@@ -269,7 +284,9 @@ impl Dispatcher {
         directory: &Directory,
         node: NodeId,
     ) -> Option<(Target, Task)> {
-        let repair = self.repair.next(now, directory, &self.assignments, &mut self.recutting);
+        let admit = |work: &_| self.pacing.admit(now, directory, work);
+        let repair =
+            self.repair.next(now, directory, &self.assignments, &mut self.recutting, admit);
         if repair.is_some() || self.assignments.out_on(node) >= MAX_UNURGENT_PER_NODE {
             return repair;
         }
@@ -281,9 +298,13 @@ impl Dispatcher {
         let task =
             compaction.or_else(|| self.recutting.next_widening(now, directory, &self.assignments));
         task.or_else(|| {
+            if !self.homing.is_done() {
+                return self.homing.next(now, directory, &self.assignments);
+            }
             let settled = self.version_aged(now, SETTLED);
             self.rebalancing.next(now, directory, &self.assignments, node, settled)
         })
+        .filter(|work| self.pacing.admit(now, directory, work))
     }
 
     /// Whether a compaction would only fail again for want of room. Its size is an estimate, which leaves
