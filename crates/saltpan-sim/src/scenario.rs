@@ -31,7 +31,7 @@ pub const FIRST_REBOOT_SEED: u64 = 4_000_000;
 /// A million seeds from this one have nodes that are slow, stutter or cannot be dialled.
 pub const FIRST_SLOW_NODE_SEED: u64 = 70_000_000;
 /// A million seeds from this one have many ranks on each node, whose commits share extents.
-pub const FIRST_RANK_SEED: u64 = 4_000_000;
+pub const FIRST_RANK_SEED: u64 = 6_000_000;
 /// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
 /// as much on. The others keep their programs.
 pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;

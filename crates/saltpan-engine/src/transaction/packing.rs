@@ -34,6 +34,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A node holds a quarter of what its end calls can send, or this much.
 const LEAST_HELD_BYTES: u64 = 64 << 20;
 
+/// An extent that waits for a pack, after where its range starts in the array.
+type Offer = (u64, Arc<OpenExtent>);
+
 /// The small ranges of one array that one user writes on this node, in one batch or in none.
 struct Group {
     node: Arc<Node>,
@@ -45,8 +48,7 @@ struct Group {
     holds: Arc<()>,
     /// Each with when it was opened. A task watches them while there are any.
     held: Mutex<Vec<(Instant, Weak<OpenExtent>)>>,
-    /// Extents that wait for a pack, each with where its range starts in the array.
-    arrived: Gathering<(), (u64, Arc<OpenExtent>), Arc<Job>>,
+    arrived: Gathering<(), Offer, Arc<Job>>,
     arrival: Notify,
 }
 
@@ -160,10 +162,7 @@ impl Group {
     }
 
     /// Members that get no answer send their own extents.
-    async fn send_pack(
-        &self,
-        mut members: Vec<Waiter<(u64, Arc<OpenExtent>), Arc<Job>>>,
-    ) -> Option<()> {
+    async fn send_pack(&self, mut members: Vec<Waiter<Offer, Arc<Job>>>) -> Option<()> {
         let job = Arc::new(Job::start_pack(&self.node, &self.user)?);
         let state = WriteState::new(self.node.clone(), job.id(), Payer::of(&self.user));
         state.mark_unattended();
