@@ -65,6 +65,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
 | [repair-pacing](repair-pacing.md) | How little can a drain copy, and how does repair yield to programs? |
 | [stable-copysets](stable-copysets.md) | How do copysets stay few through drains, repairs and new nodes? |
+| [wide-stripes](wide-stripes.md) | Is 12+3 better than 6+2, where there are fifteen failure domains? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
 | [storm](storm.md) | What happens when 1,000 writers end at once? |
 | [storm-tails](storm-tails.md) | Why was a storm uneven, and why were its slowest end calls long? |
