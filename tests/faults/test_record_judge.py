@@ -29,10 +29,49 @@ def call(number, kind, t0, **facts):
     return usual | {"t0": t0, "t1": t0 + 1} | facts
 
 
+def outage(node, at, away_s=1, **facts):
+    return [{"ended": node, "t0": at, "t1": at + 0.1} | facts, {"started": node, "t": at + away_s}]
+
+
+_DEATHS = {
+    "a written view, after a crash": ("comb", outage(0, 20), True),
+    "a written view, after a clean stop": ("comb", outage(0, 20, is_clean=True), False),
+    "a written view, after another's crash": ("comb", outage(1, 20), False),
+    "a written view, after an earlier crash": ("comb", outage(0, 2), False),
+    "a read view, after a crash": ("field", outage(0, 20), False),
+    "its node stayed away": ("field", outage(0, 20, 65), True),
+    "the directory was rebuilt": ("field", [*outage(0, 20), {"rebuilt": 1, "t": 20.5}], True),
+    "room was short": ("field", [*outage(0, 20), {"gauge": 0, "flash": 0.9, "t": 21}], True),
+}
+
+
+@pytest.mark.parametrize(("name", "lines", "is_due"), _DEATHS.values(), ids=_DEATHS)
+def test_a_restart_excuses_only_the_deaths_that_are_documented(judge, name, lines, is_due):
+    view = call(1, "txn", 10, t1=99, view=True, intents=[["field#1", "read"], ["comb#2", "write"]])
+    text = f'cannot reach bytes 0..8 of array "{name}"'
+    found = judge(*lines, view, {"died": 1, "role": "raker", "code": -7, "t": 90, "text": text})
+    assert [each.split(":")[0] for each in found] == ["37"] * (not is_due)
+
+
+@pytest.mark.parametrize(
+    "changed",
+    [{}, {"target": "1.1.2"}, {"target": "0.1.3"}, {"locked": "comb"}, {"t0": 62}],
+    ids=str,
+)
+def test_an_assignment_is_refused_only_by_one_who_can_have_meant_it(judge, changed):
+    refusal = {"result": "Refused", "error": "`saltpan unlock` broke its locks"}
+    assignment = call(1, "assign", 60, effects=[["field#1", "stamp", [[0, 1, 1]] * 4]], **refusal)
+    meddling = call(2, "meddle", 60.5, target="0.1.2", locked="field") | changed
+    other = call(3, "txn", 60, id="0.1.3")
+    found = judge({"lull": 50, "t": 70, "slowed": 1}, assignment, meddling, other)
+    assert found == ["60: Refused in a whole pool"] * bool(changed)
+
+
 @pytest.mark.parametrize(
     ("harm", "node", "at", "read", "is_due"),
     [
-        pytest.param("kill", 0, 20, {}, True, id="its node ended"),
+        pytest.param("kill", 0, 20, {}, True, id="its node ended, and it does not wait"),
+        pytest.param("restart", 0, 20, {}, False, id="its node was back within the wait"),
         pytest.param("kill", 1, 20, {}, False, id="another node ended"),
         pytest.param("kill", 0, 2, {}, False, id="its node had ended before"),
         pytest.param("kill", 0, 90, {}, False, id="its node ended afterwards"),
@@ -44,7 +83,7 @@ def call(number, kind, t0, **facts):
 def test_a_snapshot_loses_its_version_only_with_its_own_node(judge, harm, node, at, read, is_due):
     harms = [{"kind": harm, "node": node, "t": at}]
     lines = [{"episode": "pair", "harms": harms, "beyond": False, "t0": at, "t1": at + 2}]
-    lines += [{"ended": node, "t0": at, "t1": at + 0.1}] * (harm == "kill")
+    lines += outage(node, at, wait_s=0 if harm == "kill" else 60) * (harm != "pause")
     lines += [{"lull": 50, "t": 70, "slowed": 1}]
     facts = {"snapshot": True, "since": 10, "result": "Unavailable", "error": _GONE} | read
     found = judge(*lines, call(1, "txn", 60, **facts))

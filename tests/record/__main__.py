@@ -19,23 +19,18 @@ of the faults, but not their timing.
 import argparse
 import ctypes
 import faulthandler
-import os
-import shutil
 import signal
 import sys
-import tempfile
-from pathlib import Path
 
 import numpy as np
 
-from ..history.network import isolating_command
 from . import roles
 from .judge.report import report
 from .log import Record
 from .mutations import mutate
 from .resumption import Resumption
 from .run import record
-from .slowness import HARMS
+from .session import add_options, record_and_judge
 
 
 def main():
@@ -47,23 +42,10 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
+    add_options(parser, Resumption.EPISODES + Resumption.ON_REQUEST + Resumption.SINGLE)
     option = parser.add_argument
-    option("--seed", type=int, default=1)
-    option("--seconds", type=float, default=120, help="of faults; the ending takes a minute more")
-    option("--nodes", type=int, default=8)
-    option("--keep", action="store_true", help="keep the record and the logs of a clean run too")
-    option("--dir", default="/var/tmp", help="where the pool's own directory is made")
     option(
         "--roles", help=f"only these clients, such as tiler,reader=6; of {', '.join(roles.ROLES)}"
-    )
-    option(
-        "--faults",
-        help="none, or only these: "
-        + ", ".join(
-            dict.fromkeys(
-                Resumption.EPISODES + Resumption.ON_REQUEST + Resumption.SINGLE + tuple(HARMS)
-            )
-        ),
     )
     option(
         "--first",
@@ -76,18 +58,11 @@ def main():
         default="days,casts",
         help="appends to days grow it; those to casts rewrite it",
     )
-    option("--memory", default="512MiB,1GiB,384MiB", help="of each node in turn")
-    option("--flash", default="1GiB")
-    option("--flash-cache", default="32MiB", help="of every second node")
     option(
         "--ballast", type=int, default=128, help="MiB of data that only repair and drain work on"
     )
-    option("--layout", default="auto")
-    option("--command", help="the saltpan binary that the nodes run")
     option("--known", nargs="*", default=(), help="kinds of violation that are not to fail the run")
-    option("--judge", metavar="DIR", help="only check a kept record")
     option("--mutate", action="store_true", help="with --judge: show that the check can fail")
-    option("--isolated", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     if args.judge:
         return (
@@ -95,25 +70,7 @@ def main():
             if args.mutate
             else report(Record(args.judge), {"record": args.judge}, args.known)
         )
-    if os.geteuid():
-        os.environ["RECORD_CHECK_ONE_USER"] = "1"
-    elif not args.isolated and isolating_command():
-        os.execvp("unshare", ["unshare", "--net", *sys.orig_argv, "--isolated"])
-    dir = Path(tempfile.mkdtemp(prefix=f"record-{args.seed}-", dir=args.dir))
-    dir.chmod(0o755)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    status = 2
-    try:
-        try:
-            record(args, dir)
-        finally:
-            for flash in dir.glob("node-*"):
-                shutil.rmtree(flash, ignore_errors=True)
-        about = {"seed": args.seed, "nodes": args.nodes, "partitions": args.isolated}
-        return (status := report(Record(dir), about | {"record": str(dir)}, args.known))
-    finally:
-        if status == 0 and not args.keep:
-            shutil.rmtree(dir, ignore_errors=True)
+    return record_and_judge(args, record, lambda *made: report(*made, args.known))
 
 
 if __name__ == "__main__":

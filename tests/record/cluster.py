@@ -16,6 +16,8 @@ from pathlib import Path
 from .client import COMMAND
 from .log import now
 
+RESTART_WAIT_S = 60
+
 
 def shell(script, *prefix):
     subprocess.run([*prefix, "sh", "-ec", script], check=True)
@@ -140,6 +142,7 @@ class Cluster:
 
     def start(self, *nodes):
         for n in nodes:
+            self.log(started=n, t=now())
             spoil = [f"LD_PRELOAD={self.dir}/spoiler.so", f"SPOILER={self.dir}/run/node-{n}.knobs"]
             command = ["setpriv", "--pdeathsig=KILL", *self.enter(n), "env", *spoil]
             command += [self.command, "node", "--config"]
@@ -206,8 +209,9 @@ class Cluster:
     def kill(self, *nodes):
         self.signal(signal.SIGKILL, *nodes)
         for n in nodes:
-            self.processes.pop(n).wait()
-            self.log(ended=n, t0=self.ending.pop(n), t1=now())
+            is_clean = self.processes.pop(n).wait() == 0
+            wait_s = float(os.environ.get("SALTPAN_RESTART_WAIT", RESTART_WAIT_S))
+            self.log(ended=n, is_clean=is_clean, wait_s=wait_s, t0=self.ending.pop(n), t1=now())
 
     def run(self, via, *words, timeout=15, user=None):
         env = {k: v for k, v in os.environ.items() if not k.startswith("SALTPAN_")}

@@ -76,9 +76,7 @@ class Judge(Deaths):
                 op,
             )
             is_named = op["role"] in ("housekeeper", "auditor") and "snapshot" in op
-            if is_named or (
-                "since" in op and not self.excused(node, op["since"] - 1, t1) and "snapshot" in op
-            ):
+            if is_named or ("since" in op and "snapshot" in op and self.must_keep_snapshot(op)):
                 self.expect(
                     "has no version" not in op.get("error", ""),
                     [44],
@@ -96,6 +94,7 @@ class Judge(Deaths):
                 and op["role"] != "scratcher"
             ):
                 is_usual = "past_ends" in op if is_outgrown else self.has_cause(op)
+                # A snapshot's loss is judged above.
                 is_usual = is_usual or ("has no version" in op.get("error", "") and "since" in op)
                 is_fine = result not in ("Refused", "Unavailable", "OutcomeUnknown") or is_usual
                 self.expect(is_fine, [65], "another node's restart was noticed", op)
@@ -174,6 +173,16 @@ class Judge(Deaths):
                 tries[-1],
                 name,
             )
+
+    def must_keep_snapshot(self, op):
+        """A node that was silent, or has lost its disk, may lose one. A mere restart may not."""
+        span = op["since"] - 1, op["t1"]
+        kinds = {harm["kind"] for each in self.episodes for harm in each["harms"]}
+        if self.excused(None, *span):
+            return False
+        if self.excused(op["node"], *span, {"pause"} | kinds - {"kill", "restart", "drain"}):
+            return False
+        return op["result"] == "ok" or not self.has_lost_its_snapshot(op)
 
     def outgrown(self, op):
         """Such a refusal names an array that an update ran past, and whose length has changed."""

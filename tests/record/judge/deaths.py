@@ -9,11 +9,13 @@ from .errors import Errors
 
 Event = dict[str, Any]
 
-OWN_NODE = "its node had ended"
+CRASH = "a crash of its node took what it had written or spilled"
+STAYED_AWAY = "its node stayed away for longer than it waits"
+NOT_KEPT = "its version need not have been kept through its node's restart"
 SCRATCH = "scratch bytes were lost"
 OVER_TWO = "over two nodes were lost"
 RELEASED = "its silent node's bytes made room for a commit"
-ALLOWED = (OWN_NODE, SCRATCH, OVER_TWO, RELEASED)
+ALLOWED = (CRASH, STAYED_AWAY, NOT_KEPT, SCRATCH, OVER_TWO, RELEASED)
 IN_VAIN = "its silent node's bytes were given up while a write did not fit (K20)"
 NEEDLESSLY = "its silent node's bytes were given up, and no write lacked room"
 UNKNOWN = "nothing in the record explains it"
@@ -25,6 +27,13 @@ WAITS_S = 8  # For room, and then it is refused.
 STORING = ("store", "overflow", "bystand", "column", "total", "publish", "prime", "batch")
 
 
+def may_write(op: Event, last_words: str) -> bool:
+    """Whether this call may have a view that writes the array which a dying program names."""
+    intents = op.get("intents", [("", "unknown")])
+    named = [intent for key, intent in intents if f'"{key.split("#")[0]}"' in last_words]
+    return set(named or (intent for _, intent in intents)) != {"read"}
+
+
 class Deaths(Errors):
     def cause_of(self, death: Event, views: list[Event]) -> tuple[str, str]:
         """A cause, and the facts behind it."""
@@ -32,18 +41,24 @@ class Deaths(Errors):
         if death["code"] != -signal.SIGBUS or not re.search(words, death["text"]):
             return UNKNOWN, "it is no SIGBUS with a message"
         last_words = death["text"].splitlines()[-1]
-        spans = [(op["node"], op["t0"]) for op in views]
-        spans += [
+        spills = [
             (e["node"], e["t"]) for e in self.events["spills"] if e["spills"] == death["died"]
         ]
+        spans = [(op["node"], op["t0"]) for op in views] + spills
+        written = [(op["node"], op["t0"]) for op in views if may_write(op, last_words)]
+        written += spills if "spill" in last_words else []
         if death["role"] == "scratcher" and re.search("cannot reach .*scratch", death["text"]):
             return SCRATCH if any(e["t0"] < death["t"] for e in self.episodes) else UNKNOWN, ""
         if spans and "are lost" in last_words and self.has_lost_three(death):
             return OVER_TWO, ""
         if spans and death["t"] > self.destroyed:
             return OVER_TWO, ""
-        if any(self.has_ended(node, t0, death["t"]) for node, t0 in spans):
-            return OWN_NODE, ""
+        if any(not end["is_clean"] for span in written for end in self.ends(*span, death["t"])):
+            return CRASH, ""
+        if any(self.has_waited_in_vain(*span, death["t"]) for span in spans):
+            return STAYED_AWAY, ""
+        if any(self.may_lose_versions(death["died"], *span, death["t"]) for span in spans):
+            return NOT_KEPT, ""
         for node, t0 in spans if re.search(GONE, last_words) else ():
             for release in self.forced_releases(node, t0, death["t"]):
                 return self.need_for(release)

@@ -4,6 +4,7 @@ import bisect
 import math
 import re
 
+from ..cluster import RESTART_WAIT_S
 from ..nemesis import Nemesis
 from ..slowness import NEED_NETWORK
 from .races import OUTGROWN, outgrowth
@@ -26,6 +27,10 @@ BATCH_IS_GONE = "its batch|no open batch"
 FULL = 0.55
 # A commit that splits no tiles has the whole two thirds: three quarters of 14 sixteenths.
 FULL_FOR_RUNS = 0.65
+# The shortest time for which the pool keeps the versions of a node that is away.
+KEPT_S = 75
+# From a node's start: 8 s to join, and 10 s for its programs to return.
+CLAIMED_WITHIN_S = 18
 
 
 class Errors(Trees):
@@ -128,7 +133,18 @@ class Errors(Trees):
 
     def was_meddled_with(self, op):
         ids = {op.get("id"), self.unit(op).get("id")} - {None}
-        return any(each.get("target") in ids for each in self.ops.values())
+        is_named = any(each.get("target") in ids for each in self.ops.values())
+        return is_named or (op["kind"] == "assign" and self.was_meddled_with_unnamed(op))
+
+    def was_meddled_with_unnamed(self, op):
+        """An assignment tells no id. So it takes one of its node and array that no call has."""
+        known = {each.get("id") for each in self.ops.values()}
+        arrays = {key.split("#")[0] for key, *_ in op.get("effects", ())}
+        return any(
+            each["target"].startswith(f"{op['node']}.") and each["target"] not in known
+            for each in self.ops.values()
+            if each.get("locked") in arrays and op["t0"] < each["t0"] < op["t1"]
+        )
 
     def was_meddled_with_waiting(self, op):
         """A begin that fails has noted no id, but its error gives one."""
@@ -142,14 +158,44 @@ class Errors(Trees):
         batch = self.unit(part)
         return batch.get("te", math.inf) < part["t1"] or batch.get("result") != "ok"
 
-    def has_ended(self, node, t0, t1):
-        ends = (each for each in self.events["ended"] if each["ended"] == node)
-        return any(each["t0"] <= t1 and t0 <= each["t1"] for each in ends)
+    def ends(self, node, t0, t1):
+        """Those of a node's process that left it away during this span, each with its return."""
+        starts = [each["t"] for each in self.events["started"] if each["started"] == node]
+        for each in (each for each in self.events["ended"] if each["ended"] == node):
+            back = min((t for t in starts if t > each["t0"]), default=math.inf)
+            if each["t0"] <= t1 and t0 <= back:
+                yield {"is_clean": False, "wait_s": RESTART_WAIT_S, "back": back} | each
+
+    def may_lose_versions(self, life, node, t0, t1):
+        """Whether a restart of its node may have cost a program a version: docs/restarts.md."""
+        for end in self.ends(node, t0, t1):
+            start, stop = end["t0"], min(end["back"] + CLAIMED_WITHIN_S, t1)
+            if (
+                min(end["back"], t1) - start > KEPT_S
+                or any(start < each["t"] < end["back"] for each in self.events["rebuilt"])
+                or any(self.was_full(each, start, stop) for each in ("flash", "directory"))
+                or (not end["is_clean"] and self.was_suspended(life, start, stop))
+            ):
+                return True
+        return False
+
+    def was_suspended(self, life, t0, t1):
+        return any(
+            each["harmed"] == life and each["t"] < t1 and t0 < episode["t1"]
+            for each in self.events["harmed"]
+            for episode in self.episodes
+            if episode["t0"] <= each["t"] <= episode["t1"]
+        )
+
+    def has_waited_in_vain(self, node, t0, t1):
+        return any(min(e["back"], t1) - e["t0"] >= e["wait_s"] for e in self.ends(node, t0, t1))
 
     def has_lost_its_snapshot(self, op):
-        """A nameless snapshot is an open transaction, which ends with its own node's process."""
-        is_nameless = op.get("snapshot") is True and "since" in op
-        return is_nameless and self.has_ended(op["node"], op["since"], op["t1"])
+        """A nameless snapshot is an open read, which outlives an ordinary restart of its node."""
+        if op.get("snapshot") is not True or "since" not in op:
+            return False
+        span = op["node"], op["since"], op["t1"]
+        return self.has_waited_in_vain(*span) or self.may_lose_versions(op["life"], *span)
 
     def has_cause(self, op):
         """Whether what happened to its own work explains an error, without any present fault."""

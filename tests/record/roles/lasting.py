@@ -76,13 +76,10 @@ class Lasting(Client):
     def meddler(self):
         """Breaks others' locks, and asks how their open transactions ended, which refuses them."""
         while self.running(1.5):
-            if ids := re.findall(
-                r"\b\d+\.\d+\.\d+\b", self.saltpan("locks", self.draw.choice([*TILED, "shelf"]))
-            ):
-                with self.call("meddle", node := self.any_node(), target=self.draw.choice(ids)) as (
-                    op,
-                    note,
-                ):
+            name = self.draw.choice([*TILED, "shelf"])
+            if ids := re.findall(r"\b\d+\.\d+\.\d+\b", self.saltpan("locks", name)):
+                node, target = self.any_node(), self.draw.choice(ids)
+                with self.call("meddle", node, target=target, locked=name) as (op, note):
                     if self.draw.random() < 0.5:
                         self.saltpan("unlock", op["target"])
                     note(said=self.pool(node).outcome(op["target"]))
