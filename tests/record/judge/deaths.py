@@ -46,7 +46,7 @@ class Deaths(Errors):
         ]
         spans = [(op["node"], op["t0"]) for op in views] + spills
         written = [(op["node"], op["t0"]) for op in views if may_write(op, last_words)]
-        written += spills if "spill" in last_words else []
+        written += spills if "a temporary" in last_words else []
         if death["role"] == "scratcher" and re.search("cannot reach .*scratch", death["text"]):
             return SCRATCH if any(e["t0"] < death["t"] for e in self.episodes) else UNKNOWN, ""
         if spans and "are lost" in last_words and self.has_lost_three(death):
