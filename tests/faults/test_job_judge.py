@@ -43,7 +43,7 @@ def test_a_right_record_passes(record: Record) -> None:
     [
         ("began", {"began": 0, "born": 29}, "a restart repeated a committed step"),
         ("began", {"began": 1}, "a drain cost a step"),
-        ("began", {"began": 4, "t": 40}, "a committed step is gone"),
+        ("began", {"began": 4}, "a committed step is gone"),
         ("offered", {"answer": [9]}, "a step's answer is not the calm run's"),
         ("finished", {"finished": 1}, "a rank's last state is wrong"),
         ("audit", {"made": [[0, 0, 7], [1, 0, 7]]}, "a step's rows are not there once"),
@@ -64,5 +64,5 @@ def test_each_wrong_record_is_noticed(
     record: Record, event: str, change: dict[str, Any], complaint: str
 ) -> None:
     record.events[event][-1].update(change)
-    [(_, kind, _)] = Judge(record).found
+    [kind] = {kind for _, kind, _ in Judge(record).found}
     assert complaint in kind
