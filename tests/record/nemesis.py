@@ -151,6 +151,7 @@ class Nemesis:
             if done := self.cluster.run(via, "drain", n, timeout=min(10, deadline - now())):
                 return done
             said = self.cluster.run(via, "drain", "--no-wait", n)
+            self.log(draining=n, said=said and (said.stdout + said.stderr)[:300], t=now())
             if said and said.returncode:
                 break
             if said and "--force" in said.stdout:
