@@ -383,7 +383,7 @@ async fn unpack(txn: &Transaction, held: &mut Held<'_>) -> Result<bool> {
         return Ok(false);
     }
     txn.node.count("commits_unpacked", 1);
-    held.packed = Packed::default();
+    held.packed.unpack();
     txn.outgoing.landed().await.map(|()| true)
 }
 

@@ -176,6 +176,9 @@ async fn land(txn: &Transaction) {
         // A fork's extents may be another transaction's.
         let extents = range.write_set.extents();
         extents.iter().for_each(OpenExtent::seal);
+        if !txn.outgoing.is_committing() {
+            extents.iter().for_each(OpenExtent::send_unpacked);
+        }
         for extent in extents {
             extent.landed().await;
         }

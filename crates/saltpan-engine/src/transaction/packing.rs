@@ -31,8 +31,10 @@ const MOST_LINGER: Duration = Duration::from_millis(100);
 /// An extent that has been held this long gives its room up to its own user's writers too.
 const HOLD_DESPITE_OWN_WRITERS: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A node holds a quarter of what its end calls can send, or this much.
-const LEAST_HELD_BYTES: u64 = 64 << 20;
+/// What is held is work for the end calls, which have a deadline that stores have not. So a node holds
+/// only this fraction of what its end calls can send: about a fifth of a second's worth.
+const HELD_DIVISOR: u64 = 16;
+const LEAST_HELD_BYTES: u64 = 2 << 20;
 
 /// An extent that waits for a pack, after where its range starts in the array.
 type Offer = (u64, Arc<OpenExtent>);
@@ -99,7 +101,8 @@ impl Member {
         {
             return None;
         }
-        let most_held_bytes = LEAST_HELD_BYTES.max(node.throughput.most_unsent_bytes.get() / 4);
+        let most_held_bytes =
+            LEAST_HELD_BYTES.max(node.throughput.most_unsent_bytes.get() / HELD_DIVISOR);
         let [room, held_room] =
             node.outbox.try_hold(protection.bytes_in_flight(bytes), most_held_bytes)?;
         let hold = Hold { _room: held_room, _counted: holds.clone() };
@@ -195,7 +198,7 @@ impl Group {
 }
 
 /// The extents that an end call has offered for packing. Unless it [commits](Self::note_committed)
-/// with them in their packs, they are sent off when this is dropped.
+/// with them in their packs, those that views keep are sent off after this is dropped.
 #[derive(Default)]
 pub(super) struct Packed(Vec<(Arc<OpenExtent>, Option<Arc<Job>>)>);
 
@@ -210,6 +213,11 @@ impl Packed {
         self.0
             .extract_if(.., |(_, job)| job.is_none())
             .for_each(|(extent, _)| extent.send_unpacked());
+    }
+
+    /// Sends the extents off by themselves.
+    pub fn unpack(&mut self) {
+        self.0.drain(..).for_each(|(extent, _)| extent.send_unpacked());
     }
 
     pub fn is_empty(&self) -> bool {
@@ -227,6 +235,6 @@ impl Packed {
 
 impl Drop for Packed {
     fn drop(&mut self) {
-        self.0.iter().for_each(|(extent, _)| extent.send_unpacked());
+        self.0.iter().for_each(|(extent, _)| extent.send_unpacked_if_kept());
     }
 }

@@ -1,14 +1,18 @@
 //! A small extent that is held in memory, and then copied into a pack.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_proto::Incarnation;
+use tokio::time::sleep;
 
 use super::{ExtentIds, OpenExtent, Stage};
 use crate::budget::Reservation;
 use crate::shards::{Compressor, ExtentBuffer, Limits, Protection};
 use crate::transaction::write_state::WriteState;
+
+const DROPPED_WITHIN: Duration = Duration::from_secs(3);
 
 impl OpenExtent {
     /// An extent of `bytes` that is not sealed by being full.
@@ -52,6 +56,16 @@ impl OpenExtent {
 
     pub fn note_packed(&self, pack: Arc<Self>, offset: u64) {
         let _ = self.pack.set((pack, offset));
+    }
+
+    /// After a failed end call, only a view needs it. Most are dropped at once, and to send them all
+    /// would add to the overload that made them fail.
+    pub fn send_unpacked_if_kept(self: &Arc<Self>) {
+        let extent = Arc::downgrade(self);
+        self.txn.node.host.spawn(async move {
+            sleep(DROPPED_WITHIN).await;
+            extent.upgrade().inspect(Self::send_unpacked);
+        });
     }
 
     /// Frees its memory, once a record that names its pack has committed.
