@@ -6,7 +6,7 @@ use std::time::Duration;
 use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
-    Answer, Applied, Command, DrainMode, LockOwner, Maintenance, NodeState, Query,
+    Answer, Applied, Command, DrainMode, LockOwner, Maintenance, Query,
 };
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
@@ -102,6 +102,11 @@ impl Engine {
         Handover::of(&self.0, all).await
     }
 
+    /// Waits until the node is in service, and fails if the directory has been rebuilt since `from` began.
+    pub async fn check_same_history(&self, from: TxnId) -> Result<()> {
+        returning::check_same_history(&self.0, from).await
+    }
+
     /// Begins again what the transaction `from` of an earlier process read, once the node is in service.
     pub async fn read_again(&self, from: TxnId, request: BeginRequest) -> Result<Transaction> {
         returning::read_again(&self.0, from, request).await
@@ -153,13 +158,13 @@ impl Engine {
         self.0.roster.membership()
     }
 
-    /// The other nodes that are in service, with their addresses.
+    /// The other storage nodes that are in service, with their addresses.
     pub fn peers(&self) -> Vec<(NodeId, String)> {
         let membership = self.0.roster.membership();
         let others = membership
             .members
             .iter()
-            .filter(|&(&id, member)| id != self.node() && member.state == NodeState::Up);
+            .filter(|&(&id, member)| id != self.node() && member.takes_shards());
         others.map(|(&id, member)| (id, member.address.clone())).collect()
     }
 

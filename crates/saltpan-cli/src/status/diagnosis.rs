@@ -17,7 +17,9 @@ impl Report {
         self.diagnose_directory();
         self.diagnose_addresses();
         self.diagnose_nodes();
-        let members = self.nodes.iter().filter(|node| node.state != NodeState::Drained).count();
+        let stores =
+            |it: &&Node| it.state != NodeState::Drained && it.counter("directory_only") == 0;
+        let members = self.nodes.iter().filter(stores).count();
         self.notes.extend(small_pool_cost(members));
         let limits = self.limits_reached();
         self.health = match &self.directory {

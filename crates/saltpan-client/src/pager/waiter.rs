@@ -28,6 +28,10 @@ pub(super) struct Waiter {
     pub(super) who: Who,
     /// The predictor has heard of it.
     pub(super) has_asked: bool,
+    /// The cache has been asked for the blocks around it.
+    pub(super) has_probed: bool,
+    /// That may yet bring its bytes.
+    pub(super) awaits_probe: bool,
     /// Since when it has waited for a node that is there.
     since: Instant,
     /// When fetching its bytes last failed.
@@ -43,6 +47,8 @@ impl Waiter {
             bytes,
             who,
             has_asked: false,
+            has_probed: false,
+            awaits_probe: false,
             since: Instant::now(),
             failed_at: None,
             last_chance: None,
