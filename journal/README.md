@@ -50,6 +50,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [disk-faults](disk-faults.md) | What happens when files vanish, reads fail for a while, or one disk crawls? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
+| [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
 | [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
 | [shard-cache](shard-cache.md) | Why did parity groups go, and why is the local copy only a cache? |

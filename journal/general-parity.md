@@ -23,4 +23,7 @@ What follows from it:
 
 - A stripe goes from k+2 to k+3 by gaining one shard.
 - Decoding is the same loop as encoding, with other coefficients, and can make a lost parity shard directly. The library's decoder had a high fixed cost for each call.
+- With GFNI a coefficient is three 8 × 8 bit matrices, and with AVX2 six tables, so parity is one pass over the data. From cold memory, 6+2 takes 0.085 CPU-s for each GB
+  with GFNI, where a trial of the library took 0.26. The AVX2 kernel is tested, but was not timed. Other processors now make twelve multiplications
+  for 6+2, which is more than the library's transform did; none was at hand.
 - The field's tables and the multiplication on other processors are still the library's.
