@@ -39,6 +39,7 @@ The changes within a row were told apart only by profile, or by the single runs 
   needed that anyway: `snow`'s state serves both directions, which are two tasks. A test checks our records and key changes against `snow`.
 - **`SO_RCVLOWAT`** wakes the reader of a long frame once for each 512 KiB. In single runs it took the holders from 1.27 to 1.13, and from 1.38 to 1.28.
 - **Sending 480 KiB at a time** instead of 120 lost in both pairs, 3.87 against 3.49 and 3.54 against 3.31, and was dropped.
+- **Streaming a block's frames together** took the copies of floats from 0.58–0.65 of the encoder's time to 0.42–0.52, or about 0.03. The later build also had huge pages.
 - **Stores waited on one `watch` channel**, so each that ended woke all those behind it. Now it wakes the next.
 
 ## Why the slot is not handed to the cache
@@ -84,4 +85,6 @@ More queues or directories on this disk would not help, and `dir` still names on
 ## Not explained
 
 - On 12 idle cores a GB costs more than on four busy ones: 3.8 against 3.2 for noise, and 2.9 against 2.3 for floats. Memory bandwidth, traffic between core complexes and waking halted virtual processors are the candidates. No profile was taken there.
-- A compressed sweep of the campaign takes 1.5 s before and after. A stand-in's outbox holds three extents for two ranks, so it may be bound by latency.
+- A compressed sweep of the campaign takes 1.5 s before and after. A stand-in's outbox holds three extents for two ranks, so it may be bound by latency. On four busy cores, with
+  `--field 1GiB --sweeps 4`, the nodes spent 4.6 to 4.9 CPU-s for each GB of the stencil against 4.5 to 5.1 before, and with compression off 5.1 to 6.2 against 6.1 to 6.6. That is
+  well over twice what a compressed update costs large nodes, so most of a stand-in's cost is not in these passes.

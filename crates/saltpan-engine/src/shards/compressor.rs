@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_codec::{Encoder, FRAME_BYTES, Grain, Learnt};
-use saltpan_runtime::Buffer;
+use saltpan_runtime::{Buffer, copy_past_cache};
 
 use super::encoded::Encoded;
 
@@ -39,7 +39,7 @@ impl Compressor {
         let (mut stored, mut end) = (None, 0);
         let mut push = |bytes: &[u8]| {
             let stored = stored.get_or_insert_with(|| Buffer::new(plain.len()));
-            stored[end..][..bytes.len()].copy_from_slice(bytes);
+            copy_past_cache(&mut stored[end..][..bytes.len()], bytes);
             end += bytes.len();
             end - bytes.len()..end
         };
