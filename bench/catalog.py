@@ -36,7 +36,7 @@ BYSTANDER = """
     import select
     array, worst = pool.create(sys.argv[-1], 1024, "f4"), 0
     print("ready")
-    while not select.select([sys.stdin], [], [], 0.01)[0]:
+    while not select.select([sys.stdin], [], [], 0.01)[0] or not worst:
         started = time.monotonic()
         array[:] = 1
         worst = max(worst, time.monotonic() - started)
