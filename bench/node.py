@@ -24,7 +24,7 @@ from pathlib import Path
 from typing import Any
 
 SALTPAN = str(Path(sys.executable).with_name("saltpan"))
-PHASES = ("write", "update", "cached", "cold", "latency")
+PHASES = ("write", "update", "cached", "cold", "refill", "latency")
 NODES = 8
 
 Figures = dict[str, float]
@@ -157,6 +157,20 @@ class Case:
             step = self.run("cold", node, "read", shape)["first"]
             self.bench.note(f"{self.name}_cold_{shape}", step, self.bench.plain[shape]["again"])
         self.bench.results[f"{self.name}_second_txn_from_memory"] = self.verify(len(self.shapes))
+
+    def refill(self) -> None:
+        """Cold reads as on a node in use, whose cache is full and takes no new memory."""
+        node = NODES - 2
+        for shape in self.shapes:
+            while True:
+                self.seed, self.added = self.seed + 1, 0
+                self.run("fill", 0, "write", "threads")
+                before = nodes()[node]["cache_bytes"]
+                step = self.run("refill", node, "read", shape)["first"]
+                grown = nodes()[node]["cache_bytes"] - before
+                if grown < (self.bench.options.mib << 20) / 8:
+                    break
+            self.bench.note(f"{self.name}_refill_{shape}", step, self.bench.plain[shape]["again"])
 
     def latency(self) -> None:
         # Node 1 votes, and is given the array. The last node does not vote, and has none of it.

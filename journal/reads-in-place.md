@@ -1,7 +1,7 @@
 # Reads that land in their slot, and one cache on flash
 
 **Problem.** A cold read took 3.3 to 3.6 CPU-s for each GB, where a count of the passes gives about 1.0. All figures here are from four cores of an
-AMD EPYC VM whose load from other work was 35 to 130. Processor time on it varies by a fifth from run to run.
+AMD EPYC VM whose load from other work was 35 or more. Processor time on it varies by a fifth from run to run.
 
 ## Where the time went
 
@@ -40,6 +40,23 @@ By itself, with one binary switched either way, in turn: the reading node's CPU-
 
 So it saves 0.2 for one thread, and with four the gain is lost in the noise. Reading whole blocks through io_uring, to spare two wake-ups, gave the holders
 0.58 to 1.14 against 0.75 to 0.98. That was not kept.
+
+## All changes together
+
+CPU-s for each GB of the program, its node and the holders, for one thread, in turn with `1b35f8d7`, at a load of 150 to 380. *Refill* is
+`--phases refill --dir /var/tmp --mib 512 --memory 1GiB`: the reader's cache is full, as on a node in use. *Empty* is `--phases cold --mib 512 --memory 2GiB`.
+
+| | `1b35f8d7` | Now | Ratio of medians | With four threads |
+|---|---|---|--:|--:|
+| Refill, noise | 3.12, 3.07, 3.10 | 1.99, 2.10, 2.00 | 0.65 | 0.70 |
+| Refill, floats | 2.10, 2.15, 2.10 | 1.72, 1.87, 1.65 | 0.82 | 0.93 |
+| Empty, noise | 3.83, 3.69, 4.22 | 3.73, 4.17, 5.12 | **1.09** | **1.36** |
+| Empty, floats | 2.85, 2.94, 3.24 | 3.71, 3.54, 3.74 | **1.26** | **1.21** |
+| Empty, floats, compression off | 4.44, 4.21, 3.56 | 4.05, 5.50, 5.15 | **1.22** | 0.83 |
+
+**The aim of 0.35 is missed, and an empty cache did worse than before.** There, getting new huge pages took 1.0 to 1.5, nearly all of it in clearing them. That is far more than
+a clear should take, so I believe that the host has to fault in memory which this VM has given back. Single runs ranged from 1.9 to 5.7. At such a load a read also
+lasts longer, and the eight nodes' control, Raft and governor threads added 0.5. It must be measured again on a quiet machine, and on bare metal.
 
 ## One cache on flash
 
