@@ -14,6 +14,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
 | [groups](groups.md) | How does the directory keep groups, and change a whole tree in one entry? |
 | [series](series.md) | How does the map of 60 TB become a thousand entries? |
+| [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |
 | [fairness](fairness.md) | Which few mechanisms keep one user from crowding out another? |
@@ -48,6 +49,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 |---|---|
 | [extent-store](extent-store.md) | A file for each shard, or slabs? |
 | [disk-faults](disk-faults.md) | What happens when files vanish, reads fail for a while, or one disk crawls? |
+| [slow-nodes](slow-nodes.md) | How is a slow link or processor told from a busy one? What if a node cannot be dialled? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
@@ -93,6 +95,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [real-machines](real-machines.md) | What killed jobs under Slurm's limits, `hidepid` and strict overcommit? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
+| [reads-in-place](reads-in-place.md) | Which copies does a cold read need? Why is there one cache on flash? Where do a stand-in's hits go? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
 | [random-reads](random-reads.md) | What should the cache keep when reads come in no order? |
 | [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |
