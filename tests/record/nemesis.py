@@ -152,8 +152,6 @@ class Nemesis:
                 return done
             said = self.cluster.run(via, "drain", "--no-wait", n)
             self.log(draining=n, said=said and (said.stdout + said.stderr)[:300], t=now())
-            if said and said.returncode:
-                break
             if said and "--force" in said.stdout:
                 self.cluster.run(via, "drain", "--no-wait", "--force", n)
         return self.cluster.run(via, "drain", n, timeout=max(1, deadline - now()))
