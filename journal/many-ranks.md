@@ -40,6 +40,21 @@ late record from listing again a pack whose shards have been deleted.
 **Wrong guesses.** A longer quiet time did not stop compaction, since 512 commits to one window make it due at once, and all tiles start in the first windows.
 Slabs over tiles then cost the leader 2.3 s: each ran out of allowance twice while measuring its overlap with a row of tiles.
 
+## How much to hold for the end call
+
+The rows above held up to 64 MiB on each node. With 4,096 × 10 on 16 nodes, still on four cores, that was a whole step, and the end calls ran out of time. Each rank that
+failed then sent its ten extents alone, which failed the next ones. A node now holds what it has lately sent in a fifth of a second, 12 MiB at first, and a failed
+rank's extents are sent only if a view keeps them. The machine's other load differed between the two runs.
+
+| Held | Begin, write and end of the first step, s | Refused or unknown, of 8,192 in two steps | Bytes in packs, first step |
+|---|---|--:|--:|
+| 64 MiB | 4.2, 3.0, 27.9 | 6,267 | |
+| A fifth of a second | 2.2, 10.0, 7.9 | 0 | 23% |
+
+So a starved node mostly does without packs, and its stores wait instead. 32,768 × 1 on eight nodes then took 4.2, 9.3 and 10.5 s with no failure; holding 64 MiB
+it had taken 1.9, 2.5 and 5.6 s. Packing at the store would have both gains, and is the next step. Another user's 99th percentile was 150 to 510 ms on the same four cores.
+Nothing here has been timed on a quiet machine, or with compression off.
+
 ## What stops the remaining aims
 
 - **The leader.** `cargo run --release -p saltpan-directory --example scale -- --ranks` applies 65,536 × 10. At first it was refused, for 128 MiB of locks. With the
