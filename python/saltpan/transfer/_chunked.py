@@ -20,7 +20,8 @@ class Chunked:
     """A file's variable, which gives and takes tiles of any number of chunks."""
 
     def __init__(self, variable: Any, shape: Sequence[int], chunks: Sequence[int] | None) -> None:
-        self._variable, self._shape, self.chunks = variable, shape, chunks
+        self._variable, self._shape = variable, shape
+        self.chunks = chunks and chunks[: len(shape)]  # A file spells text along one more axis.
 
     def __getitem__(self, tile: Any) -> Any:
         if len(pieces := [*self._pieces(tile)]) < 2:
