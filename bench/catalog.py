@@ -2,7 +2,7 @@
 
     python bench/catalog.py [--arrays 100000] [--nodes 3]
 
-It makes the arrays, forces checkpoints of the directory, lists the arrays and takes a named snapshot.
+It makes the arrays, forces checkpoints, lists the arrays and takes a named snapshot.
 For each phase it prints the longest commit of a bystander, as a line of JSON.
 """
 
@@ -36,7 +36,7 @@ BYSTANDER = """
     import select
     array, worst = pool.create(sys.argv[-1], 1024, "f4"), 0
     print("ready")
-    while not select.select([sys.stdin], [], [], 0.01)[0]:
+    while not select.select([sys.stdin], [], [], 0.01)[0] or not worst:
         started = time.monotonic()
         array[:] = 1
         worst = max(worst, time.monotonic() - started)

@@ -9,7 +9,9 @@ use saltpan_proto::{NodeId, Version};
 use super::absences::Absences;
 use super::assignments::{Assignments, Target};
 use super::compaction::{self, Compaction};
+use super::homing::Homing;
 use super::leases::Leases;
+use super::pacing::Pacing;
 use super::rebalancing::Rebalancing;
 use super::recutting::Recutting;
 use super::repacking::Repacking;
@@ -23,6 +25,11 @@ use crate::index::spans::length;
 const QUIET: Duration = Duration::from_secs(2);
 /// and moved for the sake of balance after this long.
 const SETTLED: Duration = Duration::from_secs(10);
+/// A job with a rank on every core has this many tiles, and may soon write them again. Merged into runs
+/// they would cost it a change of shape at every step, so they are left alone for longer.
+const MANY_TILES: usize = 1024;
+const LEAST_RANK_TILE_BYTES: u64 = 8 << 10;
+const QUIET_OF_MANY_TILES: Duration = Duration::from_secs(120);
 /// A pool is idle once nothing has been locked, stored or freed for this long. By then, a task that keeps
 /// failing has had two more attempts.
 const IDLE_AFTER: Duration = Duration::from_secs(90);
@@ -40,9 +47,11 @@ const PAUSE_PER_STEP: Duration = Duration::from_nanos(500);
 #[derive(Debug)]
 pub(super) struct Dispatcher {
     assignments: Assignments,
+    pacing: Pacing,
     repair: Repair,
     compaction: Compaction,
     repacking: Repacking,
+    homing: Homing,
     rebalancing: Rebalancing,
     recutting: Recutting,
     /// Tasks that were too large for the node that asked. Each waits for its own node's heartbeat.
@@ -59,9 +68,11 @@ impl Dispatcher {
     pub fn new(directory: &Directory) -> Self {
         Self {
             assignments: Assignments::new(directory),
+            pacing: Pacing::default(),
             repair: Repair::default(),
             compaction: Compaction::default(),
             repacking: Repacking::default(),
+            homing: Homing::default(),
             rebalancing: Rebalancing::default(),
             recutting: Recutting::default(),
             passed_on: BTreeMap::new(),
@@ -76,12 +87,16 @@ impl Dispatcher {
         self.repair.inherit(absences);
     }
 
+    pub fn note_activity(&mut self, now: Duration) {
+        self.pacing.note_activity(now);
+    }
+
     pub fn poll(&mut self, now: Duration, directory: &Directory, leases: &Leases) {
         let membership = directory.membership().changed;
         let changed = std::mem::replace(&mut self.membership, membership) != membership;
         if changed || self.history.back().is_none_or(|&(last, _)| now >= last + SURVEY_EVERY) {
             self.history.push_back((now, directory.version()));
-            while self.history.get(1).is_some_and(|&(then, _)| now >= then + SETTLED) {
+            while self.history.get(1).is_some_and(|&(then, _)| now >= then + QUIET_OF_MANY_TILES) {
                 self.history.pop_front();
             }
             let held_bytes = directory.series.all_held_bytes();
@@ -89,8 +104,10 @@ impl Dispatcher {
                 (self.held_bytes, self.last_used) = (held_bytes, now);
             }
             self.assignments.reclaim(now, directory);
+            self.pacing.follow(&self.assignments);
             self.passed_on.retain(|&task, _| self.assignments.is_assigned(task));
             self.repair.grace = leases.repair_grace();
+            self.homing.survey(directory, &self.assignments);
             self.rebalancing.survey(directory);
             self.recutting.survey(now, directory, &self.assignments, leases.narrowest_coding());
             self.recutting.find_narrow(directory, self.version_aged(now, SETTLED));
@@ -138,6 +155,18 @@ impl Dispatcher {
         match target {
             Target::Move(id) => self.repair.due(directory, &self.recutting, id).is_some(),
             Target::Defragment(id, number) => {
+                let may_wait = |it: &Array| {
+                    let (tiles, entries) = (it.map.live.tiles().len(), it.map.live.entries());
+                    tiles >= MANY_TILES.max(entries / 4)
+                        && it.map.live.bytes() >= tiles as u64 * LEAST_RANK_TILE_BYTES
+                        && it.last_write > self.version_aged(now, QUIET_OF_MANY_TILES)
+                        && !it.has_overlay()
+                        && !directory.shares().is_flash_filling()
+                        && directory.shares().could_double(it.access.owner, false)
+                };
+                if directory.arrays.get(id).is_some_and(may_wait) {
+                    return false;
+                }
                 // One that fills the directory cannot wait for repacking.
                 let quiet = if self.repacking.has_claimed(id) { Version(0) } else { quiet };
                 !is_held(id) && compaction::is_window_due(directory, id, number, quiet)
@@ -173,6 +202,9 @@ impl Dispatcher {
                 self.repacking.has_failed(directory, target)
                     || !has_progressed(directory, target, given_at)
             });
+        }
+        if !done.is_empty() {
+            self.pacing.follow(&self.assignments);
         }
     }
 
@@ -252,7 +284,9 @@ impl Dispatcher {
         directory: &Directory,
         node: NodeId,
     ) -> Option<(Target, Task)> {
-        let repair = self.repair.next(now, directory, &self.assignments, &mut self.recutting);
+        let admit = |work: &_| self.pacing.admit(now, directory, work);
+        let repair =
+            self.repair.next(now, directory, &self.assignments, &mut self.recutting, admit);
         if repair.is_some() || self.assignments.out_on(node) >= MAX_UNURGENT_PER_NODE {
             return repair;
         }
@@ -264,9 +298,13 @@ impl Dispatcher {
         let task =
             compaction.or_else(|| self.recutting.next_widening(now, directory, &self.assignments));
         task.or_else(|| {
+            if !self.homing.is_done() {
+                return self.homing.next(now, directory, &self.assignments);
+            }
             let settled = self.version_aged(now, SETTLED);
             self.rebalancing.next(now, directory, &self.assignments, node, settled)
         })
+        .filter(|work| self.pacing.admit(now, directory, work))
     }
 
     /// Whether a compaction would only fail again for want of room. Its size is an estimate, which leaves
