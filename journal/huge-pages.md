@@ -22,7 +22,7 @@ Summing a GB takes 0.05. So the limit is memory's own rate, and small pages cann
 | **Two slots to a huge page** | Built, for nodes of 1 GiB or more. Stand-ins keep single slots. |
 
 A collapse waits for every processor to drain its lists, and visits every mapping of the file, of which a user can make any number. So the node does it on a blocking thread,
-four at a time for each user, and both sides reuse huge pages rather than make them.
+16 at a time for each user, and both sides reuse huge pages rather than make them.
 
 **The cache** cuts its slots into segments of up to 16. Each stretch of an array that is swept gets a segment, so its blocks pair up and make one mapping. An evicted slot used to go
 straight to the next block, which scatters neighbours for ever. Now it stays idle with its memory until its segment is empty. Idle slots may take 1/48 of the cache; that is the price.

@@ -73,7 +73,7 @@ pub(super) fn pin_cached(session: Arc<Session>, at: RangeRef, blocks: Range<u64>
         for block in blocks {
             let packed = shared.ranges[range].grid.packed(block);
             let mut read = BlockRead::plan(&session, shared.clone(), range, packed).await?;
-            found.push(hold_cached(&session, &mut read).await?);
+            found.push(hold_cached(&session, &mut read));
             // One miss may be the range's first block, which is often only part of a cached one.
             if let [.., None, None] = found[..] {
                 break;
@@ -86,16 +86,17 @@ pub(super) fn pin_cached(session: Arc<Session>, at: RangeRef, blocks: Range<u64>
     Ok(txn.unless_forgotten(work.boxed()))
 }
 
-async fn hold_cached<'a>(
+/// The block is not offered to the tiers. Its view fits, and compressed copies would push out the rest of it.
+fn hold_cached<'a>(
     session: &'a Session,
     read: &mut BlockRead,
-) -> Result<Option<(PendingSlot<'a>, PinnedBlock)>> {
-    let room = read.is_cached(session).then(|| session.mapped.reserve_slot(session.allowance()));
-    let Some(pending) = room.flatten() else { return Ok(None) };
+) -> Option<(PendingSlot<'a>, PinnedBlock)> {
+    let pending =
+        read.is_cached(session).then(|| session.mapped.reserve_slot(session.allowance()))??;
     read.visit(session, Direction::Reading);
-    let Some(pinned) = read.find(session) else { return Ok(None) };
-    read.fill(session, &pinned, Urgency::Ahead).await?;
-    Ok(Some((pending, pinned)))
+    let pinned = read.find(session).filter(|pinned| pinned.slot().is_some())?;
+    session.account.add(Metric::MemoryHitBytes, read.len_bytes());
+    Some((pending, pinned))
 }
 
 async fn map_ahead(session: &Session, read: &mut BlockRead) -> Result<Option<u32>> {

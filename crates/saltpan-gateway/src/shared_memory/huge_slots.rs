@@ -8,8 +8,8 @@ use saltpan_memory::{Position, SlotMap, Surplus, Taken};
 use saltpan_proto::BLOCK_BYTES;
 use tokio::sync::Semaphore;
 
-/// How many huge pages are made at once for one user.
-const MOST_COLLAPSES: usize = 4;
+/// How many huge pages are made at once for one user. Each spends most of its time waiting.
+const MOST_COLLAPSES: usize = 16;
 
 pub(super) struct HugeSlots {
     state: Mutex<State>,
