@@ -5,6 +5,9 @@ use std::time::Duration;
 const MIB: u64 = 1 << 20;
 /// How fast programs are assumed able to take memory. It sets how often to look.
 const FASTEST_GROWTH_BYTES_PER_MS: u64 = 10 * MIB;
+/// A larger node has more processors to fill its larger slack, and needs most of that slack while it frees
+/// memory. So it looks at a full cache about as often as a small one does.
+const SLACK_LASTS_MS: u64 = 4;
 /// Memory use is counted at its recent peak, which decays with this half-life. A cache that grew
 /// into every dip would only fault pages in to punch them out again.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(1);
@@ -90,7 +93,8 @@ impl CacheSizer {
         let ms = if self.usage.cache_bytes < 4 * MIB {
             20
         } else {
-            self.headroom_bytes() / FASTEST_GROWTH_BYTES_PER_MS
+            let of_large_node = slack_bytes(self.memory_bytes) / SLACK_LASTS_MS;
+            self.headroom_bytes() / FASTEST_GROWTH_BYTES_PER_MS.max(of_large_node)
         };
         Duration::from_millis(ms.clamp(1, 100))
     }

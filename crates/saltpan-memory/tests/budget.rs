@@ -85,3 +85,15 @@ proptest! {
         prop_assert!(granted.iter().map(|&got| u64::from(got)).sum::<u64>() <= owed.max(room.into()));
     }
 }
+
+/// Twelve writers that start together take 20 MiB in a millisecond.
+#[test]
+fn a_full_cache_is_measured_every_few_milliseconds_whatever_the_nodes_size() {
+    for memory_bytes in [256 << 20, 8 << 30, 128 << 30] {
+        let cache_bytes =
+            CacheSizer::new(memory_bytes, Duration::ZERO, Usage::default()).cache_bytes();
+        let full = Usage { used_bytes: cache_bytes, cache_bytes, ..Usage::default() };
+        let pause = CacheSizer::new(memory_bytes, Duration::ZERO, full).next_measurement();
+        assert!(pause <= Duration::from_millis(4), "{pause:?}");
+    }
+}
