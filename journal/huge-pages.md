@@ -63,6 +63,27 @@ I expected the first of those to be the cure. It was the second: the thread was 
 Helpers now stay for 200 ms instead of being started for each batch, and the blocks of all waiting threads are cleared in one parallel step. Comparing a block stops once it is known to be stored whole,
 which is after half its pages for an update and three for a write. Writable views read at most 256 MiB ahead. Those three were not measured apart.
 
+## On a quiet machine
+
+Twelve cores of an AMD EPYC, `bench/node.c`, eight nodes of 12 GiB with flash in memory, 3 GiB of noise, compression on. Old and new in turn, three runs each, with every answer checked.
+
+| GB/s, and the program's CPU-s for each GB | Before | After |
+|---|--:|--:|
+| Plain memory, 12 threads | 58 to 71 | 40 to 71 |
+| First sweep of cached data, 12 threads | 21 to 25 | 38 to 45 |
+| One thread writes | 2.0 to 2.3; 0.55 to 0.61 | 2.8 to 3.0; 0.41 |
+| 12 threads write | 2.2 to 2.3; 0.94 to 0.99 | 2.2 to 2.6; 0.47 to 0.51 |
+| 12 threads update | 1.6 to 1.8; 0.77 | 2.1 to 2.3; 0.55 to 0.65 |
+| One thread reads cold | 2.4 to 2.8; 0.28 to 0.36 | 3.5 to 3.6; 0.17 |
+| 24 GiB of floats on one node of 29 GiB: later sweeps (two runs before) | 7 | 57 to 81 |
+| … the first sweep after the write, which decompresses the cache | 6.6 to 7.2 | **2.2 to 4.4** |
+| … the first sweep of a later transaction | 5 to 9 | 51 to 69 |
+
+- **The first sweep of 3 GiB gets about 0.65 of plain memory's rate, where 0.8 was asked.** The node takes 30 µs for each block when twelve calls run at once, and 10 alone. It takes the cache's lock three times for each.
+- **Twelve writers are hardly faster**, also on twelve cores of their own. Their node takes 1.6 to 1.9 CPU-s for each GB, and shares its cores with the holders.
+- The last row was 2.5 at first. A call for cached blocks offered each to the tiers, which compressed them one after another, and the copies pushed out the next ones. It no longer does.
+- The row before it is a loss, and its cause is not known. I blamed the limit of four collapses at a time, but 16 changed nothing.
+
 ## Patches under `pattern="random"`
 
 The hint started no streams, so each row of a patch was a fault. Now streams are learnt as without it, and only read-ahead is off. On a large node the view is also kept whole, so cached blocks are mapped.

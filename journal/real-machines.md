@@ -17,6 +17,11 @@ the index long before its pages are freed. In between they looked like a program
 
 With twelve writers on a full cache of 5.5 GiB, the cache now dips by 390 to 670 MiB, where it dipped by 1,300 to 1,880 (three runs each).
 
+That did not end the kills. On a quiet machine, twelve processes that started together under a cap of 12 GiB were still killed in 2 of 3 runs with small pages, and under 8 GiB in 2 of 7 with huge ones.
+The governor assumed growth of 10 MiB in a millisecond, so it looked at such a node only every 28 to 40 ms, and each writer had a whole queue of stores. Now it looks at any full cache
+within 4 ms, and many writers share four queues. None of 24 starts was then killed, but neither were 24 without the change in that trial, so **the cure is reasoned and not shown**.
+It is still a race. To end it, a program would have to be granted slots only out of memory that is free already.
+
 ## A job's limit
 
 The limit was read only for a heap claim, so a program with a small heap and a large writable view was killed. The governor now looks when a program
