@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
+use rustix::process::Signal;
 use saltpan_client::team::record::{Phase, Plan, Record, digest};
 use saltpan_client::{Pool, limit_restart_wait};
 use saltpan_proto::team::{Post, Report, TeamCall, TeamReply};
@@ -124,7 +125,12 @@ impl Agent {
     }
 
     pub fn kill_ranks_before(&self, attempt: u32) {
-        drop(self.ranks.try_lock().and_then(|mut it| it.take_if(|it| it.attempt < attempt)));
+        let old = self.ranks.lock().take_if(|it| it.attempt < attempt);
+        if let Some(old) = old {
+            // Large processes take seconds to exit, during which the agent must go on posting.
+            old.signal(Signal::KILL);
+            drop(std::thread::Builder::new().spawn(|| drop(old)));
+        }
     }
 
     /// It starts and reports nothing more. Gives the ranks that it has.
@@ -151,7 +157,8 @@ impl Agent {
         let mut memory = Memory { pool: None, following: None, total_steps: 0, decider };
         loop {
             // A tick that fails posts nothing, which is how the others learn of it.
-            if !matches!(self.tick(&mut memory), Ok(true)) {
+            let is_starting = || self.ranks.lock().as_ref().is_some_and(Ranks::is_starting);
+            if !self.tick(&mut memory).is_ok_and(|has_changed| has_changed || is_starting()) {
                 std::thread::sleep(launch.tick());
             }
         }
@@ -198,10 +205,11 @@ impl Agent {
         let TeamReply::Report(report) = pool.team_call(call)? else { bail!("no report") };
         if memory.following.is_none_or(|(followed, _)| followed != attempt) {
             if record.plan.phase == Phase::Running {
-                self.start_ranks(pool, record)?;
+                self.prepare_ranks(pool, record)?;
             }
             memory.following = Some((attempt, report.epoch));
         }
+        self.ranks.lock().iter_mut().for_each(|ranks| ranks.start_some(&self.job.output));
         let Report { is_draining, is_drained, verdict, .. } = report;
         let has_ranks = placement.contains(&self.site.node);
         self.has_left.store((is_draining || is_drained) && !has_ranks && attempt > 0, SeqCst);
@@ -224,14 +232,14 @@ impl Agent {
         })
     }
 
-    fn start_ranks(&self, pool: &Pool, record: &Record) -> Result<()> {
+    fn prepare_ranks(&self, pool: &Pool, record: &Record) -> Result<()> {
         let placed = (0..).zip(&record.plan.placement);
         let own = Vec::from_iter(placed.filter(|it| *it.1 == self.site.node).map(|it| it.0));
         if own.is_empty() {
             return Ok(());
         }
         let fence = record.fence(pool)?.context("the plan has changed")?;
-        let (Job { launch, output, .. }, mut ranks) = (&*self.job, self.ranks.lock());
+        let (launch, mut ranks) = (&self.job.launch, self.ranks.lock());
         if !self.is_retired.load(SeqCst) {
             let team = record.plan.team();
             let command = |rank| {
@@ -239,7 +247,7 @@ impl Agent {
                 command.envs(saltpan_client::team::rank_variables(&team, rank, fence));
                 (rank, command)
             };
-            *ranks = Some(Ranks::start(record.plan.attempt, own.into_iter().map(command), output));
+            *ranks = Some(Ranks::new(record.plan.attempt, own.into_iter().map(command).collect()));
         }
         Ok(())
     }

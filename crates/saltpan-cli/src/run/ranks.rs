@@ -1,5 +1,6 @@
 //! The processes of one attempt on one node.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -15,6 +16,7 @@ use super::output::{Output, Relay};
 /// It leads the ranks' process group, and kills the group once its input ends, as that does however
 /// the launcher dies.
 const WATCHDOG: &str = "trap '' HUP INT TERM; read _; kill -KILL 0";
+const START_SLICE: Duration = Duration::from_millis(250);
 /// How long the last output of ranks that have ended is waited for.
 const OUTPUT_GRACE: Duration = Duration::from_secs(1);
 
@@ -54,31 +56,47 @@ struct Rank {
 /// Dropping it kills the ranks and their children.
 pub struct Ranks {
     pub attempt: u32,
+    waiting: VecDeque<(u32, Command)>,
     watchdog: Option<Child>,
     ranks: Vec<Rank>,
     cannot_start: Option<io::Error>,
 }
 
 impl Ranks {
-    pub fn start(
-        attempt: u32,
-        commands: impl Iterator<Item = (u32, Command)>,
-        output: &Arc<Output>,
-    ) -> Self {
-        let mut ranks = Self { attempt, watchdog: None, ranks: Vec::new(), cannot_start: None };
-        ranks.cannot_start = ranks.spawn(commands, output).err();
-        ranks
+    /// None runs before [`Self::start_some`].
+    pub fn new(attempt: u32, waiting: VecDeque<(u32, Command)>) -> Self {
+        Self { attempt, waiting, watchdog: None, ranks: Vec::new(), cannot_start: None }
     }
 
-    fn spawn(
-        &mut self,
-        commands: impl Iterator<Item = (u32, Command)>,
-        output: &Arc<Output>,
-    ) -> io::Result<()> {
-        let (files_limit, mut watchdog) = (*FILES_LIMIT, Command::new("/bin/sh"));
-        watchdog.args(["-c", WATCHDOG]).stdin(Stdio::piped()).process_group(0);
-        let group = self.watchdog.insert(watchdog.spawn()?).id().cast_signed();
-        for (number, mut command) in commands {
+    /// Starts ranks for a short while, so that an agent with many is not silent for long.
+    pub fn start_some(&mut self, output: &Arc<Output>) {
+        if let Err(error) = self.spawn(output) {
+            self.waiting.clear();
+            self.cannot_start = Some(error);
+        }
+    }
+
+    pub fn is_starting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    fn group(&mut self) -> io::Result<i32> {
+        let start = || {
+            Command::new("/bin/sh")
+                .args(["-c", WATCHDOG])
+                .stdin(Stdio::piped())
+                .process_group(0)
+                .spawn()
+        };
+        let watchdog = self.watchdog.take().map_or_else(start, Ok)?;
+        Ok(self.watchdog.insert(watchdog).id().cast_signed())
+    }
+
+    fn spawn(&mut self, output: &Arc<Output>) -> io::Result<()> {
+        let (files_limit, group, started) = (*FILES_LIMIT, self.group()?, Instant::now());
+        while started.elapsed() < START_SLICE
+            && let Some((number, mut command)) = self.waiting.pop_front()
+        {
             command.process_group(group).stdin(Stdio::null());
             let prepare = move || {
                 process::set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -123,7 +141,7 @@ impl Ranks {
         });
         let failures = self.ranks.iter().filter_map(failure).chain(unstarted);
         Standing {
-            running: self.running().count(),
+            running: self.running().count() + self.waiting.len(),
             is_culprit_running: self.running().any(is_culprit),
             failure: failures.max_by_key(|it| (it.is_culprit, it.age_ms)),
         }
