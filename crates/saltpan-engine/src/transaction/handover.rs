@@ -120,6 +120,8 @@ impl Handover {
             Written::Fill => SavedRun::Fill,
             Written::Zeros => SavedRun::Zeros,
             Written::In { extent, shift } => {
+                let (extent, offset) = extent.home();
+                let shift = shift + offset as i64;
                 if !self.extents.contains_key(&extent.id()) {
                     self.extents.extend(extent.placed().map(|it| (extent.id(), it.extent)));
                 }
@@ -174,6 +176,9 @@ async fn land(txn: &Transaction) {
         // A fork's extents may be another transaction's.
         let extents = range.write_set.extents();
         extents.iter().for_each(OpenExtent::seal);
+        if !txn.outgoing.is_committing() {
+            extents.iter().for_each(OpenExtent::send_unpacked);
+        }
         for extent in extents {
             extent.landed().await;
         }
