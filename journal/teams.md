@@ -33,7 +33,7 @@ Only the chosen designs were built. The others were set aside by reasoning, and 
 
 - With every launcher paused, the old ranks' batch kept its locks, and a run that took the job over waited for ever. It now has the old nodes break the team, which refuses the batch.
 - A node at first registered at one home, and fell back to the next. With one link cut, the team met in two places and the job hung. Nodes now register at all three.
-- An agent at first started all its ranks between two posts. On a saturated machine a job of 1,024 ranks did not finish in 70 s; the likely cause is that this took over 5 s, and looked like a lost node. It now starts ranks for 250 ms at a time.
+- An agent at first started all its ranks between two posts. On a saturated machine a job of 1,024 ranks did not finish in 70 s; the likely cause is that this took over 5 s, and looked like a lost node. It now starts ranks for 250 ms at a time. Such a job then finished in 33 s, though with fewer rounds and at about half that load.
 - `srun` reports the worst status of its tasks, so it fails after a crash that the job survived. A launcher that has lost the pool cannot know how the job ended, and exiting with 0 could report a false success. Scripts ask `saltpan job --check`.
 
 ## Figures
