@@ -14,6 +14,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
 | [groups](groups.md) | How does the directory keep groups, and change a whole tree in one entry? |
 | [series](series.md) | How does the map of 60 TB become a thousand entries? |
+| [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |
 | [fairness](fairness.md) | Which few mechanisms keep one user from crowding out another? |
@@ -36,6 +37,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [directory-scale](directory-scale.md) | Does one directory carry 60 TB and 512 nodes? |
 | [returning-voters](returning-voters.md) | How does a voter come back, when its disk may be old? |
 | [batches](batches.md) | How do 1,000 parts appear at one version, if each log entry may do only so much? |
+| [teams](teams.md) | How do a job's ranks meet, and how does the job outlive its nodes with the same answer? |
 | [failing-closed](failing-closed.md) | Which checks could be passed by making them slow, and who may read an old version? |
 | [user-shares](user-shares.md) | How does one user leave enough for the others? |
 | [ending-connections](ending-connections.md) | How does a connection end, when its program is hostile? |
@@ -48,8 +50,10 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 |---|---|
 | [extent-store](extent-store.md) | A file for each shard, or slabs? |
 | [disk-faults](disk-faults.md) | What happens when files vanish, reads fail for a while, or one disk crawls? |
+| [slow-nodes](slow-nodes.md) | How is a slow link or processor told from a busy one? What if a node cannot be dialled? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
+| [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
 | [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
 | [shard-cache](shard-cache.md) | Why did parity groups go, and why is the local copy only a cache? |
@@ -63,6 +67,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
 | [repair-pacing](repair-pacing.md) | How little can a drain copy, and how does repair yield to programs? |
 | [stable-copysets](stable-copysets.md) | How do copysets stay few through drains, repairs and new nodes? |
+| [wide-stripes](wide-stripes.md) | Is 12+3 better than 6+2, where there are fifteen failure domains? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
 | [storm](storm.md) | What happens when 1,000 writers end at once? |
 | [storm-tails](storm-tails.md) | Why was a storm uneven, and why were its slowest end calls long? |
@@ -92,6 +97,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [real-machines](real-machines.md) | What killed jobs under Slurm's limits, `hidepid` and strict overcommit? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
+| [reads-in-place](reads-in-place.md) | Which copies does a cold read need? Why is there one cache on flash? Where do a stand-in's hits go? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
 | [random-reads](random-reads.md) | What should the cache keep when reads come in no order? |
 | [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |
