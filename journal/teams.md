@@ -60,3 +60,9 @@ Coming near it needs the ranks of a node to meet in shared memory, with one of t
 The ratios are over the job on all eight nodes, not on those that remain. A kill costs 7 s, of which 5 s is the wait for the node, so 1.15 needs a job of at least 47 s.
 
 `tests/jobs/soak.py`, with seeds 1 to 3, made 51 faults and 33 restarts. Each of the 606 steps was made exactly once.
+
+## Which run a requeued script carries on
+
+With no launcher, the n-th run of a command first carried on the n-th from before the requeue. That was a guess. A loop over an ensemble that passes its member in the environment, and skips the members that are done,
+gave its second member the first one's record: every step was skipped, and it exited with success. A digest of the environment would miss a member that is chosen by a file.
+So rank 0 now records its successful exit, and a run is refused if its command had finished, or had run several times. The price is that a script which repeats a finished run gets an error, as it does from `saltpan run`.

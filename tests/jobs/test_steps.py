@@ -126,8 +126,29 @@ def test_a_requeued_job_carries_on_each_of_its_runs(stand_ins, pool, unprivilege
             assert a.shape != (8,) or os.environ["SLURM_RESTART_COUNT"] == "1"
     """
     job = secrets.randbits(31)
-    for step, (requeues, status) in enumerate([(0, 0), (0, 1), (1, 0), (1, 0)]):
+    runs = [("first", 0, 0), ("second", 0, 1), ("first", 1, 1), ("second", 1, 0)]
+    for step, (name, requeues, status) in enumerate(runs):
         slurm = {"SLURM_JOB_ID": job, "SLURM_STEP_ID": step, "SLURM_RESTART_COUNT": requeues}
-        ranks = as_by_srun(stand_ins, [0, 1], code, uid=unprivileged, **slurm)
+        ranks = as_by_srun(stand_ins, [0, 1], code, uid=unprivileged, SALTPAN_JOB=name, **slurm)
         assert [failure(rank)[0] for rank in ranks] == [status] * 2
     np.testing.assert_array_equal(pool.open("a")[:], [2, 2, 6, 6, 12, 12] * 2)
+
+
+@pytest.mark.parametrize("earlier", [[0], [3, 3]], ids=["finished", "several"])
+def test_a_requeued_script_never_gets_another_runs_steps(stand_ins, earlier):
+    """It may have skipped the first run of the command, as a loop over an ensemble would."""
+    code = """
+        for step in team.steps(2):
+            pass
+        sys.exit(int(os.environ["STATUS"]))
+    """
+    job = secrets.randbits(31)
+
+    def run(step: int, requeues: int, status: int) -> tuple[int, str]:
+        slurm = {"SLURM_JOB_ID": job, "SLURM_STEP_ID": step, "SLURM_RESTART_COUNT": requeues}
+        return failure(*as_by_srun(stand_ins, [0], code, STATUS=status, **slurm))
+
+    assert [run(step, 0, status)[0] for step, status in enumerate(earlier)] == earlier
+    status, message = run(9, 1, 0)
+    assert status == 1
+    assert "not clear which run" in message

@@ -1,12 +1,18 @@
-//! Makes a process fail that would exit with success although it left a step uncommitted.
+//! Makes a process fail that would exit with success although it left a step uncommitted, or
+//! could not record its end.
 
 use std::ffi::{c_int, c_void};
-use std::sync::Once;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::{Once, OnceLock};
 
 /// The process that has such a step, or zero. A forked child has none.
 static PROCESS: AtomicU32 = AtomicU32::new(0);
 static STEP: AtomicU64 = AtomicU64::new(0);
+
+/// What must be done at a successful exit, and by which process.
+static LAST_DUTY: OnceLock<(u32, Duty)> = OnceLock::new();
+
+type Duty = Box<dyn Fn() -> crate::Result<()> + Send + Sync>;
 
 unsafe extern "C" {
     /// Unlike `atexit`, it tells the handler the status.
@@ -19,6 +25,11 @@ pub(super) fn set_uncommitted(step: Option<u64>) {
     REGISTER.call_once(|| _ = unsafe { on_exit(check, std::ptr::null_mut()) });
     STEP.store(step.unwrap_or(0), Ordering::SeqCst);
     PROCESS.store(step.map_or(0, |_| std::process::id()), Ordering::SeqCst);
+}
+
+/// Has a process that uses steps do this before it exits with success.
+pub(super) fn set_last_duty(duty: Duty) {
+    LAST_DUTY.get_or_init(|| (std::process::id(), duty));
 }
 
 pub(super) fn abandoned(step: u64) -> String {
@@ -38,10 +49,26 @@ pub(super) fn flush_output() {
 }
 
 extern "C" fn check(status: c_int, _: *mut c_void) {
-    if status == 0 && PROCESS.load(Ordering::SeqCst) == std::process::id() {
-        eprintln!("saltpan: {}", abandoned(STEP.load(Ordering::SeqCst)));
+    if status == 0
+        && let Some(problem) = conclude()
+    {
+        eprintln!("saltpan: {problem}");
         // SAFETY: glibc lets a handler call `exit`. The other handlers still run, and the last
         // status counts.
         unsafe { libc::exit(1) };
     }
+}
+
+/// Why the process must fail after all, if it must.
+fn conclude() -> Option<String> {
+    if PROCESS.load(Ordering::SeqCst) == std::process::id() {
+        return Some(abandoned(STEP.load(Ordering::SeqCst)));
+    }
+    let (_, duty) = LAST_DUTY.get().filter(|(process, _)| *process == std::process::id())?;
+    // The exiting thread has lost its thread-local variables already.
+    let problem = match std::thread::Builder::new().spawn(duty).map(|thread| thread.join()) {
+        Ok(Ok(result)) => result.err()?.to_string(),
+        _ => "its thread failed".into(),
+    };
+    Some(format!("every step is committed, but the job's end could not be recorded: {problem}"))
 }

@@ -43,6 +43,9 @@ pub struct Plan {
     pub restarts: Vec<Restart>,
     /// The restarts in a row with no step committed between them.
     pub fruitless_restarts: u32,
+    /// Without a launcher: whether rank 0 has used steps, and then exited with success.
+    #[serde(default)]
+    pub has_ended: bool,
     /// How it stands.
     pub phase: Phase,
 }
@@ -209,8 +212,9 @@ impl Record {
     }
 }
 
-/// Claims the record of a program that Slurm has started with no launcher. A script may run one command
-/// many times: after a requeue, the n-th run carries on from the n-th before.
+/// Claims the record of a program that Slurm has started with no launcher. After a requeue, the first
+/// run of a command carries on the first from before. If that had ended, nothing says whether the script
+/// repeats it or has gone on to another run of the same command, so it is refused.
 pub(super) fn claim(pool: &Pool, job: &str, requeues: u32, ranks: u32) -> Result<Fence> {
     let line = std::fs::read("/proc/self/cmdline")
         .map_err(|error| crate::system_error("read the command line", error))?;
@@ -218,15 +222,26 @@ pub(super) fn claim(pool: &Pool, job: &str, requeues: u32, ranks: u32) -> Result
     let line = std::os::unix::ffi::OsStringExt::from_vec(line);
     let label = crate::trust::variable("SALTPAN_JOB").unwrap_or_default();
     let command = digest([line, folder.into(), label, ranks.to_string().into()]);
+    let prefix = format!("{job}.{command}");
+    let name_of = |run: u32| format!("{prefix}.{run}");
     let (mut run, phase) = (0, Phase::Running);
     let mut plan = Plan { command, ranks, requeues, uses_steps: true, phase, ..Plan::default() };
     loop {
-        let name = format!("{job}.{}.{run}", plan.command);
+        let name = name_of(run);
         run += 1;
         let found = Record::read(pool, &name)?;
         plan.attempt = found.as_ref().map_or(1, |it| it.plan.attempt + 1);
         let claimed = match found {
             Some(record) if record.plan.requeues >= requeues => continue,
+            Some(record)
+                if record.plan.has_ended || Record::read(pool, &name_of(run))?.is_some() =>
+            {
+                return Err(Error::BadValue(
+                    "before the job was requeued, this command had finished or had run several times, so \
+                     it is not clear which run to carry on; have the script skip finished runs, and \
+                     give each run its own name in SALTPAN_JOB".into(),
+                ));
+            }
             Some(record) => record.replace(pool, &plan),
             None => Record::create(pool, &name, &plan),
         };
@@ -236,7 +251,11 @@ pub(super) fn claim(pool: &Pool, job: &str, requeues: u32, ranks: u32) -> Result
         ) {
             claimed?;
             let record = Record::read(pool, &name)?.filter(|it| it.plan == plan);
-            return Ok(record.ok_or(Break::Superseded)?.fence(pool)?.ok_or(Break::Superseded)?);
+            let record = record.ok_or(Break::Superseded)?;
+            let fence = record.fence(pool)?.ok_or(Break::Superseded)?;
+            let (pool, ended) = (pool.clone(), Plan { has_ended: true, ..plan });
+            super::exit::set_last_duty(Box::new(move || record.replace(&pool, &ended)));
+            return Ok(fence);
         }
     }
 }
