@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from .cluster import Trouble, shell
@@ -145,16 +146,18 @@ class Nemesis:
                 self.menders.append(lambda: cluster.start(n))
 
     def drain(self, via, n):
-        """As an operator would: it is forced only once it says that it waits for programs alone."""
-        deadline = now() + RECOVERY_S
-        while now() < deadline:
-            if done := self.cluster.run(via, "drain", n, timeout=min(10, deadline - now())):
-                return done
-            said = self.cluster.run(via, "drain", "--no-wait", n)
-            self.log(draining=n, said=said and (said.stdout + said.stderr)[:300], t=now())
-            if said and "--force" in said.stdout:
-                self.cluster.run(via, "drain", "--no-wait", "--force", n)
-        return self.cluster.run(via, "drain", n, timeout=max(1, deadline - now()))
+        """As an operator would: it is forced only once it says that it waits for programs alone.
+
+        One command runs throughout and gives the verdict, so a drain that it gives up is noticed.
+        """
+        with ThreadPoolExecutor(1) as threads:
+            command = threads.submit(self.cluster.run, via, "drain", n, timeout=RECOVERY_S)
+            while not wait([command], timeout=10).done:
+                said = self.cluster.run(via, "drain", "--no-wait", n)
+                self.log(draining=n, said=said and (said.stdout + said.stderr)[:300], t=now())
+                if said and "--force" in said.stdout:
+                    self.cluster.run(via, "drain", "--no-wait", "--force", n)
+        return command.result()
 
     def undrain(self, n):
         for via in self.cluster.nodes * 3:
