@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import textwrap
+import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -200,7 +201,8 @@ def test_random_writes_cuts_and_restores_match_numpy(stand_ins, pool, seed):
         assert_array_equal(other.open_snapshot(name)["d/v"][:], then)
 
 
-def test_a_restore_shares_flash_which_outlasts_the_snapshot_and_two_nodes(start_pool):
+@pytest.mark.parametrize("they_return", [True, False], ids=["return", "stay_dead"])
+def test_a_restore_shares_flash_which_outlasts_the_snapshot_and_two_nodes(start_pool, they_return):
     stand_ins = start_pool(8)
     pool, data = stand_ins.connect(), noise(0, 32 * MIB)
     pool.create("d/v", data.size, "u1", attrs={"then": 1}, mode=0o640)[:] = data
@@ -222,7 +224,10 @@ def test_a_restore_shares_flash_which_outlasts_the_snapshot_and_two_nodes(start_
     survivor = stand_ins.connect(5)
     assert_array_equal(survivor.open("d/v")[:], data)
     survivor.delete("d/v")
-    stand_ins.up()  # Until then, their programs could return for that version.
+    if they_return:
+        stand_ins.up()
+    else:
+        time.sleep(75)  # For so long, their programs could return for that version.
     wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "the flash to be freed")
 
 
