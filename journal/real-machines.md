@@ -31,6 +31,9 @@ Applying the old bound to everyone would have been a trap: it cut the whole allo
 4 GB could not have kept 50 GB of cached data mapped. So there are two figures. The second binds only once a program's views have taken half of it, and is shared
 among those of the job's programs that have views.
 
+The heap is what the cgroup uses less what views hold. But a program reports its copies before it has made them, so its heap could seem to vanish: a walk down columns peaked at 170 to 192 MiB of 192, where 168 was meant,
+and was now and then killed. Each measurement now gives two bounds, with and without the copies, and the room moves only to stay between them.
+
 Slurm gives each step its job's limit. The lowest limit was taken for the tightest, and of equal ones the innermost, which does not see the other steps. Now every level counts.
 
 With `hidepid=2` the node cannot read `/proc/PID/cgroup`. It could search the tree for the pid, but users can make any number of cgroups. So the program says where it is,

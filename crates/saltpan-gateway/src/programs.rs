@@ -214,12 +214,13 @@ impl Programs {
         members
     }
 
-    /// Takes in how many bytes of slots some of those cgroups have room for.
-    pub fn set_job_rooms(&self, rooms: Vec<(Arc<Path>, u64)>) {
+    /// Takes in the least and the most bytes of slots that some of those cgroups may have room for.
+    pub fn set_job_rooms(&self, rooms: Vec<(Arc<Path>, [u64; 2])>) {
         let mut register = self.register.lock();
         for (dir, bytes) in rooms {
-            let new = u32::try_from(bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
+            let [least, most] = bytes.map(|it| u32::try_from(it / BLOCK_BYTES).unwrap_or(u32::MAX));
             let slots = register.job_slots.entry(dir).or_default();
+            let new = (*slots).clamp(least, most);
             // Measurements jitter, and each change costs the job's programs a message.
             if new.abs_diff(*slots) > *slots / 32 {
                 *slots = new;

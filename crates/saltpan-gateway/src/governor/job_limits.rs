@@ -48,7 +48,10 @@ pub(super) fn set_rooms(jobs: &[Job], all: &Programs) {
     let room = |Job { dir, limit_bytes, held_bytes, programs }: &Job| {
         let unwritten = programs.iter().map(|it| unwritten_bytes(it, programs));
         let held_bytes = unwritten.fold(*held_bytes, u64::saturating_add);
-        (dir.clone(), (limit_bytes / 8 * 7).saturating_sub(held_bytes))
+        let most_bytes = (limit_bytes / 8 * 7).saturating_sub(held_bytes);
+        // Programs report copies before they have made them, so as much of the heaps may pass for copies.
+        let least_bytes = most_bytes.saturating_sub(programs.iter().map(copies_bytes).sum());
+        (dir.clone(), [least_bytes, most_bytes])
     };
     all.set_job_rooms(jobs.iter().map(room).collect());
 }
