@@ -58,6 +58,7 @@ def test_a_cached_view_takes_few_faults_and_mappings(large, unprivileged, monkey
 array = fill(sys.argv[1], 300)
 with array.read(sweeps=2) as x:
     in_threads(range(300), lambda at: (x[at] == row(at)).all())
+assert array[:].any()  # Views go through some blocks in pieces, which leaves those uncached.
 before = pool.account()["faults"]
 with array.read(np.s_[7:], sweeps=2) as x:
     in_threads(range(293), lambda at: (x[at] == row(7 + at)).all())
