@@ -567,6 +567,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST45](bug-ST45-no-space-after-a-hung-disk.md) | A write that had waited at a hung disk failed for a shortage that had ended |
 | [ST46](bug-ST46-top-up-holds-the-collection.md) | A commit's top-up held up the collection that it waited for |
 | [ST47](bug-ST47-small-user-as-the-flash-fills.md) | A small user was turned down at once as the flash filled (open) |
+| [ST48](bug-ST48-spreading-stalls-on-full-flash.md) | Spreading over new failure domains stalls although the result would fit (open) |
 
 The designs and checks that several of them share:
 
