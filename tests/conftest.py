@@ -113,7 +113,8 @@ def stand_ins(_shared_stand_ins: StandIns) -> Iterator[StandIns]:
     for name in pool.list_snapshots():
         pool.delete_snapshot(name)
     staging = saltpan.pool.STAGING_PREFIX
-    for parent in ("", staging):
+    # A killed program's last move may land between a listing and a deletion, so look again.
+    for parent in ("", staging, ""):
         for name in (*pool.list(parent), *pool.list_groups(parent)):
             if name.rpartition("/")[0] == parent:
                 with contextlib.suppress(saltpan.NotFound):  # The directory clears `.staging` too.
