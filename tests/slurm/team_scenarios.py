@@ -75,7 +75,8 @@ def test_a_requeued_job_carries_on(stand_ins, slurm):
     waiting(slurm, job, 1)
     slurm.run("scontrol", "requeue", job)
     wait_until(lambda: slurm.show("job", job, "JobState") == "PENDING", "the job to be requeued")
-    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+    # Slurm revokes a launch in the second of the requeue.
+    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now+2")
     waiting(slurm, job, 2)
     (slurm.dir / "requeued").touch()
     wait_until(lambda: slurm.show("job", job, "JobState") == "COMPLETED", "the job to finish")

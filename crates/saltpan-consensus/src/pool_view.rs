@@ -25,9 +25,20 @@ pub(crate) struct PoolView {
     /// While it is there, it is the record of addresses.
     #[serde(skip)]
     pub renumbering: Option<Addresses>,
+    /// The nodes that join in this node's log, if it was stopped before it had saved any membership.
+    #[serde(skip)]
+    pub joined_in_log: BTreeSet<NodeId>,
 }
 
 impl PoolView {
+    /// The members that an operator is told of while the directory is stopped.
+    pub fn known_members(&self) -> Vec<NodeId> {
+        match self.membership.members.is_empty() {
+            true => self.joined_in_log.iter().copied().collect(),
+            false => self.membership.members.keys().copied().collect(),
+        }
+    }
+
     pub fn history(&self) -> History<'_> {
         History { lineage: &self.voter_set.lineage, committed: self.committed }
     }

@@ -96,7 +96,7 @@ fn judge(
     }
     let lost = poll.silent_voters();
     let consent = Consent { lost: lost.iter().copied().collect(), after: newest.index };
-    let members = view.membership.members.keys().copied().collect();
+    let members = view.known_members();
     let (version, unix_s) = (Version(newest.index), poll.last_change_unix_s());
     Ok(Some((consent, Resumed::From { members, lost, version, unix_s })))
 }

@@ -1,7 +1,7 @@
 //! Decides when this node runs a replica: never before it has been admitted or has held a recovery poll,
 //! and not after it has been removed from the voter set.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -48,7 +48,11 @@ pub(crate) async fn open(shared: &Shared, disk: &dyn Disk) -> Result<Option<Open
     let is_own = !contents.is_forked_from(shared.view.lock().history());
     if is_own {
         shared.learn_voter_set(&contents.committed_voter_set());
-        shared.view.lock().learn_commit(contents.committed());
+        let mut view = shared.view.lock();
+        view.learn_commit(contents.committed());
+        if view.membership.members.is_empty() {
+            view.joined_in_log = joining_nodes(&contents.entries);
+        }
     }
     // Others wait for the newest log to stand for election, so report none that cannot be written.
     let log_state = if is_own { contents.log_state() } else { LogState::default() };
@@ -59,6 +63,15 @@ pub(crate) async fn open(shared: &Shared, disk: &dyn Disk) -> Result<Option<Open
     (status.log_state, status.failed_log) = (log_state, Position::default());
     status.last_change_unix_s = last_change_unix_s;
     Ok(Some(Opened { store, contents }))
+}
+
+fn joining_nodes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> BTreeSet<NodeId> {
+    let node_in = |entry: &Entry| match codec::decode(&entry.data) {
+        Ok(Record::Command(Command::Join { node, .. }, _)) => Some(node),
+        _ => None,
+    };
+    let commands = entries.into_iter().filter(|entry| entry.entry_type == EntryType::EntryNormal);
+    commands.filter_map(node_in).collect()
 }
 
 /// The date that the log was last told.
