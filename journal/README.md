@@ -583,6 +583,7 @@ The designs and checks that several of them share:
 - [A pending call keeps its datatype as plain data](typemaps.md)
 - [The pool as files](mount.md)
 - [Many points in one call](vindex.md)
+- [The new data path and commits by node, timed together](timed-together.md)
 - [A late task changes nothing](late-tasks.md)
 - [Tests that were loosened after they failed](loosened-tests.md)
 - [Needless refusals](needless-refusals.md)

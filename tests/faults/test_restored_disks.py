@@ -173,6 +173,20 @@ def test_a_restored_founder_that_starts_alone_answers_nothing_and_shows_its_age(
         assert (read_once_available(cluster.dir, 0, "a") == 7).all()
 
 
+def test_a_founder_that_had_yet_to_save_its_membership_is_not_called_new():
+    with machines(3) as cluster:
+        cluster.start(0)
+        wait_until(lambda: cluster.is_protected(frozenset([1, 2])), "the founder")
+        saltpan.connect(cluster.dir, node=0).create("a", 10, "u1")[:] = 1
+        cluster.stop()
+        for witness in cluster.flash(0).rglob("directory-witness-*"):
+            witness.write_bytes(b"")
+        cluster.start(0)
+        code, printed = cluster.run(0, "resume")
+        assert (code, "with 1 member (0)" in printed) == (0, True), printed
+        assert (read_once_available(cluster.dir, 0, "a") == 1).all()
+
+
 # ---- Two losses at a power cut
 
 
