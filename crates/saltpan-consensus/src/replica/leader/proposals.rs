@@ -2,6 +2,7 @@
 //!
 //! Once an entry is logged, everything later waits for it to be applied. So each caller has a
 //! *window*: its entries that are logged and not yet applied may be expected to take only so long.
+//! A caller gets one window for each round trip to the voters, so the window grows with a slow one.
 //! Nothing else holds a caller back, so a barrier's commits get all the time that others leave.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +12,8 @@ use saltpan_runtime::Caller;
 
 use crate::replica::fair_queue::FairQueue;
 
-const WINDOW: Duration = Duration::from_millis(15);
+const LEAST_WINDOW: Duration = Duration::from_millis(15);
+const MOST_WINDOW: Duration = Duration::from_millis(500);
 /// The window of a caller who has been cheap so far: about a thousand small commands. A larger entry
 /// goes alone, and one such at a time for all callers.
 const WINDOW_STEPS: u64 = 2 << 20;
@@ -33,9 +35,33 @@ struct Load {
 }
 
 impl Load {
-    fn window_steps(&self) -> u64 {
-        let steps = self.recent_steps as f64 * WINDOW.div_duration_f64(self.recent_time);
-        if self.recent_time > WINDOW { (steps as u64).min(WINDOW_STEPS) } else { WINDOW_STEPS }
+    fn window_steps(&self, window: Duration) -> u64 {
+        let steps = self.recent_steps as f64 * window.div_duration_f64(self.recent_time);
+        if self.recent_time > window { (steps as u64).min(WINDOW_STEPS) } else { WINDOW_STEPS }
+    }
+}
+
+/// How long an entry waits between being logged and being applied. The time for which other entries
+/// are applied is left out, or larger windows would make it longer, and so grow further.
+#[derive(Default)]
+struct RoundTrip {
+    applying: Duration,
+    /// When each unapplied entry was logged, on a clock that stands still while any is applied.
+    logged_at: VecDeque<Duration>,
+    smoothed: Duration,
+}
+
+impl RoundTrip {
+    fn handle_logged(&mut self, now: Duration) {
+        self.logged_at.push_back(now.saturating_sub(self.applying));
+    }
+
+    fn handle_applied(&mut self, now: Duration, took: Duration) {
+        self.applying += took;
+        if let Some(logged_at) = self.logged_at.pop_front() {
+            let waited = now.saturating_sub(self.applying + logged_at);
+            self.smoothed = (self.smoothed * 7 + waited.min(MOST_WINDOW)) / 8;
+        }
     }
 }
 
@@ -43,6 +69,7 @@ pub(super) struct Proposals<T> {
     queue: FairQueue<Caller, (u64, T)>,
     /// One small entry for each caller of this term.
     loads: BTreeMap<Caller, Load>,
+    round_trip: RoundTrip,
     is_large_unapplied: bool,
     /// For each caller who has a large proposal in `queue`, its later ones. They enter one at a
     /// time, so that its small proposals do not wait for them all.
@@ -54,6 +81,7 @@ impl<T> Default for Proposals<T> {
         Self {
             queue: FairQueue::default(),
             loads: BTreeMap::new(),
+            round_trip: RoundTrip::default(),
             is_large_unapplied: false,
             later_large: BTreeMap::new(),
         }
@@ -80,14 +108,16 @@ impl<T> Proposals<T> {
 
     /// A proposal to log now. [`Self::handle_applied`] must follow, whatever becomes of it.
     pub fn poll(&mut self, now: Duration) -> Option<(Charge, T)> {
+        let window = self.round_trip.smoothed.max(LEAST_WINDOW);
         let may_go = |caller, &(allowance, _): &(u64, T)| match self.loads.get(&caller) {
             Some(load) if load.unapplied_steps > 0 => {
-                load.unapplied_steps + allowance <= load.window_steps()
+                load.unapplied_steps + allowance <= load.window_steps(window)
             }
             _ => allowance <= WINDOW_STEPS || !self.is_large_unapplied,
         };
         let (caller, (allowance, proposal)) = self.queue.pop(now, may_go)?;
         self.queue.charge(caller, allowance);
+        self.round_trip.handle_logged(now);
         self.loads.entry(caller).or_default().unapplied_steps += allowance;
         if allowance > WINDOW_STEPS {
             self.is_large_unapplied = true;
@@ -97,6 +127,7 @@ impl<T> Proposals<T> {
     }
 
     pub fn handle_applied(&mut self, now: Duration, charge: Charge, took: Duration) {
+        self.round_trip.handle_applied(now, took);
         let load = self.loads.entry(charge.caller).or_default();
         load.unapplied_steps -= charge.allowance;
         if load.recent_steps > WINDOW_STEPS {
@@ -151,6 +182,29 @@ mod tests {
         assert_eq!(window_after(Duration::from_micros(10)), 1024);
         assert!((90..=110).contains(&window_after(Duration::from_micros(150))));
         assert_eq!(window_after(Duration::from_micros(10)), 1024);
+    }
+
+    #[test]
+    fn a_window_is_as_long_as_a_slow_round_trip_and_grows_no_further() {
+        let (mut proposals, mut now) = (Proposals::default(), Duration::ZERO);
+        let mut windows_after = |round_trip_ms| {
+            let mut logged = Vec::new();
+            for _ in 0..40 {
+                for caller in [1, 2, 3].repeat(300).into_iter().map(Caller::User) {
+                    proposals.push(Charge { caller, allowance: 2048 }, ());
+                }
+                logged = std::iter::from_fn(|| proposals.poll(now)).collect();
+                now += Duration::from_millis(round_trip_ms);
+                for &(charge, ()) in &logged {
+                    now += Duration::from_millis(1);
+                    proposals.handle_applied(now, charge, Duration::from_millis(1));
+                }
+            }
+            logged.len() / 3
+        };
+        assert!((14..=15).contains(&windows_after(2)));
+        assert!((290..=300).contains(&windows_after(300)));
+        assert!((14..=15).contains(&windows_after(2)));
     }
 
     #[test]
