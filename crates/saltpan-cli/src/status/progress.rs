@@ -49,13 +49,29 @@ impl fmt::Display for Progress {
             _ if self.is_stalled => {
                 write!(f, "is {done} done, and has made no progress for {}", duration(self.idle_s))
             }
+            _ if self.left_bytes == 0 => {
+                write!(f, "has no data left to move, and waits for programs or open transactions")
+            }
             Some(s) => write!(
                 f,
                 "is {done} done, at {}/s, and should end in {}",
                 Size(self.bytes_per_s),
                 duration(s)
             ),
-            None => write!(f, "is about to start"),
+            None => write!(f, "has {} left to move", Size(self.left_bytes)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drain_that_has_no_rate_says_what_is_left() {
+        let counters = [("progress_drain_done_bytes".into(), 116 << 20)].into();
+        let words = |left_bytes| Progress::of(Some(&counters), "drain", left_bytes).to_string();
+        assert!(words(0).starts_with("has no data left to move, and waits for programs"));
+        assert_eq!(words(4 << 20), format!("has {} left to move", Size(4 << 20)));
     }
 }
