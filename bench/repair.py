@@ -1,17 +1,15 @@
 """What repair and drains move, how fast, and what they cost a program's small commits and reads.
 
-    python bench/repair.py [--nodes 10] [--mib 2048] [--fault kill|drain] [--load] [--set KEY=VALUE]
+    python bench/repair.py [--nodes 10] [--mib 2048] [--fault kill|drain] [--load] [--link MBIT_PER_S]
 
 Prints one line of JSON. Every answer is checked, and at the end all the data.
+With `--link`, which takes root, `of_wire` is the rate as a share of what the links allow: a drain has
+the node's own, and a repair has all the others' for as many shards as it must read.
 """
 
 import argparse
 import json
 import os
-import signal
-import subprocess
-import sys
-import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -20,11 +18,12 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from separate_nodes import HARMS, Cluster, isolate, parser_for, running, socket_of
 
 import saltpan
 
-COMMAND = Path(sys.executable).with_name("saltpan")
 SLAB_BYTES = 96 << 20
+NOTICED_WITHIN_S = 5
 
 
 def slab(number: int, is_smooth: bool) -> np.ndarray:
@@ -50,12 +49,35 @@ def latencies(pool: saltpan.Pool, first: np.ndarray, stop: Callable[[], bool]) -
     return {"commit_p99_ms": commit_ms, "read_p99_ms": read_ms, "samples": len(times)}
 
 
-def measure(folder: str, args: argparse.Namespace) -> dict[str, Any]:
-    def status() -> Any:
-        return json.loads(command(folder, "status", "--json"))
+def connect(cluster: Cluster, node: int) -> saltpan.Pool:
+    os.environ["SALTPAN_SOCKET"] = socket_of(cluster, node)
+    return saltpan.connect()
 
-    def total(report: Any, name: str) -> int:
-        return sum(node.get(name, 0) for node in report["nodes"][:counted])
+
+def fill(cluster: Cluster, slabs: int, args: argparse.Namespace) -> None:
+    pools = [connect(cluster, node) for node in cluster.nodes]
+    pools[0].create("data", (slabs, SLAB_BYTES), "u1")
+    pools[0].create("small", 4096, "u1")
+
+    def write(node: int) -> None:
+        for number in range(node, slabs, args.nodes):
+            pools[node].open("data")[number] = slab(number, args.smooth)
+
+    if args.one_writer:
+        with pools[-1].open("data").write(np.s_[:]) as view:
+            for number in range(slabs):
+                view[number] = slab(number, args.smooth)
+    else:
+        with ThreadPoolExecutor(4) as threads:
+            list(threads.map(write, cluster.nodes))
+
+
+def measure(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
+    def command(*words: object) -> None:
+        cluster.run(0, *words).check_returncode()
+
+    def sent_bytes(report: Any) -> np.ndarray:
+        return np.array([node.get("data_sent_bytes", 0) for node in report["nodes"][:counted]])
 
     def cpu_s() -> float:
         stats = (Path(f"/proc/{it['pid']}/stat").read_text() for it in before["nodes"][:counted])
@@ -63,77 +85,76 @@ def measure(folder: str, args: argparse.Namespace) -> dict[str, Any]:
 
     victim, slabs = args.nodes - 1, (args.mib << 20) // SLAB_BYTES
     counted = victim if args.fault == "kill" else args.nodes
-    pool, first = saltpan.connect(folder, node=0), slab(0, args.smooth)
-    pool.create("data", (slabs, SLAB_BYTES), "u1")
-    pool.create("small", 4096, "u1")
-    for number in range(slabs):
-        writer = saltpan.connect(folder, node=number % args.nodes)
-        writer.open("data")[number] = slab(number, args.smooth)
+    fill(cluster, slabs, args)
+    pool, first = connect(cluster, 0), slab(0, args.smooth)
+    narrow_link = HARMS["narrow-link"][0]
+    menders = [narrow_link(cluster, node, args.link) for node in cluster.nodes if args.link]
     result: dict[str, Any] = {}
+    time.sleep(1)
     if args.load:
         quiet_until = time.monotonic() + 4
         result["quiet"] = latencies(pool, first, lambda: time.monotonic() > quiet_until)
-    time.sleep(0 if args.load else 2)
 
-    before, is_done = status(), threading.Event()
+    before, is_done = cluster.status(0), threading.Event()
     held_bytes, cpu_before = before["held_bytes"][str(victim)], cpu_s()
     with ThreadPoolExecutor() as threads:
         if args.fault == "kill":
-            command(folder, "hold", victim, "--for", "1h", check=False)
-            os.kill(before["nodes"][victim]["pid"], signal.SIGKILL)
-            noticed = time.monotonic() + args.settle
+            cluster.kill(victim)
+            noticed = time.monotonic() + NOTICED_WITHIN_S
             if args.load:
                 latencies(pool, first, lambda: time.monotonic() > noticed)
             time.sleep(max(0, noticed - time.monotonic()))
-            command(folder, "hold", "--cancel", check=False)
-        else:
-            command(folder, "drain", "--no-wait", victim)
+        # For a dead node, this ends the grace.
         started = time.monotonic()
+        order = threads.submit(command, "drain", "--no-wait", victim)
         beside = threads.submit(latencies, pool, first, is_done.is_set) if args.load else None
         try:
-            while (after := status())["held_bytes"][str(victim)]:
-                time.sleep(0.1)
+            while (after := cluster.status(0))["held_bytes"][str(victim)]:
+                if order.done():
+                    order.result()
+                time.sleep(0.05)
         finally:
             is_done.set()
         seconds = time.monotonic() - started
-    sent_bytes = total(after, "data_sent_bytes") - total(before, "data_sent_bytes")
+    sent = sent_bytes(after) - sent_bytes(before)
     result |= {
         "beside": beside and beside.result(),
         "held_mib": held_bytes >> 20,
         "seconds": round(seconds, 2),
-        "sent_per_byte": round(sent_bytes / held_bytes, 2),
+        "sent_per_byte": round(sent.sum() / held_bytes, 2),
         "cpu_s": round(cpu_s() - cpu_before, 2),
     }
+    if args.link:
+        link_bytes = args.link * 125_000 * seconds
+        is_wide = sum(before["held_bytes"].values()) < 1.29 * stored_bytes(before)
+        links = victim / (12 if is_wide else 6) if args.fault == "kill" else 1
+        result["of_wire"] = round(held_bytes / link_bytes / links, 2)
+        result["busiest_sender"] = round(sent.max() / link_bytes, 2)
+    for mend in menders:
+        mend()
     for number in range(slabs):
         assert np.array_equal(pool.open("data")[number], slab(number, args.smooth))
     return result
 
 
-def command(folder: str, *words: object, check: bool = True) -> str:
-    line = [str(word) for word in (COMMAND, "--pool", folder, *words)]
-    return subprocess.run(line, check=check, capture_output=True, text=True).stdout
+def stored_bytes(report: Any) -> int:
+    """After compression, and before parity."""
+    return sum(node.get("extents_stored_bytes", 0) for node in report["nodes"])
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=10)
-    parser.add_argument("--memory", default="256MiB")
+    parser = parser_for(__doc__, nodes=10)
     parser.add_argument("--mib", type=int, default=2048)
     parser.add_argument("--fault", choices=["kill", "drain"], default="kill")
+    parser.add_argument("--link", type=int, metavar="MBIT_PER_S", help="each node's, each way")
     parser.add_argument("--load", action="store_true", help="run a program meanwhile")
     parser.add_argument("--smooth", action="store_true", help="use data that compresses")
-    parser.add_argument("--settle", type=float, default=5, help="11 for a build without `hold`")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--one-writer", action="store_true", help="write all in one transaction")
     args = parser.parse_args()
-    settings = [f"--set={setting}" for setting in args.set]
-    with tempfile.TemporaryDirectory() as folder:
-        if "--for" in command(folder, "hold", "--help", check=False):
-            settings.append("--set=repair_grace_s=3")
-        command(folder, "up", "--nodes", args.nodes, "--memory", args.memory, *settings)
-        try:
-            print(json.dumps(measure(folder, args)))
-        finally:
-            command(folder, "down")
+    if args.link:
+        isolate(args)
+    with running(args, args.fault) as cluster:
+        print(json.dumps(measure(cluster, args)))
 
 
 if __name__ == "__main__":

@@ -13,21 +13,14 @@ import argparse
 import json
 import multiprocessing
 import os
-import shutil
-import sys
-import tempfile
 import time
 from itertools import count, pairwise
-from pathlib import Path
 from statistics import mean
 
 import numpy as np
+from separate_nodes import HARMS, Cluster, Mender, isolate, parser_for, running, socket_of
 
 import saltpan
-
-sys.path.insert(0, str(Path(__file__).parents[1]))
-from tests.record.cluster import Cluster
-from tests.record.slowness import HARMS, Mender
 
 WARM_UP_S = 3
 SETTLED_AFTER_S = 5
@@ -65,17 +58,10 @@ def strike(cluster: Cluster, node: int, harm: str) -> Mender:
 
 
 def measure(cluster: Cluster, harm: str, options: argparse.Namespace) -> dict:
-    cluster.start(*cluster.nodes)
-    cluster.await_resume(0)
-    while (
-        not (status := cluster.status(0))
-        or sum(node["state"] == "up" for node in status["nodes"]) < options.nodes
-        or status["health"] != "healthy"
-    ):
-        time.sleep(0.2)
+    status = cluster.status(0)
     victim = max(node["id"] for node in status["nodes"] if node["leader"] == options.leader)
     homes = sorted(cluster.nodes, key=lambda node: node == victim)[: options.ranks]
-    sockets = [f"{cluster.dir}/run/node-{node}.sock" for node in homes]
+    sockets = [socket_of(cluster, node) for node in homes]
     (creator := multiprocessing.Process(target=create, args=(sockets[0], options))).start()
     creator.join()
     barrier, queue = multiprocessing.Barrier(options.ranks), multiprocessing.SimpleQueue()
@@ -110,37 +96,18 @@ def measure(cluster: Cluster, harm: str, options: argparse.Namespace) -> dict:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
-    )
+    parser = parser_for(__doc__, nodes=8)
     usual = "none dead narrow-link:10 narrow-link:100 lost-packets:10 stutter:190 slow-disk:300"
     parser.add_argument("harms", nargs="*", default=usual.split())
-    parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--ranks", type=int, default=4)
     parser.add_argument("--slab-mib", type=int, default=24)
-    parser.add_argument("--memory", default="256MiB")
     parser.add_argument("--seconds", type=float, default=8, help="of timing, before and after")
     parser.add_argument("--leader", action="store_true", help="harm the directory's leader")
-    parser.add_argument("--logs", type=Path, help="keep the nodes' logs here")
-    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
-    parser.set_defaults(command=None, flash="4GiB", flash_cache="0B", layout="auto")
     options = parser.parse_args()
-    if not options.isolated:
-        os.execvp("unshare", ["unshare", "--net", *sys.orig_argv, "--isolated"])
+    isolate(options)
     for harm in options.harms:
-        with tempfile.TemporaryDirectory(prefix="slow-node-", dir="/var/tmp") as dir:
-            for folder in ("conf", "run", "log"):
-                Path(dir, folder).mkdir()
-            cluster = Cluster(options, Path(dir), lambda **_: None)
-            try:
-                print(json.dumps(measure(cluster, harm, options)), flush=True)
-            finally:
-                for each in multiprocessing.active_children():
-                    each.kill()
-                cluster.kill(*cluster.processes)
-                cluster.remove_spaces()
-                if options.logs:
-                    shutil.copytree(Path(dir, "log"), options.logs / harm, dirs_exist_ok=True)
+        with running(options, harm) as cluster:
+            print(json.dumps(measure(cluster, harm, options)), flush=True)
 
 
 if __name__ == "__main__":
