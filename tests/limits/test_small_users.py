@@ -5,10 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
 
-
-@pytest.mark.open_bug("ST47", raises=AssertionError, shows="rarely")
 def test_a_small_user_is_not_turned_down_as_the_flash_fills(public_dir):
     options = "--seed 10500 --nodes 6 --seconds 80 --flash 128MiB --flash-cache 0B --ballast 64"
     options += " --faults view-pause,pair,pause,hung-disk,slow-leader"

@@ -39,6 +39,7 @@ use crate::shards::index_cache::IndexCache;
 use crate::shards::partial_puts::PartialPuts;
 use crate::shards::referrals::Referrals;
 use crate::shards::series_cache::SeriesCache;
+use crate::shards::small_waits::SmallWaits;
 use crate::stranded::Stranded;
 use crate::throughput::Throughput;
 use crate::transaction::begin_queue::BeginQueue;
@@ -89,6 +90,7 @@ pub(crate) struct Node {
     pub damage_found: Notify,
     /// Extents being filled or sent.
     pub outbox: Outbox,
+    pub small_waits: SmallWaits,
     pub throughput: Throughput,
     /// Extents that no flash has taken, until their programs take the bytes back.
     pub stranded: Stranded,
@@ -152,6 +154,7 @@ impl Node {
             refusals: Refusals::default(),
             damage_found: Notify::new(),
             outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards)),
+            small_waits: SmallWaits::default(),
             throughput: Throughput::new(),
             stranded: Stranded::new(config.outbox_bytes()),
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),

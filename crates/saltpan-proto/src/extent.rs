@@ -28,6 +28,9 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// The stripe of large extents in a large pool. It survives one loss more than is promised.
+    pub const WIDE: Self = Self { data: 12, spare: 3 };
+
     /// `count` full copies.
     pub fn copies(count: u8) -> Self {
         Self { data: 1, spare: count - 1 }

@@ -243,6 +243,7 @@ impl Cluster {
             domain: format!("rack-{}", self.domains.lock()[number]),
             layout: self.scenario.layout,
             data_shards: self.scenario.data_shards,
+            wide_stripes: self.scenario.wide_stripes,
             shard_bytes: self.scenario.shard_bytes,
             least_coded_bytes: self.scenario.least_coded_bytes,
             scrub_rest: SCRUB_REST,

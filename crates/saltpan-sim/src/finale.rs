@@ -135,7 +135,11 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
     };
     join_all(extents.iter().map(is_protected)).await.into_iter().collect::<Result<(), _>>()?;
     for extent in extents {
-        let cut = if extent.layout.data == 1 { "copied" } else { "coded" };
+        let cut = match (extent.layout.data, extent.layout.spare) {
+            (1, _) => "copied",
+            (_, 3) => "wide",
+            _ => "coded",
+        };
         let form = if extent.compressed_len.is_some() { "compressed" } else { "plain" };
         cluster.history().count(format!("extents at the end: {cut}, {form}"), 1);
     }

@@ -32,6 +32,8 @@ pub const FIRST_REBOOT_SEED: u64 = 4_000_000;
 pub const FIRST_SLOW_NODE_SEED: u64 = 70_000_000;
 /// A million seeds from this one have many ranks on each node, whose commits share extents.
 pub const FIRST_RANK_SEED: u64 = 6_000_000;
+/// A million seeds from this one have pools with just enough failure domains for wide stripes.
+pub const FIRST_WIDE_SEED: u64 = 8_000_000;
 /// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
 /// as much on. The others keep their programs.
 pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;
@@ -43,6 +45,7 @@ pub struct Scenario {
     pub domains: usize,
     pub layout: LayoutPolicy,
     pub data_shards: u8,
+    pub wide_stripes: bool,
     /// Far below a real node's, so that small arrays make many extents, copied and coded.
     pub shard_bytes: u64,
     pub least_coded_bytes: u64,
@@ -95,6 +98,7 @@ impl Scenario {
             domains: if nodes > 6 && rng.percent(25) { 6 } else { nodes },
             layout: LayoutPolicy::Striped,
             data_shards: [1, 2, 3, 6, 6][rng.index(5)],
+            wide_stripes: false,
             shard_bytes,
             least_coded_bytes: shard_bytes / 2,
             network_delay_ms: 0..[2, 3, 12][rng.index(3)],
@@ -121,6 +125,9 @@ impl Scenario {
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };
+        if seed / 1_000_000 == FIRST_WIDE_SEED / 1_000_000 {
+            return drawn.with_local_layout(rng).with_wide_stripes(rng);
+        }
         if seed < FIRST_LOCAL_LAYOUT_SEED { drawn } else { drawn.with_local_layout(rng) }
     }
 
@@ -135,6 +142,19 @@ impl Scenario {
             has_sweeps: true,
             has_batches: rng.percent(40),
             ..self
+        }
+    }
+
+    fn with_wide_stripes(self, rng: &SeededRng) -> Self {
+        let kind = rng.index(4);
+        Self {
+            data_shards: 6,
+            wide_stripes: true,
+            least_coded_bytes: 1 << 10,
+            changes_domains: kind == 1,
+            has_reboots: kind == 2,
+            has_slow_nodes: kind == 3,
+            ..self.grown_to([15, 15, 16, 16, 17, 18][rng.index(6)])
         }
     }
 

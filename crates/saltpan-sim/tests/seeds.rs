@@ -8,7 +8,7 @@ use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
     FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_RANK_SEED,
     FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED,
-    FIRST_SURVIVOR_SEED, Promise, Summary, run, run_all, run_with,
+    FIRST_SURVIVOR_SEED, FIRST_WIDE_SEED, Promise, Summary, run, run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -194,6 +194,14 @@ fn every_promise_holds_through_holds_and_staggered_boots() {
     for path in ["faults: Hold", "faults: StaggeredBoot"] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
+}
+
+#[test]
+fn every_promise_holds_with_wide_stripes() {
+    let summary = run_all((FIRST_WIDE_SEED..).take(8), threads(), run);
+    assert_all_pass(&summary);
+    let paths = ["extents at the end: wide, plain", "nodes: repaired_bytes"];
+    assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 2]);
 }
 
 #[test]

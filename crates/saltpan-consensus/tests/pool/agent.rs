@@ -81,6 +81,7 @@ impl Agent {
                 open_writers: 0,
                 coding: saltpan_proto::directory::Coding {
                     most_data_shards: 1,
+                    is_wide: false,
                     least_coded_bytes: 1,
                 },
                 has_dependants: false,

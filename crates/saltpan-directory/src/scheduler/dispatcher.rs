@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::Task;
+use saltpan_proto::directory::{Slowness, Task};
 use saltpan_proto::{NodeId, Version};
 
 use super::absences::Absences;
@@ -56,6 +56,8 @@ pub(super) struct Dispatcher {
     recutting: Recutting,
     /// Tasks that were too large for the node that asked. Each waits for its own node's heartbeat.
     passed_on: BTreeMap<(NodeId, u64), Task>,
+    /// The nodes that the leader has named.
+    slow: BTreeMap<NodeId, Slowness>,
     membership: Version,
     /// The newest version at each recent survey: how versions are given an age.
     history: VecDeque<(Duration, Version)>,
@@ -76,6 +78,7 @@ impl Dispatcher {
             rebalancing: Rebalancing::default(),
             recutting: Recutting::default(),
             passed_on: BTreeMap::new(),
+            slow: BTreeMap::new(),
             membership: directory.membership().changed,
             history: VecDeque::new(),
             held_bytes: 0,
@@ -91,7 +94,14 @@ impl Dispatcher {
         self.pacing.note_activity(now);
     }
 
-    pub fn poll(&mut self, now: Duration, directory: &Directory, leases: &Leases) {
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        directory: &Directory,
+        leases: &Leases,
+        slow: BTreeMap<NodeId, Slowness>,
+    ) {
+        self.slow = slow;
         let membership = directory.membership().changed;
         let changed = std::mem::replace(&mut self.membership, membership) != membership;
         if changed || self.history.back().is_none_or(|&(last, _)| now >= last + SURVEY_EVERY) {
@@ -109,9 +119,10 @@ impl Dispatcher {
             self.repair.grace = leases.repair_grace();
             self.homing.survey(directory, &self.assignments);
             self.rebalancing.survey(directory);
-            self.recutting.survey(now, directory, &self.assignments, leases.narrowest_coding());
+            let coding = leases.narrowest_coding();
+            self.recutting.survey(now, directory, &self.assignments, coding, &self.slow);
             self.recutting.find_narrow(directory, self.version_aged(now, SETTLED));
-            let due = (leases.narrowest_coding(), self.version_aged(now, QUIET / 4));
+            let due = (coding, self.version_aged(now, QUIET / 4));
             self.repacking.poll(now, directory, &self.assignments, due);
         }
         if changed {

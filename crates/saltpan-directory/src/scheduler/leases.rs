@@ -237,6 +237,7 @@ impl Leases {
             Some(Coding {
                 most_data_shards: a?.most_data_shards.min(b?.most_data_shards),
                 least_coded_bytes: a?.least_coded_bytes.max(b?.least_coded_bytes),
+                is_wide: a?.is_wide && b?.is_wide,
             })
         })?
     }

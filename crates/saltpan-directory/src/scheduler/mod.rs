@@ -217,7 +217,7 @@ impl Scheduler {
         maintenance.extend(self.orphans.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.most_extent_bytes = self.leases.most_extent_bytes();
-        self.dispatcher.poll(clock, directory, &self.leases);
+        self.dispatcher.poll(clock, directory, &self.leases, self.slow_nodes.named(clock));
         self.awaits_reports = directory.arrays.awaits_horizon();
         maintenance.extend(self.collection(clock, directory));
         maintenance.extend(self.due_merges(clock, directory));

@@ -80,7 +80,7 @@ impl Leader {
             } else {
                 self.pool.version()
             },
-            coding: Coding { most_data_shards: 6, least_coded_bytes: 512 << 10 },
+            coding: Coding { most_data_shards: 6, least_coded_bytes: 512 << 10, is_wide: false },
             most_extent_bytes: u64::MAX,
             flash_latency: Duration::ZERO,
             repair_grace: saltpan_proto::directory::RESTART_GRACE,

@@ -290,7 +290,7 @@ fn small_copies_are_rewritten_once_and_only_when_flash_is_short() {
     let mut pool = Pool::new(8);
     let (array, filler) = (pool.create(spec("a", &[16 << 20])), pool.create(spec("b", &[1 << 40])));
     (0..64).for_each(|day| drop(pool.write(array, day << 18..(day + 1) << 18)));
-    let coding = Coding { most_data_shards: 6, least_coded_bytes: 512 << 10 };
+    let coding = Coding { most_data_shards: 6, least_coded_bytes: 512 << 10, is_wide: false };
     let (mut leader, question) = (Leader::new(pool), Query::Bloated { user: user(1), coding });
     leader.run_ms(5000);
     assert_eq!(leader.pool.directory.query(&question), Ok(Answer::Bloated(0)));

@@ -20,7 +20,7 @@ const SERIES_PER_QUERY: usize = 4096;
 pub(crate) async fn check(node: &Node, drained: NodeId) -> Result<()> {
     let membership = unpack!(node.ask(Query::Membership).await?, Answer::Membership(it) => it)?;
     let held = unpack!(node.ask(Query::Status).await?, Answer::Status(it) => it.held_bytes)?;
-    let mut plan = Plan::new(&membership, &held, drained);
+    let mut plan = Plan::new(&membership, &held, drained, node.config.most_data_shards());
     let is_draining =
         membership.members.get(&drained).is_some_and(|it| it.state == NodeState::Draining);
     // The directory itself turns down a drain that leaves too few nodes.
@@ -64,6 +64,8 @@ async fn series_on(node: &Node, holder: NodeId) -> Result<Vec<SeriesId>> {
 /// The nodes that stay, as they would be after the moves so far.
 struct Plan {
     takers: BTreeMap<NodeId, Taker>,
+    /// Of a stripe with two parities.
+    most_data_shards: u8,
 }
 
 struct Taker {
@@ -74,7 +76,12 @@ struct Taker {
 }
 
 impl Plan {
-    fn new(membership: &Membership, held: &BTreeMap<NodeId, u64>, drained: NodeId) -> Self {
+    fn new(
+        membership: &Membership,
+        held: &BTreeMap<NodeId, u64>,
+        drained: NodeId,
+        most_data_shards: u8,
+    ) -> Self {
         let members = membership.members.iter();
         let up = members.filter(|&(&id, it)| id != drained && it.takes_shards());
         let domains: BTreeMap<_, _> = up.clone().rev().map(|(&id, it)| (&it.domain, id)).collect();
@@ -84,7 +91,7 @@ impl Plan {
             let room_bytes = limit_bytes as i128 - i128::from(held.get(&id).copied().unwrap_or(0));
             (id, Taker { domain: if by_domain { domains[&member.domain] } else { id }, room_bytes })
         });
-        Self { takers: takers.collect() }
+        Self { takers: takers.collect(), most_data_shards }
     }
 
     fn has_too_few_domains(&self) -> bool {
@@ -98,11 +105,16 @@ impl Plan {
         // What already shares a domain may go on doing so.
         let domains: BTreeSet<_> = kept.iter().map(|id| self.takers[id].domain).collect();
         let may_share = domains.len() < kept.len();
-        if self.add(layout.width() - kept.len(), shard_bytes, &kept, may_share) {
+        // A stripe with more parities than are promised may go without the surplus.
+        let (vacancies, spare) = (layout.width() - kept.len(), layout.spare.min(TOLERATED_LOSSES));
+        let mut counts =
+            (vacancies.saturating_sub((layout.spare - spare).into())..=vacancies).rev();
+        if counts.any(|count| self.add(count, shard_bytes, &kept, may_share)) {
             return true;
         }
         self.change_room(&kept, shard_bytes.into());
-        let mut narrower = (1..layout.data).rev().map(|data| Layout { data, ..layout });
+        let most = if spare < layout.spare { self.most_data_shards } else { layout.data };
+        let mut narrower = (1..=most.min(layout.data - 1)).rev().map(|data| Layout { data, spare });
         narrower.any(|it| self.add(it.width(), it.shard_bytes(extent.stored_len()), &[], may_share))
     }
 

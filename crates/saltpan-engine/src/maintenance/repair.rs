@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use saltpan_proto::directory::Command;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Error, Extent, Layout, NodeId, Result};
+use saltpan_proto::{Error, Extent, Layout, NodeId, Result, TOLERATED_LOSSES};
 use tokio::time::Instant;
 
 use crate::calls::KEEP_TRYING_FOR;
@@ -64,48 +64,93 @@ pub(super) async fn reprotect(
 }
 
 async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Result<Placed> {
-    let (payer, protection) = (Payer::Repair, goal.protection);
-    let mut placed = Placed::listed(extent.clone());
-    let may_stay = |id| node.roster.is_up(id) || goal.excused.contains(&id);
-    placed.vacate(|id| goal.vacate.contains(&id) || !may_stay(id));
-    let near = goal
-        .prefer
-        .or(placed.extent.shards().map(|(holder, _)| holder).next())
-        .unwrap_or(node.config.node);
-    let (job, shun, discards) = (job.id(), &goal.shun, &Discards::default());
+    let may_stay = |id: &NodeId| {
+        !goal.vacate.contains(id) && (node.roster.is_up(*id) || goal.excused.contains(id))
+    };
+    let (staying, leaving): (Vec<_>, Vec<_>) =
+        extent.shards().map(|(holder, _)| holder).partition(may_stay);
     let protector = Protector {
         node,
-        job,
-        payer,
-        protection,
+        job: job.id(),
+        payer: Payer::Repair,
+        protection: goal.protection,
         foreseen_bytes: 0,
-        near,
-        shun,
+        near: goal.prefer.or(staying.first().copied()).unwrap_or(node.config.node),
+        shun: &goal.shun,
         waits_for_holders: goal.waits_for_holders,
         may_commit: true,
-        discards,
+        discards: &Discards::default(),
         is_needed: &|_, _| false,
         on_no_room: &drop,
     };
-    if goal.layout.is_none_or(|layout| layout == extent.layout) && !placed.is_full() {
-        protector.forward(&mut placed, &extent).await;
-        if placed.is_full() {
-            return Ok(placed);
-        }
+    let mover = Mover { node, protector, extent: &extent };
+    if goal.layout.is_none()
+        && extent.layout.spare > TOLERATED_LOSSES
+        && let Some(placed) = mover.keep_wide(&leaving, goal).await
+    {
+        return Ok(placed);
     }
-    let location = Location::new(extent.clone());
-    let fits = extent.stored_len() <= node.config.most_extent_bytes();
-    let whole;
-    let contents = if fits {
-        let fetched =
-            fetch_whole(KEEP_TRYING_FOR, node, &location, true, (payer, protection)).await;
-        whole = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
-        Contents::InMemory(&whole.0)
-    } else {
-        Contents::OnHolders(node, &location)
-    };
-    match goal.layout {
-        Some(layout) => protector.recut(placed, layout, contents).await,
-        None => protector.protect_from(placed, contents).await,
+    mover.replace(&leaving, goal.layout).await
+}
+
+/// Moves the shards of one extent.
+struct Mover<'a> {
+    node: &'a Arc<Node>,
+    protector: Protector<'a>,
+    /// As the directory lists it.
+    extent: &'a Extent,
+}
+
+impl Mover<'_> {
+    /// A stripe with three parities goes without one of them before it is cut narrower. That would move all
+    /// its bytes, and leave it with two parities as well. `None` if it would have to go without more.
+    async fn keep_wide(&self, leaving: &[NodeId], goal: &Goal) -> Option<Placed> {
+        let (layout, serves) = (Some(self.extent.layout), |id| self.node.roster.serves(id));
+        if let Ok(placed) = self.replace(leaving, layout).await {
+            return Some(placed);
+        }
+        let Some(&unreplaced) = leaving.iter().min_by_key(|&&id| serves(id)) else {
+            let has_enough = self.extent.spares(|_| true) >= TOLERATED_LOSSES.into();
+            return has_enough.then(|| Placed::listed(self.extent.clone()));
+        };
+        if serves(unreplaced) && !goal.excused.is_empty() {
+            return None;
+        }
+        let others = Vec::from_iter(leaving.iter().copied().filter(|&id| id != unreplaced));
+        let mut placed = self.replace(&others, layout).await.ok()?;
+        placed.vacate(|id| goal.vacate.contains(&id));
+        Some(placed)
+    }
+
+    /// Gives it a full set of holders without those that are `leaving`, in exactly `layout` if there is one.
+    async fn replace(&self, leaving: &[NodeId], layout: Option<Layout>) -> Result<Placed> {
+        let Self { node, ref protector, extent } = *self;
+        let mut placed = Placed::listed(extent.clone());
+        placed.vacate(|id| leaving.contains(&id));
+        if layout == Some(extent.layout) && placed.is_full() {
+            return Ok(placed);
+        } else if layout == Some(extent.layout) && !protector.can_fill(&placed) {
+            return Err(Error::Unavailable("too few nodes can take its shards".into()));
+        } else if layout.is_none_or(|layout| layout == extent.layout) && !placed.is_full() {
+            protector.forward(&mut placed, extent).await;
+            if placed.is_full() {
+                return Ok(placed);
+            }
+        }
+        let location = Location::new(extent.clone());
+        let fits = extent.stored_len() <= node.config.most_extent_bytes();
+        let whole;
+        let contents = if fits {
+            let charge = (protector.payer, protector.protection);
+            let fetched = fetch_whole(KEEP_TRYING_FOR, node, &location, true, charge).await;
+            whole = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
+            Contents::InMemory(&whole.0)
+        } else {
+            Contents::OnHolders(node, &location)
+        };
+        match layout {
+            Some(layout) => protector.recut(placed, layout, contents).await,
+            None => protector.protect_from(placed, contents).await,
+        }
     }
 }

@@ -32,6 +32,7 @@ mod room;
 #[cfg(test)]
 mod samples;
 pub(crate) mod series_cache;
+pub(crate) mod small_waits;
 mod stored;
 mod write_reserve;
 

@@ -26,6 +26,9 @@ use crate::pool::{
 
 /// The last has found two bugs.
 const CI_SEEDS: Range<u64> = 33_000_008..33_000_012;
+const SIZES: [usize; 8] = [5, 6, 7, 8, 8, 9, 10, 12];
+const WIDE_SIZES: [usize; 8] = [14, 15, 15, 15, 16, 16, 17, 18];
+const WIDE_CI_SEEDS: Range<u64> = 0..1;
 const EPISODES: usize = 5;
 const FLASH_BYTES: usize = 16 << 20;
 const SHARD_BYTES: usize = 128 << 10;
@@ -114,9 +117,9 @@ async fn eventually(what: &str, mut look: impl AsyncFnMut() -> Result<(), String
 }
 
 impl Run {
-    async fn found(world: World, bystanders: usize) -> Self {
+    async fn found(world: World, bystanders: usize, sizes: [usize; 8]) -> Self {
         let rng = world.rng();
-        let count = [5, 6, 7, 8, 8, 9, 10, 12][rng.index(8)];
+        let count = sizes[rng.index(8)];
         let domains = Rc::new(RefCell::new(Vec::from_iter(0..count)));
         let labels = domains.clone();
         let configure = move |config: Config| Config {
@@ -124,6 +127,7 @@ impl Run {
             shard_bytes: SHARD_BYTES as u64,
             least_coded_bytes: SHARD_BYTES as u64 / 2,
             memory_bytes: 32 << 20,
+            wide_stripes: true,
             ..config
         };
         let (pool, nodes) = Pool::with_flash(world, count, FLASH_BYTES as u64, configure).await;
@@ -367,7 +371,9 @@ impl Run {
         }
         for ((extent, data), holders) in cuts {
             let (domains, indexes): (BTreeSet<_>, BTreeSet<_>) = holders.iter().copied().unzip();
-            let width = usize::from(data) + 2;
+            // A wide stripe has its third parity only where a domain has room for that.
+            let most_spare = if data > 6 { 3 } else { 2 };
+            let width = holders.len().clamp(usize::from(data) + 2, usize::from(data) + most_spare);
             let is_whole = domains.len() == width && (data == 1 || indexes.len() == width);
             assert!(is_whole && holders.len() == width, "{extent:?} in {data}: {holders:?}");
         }
@@ -404,14 +410,14 @@ impl Run {
     }
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("MAINTENANCE_SEEDS") else { return CI_SEEDS };
+fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("MAINTENANCE_SEEDS") else { return usual };
     let (first, end) = text.split_once("..").expect("FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-async fn episodes(world: World, bystanders: usize) {
-    let mut run = Run::found(world, bystanders).await;
+async fn episodes(world: World, bystanders: usize, sizes: [usize; 8]) {
+    let mut run = Run::found(world, bystanders, sizes).await;
     for _ in 0..EPISODES {
         run.episode().await;
         run.check().await;
@@ -421,25 +427,31 @@ async fn episodes(world: World, bystanders: usize) {
 /// Twelve nodes are put in three domains, and a thirteenth is added.
 #[test]
 fn a_pool_of_three_domains_that_is_70_percent_full_takes_one_write_after_another() {
-    World::run(39_400_127, |world| episodes(world, BYSTANDERS));
+    World::run(39_400_127, |world| episodes(world, BYSTANDERS, SIZES));
 }
 
 #[test]
 fn after_any_maintenance_the_pool_heals_rests_takes_writes_and_survives_two_losses() {
-    check_seeds(0);
+    check_seeds(CI_SEEDS, 0, SIZES);
 }
 
 /// The bystanders draw from the seed too, so these are other runs.
 #[test]
 fn other_users_small_writes_go_on_through_any_maintenance() {
-    check_seeds(BYSTANDERS);
+    check_seeds(CI_SEEDS, BYSTANDERS, SIZES);
 }
 
-fn check_seeds(bystanders: usize) {
+#[test]
+fn pools_with_wide_stripes_go_through_any_maintenance_too() {
+    check_seeds(WIDE_CI_SEEDS, BYSTANDERS, WIDE_SIZES);
+}
+
+fn check_seeds(usual: Range<u64>, bystanders: usize, sizes: [usize; 8]) {
     let passes = |seed| {
         println!("seed {seed}");
-        std::panic::catch_unwind(|| World::run(seed, |world| episodes(world, bystanders))).is_ok()
+        std::panic::catch_unwind(|| World::run(seed, |world| episodes(world, bystanders, sizes)))
+            .is_ok()
     };
-    let failed = seeds().filter(|&seed| !passes(seed)).collect_vec();
+    let failed = seeds(usual).filter(|&seed| !passes(seed)).collect_vec();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }

@@ -469,6 +469,33 @@ fn a_user_who_fills_the_nodes_that_are_left_leaves_room_for_another() {
     });
 }
 
+/// Room comes after a second. Until then a large writer fills the outbox, and waits for more of it.
+#[test]
+fn a_small_write_waits_for_flash_although_another_user_waits_for_the_outbox() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::with_flash(world, 3, 16 << 20, small).await;
+        let engine = &nodes[0].engine;
+        create(engine, 32 << 20).await;
+        create_named("notes", engine, 32 << 20).await;
+        let open = async |user, engine, bytes: Range<usize>| {
+            let txn = begin_as(user, engine, Intent::Write, bytes.clone()).await.unwrap();
+            txn.write(0, &[(0, &contents(bytes.len()))]).await.unwrap();
+            txn
+        };
+        let _uncommitted = open(user(), engine, 0..1 << 19).await;
+        let hog = open(operator(), &nodes[1].engine, 1 << 19..14 << 20).await;
+        wait_s(3).await;
+        let mut nth = 1;
+        while write_note(engine, 2000 + nth as u32, nth).await.is_ok() {
+            nth += 1;
+        }
+        let large = open(User { uid: 77, ..user() }, engine, 16 << 20..24 << 20);
+        let note = sleep(Duration::from_millis(300)).then(|()| write_note(engine, user().uid, 0));
+        let (_large, noted, ()) = futures::join!(large, note, wait_s(1).map(|()| drop(hog)));
+        noted.unwrap();
+    });
+}
+
 /// As 5+2 the data takes 97% of the seven, so repair needs a part of what two losses keep for writers.
 #[test]
 fn eight_nodes_that_are_80_percent_full_repair_the_loss_of_one() {

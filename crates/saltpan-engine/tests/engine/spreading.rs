@@ -74,7 +74,6 @@ async fn check_spreading(world: World, start: Start) {
 
 /// Eight nodes are 79% full, and a new shard takes 8% of one.
 #[test]
-#[should_panic(expected = "bytes are not spread")] // Known issue ST48.
 fn large_extents_are_spread_over_new_racks() {
     let start = Start { shard_bytes: 680 << 10, extents: 19, ..SIX_WIDE };
     World::run(0, |world| check_spreading(world, start));
@@ -87,7 +86,6 @@ fn control_as_many_bytes_in_small_extents_are_spread_over_new_racks() {
 
 /// Both nodes of a rack are over 85% full. They hold two fifths of most extents, and would hold a third.
 #[test]
-#[should_panic(expected = "bytes are not spread")] // Known issue ST48.
 fn stripes_are_spread_if_that_frees_a_full_rack() {
     World::run(0, |world| check_spreading(world, FIVE_WIDE));
 }

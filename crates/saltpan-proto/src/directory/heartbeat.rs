@@ -54,10 +54,12 @@ pub struct PinReport {
 /// How widely a node cuts extents, where there are holders enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coding {
-    /// The most data shards of any extent.
+    /// The most data shards of a stripe with two parities.
     pub most_data_shards: u8,
     /// A smaller extent is copied.
     pub least_coded_bytes: u64,
+    /// Whether extents that are large enough are cut as [`Layout::WIDE`].
+    pub is_wide: bool,
 }
 
 impl Coding {
@@ -65,6 +67,13 @@ impl Coding {
     pub fn data_shards_for(self, stored_len: u64) -> u8 {
         let by_size = 2 * stored_len / self.least_coded_bytes.max(1);
         by_size.min(self.most_data_shards.into()).max(1) as u8
+    }
+
+    /// Whether an extent of this stored size should be cut as [`Layout::WIDE`].
+    pub fn cuts_wide(self, stored_len: u64) -> bool {
+        let most_data_shards = Layout::WIDE.data;
+        self.is_wide
+            && Self { most_data_shards, ..self }.data_shards_for(stored_len) == most_data_shards
     }
 }
 

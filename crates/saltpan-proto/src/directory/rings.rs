@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::membership::{Membership, NodeState};
-use crate::NodeId;
+use crate::{Layout, NodeId};
 
 /// More rings spread a dead node's repair wider; fewer make a triple loss less likely to matter.
 pub const RINGS: u64 = 4;
@@ -26,6 +26,7 @@ pub struct Rings {
     rings: [Ring; RINGS as usize],
     members: Vec<NodeId>,
     is_stable: bool,
+    suits_wide_stripes: bool,
 }
 
 #[derive(Debug, Default)]
@@ -85,7 +86,8 @@ impl Rings {
             Ring { seats: order.iter().copied().zip(0..).collect(), order }
         });
         let members = rings[0].order.iter().copied().filter(stays).collect();
-        Self { rings, members, is_stable }
+        let suits_wide_stripes = spreads_evenly(membership, &rings[0].order, Layout::WIDE.width());
+        Self { rings, members, is_stable, suits_wide_stripes }
     }
 
     /// Once round a ring: `anchor`'s copyset of `width`, starting at `anchor`, and then the rest.
@@ -108,7 +110,12 @@ impl Rings {
         self.is_stable
     }
 
-    /// In such a pool, the copyset that has the most of these holders, if they fill over half of it.
+    /// Whether the pool has enough failure domains of like size for [`Layout::WIDE`].
+    pub fn suits_wide_stripes(&self) -> bool {
+        self.suits_wide_stripes
+    }
+
+    /// In a stable pool, the copyset that has the most of these holders, if they fill over half of it.
     pub fn home_of(&self, holders: &[NodeId], width: usize) -> Option<Home> {
         let homes = (0..RINGS).zip(&self.rings).flat_map(|(ring, Ring { order, seats })| {
             let taken = Vec::from_iter(holders.iter().filter_map(|id| seats.get(id).copied()));
@@ -144,6 +151,19 @@ impl Rings {
 
 fn hash(id: NodeId, seed: u64) -> u64 {
     xxh3_64_with_seed(&id.0.to_le_bytes(), seed)
+}
+
+/// Whether stripes of `width` would load the nodes alike. Those that a domain has beyond the size of the
+/// `width`th largest sit at the end of a ring, where their copysets all borrow the same few nodes.
+fn spreads_evenly(membership: &Membership, nodes: &[NodeId], width: usize) -> bool {
+    let mut sizes = BTreeMap::new();
+    nodes.iter().for_each(|&id| *sizes.entry(membership.domain_of(id)).or_insert(0) += 1);
+    let mut sizes = Vec::from_iter(sizes.into_values());
+    sizes.sort_by_key(|&size| Reverse(size));
+    sizes.get(width - 1).is_some_and(|least| {
+        let surplus: usize = sizes[..width].iter().map(|size| size - least).sum();
+        surplus <= width.min(nodes.len() / (width + 1))
+    })
 }
 
 /// Takes one node of each domain in turn, the largest domains first. A copyset with two nodes of one
