@@ -96,6 +96,12 @@ impl Pool {
             .expect("ours");
     }
 
+    /// Leaves the node's cache no room. No kernel enforces that here, so it holds only once the governor has looked.
+    pub fn use_up_memory(&self, node: usize) {
+        self.set_used_bytes(node, MEMORY_BYTES);
+        wait_until("a measurement", || self.counter(node, "memory_used_bytes") >= MEMORY_BYTES);
+    }
+
     /// How often any node's cache has called another's.
     pub fn cache_calls(&self) -> u64 {
         self.wires.cache_calls.load(Ordering::Relaxed)

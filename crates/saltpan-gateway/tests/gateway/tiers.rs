@@ -1,13 +1,14 @@
 //! Copies in idle peers' memory and on local flash.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use saltpan_proto::local::RangeRef;
-use saltpan_proto::{ArrayId, Index, Intent};
+use saltpan_proto::{ArrayId, Index, Intent, PAGE_BYTES};
 
-use crate::pool::{CACHE_BLOCKS, MEMORY_BYTES, MIB, Pool, wait_until};
+use crate::pool::{CACHE_BLOCKS, MIB, Pool, wait_until};
 use crate::program::{Program, SMOOTH, pattern};
 use crate::wires::Meddling;
 
@@ -123,7 +124,7 @@ fn start_striped(flash_cache_blocks: u64) -> (Pool, Program, ArrayId) {
         ..Meddling::default()
     });
     // A small cache, so that most remote blocks have nowhere else to be.
-    pool.set_used_bytes(0, MEMORY_BYTES);
+    pool.use_up_memory(0);
     let program = pool.connect(0);
     (pool, program, array)
 }
@@ -155,16 +156,38 @@ fn over_a_slow_network_remote_blocks_are_copied_to_flash_and_checked_when_read()
     assert_eq!(program.metric("hit_flash_cache_bytes"), cached);
 }
 
+/// A hash of each page that has been written in node 0's files of shards, after their tables.
+fn pages_on_flash(pool: &Pool) -> Vec<u64> {
+    let pages_of = |path| {
+        // An empty file may have been removed meanwhile.
+        let file = std::fs::read(path).unwrap_or_default();
+        let pages = file.chunks(PAGE_BYTES as usize).skip((MIB / PAGE_BYTES) as usize);
+        let written = pages.filter(|&page| page != [0; PAGE_BYTES as usize]);
+        Vec::from_iter(written.map(xxhash_rust::xxh3::xxh3_64))
+    };
+    pool.shard_files(0).flat_map(pages_of).collect()
+}
+
 #[test]
 fn copies_on_flash_need_several_more_sweeps_and_keep_to_their_bound() {
+    /// Each copy has a page of checksums.
+    const BOUND_BYTES: u64 = 4 * (MIB + PAGE_BYTES);
     let (pool, mut program, array) = start_striped(4);
-    let copies_bytes = || pool.counter(0, "flash_cache_bytes");
+    let own_pages = BTreeSet::from_iter(pages_on_flash(&pool));
+    let copies_bytes = || {
+        let pages = pages_on_flash(&pool).into_iter().filter(|page| !own_pages.contains(page));
+        pages.count() as u64 * PAGE_BYTES
+    };
+    let counted_bytes = || pool.counter(0, "flash_cache_bytes");
     let range = program.read(array, 2);
     remote_blocks(&mut program, range);
-    assert_eq!(copies_bytes(), 0);
+    assert_eq!((copies_bytes(), counted_bytes()), (0, 0));
     let range = program.read(array, 1000);
-    wait_until("copies", || remote_blocks(&mut program, range) > 0 && copies_bytes() >= 4 * MIB);
-    assert_eq!(copies_bytes(), 4 * MIB);
+    wait_until("copies", || {
+        remote_blocks(&mut program, range) > 0 && copies_bytes() >= BOUND_BYTES
+    });
+    remote_blocks(&mut program, range);
+    assert_eq!((copies_bytes(), counted_bytes()), (BOUND_BYTES, 4 * MIB));
 }
 
 #[test]
@@ -196,7 +219,7 @@ fn peers_are_lent_blocks_as_they_are_stored() {
     drop(writer);
     let mut program = pool.connect(0);
     // Its own cache has no room even for compressed blocks.
-    pool.set_used_bytes(0, MEMORY_BYTES);
+    pool.use_up_memory(0);
     let range = program.read(array, 30);
     wait_until("no reads from flash", || {
         let before = program.flash_blocks();
