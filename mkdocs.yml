@@ -60,6 +60,7 @@ nav:
       - docs/api.md
   - For operators:
       - docs/runbook.md
+      - docs/drives.md
       - docs/upgrading.md
       - docs/capacity.md
       - docs/security.md

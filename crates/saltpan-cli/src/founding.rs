@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use saltpan_net::PoolKey;
-use saltpan_node::{Config, FlashDir, Inspection};
+use saltpan_node::{Config, Drives, Inspection};
 use saltpan_proto::NodeId;
 use saltpan_proto::recovery::Accepted;
 
@@ -45,7 +45,7 @@ pub fn init(path: &Path) -> Result<()> {
         !config.key.exists(),
         "{key_path} exists, so its pool has been founded; just start the node"
     );
-    FlashDir::check(&config.dir, key.pool_id(), config.id)?;
+    Drives::check(&config, key.pool_id())?;
     key.save(&config.key).with_context(|| format!("cannot write the key {key_path}"))?;
     if let Err(error) = saltpan_node::found(&config) {
         std::fs::remove_file(&config.key)?;
@@ -77,7 +77,7 @@ pub fn rebuild(target: &Target, args: &RebuildArgs) -> Result<()> {
     };
     let survivors: Vec<_> = nodes
         .iter()
-        .filter(|node| node.dir.exists())
+        .filter(|node| node.dir.first().exists())
         .map(|node| {
             Ok((node, saltpan_node::inspect(node).with_context(|| format!("node {}", node.id))?))
         })

@@ -9,15 +9,13 @@ use saltpan_runtime::{Counter, Metrics};
 
 use crate::checksum_cache::SumCache;
 use crate::config::StoreConfig;
+use crate::drives::{DriveId, Drives, IO_ERROR_GRACE};
 use crate::quarantine::{Backoff, Quarantine};
 use crate::record::{EMPTY, PackedKey, Record};
-use crate::slab::{Class, Slab, SlabId, SlotId};
+use crate::slab::{Slab, SlabId, SlabSet, SlotId};
 
 /// Bounds the lists of changes. The node's next audit finds any that were left out.
 const MAX_UNREPORTED: usize = 1 << 20;
-/// A shard that gives I/O errors counts as a copy for this long, so that a hiccup on three nodes at
-/// once does not make the directory call its bytes lost, which would kill their readers.
-const IO_ERROR_GRACE: Duration = Duration::from_secs(3);
 
 /// A slot and the pages that go with it.
 #[derive(Clone)]
@@ -28,6 +26,8 @@ pub struct Room {
 
 pub struct Catalog {
     pool: PoolId,
+    capacity_bytes: u64,
+    pub drives: Drives,
     pub slabs: BTreeMap<SlabId, Slab>,
     /// Slabs whose tables have yet to be read. Nothing is written to them.
     pub unread: BTreeMap<SlabId, Backoff>,
@@ -48,11 +48,13 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(config: &StoreConfig, metrics: &Metrics) -> Self {
+    pub fn new(config: &StoreConfig, drives: Drives, metrics: &Metrics) -> Self {
         let used_counter = metrics.counter("flash_used_bytes");
         used_counter.set(0);
         Self {
             pool: config.pool,
+            capacity_bytes: config.capacity_bytes,
+            drives,
             slabs: BTreeMap::new(),
             unread: BTreeMap::new(),
             twins: BTreeMap::new(),
@@ -72,26 +74,31 @@ impl Catalog {
         self.slabs.get_mut(&id).expect("a slab stays while it has a slot in use or a flush to do")
     }
 
-    /// The writable slabs of one class, lowest first. Filling the lowest lets the highest empty out.
+    /// The writable slabs of one set, lowest first. Filling the lowest lets the highest empty out.
     pub fn slabs_of(
         &mut self,
-        class: Class,
+        set: SlabSet,
     ) -> impl DoubleEndedIterator<Item = (SlabId, &mut Slab)> {
-        let all = SlabId { class, number: 0 }..=SlabId { class, number: u16::MAX };
+        let all = SlabId { set, number: 0 }..=SlabId { set, number: u16::MAX };
         self.slabs.range_mut(all).filter(|(_, slab)| !slab.is_lost).map(|(&id, slab)| (id, slab))
     }
 
-    pub fn warm_pages(&mut self, class: Class) -> u64 {
-        self.slabs_of(class).map(|(_, slab)| slab.warm.pages()).sum()
+    pub fn warm_pages(&mut self, set: SlabSet) -> u64 {
+        self.slabs_of(set).map(|(_, slab)| slab.warm.pages()).sum()
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.drives.usable_share(self.capacity_bytes)
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.used_bytes
+        self.used_bytes - self.drives.failed_bytes()
     }
 
-    /// What is left of `capacity_bytes`. A quarantined shard must not keep out its own replacement.
-    pub fn free_bytes(&self, capacity_bytes: u64) -> u64 {
-        (capacity_bytes.saturating_add(self.quarantine.bytes())).saturating_sub(self.used_bytes)
+    /// A quarantined shard must not keep out its own replacement.
+    pub fn free_bytes(&self) -> u64 {
+        (self.capacity_bytes().saturating_add(self.quarantine.bytes()))
+            .saturating_sub(self.used_bytes)
     }
 
     /// Counts `pages` as used, from before a put looks for room until its shard is retired.
@@ -106,11 +113,20 @@ impl Catalog {
     }
 
     /// Takes a slot and warm pages, if any slab has both.
-    pub fn reserve(&mut self, class: Class, pages: u32) -> Option<Room> {
-        self.slabs_of(class).filter(|(_, slab)| slab.table.has_room()).find_map(|(id, slab)| {
-            let pages = slab.warm.take(pages, pages)?;
-            Some(Room { id: SlotId { slab: id, slot: slab.table.reserve() }, pages })
-        })
+    pub fn reserve(&mut self, set: SlabSet, pages: u32) -> Option<Room> {
+        let room = self.slabs_of(set).filter(|(_, slab)| slab.table.has_room()).find_map(
+            |(id, slab)| {
+                let pages = slab.warm.take(pages, pages)?;
+                Some(Room { id: SlotId { slab: id, slot: slab.table.reserve() }, pages })
+            },
+        )?;
+        self.place(set.drive, pages);
+        Some(room)
+    }
+
+    /// Notes which drive has some pages that were charged.
+    pub fn place(&mut self, drive: DriveId, pages: u32) {
+        *self.drives.used_bytes_mut(drive) += u64::from(pages) * PAGE_BYTES;
     }
 
     pub fn shard_count(&self) -> usize {
@@ -178,6 +194,7 @@ impl Catalog {
 
     /// Notes that the shard in slot `id` could not be read.
     pub fn note_io_error(&mut self, id: SlotId, now: Duration) {
+        self.drives.handle_error(id.slab.set.drive, now);
         if self.listed(id).is_some() && self.quarantine.suspect(id, now) >= IO_ERROR_GRACE {
             self.note_damage(id, now);
         }
@@ -216,6 +233,12 @@ impl Catalog {
         }
     }
 
+    /// Likewise for every slab of a drive.
+    pub fn lose_drive(&mut self, drive: DriveId, now: Duration) {
+        let slabs = Vec::from_iter(self.slabs.keys().copied().filter(|id| id.set.drive == drive));
+        slabs.into_iter().for_each(|slab| self.lose_slab(slab, now));
+    }
+
     fn listed_in(&self, slab: SlabId) -> Vec<SlotId> {
         let ids = self.slabs[&slab].table.in_use().map(|slot| SlotId { slab, slot });
         ids.filter(|&id| self.listed(id).is_some()).collect()
@@ -247,6 +270,7 @@ impl Catalog {
     /// Clears a slot, which is held until a flush has made that durable.
     pub fn retire(&mut self, Room { id, pages }: Room) {
         self.refund(pages.end - pages.start);
+        *self.drives.used_bytes_mut(id.slab.set.drive) -= pages.len() as u64 * PAGE_BYTES;
         self.retired.insert(id, pages);
         self.hold(id);
         let slab = self.slab(id.slab);

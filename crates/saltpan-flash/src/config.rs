@@ -1,13 +1,29 @@
 //! A store's settings, and a put's.
 
+use std::sync::Arc;
+
 use saltpan_proto::PoolId;
+use saltpan_runtime::Disk;
+
+/// The most drives that one store may have.
+pub const MAX_DRIVES: usize = 64;
+
+/// One of a store's drives.
+pub struct DriveConfig {
+    /// What the log calls it.
+    pub name: String,
+    /// Where its slabs are.
+    pub disk: Arc<dyn Disk>,
+    /// Drives share the capacity in proportion to this.
+    pub size_bytes: u64,
+}
 
 /// What a store must be told.
 #[derive(Clone, Copy, Debug)]
 pub struct StoreConfig {
     /// Another pool's files are refused, and its bytes fail every checksum.
     pub pool: PoolId,
-    /// The most that shards and their checksums may take.
+    /// The most that shards and their checksums may take, on all drives together.
     pub capacity_bytes: u64,
     /// Memory for checksums. Each byte saves the reads of 512 bytes of shards a second I/O.
     pub checksum_cache_bytes: usize,

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use saltpan_runtime::File;
+use saltpan_runtime::{Disk, File};
 use tokio::sync::oneshot;
 
 use crate::config::Durability;
 use crate::error::{Result, StoreError};
 use crate::shared::Shared;
-use crate::slab::{Class, FlushWork, Slab, SlabId, SlotId};
+use crate::slab::{FlushWork, Slab, SlabId, SlabSet, SlotId};
 
 /// So few writes are done sooner one after another than by waking a thread for each.
 const MAX_WRITES_IN_TURN: usize = 2;
@@ -33,8 +33,8 @@ pub fn request(
 }
 
 /// Flushes the cleared and repaired slots that no put has taken along. What fails stays to be done.
-pub async fn flush_cleared_slots(shared: &Arc<Shared>, class: Class) {
-    let flushes: Vec<_> = (shared.catalog.lock().slabs_of(class))
+pub async fn flush_cleared_slots(shared: &Arc<Shared>, set: SlabSet) {
+    let flushes: Vec<_> = (shared.catalog.lock().slabs_of(set))
         .filter(|(_, slab)| slab.table.is_dirty())
         .map(|(id, slab)| request(shared, id, slab, Durability::Synced))
         .collect();
@@ -53,7 +53,8 @@ struct Flush {
 
 async fn run(shared: Arc<Shared>, id: SlabId) {
     while let Some(mut flush) = next_flush(&shared, id) {
-        let result = perform(&shared, &mut flush).await;
+        let result = perform(&*shared.drive(id.set.drive).disk, &mut flush).await;
+        let result = result.inspect_err(|error| shared.note_error(id.set.drive, error));
         finish(&shared, id, &flush, &result);
         for waiter in flush.work.waiters {
             let _ = waiter.send(result.clone());
@@ -77,7 +78,7 @@ fn next_flush(shared: &Shared, id: SlabId) -> Option<Flush> {
     })
 }
 
-async fn perform(shared: &Shared, flush: &mut Flush) -> Result<()> {
+async fn perform(disk: &dyn Disk, flush: &mut Flush) -> Result<()> {
     let mut writes = std::mem::take(&mut flush.work.shards);
     writes.extend(flush.table_pages.drain(..).map(|(offset, page)| (offset, vec![page])));
     let writes = merge_neighbours(writes);
@@ -92,7 +93,7 @@ async fn perform(shared: &Shared, flush: &mut Flush) -> Result<()> {
         }
     }
     if flush.work.wants_sync && !flush.is_linked {
-        shared.disk.sync().await?;
+        disk.sync().await?;
     }
     Ok(())
 }

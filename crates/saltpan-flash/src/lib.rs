@@ -15,6 +15,8 @@
 //! 3. A failed sync fails every put to that slab that was under way.
 //! 4. A write to a slab that was deleted, replaced or truncated fails, and its shards stop counting.
 //! 5. Only its caller deletes a shard. One that cannot be read is quarantined and tried again.
+//!
+//! A store may have several drives. Each shard is whole on one, and a drive that fails loses all its slabs.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod catalog;
@@ -28,6 +30,7 @@ mod depth;
     reason = "the real disk is not simulated"
 )]
 mod direct;
+mod drives;
 mod error;
 mod flusher;
 mod free_list;
@@ -47,7 +50,7 @@ mod store;
 mod table;
 mod writer;
 
-pub use config::{Durability, StoreConfig};
+pub use config::{DriveConfig, Durability, MAX_DRIVES, StoreConfig};
 pub use direct::DirectDisk;
 pub use error::StoreError;
 pub use partial::PartialPut;

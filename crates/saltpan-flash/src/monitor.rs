@@ -1,5 +1,5 @@
 //! Background tasks that find slabs which were deleted or changed behind the store's back, try again
-//! whatever could not be read, copy shards out of lost slabs, and see when a slow disk recovers.
+//! whatever could not be read, copy shards out of lost slabs, and see a drive fail or recover.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -8,10 +8,11 @@ use futures::{StreamExt, stream};
 use saltpan_proto::directory::SLOW_FLASH_LATENCY;
 use saltpan_runtime::{Buffer, File, Tampering};
 
-use crate::error::Result;
+use crate::drives::{DriveId, Health};
+use crate::error::{Result, StoreError};
 use crate::quarantine::{Backoff, Round};
 use crate::reader::Held;
-use crate::shared::Shared;
+use crate::shared::{Drive, Shared};
 use crate::slab::{SlabId, SlotId};
 use crate::{recover, rewriter};
 
@@ -35,7 +36,11 @@ pub async fn watch_files(shared: Weak<Shared>) {
 }
 
 async fn watch_file(shared: &Shared, id: SlabId, file: Arc<dyn File>) {
-    let Ok(Some(tampering)) = file.tampering().await else { return };
+    let tampering = match file.tampering().await {
+        Ok(Some(tampering)) => tampering,
+        Ok(None) => return,
+        Err(error) => return shared.note_error(id.set.drive, &error.into()),
+    };
     let mut catalog = shared.catalog.lock();
     // The store itself may have removed it meanwhile.
     if !catalog.slabs.get(&id).is_some_and(|slab| Arc::ptr_eq(&slab.file, &file)) {
@@ -48,6 +53,7 @@ async fn watch_file(shared: &Shared, id: SlabId, file: Arc<dyn File>) {
         tracing::error!(slab = %id, "a file of shards was {tampering}; they will be replaced");
         shared.host.metrics().counter("flash_files_lost").add(1);
         catalog.lose_slab(id, shared.host.now());
+        catalog.drives.handle_error(id.set.drive, shared.host.now());
     }
 }
 
@@ -97,7 +103,7 @@ async fn close_lost_slabs(shared: &Shared) {
         .map(|(&id, _)| id)
         .collect();
     for id in emptied {
-        let _resizing = shared.class(id.class).resizing.lock().await;
+        let _resizing = shared.set(id.set).resizing.lock().await;
         // Whatever has that name now is read as at start-up, so that its flash is not leaked.
         shared.catalog.lock().unread.insert(id, Backoff::new(shared.host.now()));
         let slab = shared.catalog.lock().slabs.remove(&id);
@@ -106,24 +112,39 @@ async fn close_lost_slabs(shared: &Shared) {
     }
 }
 
-/// The pool sends a slow disk no work, so the store must give it some to see it recover.
-pub async fn probe_while_slow(shared: Weak<Shared>) {
+/// A drive that is slow or failing is sent no work, so the store must give it some to see it recover.
+pub async fn watch_drive(shared: Weak<Shared>, id: DriveId) {
     loop {
         tokio::time::sleep(TICK).await;
         let Some(shared) = shared.upgrade() else { return };
-        if shared.queue.latency() >= SLOW_FLASH_LATENCY {
-            probe(&shared).await;
+        let drive = shared.drive(id);
+        let is_working = shared.catalog.lock().drives.health(id) == Health::Working;
+        if is_working && drive.queue.latency() < SLOW_FLASH_LATENCY {
+            continue;
+        }
+        let passed = matches!(probe(drive).await, Ok(()) | Err(StoreError::Full));
+        let (mut catalog, now) = (shared.catalog.lock(), shared.host.now());
+        match catalog.drives.handle_probe(id, passed, now) {
+            Some(Health::Failed) => {
+                tracing::error!(drive.name, "a drive has failed; its shards will be replaced");
+                catalog.lose_drive(id, now);
+            }
+            Some(_) => tracing::warn!(drive.name, "a drive that had failed works again"),
+            None => {}
         }
     }
 }
 
-/// Only the time that the calls take matters, and not whether they succeed.
-async fn probe(shared: &Shared) {
-    let Ok(file) = shared.open(PROBE_FILE).await else { return };
+/// Makes every call even after one has failed, since each is timed.
+async fn probe(drive: &Drive) -> Result<()> {
+    let file = drive.open(PROBE_FILE).await?;
     let mut zeros = Buffer::new(PROBE_BYTES);
     zeros.fill(0);
-    let _ = file.write_at(0, vec![zeros.freeze()]).await;
-    let _ = file.sync().await;
-    let _ = file.read_at(0, PROBE_BYTES).await;
-    let _ = shared.disk.remove(PROBE_FILE).await;
+    let results = [
+        file.write_at(0, vec![zeros.freeze()]).await,
+        file.sync().await,
+        file.read_at(0, PROBE_BYTES).await.map(drop),
+        drive.disk.remove(PROBE_FILE).await,
+    ];
+    Ok(results.into_iter().collect::<std::io::Result<()>>()?)
 }

@@ -33,7 +33,7 @@ impl PartialPut {
     pub(crate) async fn start(shared: Arc<Shared>, key: ShardKey, len: usize) -> Result<Self> {
         let pages = Record::pages_for(len);
         writer::admit(&shared, key, len)?;
-        let room = writer::find_room(&shared, Class::Bulk, pages)
+        let (room, _) = writer::find_room(&shared, Class::Bulk, pages)
             .await
             .inspect_err(|_| shared.catalog.lock().refund(pages))?;
         let (first_page, first_sum) = (room.pages.start, [0; SUM_BYTES]);
@@ -78,7 +78,9 @@ impl PartialPut {
             parts.push(Bytes::copy_from_slice(&self.sums));
         }
         let file = self.shared.catalog.lock().slab(self.room().id.slab).file.clone();
-        file.write_at(self.record.offset() + start as u64, parts).await?;
+        let written = file.write_at(self.record.offset() + start as u64, parts).await;
+        let drive = self.room().id.slab.set.drive;
+        written.map_err(StoreError::from).inspect_err(|it| self.shared.note_error(drive, it))?;
         self.written_bytes = end;
         if end < len { Ok(Some(self)) } else { self.finish().await.map(|()| None) }
     }

@@ -1,4 +1,4 @@
-//! The store's way to its disk. Large transfers wait here and not in the device, where small ones
+//! The store's way to one drive. Large transfers wait here and not in the device, where small ones
 //! would be stuck behind them, and every call is timed from the moment that it leaves the queue.
 
 use std::io;

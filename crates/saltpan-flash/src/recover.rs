@@ -12,6 +12,7 @@ use saltpan_proto::{PAGE_BYTES, PoolId};
 use saltpan_runtime::File;
 
 use crate::catalog::Catalog;
+use crate::drives::Health;
 use crate::error::{Result, StoreError};
 use crate::quarantine::{Backoff, Round};
 use crate::reader::{Held, RETRY_PAUSES, Stored};
@@ -39,8 +40,11 @@ struct Found {
 
 /// Fills the catalog. Another pool's files, or a newer format's, are an error.
 pub async fn recover(shared: &Arc<Shared>) -> Result<()> {
-    let names = shared.disk.list().await?;
-    let ids: Vec<_> = names.iter().filter_map(|name| SlabId::parse(name)).collect();
+    let mut ids = Vec::new();
+    for drive in shared.drive_ids() {
+        let names = shared.drive(drive).disk.list().await?;
+        ids.extend(names.iter().filter_map(|name| SlabId::parse(drive, name)));
+    }
     let mut slabs = stream::iter(ids)
         .map(|id| async move { (id, load(shared, id, 0).await) })
         .buffered(SLABS_AT_ONCE);
@@ -65,6 +69,10 @@ pub async fn recover(shared: &Arc<Shared>) -> Result<()> {
 pub async fn retry(shared: &Arc<Shared>, round: Round) -> bool {
     let (due, mut has_read) = (round.choose(&mut shared.catalog.lock().unread), false);
     for id in due {
+        // It may be readable, but its shards must not count before the drive has passed a probe.
+        if shared.catalog.lock().drives.health(id.set.drive) == Health::Failed {
+            continue;
+        }
         let age = round.now.saturating_sub(shared.catalog.lock().unread[&id].since);
         let lost_pages = if age >= BAD_PAGES_LOST_AFTER { MAX_LOST_PAGES } else { 0 };
         match recover_late(shared, id, lost_pages).await {
@@ -80,7 +88,7 @@ pub async fn retry(shared: &Arc<Shared>, round: Round) -> bool {
 }
 
 async fn recover_late(shared: &Shared, id: SlabId, max_lost_pages: usize) -> Result<()> {
-    if shared.disk.list().await?.contains(&id.to_string()) {
+    if shared.drive(id.set.drive).disk.list().await?.contains(&id.to_string()) {
         let found = load(shared, id, max_lost_pages).await?;
         let keys: Vec<_> = found.records.iter().map(|(_, record)| record.key).collect();
         let mut catalog = shared.catalog.lock();
@@ -92,8 +100,8 @@ async fn recover_late(shared: &Shared, id: SlabId, max_lost_pages: usize) -> Res
 }
 
 async fn load(shared: &Shared, id: SlabId, max_lost_pages: usize) -> Result<Found> {
-    let (file, pool) = (shared.open(&id.to_string()).await?, shared.config.pool);
-    let size = file.size().await?;
+    let file = shared.drive(id.set.drive).open(&id.to_string()).await?;
+    let (size, pool) = (file.size().await?, shared.config.pool);
     let table = read_table(&*file, size, pool, max_lost_pages).await?;
     let (slots, _) = table.as_chunks::<SLOT_BYTES>();
     let mut slab = Slab::new(file.clone(), pool);
@@ -186,6 +194,7 @@ fn adopt(
     for (slot, record) in found.records {
         let id = SlotId { slab: id, slot };
         catalog.charge(record.pages().len() as u32);
+        catalog.place(id.slab.set.drive, record.pages().len() as u32);
         if catalog.find(record.key).is_some() {
             catalog.twins.insert(id, Backoff::new(now));
         } else {

@@ -9,24 +9,39 @@ use tokio::sync::oneshot;
 
 use crate::catalog::Catalog;
 use crate::config::StoreConfig;
+use crate::drives::DriveId;
 use crate::error::StoreError;
 use crate::queue::Queue;
-use crate::slab::Class;
+use crate::slab::SlabSet;
 
 pub(crate) struct Shared {
     pub host: Host,
-    pub disk: Arc<dyn Disk>,
-    pub queue: Arc<Queue>,
+    pub drives: Vec<Drive>,
     pub config: StoreConfig,
     pub catalog: Mutex<Catalog>,
-    pub classes: [ClassState; 2],
+}
+
+pub(crate) struct Drive {
+    pub name: String,
+    pub disk: Arc<dyn Disk>,
+    pub queue: Arc<Queue>,
+    /// By class.
+    pub sets: [SetState; 2],
+}
+
+impl Drive {
+    pub async fn open(&self, name: &str) -> std::io::Result<Arc<dyn File>> {
+        Ok(self.queue.attach(self.disk.open(name).await?))
+    }
 }
 
 #[derive(Default)]
-pub(crate) struct ClassState {
+pub(crate) struct SetState {
     /// Held while a slab is made, grown, punched or removed.
     pub resizing: tokio::sync::Mutex<()>,
     pub demand: Demand,
+    /// Each put that is under way holds a clone.
+    pub puts: Arc<()>,
 }
 
 impl Shared {
@@ -40,16 +55,27 @@ impl Shared {
         result.await.unwrap_or_else(|_| Err(StoreError::stopping()))
     }
 
-    pub async fn open(&self, name: &str) -> std::io::Result<Arc<dyn File>> {
-        Ok(self.queue.attach(self.disk.open(name).await?))
+    pub fn drive(&self, drive: DriveId) -> &Drive {
+        &self.drives[usize::from(drive)]
     }
 
-    pub fn class(&self, class: Class) -> &ClassState {
-        &self.classes[class as usize]
+    pub fn drive_ids(&self) -> std::ops::Range<DriveId> {
+        0..self.drives.len() as DriveId
+    }
+
+    pub fn set(&self, set: SlabSet) -> &SetState {
+        &self.drive(set.drive).sets[set.class as usize]
+    }
+
+    /// Has the drive probed, if this error may be its fault.
+    pub fn note_error(&self, drive: DriveId, error: &StoreError) {
+        if matches!(error, StoreError::Io(_)) {
+            self.catalog.lock().drives.handle_error(drive, self.host.now());
+        }
     }
 }
 
-/// What puts of one class have asked for lately.
+/// What puts to one set of slabs have asked for lately.
 #[derive(Default)]
 pub(crate) struct Demand {
     pub has_put: AtomicBool,

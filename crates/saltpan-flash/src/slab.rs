@@ -9,6 +9,7 @@ use saltpan_proto::{PAGE_BYTES, PoolId};
 use saltpan_runtime::File;
 use tokio::sync::oneshot;
 
+use crate::drives::DriveId;
 use crate::error::Result;
 use crate::free_list::FreeList;
 use crate::table::{TABLE_PAGES, Table};
@@ -32,16 +33,24 @@ impl Class {
     }
 }
 
+/// The slabs of one class on one drive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SlabSet {
+    pub drive: DriveId,
+    pub class: Class,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SlabId {
-    pub class: Class,
+    pub set: SlabSet,
     pub number: u16,
 }
 
 impl SlabId {
-    pub fn parse(file: &str) -> Option<Self> {
+    pub fn parse(drive: DriveId, file: &str) -> Option<Self> {
         let number = file.strip_suffix(".slab")?.split_once('-')?.1.parse().ok()?;
-        Class::ALL.map(|class| Self { class, number }).into_iter().find(|id| id.to_string() == file)
+        let ids = Class::ALL.map(|class| Self { set: SlabSet { drive, class }, number });
+        ids.into_iter().find(|id| id.to_string() == file)
     }
 
     /// The pages that may hold shards. The first slabs are short, so that a small pool's files come
@@ -55,7 +64,7 @@ impl SlabId {
 /// The name of its file.
 impl fmt::Display for SlabId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let class = match self.class {
+        let class = match self.set.class {
             Class::Small => "small",
             Class::Bulk => "bulk",
         };

@@ -10,11 +10,12 @@ use saltpan_proto::{ExtentId, ShardKey, ShardName};
 use saltpan_runtime::{Disk, Host};
 
 use crate::catalog::Catalog;
-use crate::config::{Durability, StoreConfig};
+use crate::config::{DriveConfig, Durability, MAX_DRIVES, StoreConfig};
+use crate::drives::{Drives, Health};
 use crate::error::{Result, StoreError};
 use crate::partial::PartialPut;
 use crate::queue::Queue;
-use crate::shared::Shared;
+use crate::shared::{Drive, Shared};
 use crate::slab::Class;
 use crate::{monitor, reader, reclaimer, recover, writer};
 
@@ -29,14 +30,36 @@ impl ShardStore {
     /// Opens the store in `disk`'s `*.slab` files, leaving any others alone. Damage costs the shards
     /// that it touches; only another pool's or a newer format's files are an error.
     pub async fn open(host: Host, disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self> {
-        let catalog = Mutex::new(Catalog::new(&config, host.metrics()));
-        let (queue, classes) = (Queue::new(host.metrics()), Default::default());
-        let shared = Arc::new(Shared { host, disk, queue, config, catalog, classes });
+        let only = DriveConfig { name: String::new(), disk, size_bytes: config.capacity_bytes };
+        Self::open_drives(host, vec![only], config).await
+    }
+
+    /// Likewise on 1 to [`MAX_DRIVES`] drives. They may be added, left out and reordered between starts.
+    pub async fn open_drives(
+        host: Host,
+        drives: Vec<DriveConfig>,
+        config: StoreConfig,
+    ) -> Result<Self> {
+        if !(1..=MAX_DRIVES).contains(&drives.len()) {
+            return Err(StoreError::Io(format!("a store cannot have {} drives", drives.len())));
+        }
+        let (metrics, sizes_bytes) = (host.metrics(), drives.iter().map(|it| it.size_bytes));
+        let states = Drives::new(sizes_bytes, metrics.counter("flash_drives_failed"));
+        let catalog = Mutex::new(Catalog::new(&config, states, metrics));
+        let start = |DriveConfig { name, disk, .. }| Drive {
+            name,
+            disk,
+            queue: Queue::new(metrics),
+            sets: Default::default(),
+        };
+        let drives = drives.into_iter().map(start).collect();
+        let shared = Arc::new(Shared { host, drives, config, catalog });
         recover::recover(&shared).await?;
-        shared.host.spawn(reclaimer::run(Arc::downgrade(&shared)));
-        shared.host.spawn(monitor::watch_files(Arc::downgrade(&shared)));
-        shared.host.spawn(monitor::retry_failures(Arc::downgrade(&shared)));
-        shared.host.spawn(monitor::probe_while_slow(Arc::downgrade(&shared)));
+        let (host, weak) = (&shared.host, || Arc::downgrade(&shared));
+        shared.drive_ids().for_each(|drive| host.spawn(reclaimer::run(weak(), drive)));
+        host.spawn(monitor::watch_files(weak()));
+        host.spawn(monitor::retry_failures(weak()));
+        shared.drive_ids().for_each(|drive| host.spawn(monitor::watch_drive(weak(), drive)));
         Ok(Self(shared))
     }
 
@@ -101,17 +124,20 @@ impl ShardStore {
 
     /// How much more the capacity allows. Shards in quarantine leave room for their replacements.
     pub fn free_bytes(&self) -> u64 {
-        self.0.catalog.lock().free_bytes(self.0.config.capacity_bytes)
+        self.0.catalog.lock().free_bytes()
     }
 
-    /// How long the disk takes for a call, if it is slow at all. Time in the queue does not count.
+    /// How long the slowest drive in use takes for a call, if it is slow at all. Time in the queue does
+    /// not count.
     pub fn latency(&self) -> Duration {
-        self.0.queue.latency()
+        let catalog = self.0.catalog.lock();
+        let usable = self.0.drive_ids().filter(|&it| catalog.drives.health(it) != Health::Failed);
+        usable.map(|drive| self.0.drive(drive).queue.latency()).max().unwrap_or_default()
     }
 
-    /// See [`StoreConfig::capacity_bytes`].
+    /// [`StoreConfig::capacity_bytes`], less the share of the drives that have failed.
     pub fn capacity_bytes(&self) -> u64 {
-        self.0.config.capacity_bytes
+        self.0.catalog.lock().capacity_bytes()
     }
 
     /// The shards that have stopped counting as copies since the last call.

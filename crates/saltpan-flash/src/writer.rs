@@ -15,15 +15,31 @@ use crate::flusher;
 use crate::quarantine::Backoff;
 use crate::record::Record;
 use crate::shared::Shared;
-use crate::slab::{Class, PAGES_PER_MIB, Slab, SlabId, SlotId, bytes_of};
+use crate::slab::{Class, PAGES_PER_MIB, Slab, SlabId, SlabSet, SlotId, bytes_of};
 use crate::table::TABLE_BYTES;
 
 /// Bounds the index's memory, which is about 140 bytes a shard.
 const MAX_SHARDS: usize = 1 << 22;
-/// Left free in the file system for the directory's log, plus a hundredth of what the store holds.
+/// Left free in the file system for the directory's log, plus a hundredth of the shards there.
 const MIN_SPARE_BYTES: u64 = 32 << 20;
 
+/// A drive that fails a put becomes a suspect, so the next attempt goes to another.
 pub async fn put(
+    shared: &Arc<Shared>,
+    key: ShardKey,
+    shard: Bytes,
+    durability: Durability,
+) -> Result<()> {
+    for _ in 1..shared.drives.len() {
+        match put_once(shared, key, shard.clone(), durability).await {
+            Err(StoreError::Io(_)) => {}
+            result => return result,
+        }
+    }
+    put_once(shared, key, shard, durability).await
+}
+
+async fn put_once(
     shared: &Arc<Shared>,
     key: ShardKey,
     shard: Bytes,
@@ -43,8 +59,8 @@ pub async fn put(
 pub fn admit(shared: &Shared, key: ShardKey, len: usize) -> Result<bool> {
     let (mut catalog, pages) = (shared.catalog.lock(), Record::pages_for(len));
     let is_listed = catalog.find(key).is_some();
-    let fits = u64::from(pages) * PAGE_BYTES <= catalog.free_bytes(shared.config.capacity_bytes)
-        && catalog.shard_count() < MAX_SHARDS;
+    let fits =
+        u64::from(pages) * PAGE_BYTES <= catalog.free_bytes() && catalog.shard_count() < MAX_SHARDS;
     if !fits && !is_listed {
         return Err(StoreError::Full);
     }
@@ -61,13 +77,16 @@ pub async fn store(
     is_wanted: impl FnOnce(bool) -> bool,
 ) -> Result<()> {
     let (class, pages) = (Class::of(shard.len()), Record::pages_for(shard.len()));
-    let room = find_room(shared, class, pages)
+    let (room, _under_way) = find_room(shared, class, pages)
         .await
         .inspect_err(|_| shared.catalog.lock().refund(pages))?;
     let mut written = write(shared, &room, key, shard, durability).await;
     let mut catalog = shared.catalog.lock();
     if catalog.slab(room.id.slab).is_lost {
         written = Err(StoreError::Io(format!("{} is lost", room.id.slab)));
+    }
+    if let Err(StoreError::Io(_)) = written {
+        catalog.drives.handle_error(room.id.slab.set.drive, shared.host.now());
     }
     if written.is_err() || !is_wanted(catalog.find(key).is_some()) {
         catalog.retire(room);
@@ -98,14 +117,14 @@ async fn write(
         let slab = catalog.slab(id);
         (slab.file.clone(), slab.failed_flushes)
     };
-    if id.class == Class::Bulk {
+    if id.set.class == Class::Bulk {
         file.write_at(record.offset(), std::mem::take(&mut parts)).await?;
     }
     let flushed = {
         let mut catalog = shared.catalog.lock();
         let slab = catalog.slab(id);
         slab.table.set(slot, record.encode(pool));
-        if id.class == Class::Small {
+        if id.set.class == Class::Small {
             // It goes out beside its slot instead of before it.
             slab.work.shards.push((record.offset(), parts));
         }
@@ -118,12 +137,31 @@ async fn write(
     Ok(())
 }
 
-pub async fn find_room(shared: &Arc<Shared>, class: Class, pages: u32) -> Result<Room> {
-    let state = shared.class(class);
+/// Finds room on the best drive that has any. The put counts as under way there while the second
+/// result lives.
+pub async fn find_room(shared: &Arc<Shared>, class: Class, pages: u32) -> Result<(Room, Arc<()>)> {
+    let puts = |drive| &shared.set(SlabSet { drive, class }).puts;
+    let drives = shared.catalog.lock().drives.by_preference(|it| Arc::strong_count(puts(it)));
+    let mut failure = None;
+    for drive in drives {
+        let under_way = puts(drive).clone();
+        match find_room_in(shared, SlabSet { drive, class }, pages).await {
+            Ok(room) => return Ok((room, under_way)),
+            Err(error) => {
+                shared.note_error(drive, &error);
+                failure.get_or_insert(error);
+            }
+        }
+    }
+    Err(failure.expect("the last drive is never given up"))
+}
+
+async fn find_room_in(shared: &Arc<Shared>, set: SlabSet, pages: u32) -> Result<Room> {
+    let state = shared.set(set);
     let reserve = || {
         let mut catalog = shared.catalog.lock();
-        let room = catalog.reserve(class, pages);
-        state.demand.note_put(catalog.warm_pages(class));
+        let room = catalog.reserve(set, pages);
+        state.demand.note_put(catalog.warm_pages(set));
         room
     };
     if let Some(room) = reserve() {
@@ -133,27 +171,27 @@ pub async fn find_room(shared: &Arc<Shared>, class: Class, pages: u32) -> Result
     if let Some(room) = reserve() {
         return Ok(room);
     }
-    flusher::flush_cleared_slots(shared, class).await;
+    flusher::flush_cleared_slots(shared, set).await;
     loop {
         match reserve() {
             Some(room) => return Ok(room),
-            None => grow(shared, class, pages).await?,
+            None => grow(shared, set, pages).await?,
         }
     }
 }
 
 /// Warms a run of at least `pages`.
-async fn grow(shared: &Shared, class: Class, pages: u32) -> Result<()> {
-    let step = growth_step(shared, class, pages).await?;
+async fn grow(shared: &Shared, set: SlabSet, pages: u32) -> Result<()> {
+    let step = growth_step(shared, set, pages).await?;
     let (id, run) = loop {
-        let found = take_unwarmed(&mut shared.catalog.lock(), class, pages, step);
+        let found = take_unwarmed(&mut shared.catalog.lock(), set, pages, step);
         match found {
             Some(found) => break found,
-            None => add_slab(shared, class).await?,
+            None => add_slab(shared, set).await?,
         }
     };
     let (file, bytes) = (shared.catalog.lock().slab(id).file.clone(), bytes_of(&run));
-    let warmed = match class {
+    let warmed = match set.class {
         Class::Bulk => file.allocate(bytes).await,
         // The first write to a page that is merely allocated also changes the file system's own
         // records, which a small put's sync would have to wait for.
@@ -170,14 +208,15 @@ async fn grow(shared: &Shared, class: Class, pages: u32) -> Result<()> {
 }
 
 /// How many pages to warm at once: more as the store grows, and fewer as it nears a limit.
-async fn growth_step(shared: &Shared, class: Class, pages: u32) -> Result<u32> {
-    let free_bytes = shared.disk.free_bytes().await?;
+async fn growth_step(shared: &Shared, set: SlabSet, pages: u32) -> Result<u32> {
+    let free_bytes = shared.drive(set.drive).disk.free_bytes().await?;
     let used_bytes = shared.catalog.lock().used_bytes();
-    let available = free_bytes.saturating_sub(MIN_SPARE_BYTES + used_bytes / 100) / PAGE_BYTES;
+    let spare_bytes = MIN_SPARE_BYTES + shared.catalog.lock().drives.used_bytes(set.drive) / 100;
+    let available = free_bytes.saturating_sub(spare_bytes) / PAGE_BYTES;
     if available < pages.into() {
         return Err(StoreError::Full);
     }
-    let (least, most) = match class {
+    let (least, most) = match set.class {
         Class::Small => (16, PAGES_PER_MIB),
         Class::Bulk => (4 * PAGES_PER_MIB, 64 * PAGES_PER_MIB),
     };
@@ -188,23 +227,23 @@ async fn growth_step(shared: &Shared, class: Class, pages: u32) -> Result<u32> {
 
 fn take_unwarmed(
     catalog: &mut Catalog,
-    class: Class,
+    set: SlabSet,
     least: u32,
     most: u32,
 ) -> Option<(SlabId, Range<u32>)> {
-    catalog.slabs_of(class).filter(|(_, slab)| slab.table.has_room()).find_map(|(id, slab)| {
+    catalog.slabs_of(set).filter(|(_, slab)| slab.table.has_room()).find_map(|(id, slab)| {
         Some((id, slab.inherited.take(least, most).or_else(|| slab.cold.take(least, most))?))
     })
 }
 
-async fn add_slab(shared: &Shared, class: Class) -> Result<()> {
+async fn add_slab(shared: &Shared, set: SlabSet) -> Result<()> {
     let id = {
         let catalog = shared.catalog.lock();
-        let mut ids = (0..=u16::MAX).map(|number| SlabId { class, number });
+        let mut ids = (0..=u16::MAX).map(|number| SlabId { set, number });
         ids.find(|id| !catalog.slabs.contains_key(id) && !catalog.unread.contains_key(id))
     };
     let id = id.ok_or(StoreError::Full)?;
-    let file = shared.open(&id.to_string()).await?;
+    let file = shared.drive(set.drive).open(&id.to_string()).await?;
     if file.size().await? > 0 {
         // Someone has put it there since start-up, and it may hold shards.
         shared.catalog.lock().unread.insert(id, Backoff::new(shared.host.now()));

@@ -11,6 +11,8 @@ use saltpan_proto::recovery::{check_address, check_socket_address};
 use saltpan_proto::{NodeId, PAGE_BYTES, Size};
 use serde::{Deserialize, Serialize};
 
+use crate::dirs::Dirs;
+
 const MIN_MEMORY: Size = Size(64 << 20);
 const MIN_FLASH: Size = Size(8 << 20);
 const MEMORY_PER_THREAD: Size = Size(64 << 20);
@@ -40,8 +42,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// Nodes that may fail together, such as a rack's, share a domain. By default each has its own.
     pub domain: Option<String>,
-    /// The directory that holds all that it keeps on flash.
-    pub dir: PathBuf,
+    /// The directory that holds all that it keeps on flash, or one on each of its drives.
+    pub dir: Dirs,
     /// The pool's key.
     #[serde(default = "default_key")]
     pub key: PathBuf,
@@ -50,7 +52,7 @@ pub struct Config {
     pub socket: PathBuf,
     /// The budget for the node and what it lends to its programs.
     pub memory: Size,
-    /// How much flash it may use. By default nine tenths of the file system.
+    /// How much flash it may use. By default nine tenths of its file systems.
     pub flash: Option<Size>,
     /// The most of `flash` that goes to copies of other nodes' shards, for sweeps that read them again.
     pub flash_cache: Option<Size>,
@@ -131,7 +133,7 @@ impl Config {
 
     /// `base` is canonical, so a leading `..` can be resolved without looking.
     fn relative_to(mut self, base: &Path) -> Self {
-        for path in [&mut self.dir, &mut self.key, &mut self.socket] {
+        for path in self.paths_mut() {
             *path = match (path.strip_prefix(".."), base.parent()) {
                 (Ok(rest), Some(parent)) => parent.join(rest),
                 _ => base.join(&path),
@@ -140,9 +142,15 @@ impl Config {
         self
     }
 
+    /// The paths that may be written as relative ones.
+    pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        self.dir.all_mut().iter_mut().chain([&mut self.key, &mut self.socket])
+    }
+
     /// Turns down settings that no node can run with.
     pub fn check(&self) -> Result<()> {
         self.check_addresses()?;
+        self.dir.check()?;
         self.check_amounts()
     }
 

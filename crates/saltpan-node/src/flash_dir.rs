@@ -28,17 +28,12 @@ const CACHE: &str = "cache";
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node's directory, which no other process can claim while this lives.
-pub struct FlashDir {
+pub(crate) struct FlashDir {
     path: PathBuf,
     lock: File,
 }
 
 impl FlashDir {
-    /// Turns down a directory that is in use or someone else's. Changes nothing.
-    pub fn check(path: &Path, pool: PoolId, node: NodeId) -> Result<()> {
-        Self::open_unchanged(path, pool, node).map(drop)
-    }
-
     /// Holds a directory, if it exists, to read it. Its mark stays, so that the release which wrote
     /// it can still open it.
     pub(crate) fn open_unchanged(path: &Path, pool: PoolId, node: NodeId) -> Result<Option<Self>> {
@@ -69,6 +64,16 @@ impl FlashDir {
 
     /// Claims a directory, which may be empty or absent.
     pub(crate) fn claim(path: &Path, pool: PoolId, node: NodeId) -> Result<Self> {
+        Self::claim_with(path, pool, node, &[REPLICA, SHARDS])
+    }
+
+    /// Likewise for one that is to have only these subdirectories.
+    pub(crate) fn claim_with(
+        path: &Path,
+        pool: PoolId,
+        node: NodeId,
+        parts: &[&str],
+    ) -> Result<Self> {
         let claim = || {
             create_private(path)?;
             let dir = Self::lock(path)?;
@@ -81,8 +86,10 @@ impl FlashDir {
             if dir.path.join(CACHE).exists() {
                 fs::remove_dir_all(dir.path.join(CACHE))?;
             }
-            for part in [REPLICA, SHARDS] {
+            for part in parts {
                 create_private(&dir.path.join(part))?;
+                // A drive that cannot list its files must show that now, while it can still be left out.
+                fs::read_dir(dir.path.join(part))?.try_for_each(|entry| entry.map(drop))?;
             }
             dir.lock.sync_all()?;
             File::open(dir.path.join(".."))?.sync_all()?;
@@ -125,6 +132,14 @@ impl FlashDir {
                 }
             }
         })
+    }
+
+    pub(crate) fn has_replica(&self) -> bool {
+        fs::read_dir(self.path.join(REPLICA)).is_ok_and(|mut files| files.next().is_some())
+    }
+
+    pub(crate) fn device(&self) -> Result<u64> {
+        Ok(self.lock.metadata()?.dev())
     }
 
     pub(crate) fn file_system_bytes(&self) -> Result<u64> {

@@ -3,6 +3,8 @@
 mod allocator;
 mod config;
 mod daemon;
+mod dirs;
+mod drives;
 mod flash_dir;
 mod key_file;
 mod mark;
@@ -18,7 +20,9 @@ mod wear;
 
 pub use config::{Config, LogFormat};
 pub use daemon::{PortInUse, STOP_WITHIN, run};
-pub use flash_dir::{FlashDir, KEPT};
+pub use dirs::Dirs;
+pub use drives::Drives;
+pub use flash_dir::KEPT;
 pub use offline::{address_record, found, inspect, rebuild, renumber};
 pub use saltpan_consensus::{Addresses, DuplicateNode, Inspection};
 pub use socket::{Presence, presence};

@@ -92,7 +92,7 @@ fn checksum(line: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::FlashDir;
+    use crate::flash_dir::FlashDir;
 
     #[test]
     fn any_other_format_is_refused_untouched_with_its_own_remedy() {

@@ -19,7 +19,7 @@ pub fn found(config: &Config) -> Result<()> {
 /// What the node's flash has of the directory. Changes nothing.
 pub fn inspect(config: &Config) -> Result<Inspection> {
     let key = config.load_key()?;
-    match FlashDir::open_unchanged(&config.dir, key.pool_id(), config.id)? {
+    match FlashDir::open_unchanged(config.dir.first(), key.pool_id(), config.id)? {
         Some(dir) if dir.path().join(REPLICA).try_exists()? => {
             run(&dir, &config.consensus(&key), saltpan_consensus::inspect)
         }
@@ -34,7 +34,7 @@ pub fn rebuild(config: &Config) -> Result<Rebuilt> {
 
 /// The addresses that the node's flash has. The node may be running.
 pub fn address_record(config: &Config) -> Result<AddressRecord> {
-    let path = config.dir.join(REPLICA);
+    let path = config.dir.first().join(REPLICA);
     if !path.try_exists()? {
         return Ok(AddressRecord::default());
     }
@@ -59,7 +59,7 @@ fn with_replica<T>(
     work: impl AsyncFnOnce(Arc<dyn Disk>, &saltpan_consensus::Config) -> saltpan_proto::Result<T>,
 ) -> Result<T> {
     let key = config.load_key()?;
-    let dir = FlashDir::claim(&config.dir, key.pool_id(), config.id)?;
+    let dir = FlashDir::claim(config.dir.first(), key.pool_id(), config.id)?;
     run(&dir, &config.consensus(&key), work)
 }
 

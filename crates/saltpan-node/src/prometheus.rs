@@ -203,6 +203,7 @@ fn is_level(name: &str) -> bool {
             "flash_slow",
             "answers_slow",
             "flash_files_unreadable",
+            "flash_drives_failed",
         ]
         .contains(&name)
 }

@@ -38,8 +38,10 @@ impl Upgrade {
         let (mut evidence, mut replicas) = (Evidence::default(), Vec::new());
         for node in nodes {
             let replica = runtime.block_on(survey(node, &mut evidence));
-            replicas
-                .extend(replica.with_context(|| format!("cannot upgrade {}", node.dir.display()))?);
+            replicas.extend(
+                replica
+                    .with_context(|| format!("cannot upgrade {}", node.dir.first().display()))?,
+            );
         }
         for path in copies {
             let copy = read_copy(path).with_context(|| format!("cannot use {}", path.display()))?;
@@ -78,7 +80,7 @@ impl Upgrade {
 /// Adds what a node's directory shows to `evidence`, and returns it if it is still to be converted.
 async fn survey(config: &Config, evidence: &mut Evidence) -> Result<Option<Replica<Marked>>> {
     let (pool, node) = (config.load_key()?.pool_id(), config.id);
-    let found = FlashDir::open_at_any_stage(&config.dir, pool, node)?;
+    let found = FlashDir::open_at_any_stage(config.dir.first(), pool, node)?;
     let Some((dir, Some(stage))) = found else {
         evidence.empty.insert(node);
         return Ok(None);

@@ -45,8 +45,10 @@ pub fn run(target: &Target, config: Option<&Path>) -> Result<()> {
     let budget = Size(nodes.iter().map(|node| node.memory.0).fold(0, u64::saturating_add));
     findings.push(("overcommit", machine::overcommit(budget)));
     if let Some(first) = nodes.first() {
-        findings.push(("direct I/O", node::direct_io(&first.dir)));
-        findings.push(("free flash", node::free_flash(&first.dir)));
+        for dir in first.dir.all() {
+            findings.push(("direct I/O", node::direct_io(dir)));
+            findings.push(("free flash", node::free_flash(dir)));
+        }
         findings.push(("memory", node::memory(&nodes, budget, stand_ins.is_some())));
         if stand_ins.is_none() {
             findings.extend(slurm::memory(budget).map(|finding| ("Slurm", finding)));

@@ -52,7 +52,7 @@ fn lock_file(pool_id: PoolId, trusted: [u32; 2]) -> Result<Option<OwnedFd>> {
 fn check_none_runs(pool: &StandIns, pool_id: PoolId, trusted: [u32; 2]) -> Result<()> {
     let is_twin = |other: &Config| {
         pool.nodes.iter().any(|node| node.address == other.address)
-            && pool.nodes.iter().all(|node| node.dir != other.dir)
+            && pool.nodes.iter().all(|node| node.dir.first() != other.dir.first())
             && other.load_key().is_ok_and(|key| key.pool_id() == pool_id)
     };
     let copies = fs::read_dir("/proc")
@@ -65,7 +65,7 @@ fn check_none_runs(pool: &StandIns, pool_id: PoolId, trusted: [u32; 2]) -> Resul
     match copies {
         Some(copies) => bail!(
             "a copy of this pool is running in {}, and the two would destroy each other's data; stop it with `saltpan down` first",
-            copies.dir.with_file_name("").display()
+            copies.dir.first().with_file_name("").display()
         ),
         None => Ok(()),
     }

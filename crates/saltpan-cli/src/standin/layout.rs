@@ -111,7 +111,7 @@ impl StandIns {
     /// Writes a node's configuration if it has changed, with paths that let the pool be moved.
     pub fn save(&self, node: &Config) -> Result<()> {
         let mut portable = node.clone();
-        for path in [&mut portable.dir, &mut portable.key, &mut portable.socket] {
+        for path in portable.paths_mut() {
             if let Ok(inside) = path.strip_prefix(&self.dir) {
                 *path = Path::new("..").join(inside);
             }
@@ -162,7 +162,7 @@ impl StandIns {
 pub fn node_config(dir: &Path, id: NodeId, like: &Config) -> Config {
     Config {
         id,
-        dir: dir.join(format!("node-{id}")),
+        dir: saltpan_node::Dirs::One(dir.join(format!("node-{id}"))),
         key: dir.join(KEY),
         socket: dir.join(format!("run/node-{id}.sock")),
         listen: None,

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use saltpan_node::{Config, FlashDir};
+use saltpan_node::{Config, Drives};
 use saltpan_proto::directory::RESTART_GRACE;
 use saltpan_proto::recovery::Resume;
 use saltpan_proto::{NodeId, PoolId, Size};
@@ -113,7 +113,7 @@ fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
     for node in pool.nodes.iter_mut().filter(|node| args.node.is_none_or(|only| only == node.id)) {
         let wanted = args.applied_to(node)?;
         if !process::is_staying(node) {
-            FlashDir::check(&node.dir, pool_id, node.id)?;
+            Drives::check(node, pool_id)?;
             stopped.push(node.id);
             *node = wanted;
             node.repair_grace_s.get_or_insert(RESTART_GRACE.as_secs() as u32);

@@ -188,6 +188,10 @@ impl Report {
             "with shards that are damaged, unreadable or deleted: repair replaces them; look at the disk",
         );
         complain(
+            &|node| node.counter("flash_drives_failed") > 0,
+            "with a failed drive, which its log names: repair replaces its shards; replace the drive and restart the node",
+        );
+        complain(
             &|node| node.counter("key_file_unusable") > 0,
             "with a key file that a restart could not use: copy it from another machine",
         );

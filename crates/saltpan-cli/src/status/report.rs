@@ -182,7 +182,7 @@ impl Report {
             if node.answering && !presence.running && node.pid != presence.pid {
                 continue;
             }
-            (node.pid, node.dir) = (presence.pid, Some(config.dir.display().to_string()));
+            (node.pid, node.dir) = (presence.pid, Some(config.dir.first().display().to_string()));
             if !presence.running && node.state != NodeState::Drained {
                 (node.state, node.voter, node.leader) = (NodeState::Down, false, false);
             }

@@ -3,6 +3,7 @@
 
 mod behaviour;
 mod crashes;
+mod drives;
 mod faults;
 mod parts;
 mod real;

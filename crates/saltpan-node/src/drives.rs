@@ -1,0 +1,87 @@
+//! All the directories of a node, one on each of its drives.
+
+use std::io;
+
+use anyhow::{Result, ensure};
+use rustix::io::Errno;
+use saltpan_flash::DriveConfig;
+use saltpan_proto::PoolId;
+use saltpan_runtime::Metrics;
+
+use crate::config::Config;
+use crate::flash_dir::{FlashDir, SHARDS};
+
+/// What a file system says once its drive has failed or gone. Any other error is for the operator to fix.
+const DRIVE_FAILURES: [Errno; 6] =
+    [Errno::IO, Errno::ROFS, Errno::NODEV, Errno::NXIO, Errno::UCLEAN, Errno::BADMSG];
+
+/// A node's directories, which no other process can claim while this lives.
+pub struct Drives {
+    /// The first of `dir`, and those of the others that work.
+    dirs: Vec<FlashDir>,
+    failed: usize,
+}
+
+impl Drives {
+    /// Turns down directories that are in use, someone else's, or in the wrong order. Changes nothing.
+    pub fn check(config: &Config, pool: PoolId) -> Result<()> {
+        config.dir.check_apart()?;
+        FlashDir::open_unchanged(config.dir.first(), pool, config.id)?;
+        for path in &config.dir.all()[1..] {
+            match FlashDir::open_unchanged(path, pool, config.id) {
+                Err(error) if is_drive_failure(&error) => {}
+                opened => ensure!(
+                    !opened?.is_some_and(|dir| dir.has_replica()),
+                    "{} has this node's range directory; make it the first of `dir`",
+                    path.display()
+                ),
+            }
+        }
+        Ok(())
+    }
+
+    /// Claims them all. A node cannot run without the first, but leaves out any other that has failed.
+    pub(crate) fn claim(config: &Config, pool: PoolId) -> Result<Self> {
+        let mut dirs = vec![FlashDir::claim(config.dir.first(), pool, config.id)?];
+        for path in &config.dir.all()[1..] {
+            match FlashDir::claim_with(path, pool, config.id, &[SHARDS]) {
+                Err(error) if is_drive_failure(&error) => {
+                    tracing::error!(
+                        "{error:#}; going on without it, and its shards will be replaced"
+                    );
+                }
+                claimed => dirs.push(claimed?),
+            }
+        }
+        Ok(Self { failed: config.dir.all().len() - dirs.len(), dirs })
+    }
+
+    pub(crate) fn first(&self) -> &FlashDir {
+        &self.dirs[0]
+    }
+
+    /// Their folders of shards. Directories on one file system share its size.
+    pub(crate) fn for_store(&self, metrics: &Metrics) -> Result<Vec<DriveConfig>> {
+        metrics.counter("flash_drives_failed").set(self.failed as u64);
+        let devices = self.dirs.iter().map(FlashDir::device).collect::<Result<Vec<_>>>()?;
+        let open = |(dir, device): (&FlashDir, &u64)| {
+            let sharers = devices.iter().filter(|&other| other == device).count() as u64;
+            Ok(DriveConfig {
+                name: dir.path().display().to_string(),
+                disk: dir.disk(SHARDS, metrics)?,
+                size_bytes: dir.file_system_bytes()? / sharers,
+            })
+        };
+        self.dirs.iter().zip(&devices).map(open).collect()
+    }
+
+    /// What is left of `bytes` without the drives that were left out, whose sizes are not known.
+    pub(crate) fn usable_share(&self, bytes: u64) -> u64 {
+        bytes - bytes / (self.dirs.len() + self.failed) as u64 * self.failed as u64
+    }
+}
+
+fn is_drive_failure(error: &anyhow::Error) -> bool {
+    let errno = error.downcast_ref::<io::Error>().and_then(Errno::from_io_error);
+    errno.is_some_and(|errno| DRIVE_FAILURES.contains(&errno))
+}

@@ -1,0 +1,99 @@
+"""Nodes with several drives, of which some are lost."""
+
+import json
+import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from standins import MIB, StandIns, noise, running, wait_until
+
+SIZES = [7 * MIB, 5, 200_000, 4096] * 3
+
+
+def drives_of(nodes: StandIns, node: int) -> list[Path]:
+    return [nodes.dir / f"node-{node}{suffix}" for suffix in ("", "b", "c")]
+
+
+def set_dir(nodes: StandIns, node: int, value: object) -> None:
+    config = nodes.dir / "conf" / f"node-{node}.toml"
+    line = f"dir = {json.dumps(value, default=str)}"
+    config.write_text(re.sub(r"(?m)^dir = .*$", line, config.read_text()))
+
+
+def fill(nodes: StandIns, seed: int) -> None:
+    pool = nodes.connect(0)
+    for number, size in enumerate(SIZES):
+        pool.create(f"a{seed}-{number}", size, "u1")[:] = noise([seed, number], size)
+
+
+def check(nodes: StandIns, seed: int) -> None:
+    pool = nodes.connect(1)
+    for number, size in enumerate(SIZES):
+        assert np.array_equal(pool.open(f"a{seed}-{number}")[:], noise([seed, number], size))
+
+
+def test_drives_that_are_lost_under_load_are_repaired_and_their_nodes_go_on():
+    with running(5) as nodes:
+        fill(nodes, 0)
+        nodes.command("down")
+        for node in range(5):
+            set_dir(nodes, node, drives_of(nodes, node))
+        nodes.up()
+        fill(nodes, 1)
+        assert all(any(drive.glob("shards/bulk-*")) for drive in drives_of(nodes, 1))
+
+        pids = nodes.counters("pid")
+        with ThreadPoolExecutor() as threads:
+            writing = threads.submit(fill, nodes, 2)
+            for node in (1, 2):
+                gone = drives_of(nodes, node)[node].rename(nodes.dir / f"gone-{node}")
+                for slab in gone.glob("shards/*.slab"):
+                    slab.write_bytes(b"")
+            writing.result()
+        wait_until(lambda: nodes.total("flash_drives_failed") == 2, "both failures")
+        assert "with a failed drive" in nodes.command("status", check=False).stdout
+        fill(nodes, 3)
+        wait_until(lambda: not nodes.total("quarantined_shards"), "the shards to be replaced")
+        wait_until(lambda: not nodes.status()["under_protected_bytes"], "repair")
+        assert nodes.counters("pid") == pids
+
+        # With two nodes wiped, every remaining shard is needed. Node 1 gets a new drive.
+        nodes.command("down")
+        set_dir(nodes, 2, drives_of(nodes, 2)[:2])
+        for drive in drives_of(nodes, 3) + drives_of(nodes, 4):
+            shutil.rmtree(drive)
+        nodes.up()
+        nodes.wait_for_health()
+        # A node also does without its first drive, and the replica on it.
+        nodes.kill(0)
+        set_dir(nodes, 0, drives_of(nodes, 0)[1:])
+        nodes.up()
+        nodes.wait_for_health()
+        for seed in range(4):
+            check(nodes, seed)
+
+
+def test_a_list_of_drives_that_makes_no_sense_is_refused_and_loses_nothing():
+    with running(3) as nodes:
+        fill(nodes, 0)
+        nodes.command("down")
+        first, second, link = drives_of(nodes, 0)
+        link.symlink_to(first)
+        for value, complaint in [
+            ([], "from 1 to 64"),
+            (5, "a list of paths"),
+            ([first, first], "overlap"),
+            ([first, first / "more"], "overlap"),
+            ([first, link], "overlap"),
+            ([second, first], "make it the first"),
+            ([first, drives_of(nodes, 1)[0]], "belongs to node 1"),
+            ([first, nodes.dir / "log"], "not a node's"),
+        ]:
+            set_dir(nodes, 0, value)
+            assert complaint in nodes.command("up", check=False).stderr
+        set_dir(nodes, 0, [first])
+        nodes.up()
+        check(nodes, 0)
