@@ -26,8 +26,7 @@ Only the chosen designs were built. The others were set aside by reasoning, and 
 - **A large batch is published over several entries.** A new attempt may read the checkpoint before the old attempt's last commit shows. So each commit also expects the checkpoint's bytes to be those that it read.
 - **`state["total"] = 0` before a loop** would wipe the restored total. The state is restored again on reaching each loop that has committed a step.
 - **`total = state["total"] = np.zeros(3)`** would then be cut off from the state, so values are restored in place. But `state["c"] = start`, which a step replaces, must leave `start` alone. The commit records which objects the steps kept.
-- **`x = state["x"]` before a loop that changes `x`** can mean the running value or the first one, and nothing tells which. It gets the running one, since that is how k-means is written. A read of an array there likewise sees the newest version.
-  A program that wants the first value must save it in an earlier step. Exact replay would have to keep a version of every array for each loop.
+- **`x = state["x"]` before a loop that changes `x`** can mean the running value or the first one, and nothing tells which. See [overtaken reads](overtaken-reads.md).
 
 ## What failed
 

@@ -8,7 +8,7 @@ from saltpan import _native
 
 @contextlib.contextmanager
 def repeatable() -> Iterator[None]:
-    """The changes in this block do no harm if they are made twice."""
+    """This block's changes do no harm if they are made twice, and its reads may see later steps."""
     _native.set_repeatable(True)
     try:
         yield

@@ -11,6 +11,8 @@ from typing import Any
 
 import numpy as np
 
+from saltpan._watched_dict import WatchedDict
+
 _Path = tuple[Any, ...]
 _MAX_DEPTH = 4
 
@@ -23,7 +25,7 @@ class State:
     """
 
     def __init__(self, saved: bytes | None) -> None:
-        self.values: dict[Any, Any] = {}
+        self.values = WatchedDict(lambda key, value: self._saved.get((key,), self) is value)
         self._loops = 0
         self._given: dict[_Path, tuple[Any, int]] = {}
         """The objects that the program put in outside the steps, and before which loop."""
@@ -36,21 +38,24 @@ class State:
     def enter_loop(self) -> None:
         """Note the objects that the steps start from."""
         self._loops += 1
-        for path, value in _objects(self.values).items():
+        for path, value in _objects(self.values.plain()).items():
             if self._saved.get(path) is not value:
                 self._given[path] = value, self._loops
 
     def dumps(self) -> bytes:
         """What to commit."""
-        self._saved = _objects(self.values)
+        self.values.report_changes()
+        self._saved = _objects(self.values.plain())
         origins = {path: self._origin(path, self._saved.get(path)) for path in self._given}
-        return pickle.dumps((self.values, origins))
+        return pickle.dumps((self.values.plain(), origins))
 
     def restore(self, saved: bytes | None) -> None:
         """Go back to what was committed."""
         values, self._origins = pickle.loads(saved) if saved else ({}, {})
-        self._put_back(self.values, values, ())
-        self._saved = _objects(self.values)
+        values = self._put_back(self.values.plain(), values, ())
+        self.values.clear()
+        self.values.update(values)
+        self._saved = _objects(values)
 
     def _origin(self, path: _Path, value: Any) -> int | None:
         given, loop = self._given.get(path, (None, None))

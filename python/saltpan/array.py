@@ -67,6 +67,7 @@ class Array(Node[_native.ArrayInfo]):
     @property
     def shape(self) -> tuple[int, ...]:
         """Its newest shape: appends grow axis 0. In a snapshot, the shape that it had then."""
+        _native.admit_length_read(self._id, self.name, self.version)
         return tuple(self._describe().shape)
 
     @property
@@ -290,7 +291,7 @@ class Array(Node[_native.ArrayInfo]):
         if self.version is not None:
             notes += f", at version {self.version}"
         try:
-            shape = self.shape
+            shape = tuple(self._describe().shape)
         except Error as error:
             return f"<saltpan.Array {self.name!r} {self.dtype}{notes}: {error}>"
         size = format_bytes(math.prod(shape) * self.dtype.itemsize)

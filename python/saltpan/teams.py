@@ -65,7 +65,8 @@ class Team:
         """This rank's own dict, of up to 1 MiB pickled. It is committed with each step.
 
         After a restart it holds what was last committed: from the start, and again on reaching each
-        loop that has committed a step.
+        loop that has committed a step. So a key that one step sets and a later loop changes may be
+        read between the two only inside `repeatable`.
         """
         return self._state.values
 
@@ -129,7 +130,8 @@ class Team:
     def repeatable(self) -> AbstractContextManager[None]:
         """Allow writes and changes to the catalog that are no part of a step. Give it to `with`.
 
-        A restart makes them again, so they must do no harm the second time.
+        A restart makes them again, so they must do no harm the second time. Reads in the block may
+        then see what later steps have committed, where other such reads raise `NotRepeatable`.
         """
         return repeatable()
 

@@ -406,8 +406,9 @@ contains
     type(saltpan_range), intent(in) :: range
     integer, intent(in) :: dim
     integer(int64), intent(in), optional :: first, last, step
-    integer :: axis
-    axis = size(saltpan_shape(saltpan_array(range%c%array))) + 1 - dim
+    integer(c_int) :: axes, axis
+    call check(c_shape(range%c%array, axes))
+    axis = axes + 1 - dim
     if (dim < 1 .or. axis < 1 .or. axis > indexed_axes) &
       call fail("only one of an array's last 8 dimensions can be narrowed")
     if (present(step)) then

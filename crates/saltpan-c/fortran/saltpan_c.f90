@@ -163,7 +163,7 @@ module saltpan_c
       import
       type(c_ptr), value :: array
       integer(c_int) :: axes
-      integer(c_int64_t) :: shape(*)
+      integer(c_int64_t), optional :: shape(*)
     end function
 
     type(c_ptr) function c_dtype(array) &

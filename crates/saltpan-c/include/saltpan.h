@@ -38,7 +38,7 @@ typedef enum {
     SALTPAN_BAD_INDEX = 10, /* An index lies outside the array. */
     SALTPAN_BAD_VALUE = 11, /* Any other bad argument. */
     SALTPAN_TEAM_BROKEN = 12,   /* A rank or its node is gone, or the ranks disagree: exit. */
-    SALTPAN_NOT_REPEATABLE = 13 /* A restart of the job would make this change twice. */
+    SALTPAN_NOT_REPEATABLE = 13 /* A restart of the job would not repeat this call safely. */
 } saltpan_status;
 
 /* One line about this thread's last failure. Valid until its next failure. */
@@ -331,7 +331,9 @@ saltpan_status saltpan_set_state(saltpan_team *team, const char *key, const void
 saltpan_status saltpan_get_state(saltpan_team *team, const char *key, void *data, size_t bytes,
                                  int *found);
 
-/* Between these, changes need be no part of a step. They must do no harm if they are made twice. */
+/* Between these, changes need be no part of a step. They must do no harm if they are made twice.
+ * After a restart, reads may see what later steps have changed; other such reads outside the steps,
+ * of arrays, shapes or state, are SALTPAN_NOT_REPEATABLE. */
 void saltpan_begin_repeatable(saltpan_team *team);
 void saltpan_end_repeatable(saltpan_team *team);
 

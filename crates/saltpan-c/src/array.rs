@@ -160,9 +160,12 @@ unsafe extern "C" fn saltpan_shape(
     shape: *mut i64,
 ) -> c_int {
     status(|| {
-        let spec = &required(array, "array")?.info.spec;
+        let info = &required(array, "array")?.info;
+        if !shape.is_null() {
+            saltpan_client::team::admit_length_read(info.id, &info.spec.name, None)?;
+        }
         // SAFETY: the header's contract.
-        unsafe { give_shape(axes, shape, &spec.shape) };
+        unsafe { give_shape(axes, shape, &info.spec.shape) };
         Ok(())
     })
 }

@@ -178,7 +178,7 @@ unsafe extern "C" fn saltpan_get_state(
     status(|| {
         // SAFETY: the header's contract.
         let (key, data) = unsafe { (text(key, "key")?, buffer(data, product(bytes, 1)?, "data")?) };
-        let value = required(team, "team")?.with_state(|state| state.get(key).cloned())?;
+        let value = required(team, "team")?.state_value(key)?;
         if let Some(kept) = value.as_ref().map(Vec::len).filter(|&kept| kept != bytes) {
             return Err(Error::BadValue(format!(
                 "the state {key:?} has {kept} bytes, not {bytes}"

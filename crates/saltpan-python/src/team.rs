@@ -3,6 +3,7 @@
 use pyo3::exceptions::{PyOverflowError, PyValueError};
 use pyo3::prelude::*;
 use saltpan_client::team::{self, Element, Number, Reduction};
+use saltpan_client::{ArrayId, Version};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 
 use crate::call::{finishing, waiting};
@@ -112,4 +113,22 @@ impl Team {
 #[pyfunction]
 pub fn set_repeatable(is_entering: bool) {
     if is_entering { team::begin_repeatable() } else { team::end_repeatable() }
+}
+
+/// The program asks for an array's length.
+#[pyfunction]
+pub fn admit_length_read(py: Python<'_>, array: u64, name: &str, at: Option<u64>) -> PyResult<()> {
+    finishing(py, || team::admit_length_read(ArrayId(array), name, at.map(Version)))
+}
+
+/// The program looks up a key of its state that a step has set, or that has no value.
+#[pyfunction]
+pub fn admit_key_read(py: Python<'_>, key: &str, is_set: bool) -> PyResult<bool> {
+    finishing(py, || team::admit_key_read(key, is_set))
+}
+
+/// The open step changes a key of the state.
+#[pyfunction]
+pub fn note_key_change(key: &str) {
+    team::note_key_change(key);
 }

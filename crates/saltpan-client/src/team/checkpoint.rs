@@ -1,13 +1,14 @@
-//! The bytes of a job's record: its progress, and the state of each rank.
+//! The bytes of a job's record: its progress, its reads outside the steps, and the state of each rank.
 //!
 //! They are little-endian `u64`s: the three counts of [`Progress`], and then the offset and the length
-//! of each rank's state. The states follow. All zeros is a job that has committed nothing.
+//! of the reads and of each rank's state, which follow. All zeros is a job that has committed nothing.
 
 use std::collections::BTreeMap;
 
 use saltpan_proto::codec;
 use saltpan_proto::team::Progress;
 
+use super::overtaking::PastReads;
 use crate::{
     ArrayId, Axis, BeginOptions, Declared, Error, Hints, Index, Intent, Pool, Result, Transaction,
     TxnId, Version,
@@ -23,7 +24,7 @@ const ENTRY_BYTES: u64 = 16;
 
 /// The size of the array. Only what is written takes room.
 pub(super) fn capacity_bytes(ranks: u32) -> u64 {
-    HEAD_BYTES + u64::from(ranks) * (ENTRY_BYTES + MAX_STATE_BYTES as u64)
+    HEAD_BYTES + (u64::from(ranks) + 1) * (ENTRY_BYTES + MAX_STATE_BYTES as u64)
 }
 
 /// Adds a checkpoint to a step's batch, given each rank's encoded state.
@@ -31,8 +32,11 @@ pub(super) fn stage(
     pool: &Pool,
     (array, batch): (ArrayId, TxnId),
     progress: Progress,
+    reads: &PastReads,
     states: &[&[u8]],
 ) -> Result<()> {
+    let reads = codec::encode(reads);
+    let states = &[&[&reads[..]], states].concat();
     let mut words = vec![progress.loops, progress.steps, progress.total_steps];
     let mut end = HEAD_BYTES + ENTRY_BYTES * states.len() as u64;
     for state in states {
@@ -68,13 +72,21 @@ impl Checkpoint {
     }
 
     pub fn state(&self, rank: u32) -> Result<State> {
-        let [start, len] = self.words(HEAD_BYTES + ENTRY_BYTES * u64::from(rank))?;
+        self.entry(u64::from(rank) + 1)
+    }
+
+    pub fn reads(&self) -> Result<PastReads> {
+        self.entry(0)
+    }
+
+    fn entry<T: Default + serde::de::DeserializeOwned>(&self, number: u64) -> Result<T> {
+        let [start, len] = self.words(HEAD_BYTES + ENTRY_BYTES * number)?;
         if len > MAX_STATE_BYTES as u64 {
             return Err(Error::BadValue("the job's record has been overwritten".into()));
         }
         let mut bytes = vec![0; len as usize];
         self.0.read_into(0, start, &mut bytes)?;
-        if bytes.is_empty() { Ok(State::new()) } else { codec::decode(&bytes) }
+        if bytes.is_empty() { Ok(T::default()) } else { codec::decode(&bytes) }
     }
 
     fn words<const N: usize>(&self, at: u64) -> Result<[u64; N]> {

@@ -56,6 +56,11 @@ pub(super) fn fence() -> Option<Fence> {
     Some(Fence { pool, record, version, is_restart: is_restart != 0 })
 }
 
+/// Whether a launcher or Slurm may start this process's job again.
+pub(super) fn may_restart() -> bool {
+    fence().is_some() || text("SLURM_JOB_ID").is_some()
+}
+
 impl Origin {
     pub fn of_this_process() -> Result<Self> {
         if let (Some(key), Some(fence)) = (text("SALTPAN_TEAM"), fence()) {

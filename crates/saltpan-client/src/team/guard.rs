@@ -11,13 +11,13 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use saltpan_proto::team::{Break, Note, TeamCall};
 
 use super::channel::call_while_alive;
-use super::environment;
 use super::record::Fence;
+use super::{environment, overtaking};
 use crate::per_process::PerProcess;
 use crate::session::Session;
 use crate::{
-    ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Pool, Reason, Result, Revision,
-    Transaction, TxnId, lock,
+    ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Pool, Reason, Result,
+    Revision, Transaction, TxnId, Version, lock,
 };
 
 // These are atomic, so that a forked child inherits the rules and no lock.
@@ -56,8 +56,8 @@ fn digest(batch: TxnId) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(batch) | 1
 }
 
-/// Until [`end_repeatable`], the program vouches that its changes do no harm if they are made twice.
-/// It applies to all threads, and may be nested.
+/// Until [`end_repeatable`], the program vouches that its changes do no harm if they are made twice,
+/// and that its reads may see later steps then. It applies to all threads, and may be nested.
 pub fn begin_repeatable() {
     REPEATABLE_DEPTH.fetch_add(1, SeqCst);
 }
@@ -114,6 +114,32 @@ fn admit(what: &str) -> Result<()> {
     Ok(())
 }
 
+/// Whether a restart could repeat a read that is made now, with no leave to see newer values. A
+/// version from before this attempt was chosen by the program, which chooses it again.
+fn watches_reads(at: Option<Version>) -> bool {
+    static MAY_RESTART: PerProcess<bool> = PerProcess::new();
+    STEP.load(SeqCst) == 0
+        && REPEATABLE_DEPTH.load(SeqCst) == 0
+        && !IS_EXEMPT.get()
+        && *MAY_RESTART.get(|_| true, environment::may_restart)
+        && at.zip(any_fence()).is_none_or(|(at, fence)| at >= fence.version)
+}
+
+/// The program asks for an array's length. Fails if a restart has made that a later one.
+pub fn admit_length_read(array: ArrayId, name: &str, at: Option<Version>) -> Result<()> {
+    if watches_reads(at) { overtaking::note_length_read(array, name) } else { Ok(()) }
+}
+
+/// The program looks up a key of its state that a step has set, or that has no value. Fails if a
+/// restart has made that a later one. Gives whether the key's next change must be noted.
+pub fn admit_key_read(key: &str, is_set: bool) -> Result<bool> {
+    if watches_reads(None) {
+        overtaking::note_key_read(key, is_set).map(|()| true)
+    } else {
+        Ok(false)
+    }
+}
+
 fn any_fence() -> Option<Fence> {
     static INHERITED: PerProcess<Option<Fence>> = PerProcess::new();
     FENCE.get().copied().or(*INHERITED.get(|_| true, environment::fence))
@@ -138,12 +164,22 @@ pub(crate) fn begin(
     if options.batch.is_some_and(|batch| digest(batch) == STEP.load(SeqCst)) {
         let txn = call(options).map_err(explain)?;
         local().writers.extend(writes.then_some((txn.id(), Writer::PartOfStep)));
+        for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
+            overtaking::note_range_in_step(&range.intent, opened);
+        }
         return Ok(txn);
     }
-    if writes {
-        admit("write")?;
+    if !writes {
+        let txn = call(options).map_err(report)?;
+        if watches_reads(options.at) {
+            for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
+                overtaking::note_range_read(&range.intent, opened)?;
+            }
+        }
+        return Ok(txn);
     }
-    if !writes || options.batch.is_some() || fence(pool).is_none() {
+    admit("write")?;
+    if options.batch.is_some() || fence(pool).is_none() {
         return call(options).map_err(report);
     }
     call(BeginOptions { may_defer_lock: false, ..options })

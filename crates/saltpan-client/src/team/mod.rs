@@ -3,13 +3,14 @@
 //! A step is a batch. Rank 0 commits it together with a `checkpoint`: the job's progress and every
 //! rank's state. That commit is conditional on the job's `record`, which a launcher changes before it
 //! starts the ranks again. So the ranks of an earlier attempt can commit nothing. The `guard` refuses
-//! what a restart would do twice.
+//! what a restart would do twice, and reads that it would answer otherwise (`overtaking`).
 
 mod channel;
 mod checkpoint;
 mod environment;
 mod exit;
 pub(crate) mod guard;
+mod overtaking;
 pub mod record;
 mod steps;
 
@@ -23,7 +24,8 @@ use self::channel::Channel;
 pub use self::checkpoint::{MAX_STATE_BYTES, State};
 use self::environment::Origin;
 pub use self::environment::{rank_variables, slurm_step};
-pub use self::guard::{begin_repeatable, end_repeatable};
+pub use self::guard::{admit_key_read, admit_length_read, begin_repeatable, end_repeatable};
+pub use self::overtaking::note_key_change;
 pub use self::steps::Step;
 use self::steps::Steps;
 use crate::per_process::PerProcess;
@@ -123,6 +125,11 @@ impl Team {
         let (channel, steps) = &mut *self.calls()?;
         steps.leave_loop(channel);
         Ok(())
+    }
+
+    /// The value that a key of this rank's state has, if any.
+    pub fn state_value(&self, key: &str) -> Result<Option<Vec<u8>>> {
+        self.calls()?.1.value(key)
     }
 
     /// Reads or changes what this rank commits with each step.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::channel::Channel;
 use super::checkpoint::{self, Checkpoint, MAX_STATE_BYTES, State};
 use super::environment::Keeping;
+use super::overtaking::{self, Report, Watch};
 use super::record::{self, Fence};
 use super::{exit, guard};
 use crate::interrupt::WaitLimit;
@@ -47,6 +48,7 @@ struct Vote {
     place: (u64, u64, Progress),
     finishes: bool,
     state: Vec<u8>,
+    report: Report,
 }
 
 pub(super) struct Steps {
@@ -62,6 +64,7 @@ pub(super) struct Steps {
     count: u64,
     /// Rank 0 has the open step's.
     batch: Option<Transaction>,
+    watch: Watch,
 }
 
 impl Steps {
@@ -77,6 +80,7 @@ impl Steps {
             loops: 0,
             count: 0,
             batch: None,
+            watch: Watch::default(),
         };
         if may_have_run {
             steps.open_record(channel)?;
@@ -99,12 +103,23 @@ impl Steps {
         guard::set_fence(fence);
         let mut version = fence.version;
         if fence.is_restart {
-            let checkpoint = Checkpoint::open(&channel.pool()?, fence.record)?;
+            let pool = channel.pool()?;
+            let checkpoint = guard::exempt(|| Checkpoint::open(&pool, fence.record))?;
             (self.progress, version) = (checkpoint.progress()?, checkpoint.version());
             self.committed_state = checkpoint.state(channel.rank)?;
+            self.watch = overtaking::restore(checkpoint.reads()?, self.progress)?;
         }
         self.fence = Some((fence, version));
         Ok(())
+    }
+
+    /// The value of a key of the state, for the program.
+    pub fn value(&self, key: &str) -> Result<Option<Vec<u8>>> {
+        let value = self.state.get(key);
+        if value == self.committed_state.get(key) {
+            guard::admit_key_read(&format!("{key:?}"), value.is_some())?;
+        }
+        Ok(value.cloned())
     }
 
     pub fn begin_loop(&mut self, channel: &mut Channel, count: u64) -> Result<bool> {
@@ -126,6 +141,7 @@ impl Steps {
             self.state = self.committed_state.clone();
         }
         (self.loops, self.count) = (self.loops + u64::from(count > 0), count);
+        overtaking::set_loops(self.loops);
         self.position = if is_over { Position::Ended } else { Position::Entered };
         Ok(has_run)
     }
@@ -221,11 +237,13 @@ impl Steps {
                 "a rank's state may take 1 MiB; keep larger things in an array".into()
             }
             _ => {
-                return Ok(Vote {
-                    place: (self.loops, self.count, self.progress),
-                    finishes,
-                    state,
-                });
+                for (key, value) in &self.committed_state {
+                    if self.state.get(key) != Some(value) {
+                        overtaking::note_key_change(&format!("{key:?}"));
+                    }
+                }
+                let place = (self.loops, self.count, self.progress);
+                return Ok(Vote { place, finishes, state, report: Report::take() });
             }
         };
         Err(Error::BadValue(problem))
@@ -239,6 +257,8 @@ impl Steps {
                 votes[0].place.1, votes[rank].place.1
             )));
         }
+        let reports = Vec::from_iter(votes.iter().map(|vote| &vote.report));
+        self.watch.hear(self.loops - 1, &reports)?;
         let (mut progress, mut is_over) = (self.progress, false);
         if let Some(batch) = self.batch.take() {
             (progress.steps, progress.total_steps) = (progress.steps + 1, progress.total_steps + 1);
@@ -270,7 +290,13 @@ impl Steps {
         let mut revision = None;
         if let Some((fence, seen)) = self.fence {
             let states = Vec::from_iter(votes.iter().map(|vote| &vote.state[..]));
-            checkpoint::stage(pool, (fence.record, batch.id()), progress, &states)?;
+            checkpoint::stage(
+                pool,
+                (fence.record, batch.id()),
+                progress,
+                &self.watch.past,
+                &states,
+            )?;
             // The last attempt's last commit may have been decided before the restart, and have
             // become visible only after this attempt read the checkpoint.
             let expected = vec![Expected { bytes: Some(seen), ..fence.condition() }];

@@ -1,0 +1,233 @@
+//! Reads outside the steps that a later step overtakes, by changing what they read.
+//!
+//! After a restart such a read would give the newer value. A program may want that, to carry on from
+//! it, or may want the first, as a constant. Its calls do not say which. So ranks tell rank 0 what they
+//! read outside the steps and what their steps change, the checkpoint keeps where the two meet, and a
+//! restart refuses those reads.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
+
+use rangemap::{RangeMap, RangeSet};
+use saltpan_proto::codec;
+use saltpan_proto::team::Progress;
+use serde::{Deserialize, Serialize};
+
+use crate::per_process::PerProcess;
+use crate::{ArrayId, Axis, Intent, Opened, Reason, Result, lock};
+
+/// Stands for an array's length, and for all of a key's value.
+const WHOLE: Range<u64> = u64::MAX - 1..u64::MAX;
+/// Beyond this many spans of one array, a rank reports one that covers them all.
+const MAX_SPANS: usize = 256;
+
+/// What a job may read and change.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Subject {
+    /// An array.
+    Array(ArrayId),
+    /// A key of the ranks' state.
+    Key(String),
+}
+
+/// What the checkpoint keeps. Each subject has the number of loops before its latest such read.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct PastReads {
+    overtaken: BTreeMap<Subject, u64>,
+    /// Keys that were read after a step had set them. A restart finds other keys set too.
+    keys: BTreeMap<Subject, u64>,
+}
+
+type Spans = BTreeMap<Subject, RangeSet<u64>>;
+type SentSpans = Vec<(Subject, Vec<Range<u64>>)>;
+
+/// What this process has done since its last vote.
+#[derive(Default)]
+struct Local {
+    reads: Spans,
+    names: BTreeMap<Subject, String>,
+    changes: Spans,
+    /// How many loops it has entered.
+    loops: u64,
+    /// As the checkpoint had it when the process joined.
+    overtaken: BTreeMap<Subject, u64>,
+    /// How many loops had committed a step by then.
+    begun_loops: u64,
+}
+
+fn local() -> MutexGuard<'static, Local> {
+    static LOCAL: PerProcess<Mutex<Local>> = PerProcess::new();
+    lock(LOCAL.get(|_| true, Mutex::default))
+}
+
+impl Local {
+    fn check(&self, subject: &Subject, name: &str) -> Result<()> {
+        match self.overtaken.get(subject).is_some_and(|&loops| self.loops <= loops) {
+            true => Err(Reason::NotRepeatable.error(advice(subject, name))),
+            false => Ok(()),
+        }
+    }
+}
+
+fn advice(subject: &Subject, name: &str) -> String {
+    let what = match subject {
+        Subject::Array(_) => format!("the array {name:?}"),
+        Subject::Key(key) => format!("the state's key {key}"),
+    };
+    format!(
+        "the job cannot be restarted, because it reads {what} outside its steps and a later step \
+         changes that; read it inside `team.repeatable()` if the newest value will do, or else in a \
+         step, such as `team.once()`, that keeps what you need in `team.state`"
+    )
+}
+
+fn add(all: &mut Spans, subject: Subject, span: Range<u64>) {
+    if span.is_empty() {
+        return;
+    }
+    let spans = all.entry(subject).or_default();
+    spans.insert(span);
+    if spans.len() > MAX_SPANS
+        && let Some((first, last)) = spans.first().zip(spans.last())
+    {
+        spans.insert(first.start..last.end);
+    }
+}
+
+fn note_spans_read(subject: Subject, name: &str, spans: &[Range<u64>]) -> Result<()> {
+    let mut local = local();
+    local.check(&subject, name)?;
+    spans.iter().for_each(|span| add(&mut local.reads, subject.clone(), span.clone()));
+    local.names.entry(subject).or_insert_with(|| name.into());
+    Ok(())
+}
+
+/// A range is read outside the steps.
+pub(super) fn note_range_read(intent: &Intent, opened: &Opened) -> Result<()> {
+    let (Intent::Read(index) | Intent::Update(index)) = intent else { return Ok(()) };
+    let rows = opened.array.spec.shape.first().map_or(0, |&rows| rows as i64);
+    let follows_length = match index.0.first().copied().unwrap_or(Axis::ALL) {
+        Axis::At(row) => row < 0,
+        Axis::Slice { start, stop, .. } => {
+            start.is_some_and(|row| row < 0) || !stop.is_some_and(|row| (0..=rows).contains(&row))
+        }
+    };
+    let spans = [opened.selection.span(), if follows_length { WHOLE } else { 0..0 }];
+    note_spans_read(Subject::Array(opened.array.id), &opened.array.spec.name, &spans)
+}
+
+/// An array's length is read outside the steps.
+pub(super) fn note_length_read(array: ArrayId, name: &str) -> Result<()> {
+    note_spans_read(Subject::Array(array), name, &[WHOLE])
+}
+
+/// A key is looked up outside the steps. If no step has set it, the program is asking whether it has
+/// been restarted, and wants the newest value then.
+pub(super) fn note_key_read(key: &str, is_set: bool) -> Result<()> {
+    let is_repeated = {
+        let local = local();
+        local.loops < local.begun_loops
+    };
+    note_spans_read(
+        Subject::Key(key.into()),
+        "",
+        &[if is_set && !is_repeated { WHOLE } else { 0..0 }],
+    )
+}
+
+/// A range is part of the open step.
+pub(super) fn note_range_in_step(intent: &Intent, opened: &Opened) {
+    let span = match intent {
+        Intent::Read(_) => return,
+        Intent::Append(_) => WHOLE,
+        Intent::Write(_) | Intent::Update(_) => opened.selection.span(),
+    };
+    add(&mut local().changes, Subject::Array(opened.array.id), span);
+}
+
+/// The open step will commit another value for this key of the state, or none.
+pub fn note_key_change(key: &str) {
+    add(&mut local().changes, Subject::Key(key.into()), WHOLE);
+}
+
+pub(super) fn set_loops(loops: u64) {
+    local().loops = loops;
+}
+
+/// Takes in what the checkpoint says. Fails if the process has made such a read already.
+pub(super) fn restore(past: PastReads, progress: Progress) -> Result<Watch> {
+    let mut local = local();
+    local.overtaken = past.overtaken.clone();
+    local.begun_loops = progress.loops + u64::from(progress.steps > 0);
+    local.names.iter().try_for_each(|(subject, name)| local.check(subject, name))?;
+    let read =
+        |(key, &loops): (&Subject, _)| (key.clone(), (String::new(), [(WHOLE, loops)].into()));
+    Ok(Watch { reads: past.keys.iter().map(read).collect(), past })
+}
+
+/// What a rank adds to its vote.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Report {
+    reads: SentSpans,
+    names: BTreeMap<Subject, String>,
+    /// Encoded [`SentSpans`], which rank 0 seldom needs.
+    changes: Vec<u8>,
+}
+
+impl Report {
+    /// Of all that has happened since the last.
+    pub fn take() -> Self {
+        let sent = |spans: &mut Spans| -> SentSpans {
+            let each = std::mem::take(spans).into_iter();
+            each.map(|(subject, spans)| (subject, Vec::from_iter(spans))).collect()
+        };
+        let local = &mut *local();
+        let changes = codec::encode(&sent(&mut local.changes)).to_vec();
+        Self { reads: sent(&mut local.reads), names: std::mem::take(&mut local.names), changes }
+    }
+}
+
+/// Rank 0's knowledge of all ranks' reads.
+#[derive(Default)]
+pub(super) struct Watch {
+    /// With the subject's name, and after how many loops each span was last read.
+    reads: BTreeMap<Subject, (String, RangeMap<u64, u64>)>,
+    pub past: PastReads,
+}
+
+impl Watch {
+    /// Takes in the reports of a round in the loop that follows `loops` others.
+    pub fn hear(&mut self, loops: u64, reports: &[&Report]) -> Result<()> {
+        for report in reports {
+            for (subject, spans) in &report.reads {
+                let (name, read) = self.reads.entry(subject.clone()).or_default();
+                report.names.get(subject).inspect(|given| name.clone_from(given));
+                spans.iter().for_each(|span| read.insert(span.clone(), loops));
+                if matches!(subject, Subject::Key(_)) {
+                    self.past.keys.insert(subject.clone(), loops);
+                }
+            }
+        }
+        if self.reads.is_empty() {
+            return Ok(());
+        }
+        for report in reports {
+            for (subject, spans) in codec::decode::<SentSpans>(&report.changes)? {
+                self.note_change(subject, &spans);
+            }
+        }
+        Ok(())
+    }
+
+    fn note_change(&mut self, subject: Subject, spans: &[Range<u64>]) {
+        let Some((name, read)) = self.reads.get(&subject) else { return };
+        let met = spans.iter().flat_map(|span| read.overlapping(span));
+        let Some(loops) = met.map(|(_, &loops)| loops).max() else { return };
+        if !self.past.overtaken.contains_key(&subject) {
+            crate::background::warn(&advice(&subject, name));
+        }
+        let latest = self.past.overtaken.entry(subject).or_default();
+        *latest = loops.max(*latest);
+    }
+}
