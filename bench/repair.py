@@ -122,6 +122,8 @@ def measure(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
         "held_mib": held_bytes >> 20,
         "seconds": round(seconds, 2),
         "sent_per_byte": round(sent.sum() / held_bytes, 2),
+        "slow_peers_found": sum(node.get("slow_peers_found", 0) for node in after["nodes"]),
+        "echo_mib": sum(node.get("echo_sent_bytes", 0) for node in after["nodes"]) >> 20,
         "cpu_s": round(cpu_s() - cpu_before, 2),
     }
     if args.link:

@@ -24,7 +24,7 @@ import saltpan
 
 WARM_UP_S = 3
 SETTLED_AFTER_S = 5
-COUNTERS = ["data_sent_bytes", "echo_sent_bytes", "slowness_trials", "slow_peers_found"]
+COUNTERS = ["data_sent_bytes", "echo_sent_bytes", "slowness_trials", "slow_peers_found", "times_named_slow"]
 
 
 def rank(number: int, socket: str, options: argparse.Namespace, barrier, ends) -> None:
@@ -59,6 +59,8 @@ def strike(cluster: Cluster, node: int, harm: str) -> Mender:
 
 def measure(cluster: Cluster, harm: str, options: argparse.Namespace) -> dict:
     status = cluster.status(0)
+    for node in cluster.nodes if options.link else []:
+        strike(cluster, node, f"narrow-link:{options.link}")
     victim = max(node["id"] for node in status["nodes"] if node["leader"] == options.leader)
     homes = sorted(cluster.nodes, key=lambda node: node == victim)[: options.ranks]
     sockets = [socket_of(cluster, node) for node in homes]
@@ -102,6 +104,7 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, default=4)
     parser.add_argument("--slab-mib", type=int, default=24)
     parser.add_argument("--seconds", type=float, default=8, help="of timing, before and after")
+    parser.add_argument("--link", type=int, metavar="MBIT_PER_S", help="every node's, each way")
     parser.add_argument("--leader", action="store_true", help="harm the directory's leader")
     options = parser.parse_args()
     isolate(options)

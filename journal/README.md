@@ -17,6 +17,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |
+| [leaders-window](leaders-window.md) | Why did one user's commits stall for 12 s while the leader was mostly idle? |
 | [fairness](fairness.md) | Which few mechanisms keep one user from crowding out another? |
 | [one-entry-writes](one-entry-writes.md) | How does `a[i] = x` take one log entry, and what limits small commits? |
 | [series-lookups](series-lookups.md) | How do lookups stay fast while small commits make new versions? |
@@ -51,6 +52,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 |---|---|
 | [extent-store](extent-store.md) | A file for each shard, or slabs? |
 | [disk-faults](disk-faults.md) | What happens when files vanish, reads fail for a while, or one disk crawls? |
+| [mild-faults](mild-faults.md) | How is a node named that is only a little slow, without naming a busy one? |
 | [slow-nodes](slow-nodes.md) | How is a slow link or processor told from a busy one? What if a node cannot be dialled? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
@@ -567,8 +569,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md) | A drain waited five minutes for a writer that had died |
 | [ST45](bug-ST45-no-space-after-a-hung-disk.md) | A write that had waited at a hung disk failed for a shortage that had ended |
 | [ST46](bug-ST46-top-up-holds-the-collection.md) | A commit's top-up held up the collection that it waited for |
-| [ST47](bug-ST47-small-user-as-the-flash-fills.md) | A small user was turned down at once as the flash filled (open) |
-| [ST48](bug-ST48-spreading-stalls-on-full-flash.md) | Spreading over new failure domains stalls although the result would fit (open) |
+| [ST47](bug-ST47-small-user-as-the-flash-fills.md) | A small user was turned down at once as the flash filled |
+| [ST48](bug-ST48-spreading-stalls-on-full-flash.md) | Spreading over new failure domains stalled although the result would fit |
 
 The designs and checks that several of them share:
 

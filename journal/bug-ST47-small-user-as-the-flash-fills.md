@@ -1,12 +1,13 @@
-# ST47: a small user was turned down at once as the flash filled (open)
+# ST47: a small user was turned down at once as the flash filled
 
 **Found by** an independent checker, with the record checker's seed 10500.
 
-**How it shows.** A hog had just filled the flash, and another user's large write was open on a node. For 0.7 s, a third user's writes of 64 KiB there raised `NoSpace` without waiting. Nothing was lost.
+**How it showed.** A hog had just filled the flash, and another user's large write was open on a node. For 0.7 s, a third user's writes of 64 KiB there raised `NoSpace` without waiting. Nothing was lost.
 
-**Cause.** Inferred from the code: a write that a holder finds over its share fails at once if another user waits for the outbox, and on full flash any uncommitted bytes are over the share.
+**Cause.** A write that a holder finds over its share failed at once if another user waited for the outbox. On full flash, any uncommitted byte is over the share.
+A short program with a hog, a large writer and a small one did not repeat it. Two more things are needed: the writers' reserve must be used up, and the small user must have a shard on that holder that is not yet known to be committed.
+Without the second, the holder says `Full`, for which every write waits.
 
-**Why it is open.** It was seen once. A short program with a hog, a large writer and a small one did not repeat it, so no fix could be tested.
+**Fix.** Each user's first 512 KiB of extents may wait for flash whoever wants the outbox (`shards/small_waits.rs`). Exempting each small extent by its size would have let one user hold the outbox with many of them.
 
-**Test.** `tests/limits/test_small_users.py` is that run, judged for that promise, and is expected to fail. A second run did not show it.
-In that one a program died of SIGBUS, in a pool with full flash and paused nodes. Its record was not kept. [Deaths of that shape](tracing-deaths.md) were K20 or the documented release.
+**Tests.** `engine::a_small_write_waits_for_flash_although_another_user_waits_for_the_outbox` fails without the fix, with the error of the record. `tests/limits/test_small_users.py` is the run that found it.

@@ -1,4 +1,4 @@
-# ST48: spreading over new failure domains stalls although the result would fit (open)
+# ST48: spreading over new failure domains stalled although the result would fit
 
 **Found by** `MAINTENANCE_SEEDS=33000008..33000009 cargo test -p saltpan-engine after_any_maint` at `25bd320a`. That seed passes at later commits only because it draws other episodes.
 
@@ -11,11 +11,14 @@
 
 **Tried.** Where a narrower cut frees a domain (old shards there × new data shards > old data shards), let its nodes fill to widening's limit: the pool's mean plus 5%, from 85% up to `OPERATOR_FLASH_PERCENT`.
 That cured the first cause in the seeded run, but not the second, and was left out. It has not been run on the tests below, and by the arithmetic it cures neither: 6+2 to 3+2 frees nothing in a rack of two, and two empty nodes keep the mean under 80%.
-Not tried: let a holder pass the limit until its old shard is freed, as widening does with `PASSING_FILL_PERCENT`. That must leave users the flash that they need to go on writing.
 
-**Tests.** `crates/saltpan-engine/tests/engine/spreading.rs` has one for each cause, expected to fail, and a control for each. All end with ten nodes of 16 MiB in five racks, and read every byte back.
+**Fix.** Spreading judges a holder by what it will have once the old shards are freed (`Recutting::passing_room_on`). A holder may take a new shard if it then ends under 85%,
+or if its domain loses as much as it gains and it is the roomiest holder there. Meanwhile it may pass the limit, up to 98%, which leaves the writers' reserve free.
+It takes 1% of its flash or one shard at a time, and only if no node of its domain has ordinary room.
 
-| Starts as | Nodes' fill | Under-protected after 300 s |
+**Tests.** `crates/saltpan-engine/tests/engine/spreading.rs` has one for each cause, and a control for each. All end with ten nodes of 16 MiB in five racks, and read every byte back.
+
+| Starts as | Nodes' fill | Under-protected after 300 s, before the fix |
 |---|---|---|
 | 8 nodes, 120 extents of 640 KiB, 5+2 | 66 to 89% | All |
 | 9 nodes, the same extents | 70 to 77% | None |

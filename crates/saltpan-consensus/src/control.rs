@@ -89,6 +89,16 @@ impl Control {
         })
     }
 
+    /// Where the node's part in the directory runs, apart from the threads that move data.
+    pub fn host(&self) -> &Host {
+        &self.shared.host
+    }
+
+    /// Puts no more questions to these nodes, unless one leads.
+    pub fn set_slow_nodes(&self, nodes: Vec<NodeId>) {
+        self.readers.lock().slow = nodes;
+    }
+
     /// Logs a command, and returns what applying it gave. It follows the leader wherever that moves,
     /// and waits while the directory is `Busy`, so the command may be applied more than once.
     pub async fn submit(

@@ -16,7 +16,7 @@ use saltpan_proto::share::Payer;
 use saltpan_proto::status::Dependant;
 use saltpan_proto::{ArrayId, Error, Result, SeriesId, ShardKey, TxnId};
 use saltpan_runtime::{Counter, Host, Network, Shares};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::budget::ByteSemaphore;
 use crate::config::Config;
@@ -37,6 +37,7 @@ use crate::shards::flash_shares::FlashShares;
 use crate::shards::inbox::Inbox;
 use crate::shards::index_cache::IndexCache;
 use crate::shards::partial_puts::PartialPuts;
+use crate::shards::rebuild::STRIPS_AT_ONCE;
 use crate::shards::referrals::Referrals;
 use crate::shards::series_cache::SeriesCache;
 use crate::shards::small_waits::SmallWaits;
@@ -96,6 +97,8 @@ pub(crate) struct Node {
     pub stranded: Stranded,
     /// Bytes on their way here.
     pub fetching: ByteSemaphore,
+    /// Counts the strips of lost shards that are being read.
+    pub rebuilding: Semaphore,
     /// What is fetched for plans that are put together from many parts.
     pub assembling: Shares<Payer>,
     /// For work that is skipped if there is no room: compressing blocks before they have room in the
@@ -159,6 +162,7 @@ impl Node {
             stranded: Stranded::new(config.outbox_bytes()),
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),
             fetching: ByteSemaphore::new(3 * config.transfer_bytes()),
+            rebuilding: Semaphore::new(STRIPS_AT_ONCE),
             assembling: Shares::new(2 * config.transfer_bytes()),
             thread_streams: ByteSemaphore::new(config.thread_streams()),
             serving: ByteSemaphore::new(config.transfer_bytes()),

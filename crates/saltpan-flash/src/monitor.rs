@@ -1,6 +1,7 @@
 //! Background tasks that find slabs which were deleted or changed behind the store's back, try again
 //! whatever could not be read, copy shards out of lost slabs, and see a drive fail or recover.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -119,7 +120,8 @@ pub async fn watch_drive(shared: Weak<Shared>, id: DriveId) {
         let Some(shared) = shared.upgrade() else { return };
         let drive = shared.drive(id);
         let is_working = shared.catalog.lock().drives.health(id) == Health::Working;
-        if is_working && drive.queue.latency() < SLOW_FLASH_LATENCY {
+        let is_avoided = shared.is_avoided.load(Ordering::Relaxed);
+        if is_working && !is_avoided && drive.queue.latency() < SLOW_FLASH_LATENCY {
             continue;
         }
         let passed = matches!(probe(drive).await, Ok(()) | Err(StoreError::Full));

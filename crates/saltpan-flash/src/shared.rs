@@ -19,6 +19,7 @@ pub(crate) struct Shared {
     pub drives: Vec<Drive>,
     pub config: StoreConfig,
     pub catalog: Mutex<Catalog>,
+    pub is_avoided: AtomicBool,
 }
 
 pub(crate) struct Drive {

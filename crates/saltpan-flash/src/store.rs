@@ -2,6 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -53,7 +54,7 @@ impl ShardStore {
             sets: Default::default(),
         };
         let drives = drives.into_iter().map(start).collect();
-        let shared = Arc::new(Shared { host, drives, config, catalog });
+        let shared = Arc::new(Shared { host, drives, config, catalog, is_avoided: false.into() });
         recover::recover(&shared).await?;
         let (host, weak) = (&shared.host, || Arc::downgrade(&shared));
         shared.drive_ids().for_each(|drive| host.spawn(reclaimer::run(weak(), drive)));
@@ -125,6 +126,11 @@ impl ShardStore {
     /// How much more the capacity allows. Shards in quarantine leave room for their replacements.
     pub fn free_bytes(&self) -> u64 {
         self.0.catalog.lock().free_bytes()
+    }
+
+    /// Says whether the pool sends this store no work because it is slow. It then times its drives itself.
+    pub fn set_avoided(&self, is_avoided: bool) {
+        self.0.is_avoided.store(is_avoided, Ordering::Relaxed);
     }
 
     /// How long the slowest drive in use takes for a call, if it is slow at all. Time in the queue does

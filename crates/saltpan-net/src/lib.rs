@@ -14,6 +14,7 @@ mod key;
 mod link;
 mod liveness;
 mod network;
+mod packets;
 mod peer;
 mod sealed;
 mod shared;

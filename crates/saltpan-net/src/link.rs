@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::frame::{Frame, Kind, violation};
 use crate::handshake;
+use crate::packets::PacketCounter;
 use crate::sealed::Reader;
 use crate::shared::{
     CALLS_PER_CALLER, MAX_CALLS, MAX_QUEUED_FRAMES, MAX_QUEUED_NOTICE_BYTES, Shared,
@@ -29,6 +31,7 @@ pub struct Link {
     by_kind: Shares<bool>,
     calls: Mutex<Calls>,
     heard: AtomicBool,
+    pub packets: PacketCounter,
     closed: CancellationToken,
 }
 
@@ -77,6 +80,7 @@ impl Link {
             by_kind: Shares::new((MAX_CALLS - CALLS_PER_CALLER) as u64),
             calls: Mutex::default(),
             heard: AtomicBool::new(false),
+            packets: PacketCounter::default(),
             closed: shared.stopped.child_token(),
         });
         let (this, task_shared, address) = (link.clone(), shared.clone(), address.to_owned());
@@ -176,16 +180,18 @@ impl Link {
         self.note_heard();
         let _counted = shared.count_connection();
         let retired = shared.until_retired(session.secret);
+        let socket = session.stream.as_raw_fd();
         // A peer that reads nothing is left to the pings.
-        let (reader, writer) = session.split(lane, Duration::MAX);
+        let (mut reader, writer) = session.split(lane, Duration::MAX);
+        let _counting = self.packets.follow(socket);
         tokio::select! {
-            ended = self.read_replies(shared, reader) => ended,
+            ended = self.read_replies(shared, &mut reader) => ended,
             ended = shared.write_frames(writer, queued) => ended,
             ended = retired => ended,
         }
     }
 
-    async fn read_replies(&self, shared: &Shared, mut reader: Reader) -> io::Result<()> {
+    async fn read_replies(&self, shared: &Shared, reader: &mut Reader) -> io::Result<()> {
         loop {
             let header = reader.read_header().await?;
             let into = self.calls.lock().waiting.get(&header.id).and_then(|call| call.into.clone());

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use saltpan_runtime::{
-    Destination, Handler, Lane, Message, Metrics, Network, Service, Unreachable,
+    Destination, Handler, Lane, Message, Metrics, Network, Packets, Service, Unreachable,
 };
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
@@ -156,6 +156,10 @@ impl Network for TcpNetwork {
 
     async fn can_dial(&self, to: &str) -> bool {
         handshake::probe(to, &self.shared.current_key()).await.is_ok()
+    }
+
+    fn packets_to(&self, to: &str) -> Packets {
+        self.peers.lock().get(to).map(Peer::packets).unwrap_or_default()
     }
 
     async fn has_exited(&self, to: &str) -> bool {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use saltpan_runtime::Lane;
+use saltpan_runtime::{Lane, Packets};
 
 use crate::frame::{Frame, Kind, LANES};
 use crate::link::Link;
@@ -43,6 +43,10 @@ impl Peer {
         self.idle_ticks = 0;
         self.liveness.handle_use();
         (!self.liveness.is_silent()).then(|| self.choose(shared, lane).clone())
+    }
+
+    pub fn packets(&self) -> Packets {
+        self.links.iter().flatten().filter_map(|slot| slot.link.packets.read()).sum()
     }
 
     /// Does one tick's watching. Returns false once the peer can be forgotten.

@@ -22,5 +22,5 @@ pub use disk::{Disk, File, Tampering};
 pub use gathering::{Gathering, Waiter};
 pub use host::{Host, Platform};
 pub use metrics::{Counter, Metrics};
-pub use network::{Destination, Handler, Lane, Message, Network, Service, Unreachable};
+pub use network::{Destination, Handler, Lane, Message, Network, Packets, Service, Unreachable};
 pub use shares::{Permit, Shares};

@@ -108,6 +108,31 @@ pub trait Handler: Send + Sync + 'static {
     fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message>;
 }
 
+/// Counts of the packets with data that have gone to a peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Packets {
+    /// All of them.
+    pub sent: u64,
+    /// Those that did not arrive, and were sent again.
+    pub lost: u64,
+}
+
+impl Packets {
+    /// What has been added to an `earlier` count.
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            sent: self.sent.saturating_sub(earlier.sent),
+            lost: self.lost.saturating_sub(earlier.lost),
+        }
+    }
+}
+
+impl std::iter::Sum for Packets {
+    fn sum<I: Iterator<Item = Self>>(each: I) -> Self {
+        each.fold(Self::default(), |a, b| Self { sent: a.sent + b.sent, lost: a.lost + b.lost })
+    }
+}
+
 /// One node's connections to the others. Only holders of the pool's key are on it.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
@@ -145,6 +170,11 @@ pub trait Network: Send + Sync + 'static {
     /// Whether a node of the pool takes a new connection at an address. Calls may still get through on
     /// older ones. It may take any time.
     async fn can_dial(&self, to: &str) -> bool;
+
+    /// What the connections that this node now has open to an address have sent.
+    fn packets_to(&self, _to: &str) -> Packets {
+        Packets::default()
+    }
 
     /// Whether it is certain that nothing listens at an address. A refused connection does not show
     /// that, since a firewall may answer for a running node. It may take any time.

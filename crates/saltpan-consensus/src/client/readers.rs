@@ -17,6 +17,8 @@ pub(crate) struct Readers {
     /// One follower for each node, drawn at random: that spreads the load over few connections.
     chosen: Option<NodeId>,
     failed_at: Option<Instant>,
+    /// These are never chosen.
+    pub slow: Vec<NodeId>,
     /// A version that every sound voter has had time to apply.
     settled: u64,
     /// A version, and when it was known to be committed.
@@ -39,8 +41,13 @@ impl Readers {
         let view = shared.view.lock();
         self.settle(view.committed.index);
         let leader = shared.leader.lock().as_ref().map(|leader| leader.node);
-        let voters =
-            Vec::from_iter(view.voter_set.voters.iter().copied().filter(|&it| Some(it) != leader));
+        let voters = Vec::from_iter(
+            view.voter_set
+                .voters
+                .iter()
+                .copied()
+                .filter(|&it| Some(it) != leader && !self.slow.contains(&it)),
+        );
         if version.0 > self.settled || voters.is_empty() {
             return None;
         }

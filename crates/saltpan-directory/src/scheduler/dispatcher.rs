@@ -94,6 +94,10 @@ impl Dispatcher {
         self.pacing.note_activity(now);
     }
 
+    pub fn is_pool_idle(&self, now: Duration) -> bool {
+        self.pacing.is_idle(now)
+    }
+
     pub fn poll(
         &mut self,
         now: Duration,
@@ -118,7 +122,7 @@ impl Dispatcher {
             self.passed_on.retain(|&task, _| self.assignments.is_assigned(task));
             self.repair.grace = leases.repair_grace();
             self.homing.survey(directory, &self.assignments);
-            self.rebalancing.survey(directory);
+            self.rebalancing.survey(directory, |node| self.slow.contains_key(&node));
             let coding = leases.narrowest_coding();
             self.recutting.survey(now, directory, &self.assignments, coding, &self.slow);
             self.recutting.find_narrow(directory, self.version_aged(now, SETTLED));
@@ -236,7 +240,9 @@ impl Dispatcher {
     ) -> Vec<(u64, Task)> {
         let waiting = self.passed_on.extract_if((node, 0)..=(node, u64::MAX), |_, _| true);
         let mut tasks: Vec<_> = waiting.map(|((_, number), task)| (number, task)).collect();
-        if !directory.membership().members.get(&node).is_some_and(|it| it.takes_shards()) {
+        if !directory.membership().members.get(&node).is_some_and(|it| it.takes_shards())
+            || (self.is_too_slow(node) && directory.nodes.up().any(|it| !self.is_too_slow(it.0)))
+        {
             return tasks;
         }
         let count = self.assignments.room_on(node).min(wanted as usize).min(self.repair.share());
@@ -255,6 +261,11 @@ impl Dispatcher {
         tasks
     }
 
+    /// A task on such a node would hold its sources' budget for long. A slow disk delays no task of its own node.
+    fn is_too_slow(&self, node: NodeId) -> bool {
+        self.slow.get(&node) == Some(&Slowness::Answers)
+    }
+
     /// Gives a task to the least busy of the nodes that have the memory for it. If there is none, it is
     /// done in parts, at best by one with half as much. Failing that any node will do, though that is not
     /// worth it for the sake of balance.
@@ -269,7 +280,7 @@ impl Dispatcher {
         let least_busy = |bytes| {
             let up = directory.nodes.up().map(|(node, _)| node);
             up.filter(|&node| most_extent_bytes(leases, node) >= bytes)
-                .min_by_key(|&node| self.assignments.out_on(node))
+                .min_by_key(|&node| (self.is_too_slow(node), self.assignments.out_on(node)))
         };
         let bytes = task.extent_bytes();
         let squeezed_bytes = if bytes <= ALWAYS_FITS_BYTES { 0 } else { bytes / 2 };
@@ -310,7 +321,10 @@ impl Dispatcher {
             compaction.or_else(|| self.recutting.next_widening(now, directory, &self.assignments));
         task.or_else(|| {
             if !self.homing.is_done() {
-                return self.homing.next(now, directory, &self.assignments);
+                let is_slow = |node| self.slow.contains_key(&node);
+                return self.homing.next(now, directory, &self.assignments, is_slow);
+            } else if self.slow.contains_key(&node) {
+                return None;
             }
             let settled = self.version_aged(now, SETTLED);
             self.rebalancing.next(now, directory, &self.assignments, node, settled)

@@ -91,17 +91,21 @@ impl Homing {
         self.is_done
     }
 
+    /// A move to or from a slow node is left for a later pass.
     pub fn next(
         &mut self,
         now: Duration,
         directory: &Directory,
         assignments: &Assignments,
+        is_slow: impl Fn(NodeId) -> bool,
     ) -> Option<(Target, Task)> {
         while let Some(id) = self.queue.pop_front() {
             if assignments.is_open(now, Target::Move(id))
                 && let Some(record) = directory.series.get(id.series())
                 && let Some(extent) = record.series.get(id.number())
                 && let Some((from, to)) = self.move_of(directory, extent.set)
+                && !is_slow(from)
+                && !is_slow(to)
             {
                 let (extents, excused) = (record.step_from(id.number()).collect(), Vec::new());
                 let (vacate, prefer) = (Some(from), Some(to));

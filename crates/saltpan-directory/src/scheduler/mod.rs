@@ -10,6 +10,7 @@ mod homing;
 mod lapses;
 mod leases;
 mod orphans;
+mod outliers;
 mod overtaking;
 mod pacing;
 mod rebalancing;
@@ -149,6 +150,7 @@ impl Scheduler {
             spare_directory_bytes: (directory.nodes.room_bytes / 2)
                 .saturating_sub(directory.footprint_bytes())
                 / self.leases.count().max(1) as u64,
+            is_pool_idle: self.dispatcher.is_pool_idle(clock),
             tasks: Vec::new(),
         };
         if leased {

@@ -33,6 +33,10 @@ impl Pacing {
         self.busy_until = now + BUSY_FOR;
     }
 
+    pub fn is_idle(&self, now: Duration) -> bool {
+        now >= self.busy_until
+    }
+
     /// Frees the budget of the tasks that have ended.
     pub fn follow(&mut self, assignments: &Assignments) {
         let ended = self.sources.extract_if(.., |&target, _| !assignments.is_out(target));
@@ -57,7 +61,7 @@ impl Pacing {
         let liveness = directory.series.liveness();
         let left = liveness.spares_of(extent);
         let may_yield = left > 0 || extent.layout.spare == 0;
-        let most = if may_yield && now < self.busy_until { WHILE_YIELDING } else { AT_FULL_SPEED };
+        let most = if may_yield && !self.is_idle(now) { WHILE_YIELDING } else { AT_FULL_SPEED };
         let is_wide_enough = || directory.nodes.up().nth(extent.layout.width() - 1).is_some();
         let sources = match *task {
             Task::Reprotect { vacate: Some(source), ref excused, .. }

@@ -32,7 +32,7 @@ const REST_PER_MEMBER: Duration = Duration::from_millis(2);
 pub(super) struct Rebalancing {
     /// How full a node is once it has its share.
     share: f64,
-    /// The fullest of the nodes that are up.
+    /// The fullest of the nodes that are up. A slow one's shards must be rebuilt, so it counts only if nearly full.
     sources: Vec<NodeId>,
     cursors: BTreeMap<NodeId, ExtentId>,
     resting_until: BTreeMap<NodeId, Duration>,
@@ -88,7 +88,7 @@ fn movable(
 }
 
 impl Rebalancing {
-    pub fn survey(&mut self, directory: &Directory) {
+    pub fn survey(&mut self, directory: &Directory, is_slow: impl Fn(NodeId) -> bool) {
         let mut fills: Vec<_> =
             directory.nodes.up().map(|(node, _)| (fill(directory, node, 0.0), node)).collect();
         let held: f64 = fills.iter().map(|&(fill, node)| fill * capacity(directory, node)).sum();
@@ -96,6 +96,7 @@ impl Rebalancing {
         let is_any_full = fills.iter().any(|it| it.0 >= NEARLY_FULL);
         let fair = if is_any_full { FAIR_SHARE_WHEN_FULL } else { FAIR_SHARE };
         self.share = fair * held / offered.max(1.0);
+        fills.retain(|&(fill, node)| fill >= NEARLY_FULL || !is_slow(node));
         fills.sort_by(|a, b| b.0.total_cmp(&a.0));
         self.sources = fills.iter().take(SOURCES_TRIED).map(|&(_, node)| node).collect();
     }

@@ -1,6 +1,6 @@
 //! Which nodes are far slower than the others. If all are slow, avoiding some is no cure.
 //!
-//! A node times its own disk. Its link and its processor are timed by its peers: one peer's finding
+//! A node times its own disk and its own timers. Its answers are timed by its peers: one peer's finding
 //! opens a case, in which the leader asks others to time the node too, and two findings name it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,10 +9,14 @@ use std::time::Duration;
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Finding, Membership, PeerReport, SLOW_FLASH_LATENCY, Slowness};
 
-/// How many times the median latency a slow disk has.
-const SLOWDOWN: u32 = 8;
-/// A disk's report, or its naming, counts for this long. So a disk that is slow by fits stays avoided.
-const REMEMBERED_FOR: Duration = Duration::from_secs(2);
+use super::outliers::Outliers;
+
+/// A disk that serves its calls sooner than this is never named.
+const MILD_FLASH_LATENCY: Duration = Duration::from_millis(8);
+/// A process whose timers are less late than this is never named for that.
+const LATE_TIMERS: Duration = Duration::from_millis(4);
+/// A peer's word that a node lags counts for this long.
+const LAGS_FOR: Duration = Duration::from_secs(2);
 /// A shard takes two calls or more, and its sender waits for 6 s.
 const STALLED_LATENCY: Duration = Duration::from_millis(2500);
 /// One node's finding may be the fault of its own link.
@@ -34,12 +38,23 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(15);
 /// For this long, a new leader takes the nodes' word for whom the last one had named.
 const INHERITS_FOR: Duration = Duration::from_secs(1);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct SlowNodes {
-    /// Each node's latest disk latency, and when it was reported.
-    latencies: BTreeMap<NodeId, (Duration, Duration)>,
-    disk_slow_until: BTreeMap<NodeId, Duration>,
+    disks: Outliers,
+    timers: Outliers,
+    lags_until: BTreeMap<NodeId, Duration>,
     cases: BTreeMap<NodeId, Case>,
+}
+
+impl Default for SlowNodes {
+    fn default() -> Self {
+        Self {
+            disks: Outliers::new(MILD_FLASH_LATENCY, SLOW_FLASH_LATENCY),
+            timers: Outliers::new(LATE_TIMERS, Duration::MAX),
+            lags_until: BTreeMap::new(),
+            cases: BTreeMap::new(),
+        }
+    }
 }
 
 /// What is known of one process's answers.
@@ -62,11 +77,11 @@ enum Stage {
 impl SlowNodes {
     /// Takes what a node says of its own disk.
     pub fn handle_latency(&mut self, now: Duration, node: NodeId, latency: Duration) {
-        self.latencies.insert(node, (latency, now));
-        if latency >= SLOW_FLASH_LATENCY && latency / SLOWDOWN >= self.median_latency(now) {
-            self.disk_slow_until.insert(node, now + REMEMBERED_FOR);
-        }
-        self.disk_slow_until.retain(|_, until| now < *until);
+        self.disks.handle_report(now, node, latency, self.lags(now, node));
+    }
+
+    fn lags(&self, now: Duration, node: NodeId) -> bool {
+        self.lags_until.get(&node).is_some_and(|&until| now < until)
     }
 
     /// Takes what a node says of its peers, and returns those that it should time now.
@@ -79,6 +94,7 @@ impl SlowNodes {
     ) -> Vec<NodeId> {
         let instance = |node| membership.members.get(&node).map(|member| member.instance);
         self.cases.retain(|&node, case| Some(case.instance) == instance(node) && case.age(now));
+        self.timers.handle_report(now, reporter, report.timer_lateness, self.lags(now, reporter));
         let is_credible = !self.answers_slowly(reporter);
         let mut with_case = |node, change: &dyn Fn(&mut Case)| {
             if let Some(instance) = instance(node) {
@@ -98,6 +114,7 @@ impl SlowNodes {
         for &(node, finding) in &report.findings {
             with_case(node, &|case| case.handle_finding(now, reporter, finding));
         }
+        self.lags_until.extend(report.lagging.iter().map(|&node| (node, now + LAGS_FOR)));
         let serves = |node| membership.members.get(node).is_some_and(|it| it.state.serves());
         let others = self.cases.iter_mut().filter(|(node, _)| **node != reporter && serves(node));
         others.filter_map(|(&node, case)| case.asks(now, reporter).then_some(node)).collect()
@@ -105,27 +122,18 @@ impl SlowNodes {
 
     /// Whether a node is named for its [`Slowness::Answers`].
     pub fn answers_slowly(&self, node: NodeId) -> bool {
-        self.cases.get(&node).is_some_and(Case::is_named)
+        self.timers.contains(node) || self.cases.get(&node).is_some_and(Case::is_named)
     }
 
     /// The nodes that are slow. A slow disk that has not reported lately counts as stalled.
     pub fn named(&self, now: Duration) -> BTreeMap<NodeId, Slowness> {
-        let keeps_up = |&(latency, reported): &(Duration, Duration)| {
-            latency < STALLED_LATENCY && now < reported + REMEMBERED_FOR
-        };
-        let disks = self.disk_slow_until.keys().map(|node| match self.latencies.get(node) {
-            Some(report) if keeps_up(report) => (*node, Slowness::Disk),
-            _ => (*node, Slowness::StalledDisk),
+        let disks = self.disks.all(now).map(|(node, latency)| match latency {
+            Some(latency) if latency < STALLED_LATENCY => (node, Slowness::Disk),
+            _ => (node, Slowness::StalledDisk),
         });
-        let others = self.cases.iter().filter(|(_, case)| case.is_named());
-        disks.chain(others.map(|(&node, _)| (node, Slowness::Answers))).collect()
-    }
-
-    fn median_latency(&mut self, now: Duration) -> Duration {
-        self.latencies.retain(|_, (_, reported)| now < *reported + REMEMBERED_FOR);
-        let mut latencies: Vec<_> = self.latencies.values().map(|&(latency, _)| latency).collect();
-        let middle = (latencies.len() - 1) / 2;
-        *latencies.select_nth_unstable(middle).1
+        let tried = self.cases.iter().filter(|(_, case)| case.is_named()).map(|(&node, _)| node);
+        let others = tried.chain(self.timers.all(now).map(|(node, _)| node));
+        disks.chain(others.map(|node| (node, Slowness::Answers))).collect()
     }
 }
 
@@ -269,6 +277,29 @@ mod tests {
                 }
             }
             (self.now - since).as_secs()
+        }
+    }
+
+    #[test]
+    fn a_mild_delay_names_a_node_only_if_it_lasts_and_a_peer_finds_the_node_lagging() {
+        for why in [Slowness::Disk, Slowness::Answers] {
+            let mut leader = Leader::at(INHERITS_FOR);
+            let mut round = |(own_ms, lags): (u64, bool)| {
+                leader.now += Duration::from_secs(1);
+                for node in 0..8 {
+                    let ms = if NodeId(node) == SUSPECT { own_ms } else { 1 };
+                    let [latency, timer_lateness] = [Slowness::Disk, Slowness::Answers]
+                        .map(|it| Duration::from_millis(ms * u64::from(it == why)));
+                    let lagging = Vec::from_iter((lags && node == 0).then_some(SUSPECT));
+                    leader.nodes.handle_latency(leader.now, NodeId(node), latency);
+                    leader.hear(node, PeerReport { timer_lateness, lagging, ..<_>::default() });
+                }
+                leader.nodes.named(leader.now) == [(SUSPECT, why)].into()
+            };
+            assert_eq!([(20, false); 5].map(&mut round), [false; 5]);
+            assert_eq!([(1, true), (20, true), (1, true), (20, true)].map(&mut round), [false; 4]);
+            assert_eq!([(20, false); 5].map(&mut round), [true; 5]);
+            assert_eq!([(1, false); 2].map(&mut round), [true, false]);
         }
     }
 

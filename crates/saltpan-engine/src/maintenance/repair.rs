@@ -1,10 +1,13 @@
 //! Repairs lost shards, by giving committed extents a full set of holders again. Drains,
-//! rebalancing, spreading and widening do the same. A shard whose holder still serves is only copied;
-//! the whole extent is read only to rebuild a shard, or to cut it anew.
+//! rebalancing, spreading and widening do the same. A shard whose holder still serves is only copied, and
+//! one that is lost is decoded from the others. The whole extent is read only if that fails, or to cut it anew.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use saltpan_proto::directory::Command;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Extent, Layout, NodeId, Result, TOLERATED_LOSSES};
@@ -19,6 +22,10 @@ use crate::shards::{
 
 /// After this long, what has been done is published, and the leader hands out the rest again.
 const STEP_TIME: Duration = Duration::from_secs(2);
+/// In an idle pool, a task moves as many extents at once as would take this long one after another,
+const QUEUE_TIME: Duration = Duration::from_secs(1);
+/// and at most this many.
+const MAX_AT_ONCE: usize = 4;
 
 /// Where extents are to go.
 pub(super) struct Goal {
@@ -42,19 +49,26 @@ pub(super) async fn reprotect(
     mut goal: Goal,
 ) -> Result<()> {
     let (job, started, mut done) = (Job::start_task(node).await?, Instant::now(), Vec::new());
-    for extent in extents {
-        let placed = match place(node, &job, extent, &goal).await {
-            Ok(placed) => placed,
-            Err(error) if done.is_empty() => return Err(error),
-            Err(_) => break,
-        };
-        // The others follow the first, so that the series gains one set and not one for each.
-        goal.prefer = goal.prefer.or(placed.incarnations().next().map(|(holder, _)| holder));
-        done.push(placed);
-        if started.elapsed() >= STEP_TIME {
-            break;
+    let mut extents = extents.into_iter();
+    let Some(first) = extents.next() else { return Ok(()) };
+    done.push(place(node, &job, first, &goal).await?);
+    // The others follow the first, so that the series gains one set and not one for each.
+    goal.prefer = goal.prefer.or(done[0].incarnations().next().map(|(holder, _)| holder));
+    let most = (QUEUE_TIME.div_duration_f64(started.elapsed()) as usize).clamp(1, MAX_AT_ONCE);
+    let (mut moving, mut has_failed) = (FuturesUnordered::new(), false);
+    loop {
+        let at_once = if node.lease.is_pool_idle.load(Ordering::Relaxed) { most } else { 1 };
+        if !has_failed && started.elapsed() < STEP_TIME {
+            let more = extents.by_ref().take(at_once.saturating_sub(moving.len()));
+            moving.extend(more.map(|extent| place(node, &job, extent, &goal)));
+        }
+        match moving.next().await {
+            Some(Ok(placed)) => done.push(placed),
+            Some(Err(_)) => has_failed = true,
+            None => break,
         }
     }
+    done.sort_by_key(|placed| placed.extent.id);
     let incarnations = incarnations_of(&done);
     let extents: Vec<_> = done.into_iter().map(|placed| placed.extent).collect();
     let len = extents.iter().map(|extent| extent.len).sum();
@@ -133,6 +147,9 @@ impl Mover<'_> {
             return Err(Error::Unavailable("too few nodes can take its shards".into()));
         } else if layout.is_none_or(|layout| layout == extent.layout) && !placed.is_full() {
             protector.forward(&mut placed, extent).await;
+            if !placed.is_full() {
+                protector.rebuild(&mut placed, extent).await;
+            }
             if placed.is_full() {
                 return Ok(placed);
             }

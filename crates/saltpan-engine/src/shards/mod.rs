@@ -26,6 +26,7 @@ mod placed;
 pub(crate) mod placement;
 mod protect;
 mod reader;
+pub(crate) mod rebuild;
 pub(crate) mod referrals;
 pub(crate) mod rereads;
 mod room;

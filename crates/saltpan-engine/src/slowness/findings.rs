@@ -6,6 +6,8 @@ use std::time::Duration;
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Finding, PeerReport, Slowness};
 
+use super::timers::Timers;
+
 /// A peer that was not found slow is not timed for its lateness again for this long.
 const REST: Duration = Duration::from_secs(2);
 /// Nor are more than this many at once.
@@ -13,9 +15,8 @@ const MAX_TRIALS: usize = 2;
 /// A peer that is slow by this node's finding alone is used again once it has been sound this often.
 const FINDINGS_TO_CLEAR: u32 = 2;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// A process stutters if this many of its last eight timers were this late.
-const LATE_TIMERS: u32 = 3;
-const LATE_TIMER: Duration = Duration::from_millis(40);
+/// The leader is told for this long that a peer has lagged, which outlasts the time between heartbeats.
+const LAG_REPORTED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Findings {
@@ -28,13 +29,15 @@ pub(crate) struct Findings {
     /// The leader wants these timed.
     wanted: BTreeSet<NodeId>,
     unreported: BTreeMap<NodeId, Finding>,
-    /// One bit for each of the last timers, set if it was late.
-    late_timers: u8,
+    lags_until: BTreeMap<NodeId, Duration>,
+    pub(super) data_timers: Timers,
+    pub(super) control_timers: Timers,
 }
 
 impl Findings {
-    pub fn handle_timer(&mut self, late_by: Duration) {
-        self.late_timers = self.late_timers << 1 | u8::from(late_by >= LATE_TIMER);
+    pub fn handle_lagging(&mut self, now: Duration, peers: &[NodeId]) {
+        self.lags_until.retain(|_, until| now < *until);
+        self.lags_until.extend(peers.iter().map(|&peer| (peer, now + LAG_REPORTED_FOR)));
     }
 
     /// The peers to start timing now, given those that are `late`.
@@ -77,7 +80,12 @@ impl Findings {
         let named = self.named.iter().filter(|&(_, &why)| why == Slowness::Answers);
         PeerReport {
             is_undiallable: false,
-            stutters: self.late_timers.count_ones() >= LATE_TIMERS,
+            stutters: self.data_timers.stutters(),
+            timer_lateness: self
+                .data_timers
+                .median_lateness()
+                .min(self.control_timers.median_lateness()),
+            lagging: self.lags_until.keys().copied().collect(),
             findings: self.unreported.clone().into_iter().collect(),
             named: named.map(|(&node, _)| node).collect(),
         }

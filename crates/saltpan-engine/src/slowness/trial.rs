@@ -1,5 +1,8 @@
 //! Timing a suspect beside another peer, by sending both the same bytes and having them sent back.
 //! If this node is the slow one, or the whole machine or network is busy, both take long.
+//!
+//! A link that loses a few packets in a hundred stalls too seldom for a trial to meet that. So the losses
+//! themselves are counted, and the trial goes on until there are enough to judge by.
 
 use std::time::Duration;
 
@@ -8,6 +11,7 @@ use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Finding, NodeState};
 use tokio::time::{Instant, timeout_at};
 
+use super::losses::Losses;
 use crate::node::Node;
 use crate::shards::peer;
 
@@ -21,6 +25,9 @@ const SLOWDOWN: u32 = 8;
 /// It is sound if it takes less than this, or at most this many times as long as the other.
 const SOUND_BELOW: Duration = Duration::from_millis(16);
 const SOUND_SLOWDOWN: u32 = 2;
+/// A full queue drops many packets at once, so a lossy link must lose some in this many rounds, of at most this many.
+const LOSSY_ROUNDS: usize = 5;
+const MAX_ROUNDS: usize = 8;
 
 /// How long a whole trial would take at the pace of a peer's echoes.
 #[derive(Clone, Copy, Debug)]
@@ -35,9 +42,21 @@ struct Pace {
 pub(super) async fn run(node: &Node, suspect: NodeId) -> Finding {
     let Some(other) = pick_other(node, suspect) else { return Finding::Unclear };
     node.count("slowness_trials", 1);
-    let paces = futures::join!(time(node, suspect), time(node, other));
-    tracing::debug!(%suspect, %other, ?paces, "timed a peer");
-    paces.0.zip(paces.1).map_or(Finding::Unclear, |(suspect, other)| judge(suspect, other))
+    let (losses, mut lost, mut lossy_rounds) = (Losses::from_now(node, suspect), 0, 0);
+    for _ in 0..MAX_ROUNDS {
+        let paces = futures::join!(time(node, suspect), time(node, other));
+        let packets = losses.to_peer();
+        tracing::debug!(%suspect, %other, ?paces, ?packets, "timed a peer");
+        let (Some(suspects), Some(others)) = paces else { break };
+        let finding = judge(suspects, others);
+        lossy_rounds += usize::from(std::mem::replace(&mut lost, packets.lost) < lost);
+        if finding == Finding::Slow || !losses.is_lossy() {
+            return finding;
+        } else if lossy_rounds == LOSSY_ROUNDS {
+            return Finding::Slow;
+        }
+    }
+    Finding::Unclear
 }
 
 /// One that is not slow itself, if there is any.

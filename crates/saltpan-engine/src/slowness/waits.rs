@@ -10,11 +10,13 @@ use saltpan_proto::NodeId;
 
 /// What is left of the past after each look.
 const DECAY: f64 = 0.75;
-/// A peer is late if it is waited for this much of the time,
-const LATE_SHARE: f64 = 0.3;
-/// and this many times as much as the median of the others,
-const SLOWDOWN: f64 = 4.0;
-/// and for this long for each answer.
+/// A peer lags if it is waited for this much of the time,
+const LAG_SHARE: f64 = 0.3;
+/// and this many times as much as the median of the others.
+const LAG_SLOWDOWN: f64 = 2.0;
+/// It is also late if it is this many times as much,
+const LATE_SLOWDOWN: f64 = 4.0;
+/// and this long for each answer.
 const LATE_ANSWER: Duration = Duration::from_millis(10);
 /// A peer that has not been called for this long is no measure for the others.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
@@ -25,6 +27,13 @@ pub(crate) struct Waits {
     /// The time that has passed, decayed as the waits are.
     elapsed_s: f64,
     looked_at: Duration,
+}
+
+/// The worst first.
+pub(crate) struct Laggards {
+    pub lagging: Vec<NodeId>,
+    /// Those of them that lag so far that they should be timed.
+    pub late: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -52,8 +61,14 @@ impl Waits {
         }
     }
 
-    /// The peers that are late, the latest first. Call it about every 100 ms.
-    pub fn poll_late(&mut self, now: Duration) -> Vec<NodeId> {
+    /// How many calls to a peer are under way, and how long this node has lately waited for it.
+    pub fn load(&self, peer: NodeId) -> (u32, Duration) {
+        let wait = self.peers.get(&peer);
+        wait.map(|it| (it.calls, Duration::from_secs_f64(it.waited_s))).unwrap_or_default()
+    }
+
+    /// Call it about every 100 ms.
+    pub fn poll(&mut self, now: Duration) -> Laggards {
         let step = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
         self.elapsed_s += step.as_secs_f64();
         self.peers.values_mut().for_each(|wait| wait.count_to(now));
@@ -61,14 +76,17 @@ impl Waits {
         let mut order = Vec::from_iter(&self.peers);
         order.sort_by(|a, b| b.1.waited_s.total_cmp(&a.1.waited_s));
         let median_s = order.get(order.len().div_ceil(2)).map_or(0.0, |(_, wait)| wait.waited_s);
-        let late_s = (LATE_SHARE * self.elapsed_s).max(SLOWDOWN * median_s);
+        let lag_s = (LAG_SHARE * self.elapsed_s).max(LAG_SLOWDOWN * median_s);
+        order.retain(|(_, it)| it.waited_s > lag_s);
+        let lagging = order.iter().map(|&(&peer, _)| peer).collect();
+        let late_s = LATE_SLOWDOWN * median_s;
         order.retain(|(_, it)| it.waited_s > late_s.max(it.answers * LATE_ANSWER.as_secs_f64()));
         let late = order.into_iter().map(|(&peer, _)| peer).collect();
         self.elapsed_s *= DECAY;
         for wait in self.peers.values_mut() {
             (wait.waited_s, wait.answers) = (wait.waited_s * DECAY, wait.answers * DECAY);
         }
-        late
+        Laggards { lagging, late }
     }
 }
 
@@ -94,7 +112,7 @@ mod tests {
                 (0..calls).for_each(|_| waits.handle_call(at(0), peer));
                 (0..calls).for_each(|_| waits.handle_end(at(ms), peer));
             }
-            waits.poll_late(at(100))
+            waits.poll(at(100)).late
         });
         looks.reduce(|_, last| last).unwrap().iter().map(|peer| peer.0).collect()
     }

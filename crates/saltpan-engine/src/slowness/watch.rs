@@ -6,36 +6,61 @@ use std::time::Duration;
 
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Finding, Slowness};
-use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::trial;
+use super::findings::Findings;
+use super::losses::Losses;
+use super::waits::Laggards;
+use super::{timers, trial};
 use crate::node::Node;
 
-/// The pauses between looks vary, so that they cannot keep step with a process that stutters.
-const SHORTEST_PAUSE_MS: u64 = 50;
-const PAUSE_SPREAD_MS: u64 = 100;
+/// A peer that lags is timed if its link is lossy, and has lost this many packets within this time.
+const LOSSES_TO_SUSPECT: u64 = 8;
+const LOSSES_COUNTED_FOR: Duration = Duration::from_secs(10);
 /// A node is avoided at its first stall, but one stall is nothing to tell an operator about.
 const PUBLISHED_AFTER: Duration = Duration::from_secs(4);
 
 pub(crate) async fn watch(node: Arc<Node>) {
-    let mut named_since = None;
+    node.control.host().spawn(watch_control_timers(node.clone()));
+    let (mut named_since, mut losses) = (None, BTreeMap::new());
     loop {
-        let pause = Duration::from_millis(SHORTEST_PAUSE_MS + node.host.random() % PAUSE_SPREAD_MS);
-        let due = Instant::now() + pause;
-        sleep(pause).await;
+        let late_by = timers::pause(&node.host).await;
         let now = node.host.now();
-        let mut late = node.roster.waits.lock().poll_late(now);
+        let Laggards { lagging, mut late } = node.roster.waits.lock().poll(now);
+        losses.retain(|_, &mut (since, _)| now < since + LOSSES_COUNTED_FOR);
+        for &peer in &lagging {
+            let (_, count) =
+                losses.entry(peer).or_insert_with(|| (now, Losses::from_now(&node, peer)));
+            if count.to_peer().lost >= LOSSES_TO_SUSPECT {
+                late.extend(count.is_lossy().then_some(peer));
+                losses.remove(&peer);
+            }
+        }
         late.retain(|&peer| node.roster.serves(peer));
         let mut findings = node.roster.findings.lock();
-        findings.handle_timer(due.elapsed());
+        findings.data_timers.handle_woken(late_by);
+        findings.handle_lagging(now, &lagging);
         for suspect in findings.poll_trials(now, late) {
             node.host.spawn(examine(node.clone(), suspect));
         }
         let why = findings.named(node.config.node);
+        node.count("times_named_slow", u64::from(why.is_some() && named_since.is_none()));
+        node.store.set_avoided(why.is_some_and(|why| why != Slowness::Answers));
         named_since = why.map(|_| named_since.unwrap_or(now));
         publish(&node, why.filter(|_| named_since.is_some_and(|it| now >= it + PUBLISHED_AFTER)));
     }
+}
+
+async fn watch_control_timers(node: Arc<Node>) {
+    loop {
+        let late_by = timers::pause(&node.host).await;
+        node.roster.findings.lock().control_timers.handle_woken(late_by);
+    }
+}
+
+fn go_round_slow_nodes(node: &Node, findings: &Findings) {
+    node.roster.slow_nodes.update(findings.slow_nodes(node.config.node), node.host.now());
+    node.control.set_slow_nodes(node.roster.slow_nodes.all());
 }
 
 /// Takes the leader's answer to a heartbeat that had these `reported` findings.
@@ -48,7 +73,7 @@ pub(crate) fn handle_answer(
     let mut findings = node.roster.findings.lock();
     findings.handle_answer(reported, named, wanted);
     findings.forget(|peer| !node.roster.serves(peer));
-    node.roster.slow_nodes.update(findings.slow_nodes(node.config.node), node.host.now());
+    go_round_slow_nodes(node, &findings);
 }
 
 /// A peer that is in use is slow only if it fails two trials in a row: one may meet a passing stall.
@@ -64,7 +89,7 @@ async fn examine(node: Arc<Node>, suspect: NodeId) {
     }
     let mut findings = node.roster.findings.lock();
     findings.handle_finding(node.host.now(), suspect, finding);
-    node.roster.slow_nodes.update(findings.slow_nodes(node.config.node), node.host.now());
+    go_round_slow_nodes(&node, &findings);
     if finding == Finding::Slow || !is_in_use {
         node.lease.news.notify_one();
     }

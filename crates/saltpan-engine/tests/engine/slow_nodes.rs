@@ -85,7 +85,8 @@ fn leader(nodes: &[Node]) -> usize {
 }
 
 fn named(nodes: &[Node]) -> Vec<usize> {
-    (0..nodes.len()).filter(|&it| total(&nodes[it..=it], "answers_slow") > 0).collect()
+    let is_named = |node| total(node, "answers_slow") + total(node, "flash_slow") > 0;
+    (0..nodes.len()).filter(|&it| is_named(&nodes[it..=it])).collect()
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -93,6 +94,7 @@ enum Harm {
     Link { mbit_per_s: u64 },
     LostPackets,
     Stutter { stopped_ms: u64 },
+    Disk { latency_ms: u64 },
 }
 
 impl Harm {
@@ -112,6 +114,9 @@ impl Harm {
                     let conditions = Conditions { stall_percent: 30, ..Conditions::default() };
                     network.set_conditions_at(&address(slow), Some(conditions));
                 }
+                Self::Disk { latency_ms } => {
+                    pool.disks[slow].set_latency_ms(latency_ms..latency_ms + 1)
+                }
                 Self::Stutter { stopped_ms } => loop {
                     host.stutter(Duration::from_millis(stopped_ms), Duration::from_millis(10))
                         .await;
@@ -126,6 +131,9 @@ impl Harm {
         };
         network.set_narrow_link(&address(slow), None);
         network.set_conditions_at(&address(slow), None);
+        if let Self::Disk { .. } = self {
+            pool.disks[slow].set_latency_ms(0..2);
+        }
         host.resume();
         done
     }
@@ -172,6 +180,59 @@ fn a_node_that_loses_packets_is_named_and_avoided_until_it_recovers() {
 fn a_node_that_stutters_is_named_and_avoided_until_it_recovers() {
     costs_no_more_than_a_dead_node(Harm::Stutter { stopped_ms: 190 }, 8, false);
     costs_no_more_than_a_dead_node(Harm::Stutter { stopped_ms: 190 }, 8, true);
+}
+
+/// The job never rests, since a mild fault is named only if it keeps peers waiting for much of the time.
+#[test]
+fn a_mild_fault_is_named_and_avoided_until_it_passes() {
+    for harm in [Harm::Stutter { stopped_ms: 40 }, Harm::Disk { latency_ms: 30 }] {
+        World::run(0, async |world| {
+            let (pool, nodes) = found(world, 8).await;
+            let mut job = Job::start(&nodes, 7).await;
+            let usual = job.run_for(Duration::from_secs(3)).await;
+            let harmed = async {
+                let started = Instant::now();
+                while total(&nodes, "times_named_slow") == 0 {
+                    job.sweep().await;
+                    assert!(started.elapsed() < AVOIDED_WITHIN, "{harm:?}");
+                }
+                let sweep = job.run_for(Duration::from_secs(10)).await;
+                assert!(
+                    sweep <= usual * 6 / 5,
+                    "{harm:?}: sweeps take {sweep:?}, and took {usual:?}"
+                );
+                assert_eq!(named(&nodes), [7], "{harm:?}");
+            };
+            harm.during((&pool, &nodes), 7, harmed).await;
+            sleep(AVOIDED_WITHIN).await;
+            assert_eq!(named(&nodes), [0usize; 0], "{harm:?}");
+        });
+    }
+}
+
+#[test]
+fn a_slow_node_runs_no_repair_and_serves_none() {
+    World::run(0, async |world| {
+        let (pool, nodes) = found(world, 10).await;
+        let mut job = Job::start(&nodes, 9).await;
+        job.sweep().await;
+        let mut holders = (RANKS..10).rev().filter(|&it| nodes[it].store.shard_count() == 2);
+        let (slow, dead) = (holders.next().unwrap(), holders.next().unwrap());
+        let harmed = async {
+            sleep(2 * AVOIDED_WITHIN).await;
+            assert_eq!(named(&nodes), [slow]);
+            let work = || {
+                ["repaired_bytes", "shards_served_bytes"].map(|it| total(&nodes[slow..=slow], it))
+            };
+            let before = work();
+            nodes[dead].host.kill();
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(total(&nodes, "repaired_bytes"), (RANKS * SLAB_BYTES) as u64);
+            assert_eq!(work(), before);
+        };
+        Harm::Stutter { stopped_ms: 190 }.during((&pool, &nodes), slow, harmed).await;
+        job.check().await;
+    });
 }
 
 #[test]

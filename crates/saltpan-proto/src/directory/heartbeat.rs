@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Membership, PeerReport, Slowness};
 use crate::{ArrayId, Extent, ExtentId, Garbage, Incarnation, Layout, NodeId, Version};
 
-/// A disk that serves its calls sooner than this is never called slow.
+/// A disk that serves its calls sooner than this is called slow only if it keeps its peers waiting.
 pub const SLOW_FLASH_LATENCY: Duration = Duration::from_millis(100);
 
 /// How long repair waits by default for a machine, which may be rebooting. See journal/repair-grace.md.
@@ -160,6 +160,8 @@ pub struct HeartbeatReply {
     pub most_extent_bytes: Option<u64>,
     /// The memory that the directory has left until it is half full, for each node with a lease.
     pub spare_directory_bytes: u64,
+    /// No program is at work anywhere, so tasks may take all the hardware.
+    pub is_pool_idle: bool,
     /// Background work, each with a number.
     pub tasks: Vec<(u64, Task)>,
 }

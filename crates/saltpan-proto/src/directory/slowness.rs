@@ -1,5 +1,7 @@
 //! What nodes and the leader tell each other about slow nodes, in heartbeats.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -34,6 +36,10 @@ pub struct PeerReport {
     pub is_undiallable: bool,
     /// Its timers fire late again and again, so others should time it.
     pub stutters: bool,
+    /// The median of how late its last timers were, on the threads where that is least.
+    pub timer_lateness: Duration,
+    /// The peers for which it has lately waited much longer than for the others.
+    pub lagging: Vec<NodeId>,
     /// The peers that it has timed since its last answered heartbeat.
     pub findings: Vec<(NodeId, Finding)>,
     /// The nodes that a leader last named for their [`Slowness::Answers`]. A new leader starts from these.
