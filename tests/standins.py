@@ -23,7 +23,7 @@ COMMAND = shutil.which("saltpan", path=f"{Path(sys.executable).parent}:{os.envir
 NOBODY = 65534
 
 # Most tests that kill a program's node are about the failure, which would take a minute to come.
-# Those of tests/faults/test_restarts.py unset this.
+# Those of restarts and jobs unset this, as do the runs of the checkers.
 os.environ.setdefault("SALTPAN_RESTART_WAIT", "0")
 
 # Flash needs direct I/O and real space, and /tmp is often in memory.
@@ -42,6 +42,11 @@ import multiprocessing.queues, multiprocessing.synchronize
 os.setgroups([]); os.setgid({uid}); os.setuid({uid})
 ctypes.CDLL(None).prctl(4, 1)  # PR_SET_DUMPABLE, as after an exec
 """
+
+
+def default_environment() -> dict[str, str]:
+    """This process's environment, for programs that wait for a restarting node as a user's do."""
+    return {name: value for name, value in os.environ.items() if name != "SALTPAN_RESTART_WAIT"}
 
 
 def noise(seed: Any, size: int) -> np.ndarray:

@@ -15,6 +15,6 @@ ranks=$1
 shift
 
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 --whole \
-    saltpan run --ranks "$ranks" -- "$@"
+    saltpan run --uses-steps --ranks "$ranks" -- "$@"
 # srun fails if any machine has, so the pool is asked how the job ended.
 saltpan job --check "$SLURM_JOB_ID" >&2

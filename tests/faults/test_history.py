@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from history import faults, network
+from standins import default_environment
 
 _ROOT = os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")
 # Built with `--features saltpan-proto/planted`; `make test-planted` does so.
@@ -20,6 +21,7 @@ needs_network = pytest.mark.skipif(
 
 
 def run(kinds, *options, env=None):
+    env = default_environment() | (env or {})
     with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir=_ROOT) as dir:
         command = [sys.executable, "-m", "history", "run", dir, "--faults", ",".join(kinds)]
         done = subprocess.run([*command, *options], cwd=Path(__file__).parents[1], env=env)
@@ -75,7 +77,9 @@ def test_the_promises_hold_for_writes_that_cross():
     with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir=_ROOT) as dir:
         command = [sys.executable, "-m", "history.crossing", "run", dir, "--seconds", "15"]
         command += ["--faults", "kill,pause,wipe,rollback"]
-        subprocess.run(command, cwd=Path(__file__).parents[1], check=True)
+        subprocess.run(
+            command, cwd=Path(__file__).parents[1], env=default_environment(), check=True
+        )
         summary = json.loads(Path(dir, "records", "summary.json").read_text())
     assert min(summary["commits"], summary["reads"]) > 100
 
@@ -93,6 +97,6 @@ def test_the_promises_hold_for_writes_that_cross():
 )
 def test_a_planted_bug_is_caught(bug, kinds, promises):
     # AckBeforeSync shows only when a disk loses its cache, as the simulation's disks do.
-    env = os.environ | {"SALTPAN_PLANTED": bug}
+    env = {"SALTPAN_PLANTED": bug}
     summary = run(kinds, "--command", _PLANTED, "--seconds", "90", env=env)
     assert promises & set(summary["violations"])

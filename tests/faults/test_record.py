@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from standins import default_environment
+
 _ROLES = "cutter=1,reader=1,appender=1,totaller,lodger=1,housekeeper,exporter,forecaster=1"
 
 
@@ -14,7 +16,13 @@ def test_a_record_of_five_nodes_that_lose_their_disks_keeps_the_promises():
     command += ["--roles", _ROLES, "--faults", "pair,kill,restart,wipe,old-disk", "--ballast", "8"]
     command += ["--first", "view-pause"]
     command += ["--datasets", "days", "--dir", os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")]
-    done = subprocess.run(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True)
+    done = subprocess.run(
+        command,
+        cwd=Path(__file__).parents[2],
+        env=default_environment(),
+        stdout=subprocess.PIPE,
+        text=True,
+    )
     print(done.stdout)
     summary = json.loads(done.stdout.splitlines()[-1])
     assert summary["violations"] == {}

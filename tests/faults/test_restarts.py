@@ -428,3 +428,25 @@ def test_a_bad_wait_is_refused(five, monkeypatch):
     with pytest.raises(ValueError, match="SALTPAN_RESTART_WAIT"):
         five.connect()
     monkeypatch.delenv("SALTPAN_RESTART_WAIT")
+
+
+def test_a_begin_waits_for_a_node_that_answers_but_is_slow_to_join(five):
+    pool = five.connect(NODE)
+    array = pool.create("slow", 4, "i8")
+    five.stop(NODE)
+    others = range(NODE)
+    five.signal(signal.SIGSTOP, *others)
+    starting = threading.Thread(target=five.command, args=["up"], kwargs={"check": False})
+    # A node turns a begin down after 8 s without a lease.
+    waking = threading.Timer(11, five.signal, [signal.SIGCONT, *others])
+    starting.start()
+    waking.start()
+    try:
+        with pytest.raises(saltpan.Unavailable), pool.transaction(array.read(), timeout=1):
+            pass
+        with array.update() as y:
+            y += 5
+    finally:
+        waking.join()
+        starting.join()
+    assert array[:].tolist() == [5] * 4

@@ -181,6 +181,18 @@ def test_restarts_are_bounded_and_a_job_without_steps_has_none(start_pool, tmp_p
         )
 
 
+def test_a_job_that_is_said_to_use_steps_is_restarted_before_its_first(start_pool, tmp_path):
+    stand_ins = start_pool(4)
+    code = "\n    print('started'); wait_for(sys.argv[1]); team.barrier()" + COUNTING
+    with launched(stand_ins, 2, [*python(code), tmp_path / "go"], "--uses-steps") as job:
+        assert [job.hear(), job.hear()] == ["started"] * 2
+        stand_ins.kill(1)
+        assert [job.hear(), job.hear()] == ["started"] * 2
+        (tmp_path / "go").touch()
+        job.finish()
+    assert stand_ins.connect().open("counts")[:].tolist() == [4] * 2
+
+
 @pytest.mark.skipif(not isolating_command(), reason="needs network namespaces and nftables")
 def test_a_job_leaves_a_node_that_is_cut_off_from_all_or_from_one(public_dir):
     command = [*isolating_command(), sys.executable, "-m", "jobs.partitions", public_dir]

@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from standins import default_environment
+
 
 @pytest.mark.open_bug("ST47", raises=AssertionError, shows="rarely")
 def test_a_small_user_is_not_turned_down_as_the_flash_fills(public_dir):
@@ -14,6 +16,12 @@ def test_a_small_user_is_not_turned_down_as_the_flash_fills(public_dir):
     options += " --faults view-pause,pair,pause,hung-disk,slow-leader"
     options += " --roles hog,holder,cutter=2,glutton,bystander,weigher"
     command = [sys.executable, "-m", "tests.record", *options.split(), "--dir", str(public_dir)]
-    done = subprocess.run(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True)
+    done = subprocess.run(
+        command,
+        cwd=Path(__file__).parents[2],
+        env=default_environment(),
+        stdout=subprocess.PIPE,
+        text=True,
+    )
     violations = json.loads(done.stdout.splitlines()[-1])["violations"]
     assert [each for each in violations if each.startswith("79:")] == []

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 import standins
-from jobs.launching import python, wait_until_gone
+from jobs.launching import python, report, wait_until_gone
 from slurm import cluster
 from standins import wait_until
 
@@ -34,9 +34,9 @@ def slurm(stand_ins):
         yield slurm
 
 
-def submit(slurm, name):
+def submit(slurm, name, code=COUNTING):
     options = "--parsable", "--nodes=4", "--output=%j.out", cluster.DEPLOY / "team.sbatch"
-    return slurm.run("sbatch", *options, 4, *python(COUNTING), name).strip()
+    return slurm.run("sbatch", *options, 4, *python(code), name).strip()
 
 
 def waiting(slurm, job, attempt):
@@ -68,6 +68,36 @@ def test_a_job_outlives_its_first_launcher_and_another_machines_node(stand_ins, 
     stand_ins.up()
     assert stand_ins.connect().open("crashed")[:].tolist() == [16] * 4
     assert "committed 4 steps, with 1 restart." in slurm.output(job)
+
+
+def test_a_team_leaves_a_machine_after_its_step_once_slurm_says_drain(stand_ins, slurm):
+    code = """
+        counts, is_first = pool.create(sys.argv[1], team.size, "i8"), True
+        for step in team.steps(10**6):
+            with step.transaction(counts.update(np.s_[team.rank : team.rank + 1])) as (y,):
+                y += 1
+            if is_first:
+                print("waits", team.rank, pool.node, os.getpid(), os.getppid())
+            is_first = False
+            print("made a step")
+            time.sleep(0.2)
+            if Path(sys.argv[1]).exists():
+                step.finish()
+    """
+    job = submit(slurm, "drained", code)
+    node = waiting(slurm, job, 1)[0][1]
+    machine = f"m{node}"
+    slurm.run("scontrol", "update", f"NodeName={machine}", "State=DRAIN", "Reason=bad fan")
+    assert node not in {node for _, node, *_ in waiting(slurm, job, 2)}
+    (slurm.dir / "drained").touch()
+    wait_until(lambda: slurm.show("job", job, "JobState") == "COMPLETED", "the job to finish")
+    told = report(stand_ins, job)
+    assert [it["why"] for it in told["latest_restarts"]] == [f"node {node} was drained"]
+    assert slurm.output(job).count("made a step\n") == 4 * told["steps"]
+    wait_until(lambda: "switched off" in slurm.show("node", machine, "Comment"), "the drain to end")
+    slurm.run("scontrol", "update", f"NodeName={machine}", "State=RESUME")
+    wait_until(lambda: stand_ins.counters("state")[node] == "up", "the hook to resume it")
+    assert stand_ins.connect().open("drained")[:].tolist() == [told["steps"]] * 4
 
 
 def test_a_requeued_job_carries_on(stand_ins, slurm):

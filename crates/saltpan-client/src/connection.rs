@@ -4,9 +4,11 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use saltpan_proto::local::Call;
+
 use crate::interrupt::{WaitLimit, interruptions};
 use crate::per_process::ProcessOwned;
-use crate::restart_wait::{self, TRY_EVERY};
+use crate::restart_wait::{self, Absence, TRY_EVERY};
 use crate::session::Session;
 use crate::{Error, Result, lock};
 
@@ -17,11 +19,17 @@ const LEAST_GREETING: Duration = Duration::from_secs(1);
 
 /// Clones share it.
 #[derive(Clone)]
-pub(crate) struct Connection(Arc<ProcessOwned<Mutex<Arc<Session>>>>);
+pub(crate) struct Connection(Arc<ProcessOwned<Mutex<Current>>>);
+
+struct Current {
+    session: Arc<Session>,
+    /// That of the node's last process, until its next is seen in service.
+    absence: Option<Absence>,
+}
 
 impl Connection {
     pub(crate) fn new(session: Arc<Session>) -> Self {
-        Self(Arc::new(ProcessOwned::new(Mutex::new(session))))
+        Self(Arc::new(ProcessOwned::new(Mutex::new(Current { session, absence: None }))))
     }
 
     /// A session that works, as far as is known. It does not wait for a node that has gone.
@@ -42,7 +50,7 @@ impl Connection {
     ) -> Result<T> {
         for _ in 0..MOST_REPEATS {
             let session = self.await_session(wait_limit)?;
-            match call(&session) {
+            match self.await_service(&session, wait_limit).and_then(|()| call(&session)) {
                 Err(error) if session.link.is_silence(&error) && session.link.is_awaited() => {}
                 answer => return answer,
             }
@@ -50,9 +58,25 @@ impl Connection {
         call(&self.session()?)
     }
 
+    /// A node answers before it has joined the pool, and that time is part of its restart. Once the wait
+    /// is over, the call itself finds out what is wrong.
+    fn await_service(&self, session: &Session, wait_limit: WaitLimit) -> Result<()> {
+        let current = self.0.get()?;
+        let Some(absence) = lock(current).absence.filter(|it| !it.wait_left().is_zero()) else {
+            return Ok(());
+        };
+        let limit = wait_limit.at_least(LEAST_GREETING).at_most(absence.wait_left());
+        match session.link.call(Call::AwaitService, limit) {
+            Ok(_) => drop(lock(current).absence.take_if(|it| *it == absence)),
+            Err(_) if absence.wait_left().is_zero() => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
     fn connect(&self, wait_limit: WaitLimit, waits: bool) -> Result<Arc<Session>> {
         let current = self.0.get()?;
-        let old = Arc::clone(&lock(current));
+        let old = Arc::clone(&lock(current).session);
         if old.is_usable() {
             return Ok(old);
         }
@@ -65,10 +89,10 @@ impl Connection {
             )));
         }
         let mut current = lock(current);
-        if Arc::ptr_eq(&current, &old) {
-            *current = fresh;
+        if Arc::ptr_eq(&current.session, &old) {
+            *current = Current { session: fresh, absence: old.link.absence() };
         }
-        Ok(Arc::clone(&current))
+        Ok(Arc::clone(&current.session))
     }
 }
 

@@ -70,7 +70,7 @@ impl WaitLimit {
 
     /// The same, but over after `limit` at the latest.
     pub(crate) fn at_most(self, limit: Duration) -> Self {
-        let latest = running_time() + limit;
+        let Some(latest) = running_time().checked_add(limit) else { return self };
         Self { deadline: Some(self.deadline.map_or(latest, |it| it.min(latest))), ..self }
     }
 

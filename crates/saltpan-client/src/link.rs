@@ -191,8 +191,13 @@ impl Link {
 
     /// Whether the node has gone, and so lately that it may be restarting.
     pub(crate) fn is_awaited(&self) -> bool {
-        let wait = restart_wait::of_thread(self.peer.restart_wait);
-        self.broken.get().is_some_and(|(_, since)| since.elapsed() < wait)
+        self.absence().is_some_and(|it| !it.wait_left().is_zero())
+    }
+
+    /// When the node went, if it has.
+    pub(crate) fn absence(&self) -> Option<restart_wait::Absence> {
+        let wait = self.peer.restart_wait;
+        self.broken.get().map(|&(_, since)| restart_wait::Absence { since, wait })
     }
 
     /// Has something renewed in the background if the node goes and returns while that still exists.

@@ -356,6 +356,11 @@ impl Pool {
     pub(crate) fn session(&self) -> Result<Arc<Session>> {
         self.connection.session()
     }
+
+    /// Likewise, but waits for a node that may be restarting.
+    pub(crate) fn await_session(&self) -> Result<Arc<Session>> {
+        self.connection.await_session(WaitLimit::interruptible(None))
+    }
 }
 
 impl std::fmt::Debug for Pool {

@@ -1,7 +1,7 @@
 //! How long a program waits for a node whose process has gone.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::{Error, Result, trust};
 
@@ -19,6 +19,28 @@ thread_local! {
 /// had. For a caller that can move its work to another node.
 pub fn limit_restart_wait(limit: Option<Duration>) -> Option<Duration> {
     LIMIT.replace(limit)
+}
+
+/// Runs calls that wait at most so long for a node that has gone.
+pub(crate) fn at_most<T>(limit: Duration, calls: impl FnOnce() -> T) -> T {
+    let usual = limit_restart_wait(Some(of_thread(limit)));
+    let result = calls();
+    limit_restart_wait(usual);
+    result
+}
+
+/// When a node went, and for how long the program waits for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Absence {
+    pub since: Instant,
+    pub wait: Duration,
+}
+
+impl Absence {
+    /// How much longer this thread waits.
+    pub(crate) fn wait_left(self) -> Duration {
+        of_thread(self.wait).saturating_sub(self.since.elapsed())
+    }
 }
 
 /// What the environment asks for.

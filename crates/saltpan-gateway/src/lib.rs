@@ -30,6 +30,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use saltpan_engine::{Engine, Unclaimed};
 use tokio::net::UnixListener;
 use tokio::sync::Semaphore;
@@ -38,7 +39,7 @@ use tokio::task::JoinSet;
 pub use crate::config::GatewayConfig;
 use crate::gateway::Gateway;
 use crate::session::restart::Restart;
-pub use crate::session::restart::{LastStores, Parting};
+pub use crate::session::restart::{Parting, SavedSessions};
 
 /// How long to wait when a connection cannot be accepted, as for want of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -53,20 +54,21 @@ pub async fn serve(
     engine: Engine,
     listener: UnixListener,
     config: GatewayConfig,
-    (unclaimed, last_stores): (Vec<Unclaimed>, LastStores),
+    (unclaimed, saved): (Vec<Unclaimed>, SavedSessions),
     stop: impl Future<Output = ()>,
 ) -> io::Result<Parting> {
-    let restart = Restart::new(&engine, unclaimed, &last_stores);
+    let restart = Restart::new(&engine, unclaimed, &saved);
     let gateway = Arc::new(Gateway::start(engine, config, restart)?);
+    gateway.teams.restore(saved.teams);
     let mut sessions = JoinSet::new();
-    tokio::select! {
+    let teams = tokio::select! {
         biased;
-        () = stop => {}
-        failed = accept(&gateway, listener, &mut sessions) => failed?,
-    }
+        teams = stop.then(|()| gateway.teams.hand_over()) => teams,
+        failed = accept(&gateway, listener, &mut sessions) => failed.map(|()| Vec::new())?,
+    };
     // A session that ended would free what its program needs.
     sessions.detach_all();
-    Ok(gateway.restart.part(&gateway.engine, &gateway.inheritable).await)
+    Ok(gateway.restart.part(&gateway.engine, &gateway.inheritable, teams).await)
 }
 
 async fn accept(

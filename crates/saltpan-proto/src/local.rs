@@ -227,6 +227,8 @@ pub enum Call {
     Account,
     /// Answers `Done`, or `Unavailable` if the other nodes cannot connect to this one.
     CheckDiallable,
+    /// Answers `Done`, once the node's present process has joined the pool.
+    AwaitService,
     /// Answers `Status`.
     Status,
     /// The user's own job of this name, or its latest ones; for an operator, anyone's. Answers `Jobs`.

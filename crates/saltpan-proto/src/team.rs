@@ -5,16 +5,19 @@
 #![allow(missing_docs, reason = "the variants explain their fields")]
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Incarnation, NodeId, Reason, Result, TxnId};
+use crate::{Error, NodeId, Reason, Result, TxnId};
 
 /// The most ranks in a team.
 pub const MAX_RANKS: u32 = 1 << 16;
 /// The longest key of a team, name of a board, or post on one.
 pub const MAX_TEXT_BYTES: usize = 1024;
+/// A node that has been absent for this long is lost to a team.
+pub const ABSENCE_LIMIT: Duration = Duration::from_secs(5);
 /// With a user's id after it, the group that holds the records of that user's jobs. Listings of the
 /// whole pool leave it out.
 pub const JOBS_PREFIX: &str = ".jobs-";
@@ -34,10 +37,13 @@ pub struct TeamSpec {
 pub enum TeamCall {
     /// Makes this connection a rank until it closes. Answers `Done`, without waiting for the others.
     Join { team: TeamSpec, rank: u32 },
+    /// Takes the seat that a rank had at the node's last process. Answers `Done`.
+    Return { team: TeamSpec, rank: u32 },
     /// Answers `Limits`, once every rank has joined.
     Form,
-    /// This rank's part in the next round. Answers `Round`, once every rank has given its part.
-    Round { op: Op, bytes: Bytes, has_more: bool },
+    /// This rank's part in a round. Answers `Round`, once every rank has given its part. Rounds are
+    /// numbered from 0, so that one can be repeated after the node has restarted.
+    Round { number: u64, op: Op, bytes: Bytes, has_more: bool },
     /// Answers `Done`, or why the team is broken.
     Note(Note),
     /// For a launcher: follows a team, in place of the last one, which breaks. `exited` is a rank
@@ -233,8 +239,10 @@ pub struct Verdict {
 /// What a node knows of a team.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// Changes if the node restarts, or loses its lease.
-    pub epoch: (u64, Option<Incarnation>),
+    /// Changes if the node restarts without handing the team over.
+    pub nonce: u64,
+    /// The node has restarted, or lost its lease, since the present step began.
+    pub is_interrupted: bool,
     /// Whether the node takes new work.
     pub is_up: bool,
     pub is_draining: bool,

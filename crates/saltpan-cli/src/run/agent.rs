@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use saltpan_client::team::record::{Phase, Plan, Record, digest};
 use saltpan_client::{Pool, limit_restart_wait};
+use saltpan_proto::codec;
 use saltpan_proto::team::{Post, Report, TeamCall, TeamReply};
-use saltpan_proto::{Incarnation, codec};
 
 pub use super::decision::LOST_AFTER;
 use super::decision::{Decider, Heard, Limits, Status};
@@ -31,7 +31,8 @@ pub struct Job {
 
 impl Job {
     pub fn new(launch: Launch, plan: Plan) -> Self {
-        let (output, uses_steps) = (Arc::new(Output::new(launch.is_alone)), plan.uses_steps.into());
+        let output = Arc::new(Output::new(launch.is_alone));
+        let uses_steps = (plan.uses_steps || launch.args.uses_steps).into();
         Self { launch, output, newest: Mutex::new((plan, Instant::now())), uses_steps }
     }
 
@@ -91,8 +92,8 @@ pub struct Agent {
 /// What an agent remembers from one tick to the next.
 struct Memory {
     pool: Option<Pool>,
-    /// The attempt that it follows, and the node's epoch when that began.
-    following: Option<(u32, (u64, Option<Incarnation>))>,
+    /// The attempt that it follows, and the nonce that its team had at first.
+    following: Option<(u32, u64)>,
     total_steps: u64,
     decider: Decider,
 }
@@ -207,7 +208,7 @@ impl Agent {
             if record.plan.phase == Phase::Running {
                 self.prepare_ranks(pool, record)?;
             }
-            memory.following = Some((attempt, report.epoch));
+            memory.following = Some((attempt, report.nonce));
         }
         self.ranks.lock().iter_mut().for_each(|ranks| ranks.start_some(&self.job.output));
         let Report { is_draining, is_drained, verdict, .. } = report;
@@ -222,12 +223,15 @@ impl Agent {
         if self.is_retired.load(SeqCst) || self.job.newest().0.attempt != attempt {
             bail!("the ranks have been taken away");
         }
+        let ranks =
+            ranks.as_ref().map(|it| it.standing(report.broken.as_ref())).unwrap_or_default();
         Ok(Status {
             attempt,
-            is_disrupted: memory.following != Some((attempt, report.epoch)),
+            is_disrupted: memory.following != Some((attempt, report.nonce))
+                || report.is_interrupted && ranks.failure.is_some(),
             uses_steps: self.job.uses_steps(),
             total_steps: memory.total_steps,
-            ranks: ranks.as_ref().map(|it| it.standing(report.broken.as_ref())).unwrap_or_default(),
+            ranks,
             report,
         })
     }

@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use saltpan_client::team::record::{Phase, Plan};
 use saltpan_proto::NodeId;
-use saltpan_proto::team::{Break, Report};
+use saltpan_proto::team::{ABSENCE_LIMIT, Break, Report};
 use serde::{Deserialize, Serialize};
 
 use super::placement::place;
 use super::ranks::{Failure, Standing};
 
 /// A node that has been absent for this long is lost to the job.
-pub const LOST_AFTER: Duration = Duration::from_secs(5);
+pub const LOST_AFTER: Duration = ABSENCE_LIMIT;
 /// After the decider's own contact has been broken, the others get this long to post again.
 const RECOVERY: Duration = Duration::from_secs(2);
 /// A rank's death is its own failure only if every node is still there this much later.
@@ -26,7 +26,7 @@ const POOL_START: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub attempt: u32,
-    /// The node has restarted, or lost its lease, during this attempt.
+    /// The node has restarted or lost its lease, and that has cost it its team or a rank.
     pub is_disrupted: bool,
     pub uses_steps: bool,
     pub total_steps: u64,

@@ -49,6 +49,9 @@ pub struct RunArgs {
     /// End the job after this many restarts in a row with no step committed
     #[arg(long, value_name = "N", default_value_t = 10)]
     max_restarts: u32,
+    /// The program uses steps, so restart it even if a node is lost before any rank has reached one
+    #[arg(long)]
+    uses_steps: bool,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
     pub command: Vec<OsString>,

@@ -8,13 +8,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use saltpan_proto::team::{Break, Note, TeamCall};
+use saltpan_proto::team::{Note, TeamCall};
 
-use super::channel::call_while_alive;
 use super::environment;
 use super::record::Fence;
+use super::seat::Seat;
 use crate::per_process::PerProcess;
-use crate::session::Session;
 use crate::{
     ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Pool, Reason, Result, Revision,
     Transaction, TxnId, lock,
@@ -44,7 +43,7 @@ enum Writer {
 #[derive(Default)]
 struct Local {
     writers: HashMap<TxnId, Writer>,
-    seat: Option<Arc<Session>>,
+    seat: Option<Arc<Seat>>,
 }
 
 fn local() -> MutexGuard<'static, Local> {
@@ -67,7 +66,7 @@ pub fn end_repeatable() {
     let _ = REPEATABLE_DEPTH.fetch_update(SeqCst, SeqCst, |depth| depth.checked_sub(1));
 }
 
-pub(super) fn note_team(seat: Option<Arc<Session>>) {
+pub(super) fn note_team(seat: Option<Arc<Seat>>) {
     local().seat = seat;
     HAS_TEAM.store(true, SeqCst);
 }
@@ -255,10 +254,7 @@ pub(super) fn explain(error: Error) -> Error {
     let seat = local().seat.clone().filter(|_| may_pass);
     match seat {
         _ if error.reason() == Some(Reason::TeamBroken) => error,
-        Some(seat) if seat.link.check().is_err() => Break::NodeLost(seat.link.node).into(),
-        Some(seat) => {
-            call_while_alive(&seat, TeamCall::Note(Note::Disturbed)).err().unwrap_or(error)
-        }
+        Some(seat) => seat.call(&TeamCall::Note(Note::Disturbed)).err().unwrap_or(error),
         None => error,
     }
 }

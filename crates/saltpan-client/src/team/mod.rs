@@ -11,6 +11,7 @@ mod environment;
 mod exit;
 pub(crate) mod guard;
 pub mod record;
+mod seat;
 mod steps;
 
 use std::sync::{Mutex, MutexGuard, TryLockError};
@@ -53,7 +54,7 @@ impl Team {
         let Origin { rank, team, keeping } = Origin::of_this_process()?;
         let size = team.size;
         let mut channel = Channel::join(pool.filter(|_| !keeping.has_launcher()), team, rank)?;
-        guard::note_team(channel.session());
+        guard::note_team(channel.seat());
         let steps = Steps::new(&mut channel, keeping).map_err(guard::report)?;
         let team = Self { rank, size, pid: std::process::id(), calls: (channel, steps).into() };
         Ok(joined.insert(Box::leak(Box::new(team))))

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use saltpan_proto::codec;
-use saltpan_proto::team::{Announcement, Break, Note, Op, Progress, Verdict};
+use saltpan_proto::team::{ABSENCE_LIMIT, Announcement, Break, Note, Op, Progress, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::channel::Channel;
@@ -179,8 +179,8 @@ impl Steps {
         let votes = channel.exchange(Op::Gather, &vote)?;
         let (pool, must_leave) =
             (channel.pool()?, channel.is_draining && self.keeping.has_launcher());
-        // A seat does not outlive its node's process, so waiting for the node would gain nothing.
-        let wait = channel.session().map(|_| Duration::ZERO);
+        // A seat is lost with a node that stays away for longer.
+        let wait = channel.seat().map(|_| ABSENCE_LIMIT);
         let decide = || {
             let votes = Result::<Vec<_>>::from_iter(votes.values().map(|it| codec::decode(it)))?;
             let usual = crate::limit_restart_wait(wait);

@@ -19,7 +19,11 @@ use crate::governor::ClaimRequest;
 pub(super) fn waits(call: &Call) -> bool {
     matches!(
         call,
-        Call::Begin { .. } | Call::WaitForChange { .. } | Call::Drain { .. } | Call::Team(_)
+        Call::Begin { .. }
+            | Call::WaitForChange { .. }
+            | Call::Drain { .. }
+            | Call::Team(_)
+            | Call::AwaitService
     )
 }
 
@@ -168,6 +172,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             .await
             .map(Reply::Team),
         Call::Account => Ok(Reply::Account(session.account.read())),
+        Call::AwaitService => session.gateway.restart.joined().map(|()| Ok(Reply::Done)).await,
         Call::CheckDiallable => engine.check_diallable().map(|()| Reply::Done),
         Call::Status => Ok(Reply::Status(engine.status().await)),
         Call::Locks { from } => engine.locks(from).await.map(Reply::Locks),

@@ -11,11 +11,12 @@ use saltpan_engine::{Engine, Handover, Transaction, Unclaimed};
 use saltpan_proto::TxnId;
 use saltpan_proto::local::{Call, Claim};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inheritance::Inheritable;
 use super::transaction::Transactions;
+use crate::teams::SavedTeam;
 
 /// How long the calls under way have to end when the node stops.
 const REST_WITHIN: Duration = Duration::from_secs(3);
@@ -34,12 +35,16 @@ pub struct Parting {
     /// For the engine.
     pub handover: Handover,
     /// For the gateway.
-    pub last_stores: LastStores,
+    pub sessions: SavedSessions,
 }
 
-/// For each range, the id of the last store that the node had started on.
+/// What the gateway needs to take its programs back.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct LastStores(HashMap<Name, u64>);
+pub struct SavedSessions {
+    /// For each range, the id of the last store that the node had started on.
+    last_stores: HashMap<Name, u64>,
+    pub(crate) teams: Vec<SavedTeam>,
+}
 
 struct Kept {
     range: Unclaimed,
@@ -52,17 +57,29 @@ pub(crate) struct Restart {
     /// Read by each call that changes what would be handed over, until its answer is written.
     changing: Arc<RwLock<()>>,
     kept: Arc<Mutex<HashMap<(u32, Name), Kept>>>,
+    has_joined: Arc<SetOnce<()>>,
 }
 
 impl Restart {
-    pub fn new(engine: &Engine, unclaimed: Vec<Unclaimed>, last_stores: &LastStores) -> Self {
+    pub fn new(engine: &Engine, unclaimed: Vec<Unclaimed>, saved: &SavedSessions) -> Self {
         let keep = |range: Unclaimed| {
-            let last_store = last_stores.0.get(&range.name).copied();
+            let last_store = saved.last_stores.get(&range.name).copied();
             ((range.uid, range.name), Kept { range, last_store, settled_at: None })
         };
         let kept = Arc::new(Mutex::new(unclaimed.into_iter().map(keep).collect()));
         engine.host().spawn(expire(engine.clone(), Arc::downgrade(&kept)));
-        Self { changing: Arc::default(), kept }
+        let has_joined = Arc::new(SetOnce::new());
+        let (joining, joined) = (engine.clone(), has_joined.clone());
+        engine.host().spawn(async move {
+            joining.ready().await;
+            let _ = joined.set(());
+        });
+        Self { changing: Arc::default(), kept, has_joined }
+    }
+
+    /// Waits until this process has first come into service. A lease that it loses later does not count.
+    pub(super) async fn joined(&self) {
+        self.has_joined.wait().await;
     }
 
     /// Notes that a process has connected.
@@ -126,7 +143,12 @@ impl Restart {
     }
 
     /// Brings the sessions to rest for good, and describes their transactions. The process must then exit.
-    pub async fn part(&self, engine: &Engine, open: &Inheritable) -> Parting {
+    pub async fn part(
+        &self,
+        engine: &Engine,
+        open: &Inheritable,
+        teams: Vec<SavedTeam>,
+    ) -> Parting {
         // The lock is fair, so from its first poll on it lets no more calls in.
         let mut rest = Box::pin(self.changing.clone().write_owned());
         let rested = match timeout(REST_WITHIN / 3, &mut rest).await {
@@ -153,7 +175,7 @@ impl Restart {
         }
         let handover = engine.hand_over(&all).await;
         std::mem::forget((rest, rested, open, kept));
-        Parting { handover, last_stores: LastStores(last_stores) }
+        Parting { handover, sessions: SavedSessions { last_stores, teams } }
     }
 }
 

@@ -43,6 +43,12 @@ pub(super) struct Place {
     pub limits: Limits,
 }
 
+impl Place {
+    pub fn neighbours(&self) -> impl Iterator<Item = Branch> {
+        self.children.iter().copied().chain(self.parent)
+    }
+}
+
 #[derive(Default)]
 struct Meeting {
     nonces: BTreeMap<NodeId, u64>,

@@ -3,13 +3,14 @@
 //! A team's nodes find each other at a `meeting`, which gives each its place in a tree. In a
 //! `round`, a node combines the parts of its own ranks and of its children, and sends them to its
 //! parent, whose reply is the result. Launchers hear of each other through a `board`. None of this
-//! is stored, and none of it reaches the directory's log.
+//! reaches the directory's log. A node that stops cleanly hands its teams to its next process.
 
 mod board;
 mod meeting;
 mod peers;
 mod reduce;
 mod round;
+mod rounds;
 mod seat;
 mod team;
 
@@ -17,7 +18,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use saltpan_engine::Engine;
 use saltpan_proto::team::Break;
@@ -27,6 +28,7 @@ use self::board::Boards;
 use self::meeting::Meetings;
 use self::peers::{Peers, Request, Response, TeamId};
 pub(crate) use self::seat::Seat;
+pub(crate) use self::team::SavedTeam;
 use self::team::Team;
 
 pub(crate) struct Teams {
@@ -57,12 +59,36 @@ impl Teams {
         teams
     }
 
+    /// Takes over the teams of the node's last process. Call it before any program connects.
+    pub fn restore(&self, teams: Vec<SavedTeam>) {
+        for saved in teams {
+            let held = self.hold_or_start(saved.id.clone(), Some(saved));
+            tokio::spawn(async move { held.0.await_ranks().await });
+        }
+    }
+
+    /// Brings every team to rest for good, if possible between two steps. The process must then exit.
+    pub async fn hand_over(&self) -> Vec<SavedTeam> {
+        let all = || Vec::from_iter(self.by_id.lock().values().filter_map(Weak::upgrade));
+        join_all(all().iter().map(|held| held.0.await_step())).await;
+        join_all(all().iter().map(|held| held.0.hand_over())).await.into_iter().flatten().collect()
+    }
+
+    fn find(&self, id: &TeamId) -> Option<Arc<Held>> {
+        self.by_id.lock().get(id).and_then(Weak::upgrade)
+    }
+
     fn hold(&self, id: TeamId) -> Arc<Held> {
+        self.hold_or_start(id, None)
+    }
+
+    fn hold_or_start(&self, id: TeamId, saved: Option<SavedTeam>) -> Arc<Held> {
         let mut by_id = self.by_id.lock();
         if let Some(held) = by_id.get(&id).and_then(Weak::upgrade) {
             return held;
         }
-        let held = Arc::new(Held(Team::start(id.clone(), self.peers.clone(), self.memory_bytes)));
+        let held =
+            Arc::new(Held(Team::start(id.clone(), self.peers.clone(), self.memory_bytes, saved)));
         by_id.retain(|_, it| it.strong_count() > 0);
         by_id.insert(id, Arc::downgrade(&held));
         let mut by_nonce = self.by_nonce.lock();
@@ -83,8 +109,7 @@ impl Teams {
                 None => Response::Unknown,
             },
             Request::Dismiss(id) => {
-                let held = self.by_id.lock().get(&id).and_then(Weak::upgrade);
-                held.map_or(Response::Unknown, |it| it.0.ping(Some(Break::Superseded)))
+                self.find(&id).map_or(Response::Unknown, |it| it.0.ping(Some(Break::Superseded)))
             }
             Request::Post(request) => Response::Board(self.boards.post(request)),
         }

@@ -69,6 +69,10 @@ impl Peers {
         self.0.membership().members.get(&self.0.node()).map(|it| (it.state, it.incarnation))
     }
 
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.own_state().map(|(_, incarnation)| incarnation)
+    }
+
     /// `None` if no answer came. The call counts against the user's share of the link.
     pub async fn call(&self, uid: u32, node: NodeId, request: &Request) -> Option<Response> {
         let address = self.0.membership().members.get(&node)?.address.clone();

@@ -70,8 +70,16 @@ impl Seat {
                 *seat = Some(Taken { held, rank: Some(rank), kept: share.open() });
                 Ok(TeamReply::Done)
             }
+            TeamCall::Return { team, rank } => {
+                let mut seat = self.0.lock();
+                let held = teams.find(&checked(uid, team)?);
+                let held = held.filter(|held| seat.is_none() && held.0.welcome_back(rank));
+                let held = held.ok_or(Break::NodeLost(teams.peers.0.node()))?;
+                *seat = Some(Taken { held, rank: Some(rank), kept: share.open() });
+                Ok(TeamReply::Done)
+            }
             TeamCall::Form => Ok(TeamReply::Limits(self.rank(teams)?.0.form().await?.limits)),
-            TeamCall::Round { op, bytes, has_more } => {
+            TeamCall::Round { number, op, bytes, has_more } => {
                 let (team, rank) = self.rank(teams)?;
                 let most_bytes = match op {
                     Op::Announce if rank == 0 => MAX_ANNOUNCEMENT_BYTES,
@@ -84,7 +92,7 @@ impl Seat {
                 }
                 let mut kept = Kept { seat: self, bytes: bytes.len() };
                 let partial = Partial::of_rank(rank, op, bytes, has_more);
-                let result = team.take_from_rank(rank, partial).await?;
+                let result = team.take_from_rank(rank, number, partial).await?;
                 let sharers = if op == Op::Gather { 1 } else { team.local_ranks() };
                 kept.bytes = result.parts.iter().map(|(_, it)| it.len()).sum::<usize>() / sharers;
                 Ok(TeamReply::Round(result))

@@ -9,47 +9,48 @@ use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::team::{Announcement, Break, Note, Op, Report, RoundResult, Verdict};
-use saltpan_proto::{Error, NodeId, User, codec};
+use saltpan_proto::team::{
+    ABSENCE_LIMIT, Announcement, Break, Note, Op, Report, RoundResult, Verdict,
+};
+use saltpan_proto::{Error, Incarnation, NodeId, User, codec};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
 use super::meeting::{Branch, Entry, Place};
 use super::peers::{HOMES, Peers, Request, Response, TeamId};
 use super::round::Partial;
+use super::rounds::{Outcome, Rounds, SavedRounds, Source};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
-/// A call fails after 2 s of silence, and is then repeated for this long.
-const RETRY_FOR: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Ranks that join within this time are registered together.
 const JOIN_PAUSE: Duration = Duration::from_millis(5);
+/// A node that is stopping waits for the open step: for the first of these and twice the team's longest
+/// step, but no longer than the second.
+const STEP_WAIT: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 
-type Outcome = Arc<SetOnce<Result<RoundResult, Break>>>;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Source {
-    Rank(u32),
-    Child(NodeId),
-}
-
-/// The round whose parts are being collected.
-#[derive(Default)]
-struct Collecting {
-    number: u64,
-    given: BTreeSet<Source>,
-    partial: Option<Partial>,
-    outcome: Outcome,
-    /// That of the round before, for a child that asks again.
-    last: Outcome,
+/// What a node that stops cleanly leaves of a team.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SavedTeam {
+    pub(super) id: TeamId,
+    nonce: u64,
+    ranks: BTreeSet<u32>,
+    place: Place,
+    rounds: SavedRounds,
+    notes: Notes,
 }
 
 /// What the launcher is told, besides why the team broke.
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Notes {
     uses_steps: bool,
     is_disturbed: bool,
     verdict: Verdict,
+    longest_step: Duration,
+    /// When this process heard the verdict or made the team, and the node's incarnation then.
+    #[serde(skip)]
+    heard: Option<(Instant, Option<Incarnation>)>,
 }
 
 pub(super) struct Team {
@@ -63,14 +64,27 @@ pub(super) struct Team {
     joined: watch::Sender<u32>,
     place: SetOnce<Place>,
     broken: SetOnce<Break>,
-    round: Mutex<Collecting>,
+    rounds: Mutex<Rounds>,
     notes: Mutex<Notes>,
+    /// The ranks of the node's last process that have not returned.
+    vacant: Mutex<BTreeSet<u32>>,
+    /// The team is to come to rest at the next verdict.
+    is_stopping: SetOnce<()>,
+    /// From now on no round ends, no rank gets a result, and nothing breaks the team. It is set with
+    /// `rounds` locked.
+    is_at_rest: SetOnce<()>,
 }
 
 impl Team {
     /// Its background task runs until it breaks, as it does when any seat is given up.
-    pub fn start(id: TeamId, peers: Peers, memory_bytes: u64) -> Arc<Self> {
-        let team = Arc::new(Self {
+    pub fn start(
+        id: TeamId,
+        peers: Peers,
+        memory_bytes: u64,
+        saved: Option<SavedTeam>,
+    ) -> Arc<Self> {
+        let heard = Some((Instant::now(), peers.incarnation()));
+        let mut team = Self {
             id,
             nonce: peers.0.host().random(),
             peers,
@@ -79,11 +93,71 @@ impl Team {
             joined: watch::Sender::default(),
             place: SetOnce::new(),
             broken: SetOnce::new(),
-            round: Mutex::default(),
-            notes: Mutex::default(),
-        });
+            rounds: Mutex::default(),
+            notes: Notes { heard, ..Notes::default() }.into(),
+            vacant: Mutex::default(),
+            is_stopping: SetOnce::new(),
+            is_at_rest: SetOnce::new(),
+        };
+        if let Some(SavedTeam { nonce, ranks, place, rounds, notes, .. }) = saved {
+            team = Self {
+                nonce,
+                vacant: ranks.clone().into(),
+                ranks: watch::Sender::new(ranks),
+                place: place.into(),
+                rounds: Mutex::new(rounds.into()),
+                notes: notes.into(),
+                ..team
+            };
+        }
+        let team = Arc::new(team);
         tokio::spawn(team.clone().keep_in_touch());
         team
+    }
+
+    /// Gives the open step some time to end, since its transactions would not outlive the process.
+    pub async fn await_step(&self) {
+        let _ = self.is_stopping.set(());
+        let Notes { verdict, longest_step, .. } = *self.notes.lock();
+        if verdict.batch.is_some() {
+            tokio::select! {
+                () = sleep(STEP_WAIT.1.min(STEP_WAIT.0 + 2 * longest_step)) => {}
+                _ = self.is_at_rest.wait() => {}
+                _ = self.broken.wait() => {}
+            }
+        }
+    }
+
+    /// Brings the team to rest. One that is broken, or has not formed, is not handed over.
+    pub async fn hand_over(&self) -> Option<SavedTeam> {
+        let place = self.place.get()?.clone();
+        let rounds = {
+            let rounds = self.rounds.lock();
+            self.come_to_rest(&rounds).then(|| rounds.save())?
+        };
+        let (ranks, notes) = (self.ranks.borrow().clone(), *self.notes.lock());
+        Some(SavedTeam { id: self.id.clone(), nonce: self.nonce, ranks, place, rounds, notes })
+    }
+
+    fn come_to_rest(&self, _locked: &Rounds) -> bool {
+        if !self.broken.initialized() {
+            let _ = self.is_at_rest.set(());
+        }
+        self.is_at_rest.initialized()
+    }
+
+    /// Breaks a team that was handed over, unless all its ranks return in time.
+    pub async fn await_ranks(&self) {
+        sleep(ABSENCE_LIMIT).await;
+        let vacant = std::mem::take(&mut *self.vacant.lock());
+        if let Some(&rank) = vacant.first() {
+            self.fail(Break::RankLeft(rank));
+        }
+    }
+
+    /// Whether this rank's seat was being kept for it.
+    pub fn welcome_back(&self, rank: u32) -> bool {
+        self.vacant.lock().remove(&rank)
     }
 
     pub fn join(&self, rank: u32) -> Result<(), Break> {
@@ -116,11 +190,17 @@ impl Team {
     pub async fn take_from_rank(
         self: &Arc<Self>,
         rank: u32,
+        number: u64,
         partial: Partial,
     ) -> Result<RoundResult, Break> {
         let wants_parts = partial.op != Op::Gather || rank == 0;
-        let outcome = self.take(self.form().await?, Source::Rank(rank), None, partial);
-        copy(&outcome, wants_parts).await
+        let outcome = self.take(self.form().await?, Source::Rank(rank), number, partial)?;
+        let result = copy(&outcome, wants_parts).await;
+        if self.is_at_rest.initialized() {
+            // The rank asks the next process, and so begins no transaction with this one.
+            std::future::pending::<()>().await;
+        }
+        result
     }
 
     pub async fn take_from_child(
@@ -130,47 +210,29 @@ impl Team {
         partial: Partial,
     ) -> Response {
         let wants_parts = partial.op != Op::Gather;
-        let outcome = match timeout(PING_EVERY, self.form()).await {
-            Ok(Ok(place)) => self.take(place, Source::Child(child), Some(number), partial),
-            Ok(Err(cause)) => return Response::Broken(cause),
-            Err(_) => return Response::Unknown,
+        let Ok(place) = timeout(PING_EVERY, self.form()).await else { return Response::Unknown };
+        let result = match place.and_then(|it| self.take(it, Source::Child(child), number, partial))
+        {
+            Ok(outcome) => copy(&outcome, wants_parts).await,
+            Err(cause) => Err(cause),
         };
-        copy(&outcome, wants_parts).await.map_or_else(Response::Broken, Response::Result)
+        result.map_or_else(Response::Broken, Response::Result)
     }
 
     fn take(
         self: &Arc<Self>,
         place: &Place,
         source: Source,
-        number: Option<u64>,
+        number: u64,
         partial: Partial,
-    ) -> Outcome {
-        let mut round = self.round.lock();
-        if number.is_some_and(|number| number != round.number) {
-            return round.last.clone();
+    ) -> Result<Outcome, Break> {
+        let sizes = (self.local_ranks() + place.children.len(), self.id.spec.size);
+        let taken = self.rounds.lock().take((source, number), partial, sizes);
+        let (outcome, sum) = taken.inspect_err(|cause| drop(self.fail(cause.clone())))?;
+        if let Some(sum) = sum {
+            tokio::spawn(self.clone().conclude(place.parent, number, sum, outcome.clone()));
         }
-        let outcome = round.outcome.clone();
-        if outcome.initialized() || !round.given.insert(source) {
-            return outcome;
-        }
-        if let Some(sum) = &mut round.partial {
-            if let Err(cause) = sum.merge(partial, self.id.spec.size) {
-                let _ = outcome.set(Err(cause.clone()));
-                drop(round);
-                self.fail(cause);
-                return outcome;
-            }
-        } else {
-            round.partial = Some(partial);
-        }
-        if round.given.len() == self.local_ranks() + place.children.len()
-            && let Some(partial) = round.partial.take()
-        {
-            let (number, last) = (round.number, outcome.clone());
-            *round = Collecting { number: number + 1, last, ..Collecting::default() };
-            tokio::spawn(self.clone().conclude(place.parent, number, partial, outcome.clone()));
-        }
-        outcome
+        Ok(outcome)
     }
 
     /// A break does not end a round that has gone up the tree: a rank may have got its result and
@@ -199,12 +261,23 @@ impl Team {
         {
             self.hear(announcement);
         }
-        let _ = outcome.set(result);
+        let rounds = self.rounds.lock();
+        if !self.is_at_rest.initialized() {
+            if op == Op::Announce && self.is_stopping.initialized() {
+                self.come_to_rest(&rounds);
+            }
+            let _ = outcome.set(result);
+        }
     }
 
     fn hear(&self, announcement: Announcement) {
         if let Ok(verdict) = announcement {
             let mut notes = self.notes.lock();
+            if let Some((began, _)) =
+                notes.heard.replace((Instant::now(), self.peers.incarnation()))
+            {
+                notes.longest_step = notes.longest_step.max(began.elapsed());
+            }
             (notes.verdict, notes.is_disturbed) = (verdict, false);
         }
         if self.broken.initialized() {
@@ -220,10 +293,11 @@ impl Team {
     }
 
     pub fn report(&self) -> Report {
-        let Notes { uses_steps, is_disturbed, verdict } = *self.notes.lock();
+        let Notes { uses_steps, is_disturbed, verdict, heard, .. } = *self.notes.lock();
         let (state, incarnation) = self.peers.own_state().unzip();
         Report {
-            epoch: (self.nonce, incarnation),
+            nonce: self.nonce,
+            is_interrupted: heard.is_none_or(|(_, then)| then != incarnation),
             is_up: state == Some(NodeState::Up),
             is_draining: state == Some(NodeState::Draining),
             is_drained: state == Some(NodeState::Drained),
@@ -245,8 +319,10 @@ impl Team {
 
     /// Breaks the team for good, and gives the first cause.
     pub fn fail(&self, cause: Break) -> Break {
-        if self.broken.set(cause.clone()).is_ok() {
-            let _ = self.round.lock().outcome.set(Err(cause.clone()));
+        let rounds = self.rounds.lock();
+        if !self.is_at_rest.initialized() && self.broken.set(cause.clone()).is_ok() {
+            rounds.fail(&cause);
+            drop(rounds);
             self.refuse_batch();
         }
         self.broken.get().cloned().unwrap_or(cause)
@@ -268,13 +344,15 @@ impl Team {
     }
 
     async fn keep_in_touch(self: Arc<Self>) {
+        if let Some(place) = self.place.get() {
+            return self.watch_all(place).await;
+        }
         // All homes give the same places. If one link is cut, some home still hears from every node.
         let mut meetings = FuturesUnordered::from_iter((0..HOMES).map(|nth| self.register(nth)));
         while let Some(found) = meetings.next().await {
             let Some(place) = found else { continue };
-            let neighbours = Vec::from_iter(place.children.iter().copied().chain(place.parent));
-            let _ = self.place.set(place);
-            join(meetings.count(), join_all(neighbours.into_iter().map(|it| self.watch(it)))).await;
+            let _ = self.place.set(place.clone());
+            join(meetings.count(), self.watch_all(&place)).await;
             return;
         }
     }
@@ -322,6 +400,10 @@ impl Team {
         }
     }
 
+    async fn watch_all(&self, place: &Place) {
+        join_all(place.neighbours().map(|it| self.watch(it))).await;
+    }
+
     /// Breaks the team if a neighbour is lost, and tells the neighbour once the team is broken.
     async fn watch(&self, Branch { node, nonce: to }: Branch) {
         loop {
@@ -333,6 +415,7 @@ impl Team {
         }
     }
 
+    /// A call fails after 2 s of silence, and is then repeated, since the node may be restarting.
     async fn ask(&self, node: NodeId, request: &Request) -> Result<Response, Break> {
         let mut first_failure = None;
         loop {
@@ -342,7 +425,7 @@ impl Team {
                 (Some(Response::Unknown) | None, _) => sleep(RETRY_PAUSE).await,
                 (Some(response), _) => return Ok(response),
             }
-            if first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR {
+            if first_failure.get_or_insert_with(Instant::now).elapsed() > ABSENCE_LIMIT {
                 return Err(Break::NodeLost(node));
             }
         }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use saltpan_consensus::Control;
 use saltpan_engine::{Engine, Unclaimed};
 use saltpan_flash::{DirectDisk, ShardStore, StoreConfig};
-use saltpan_gateway::{GatewayConfig, LastStores};
+use saltpan_gateway::{GatewayConfig, SavedSessions};
 use saltpan_proto::{NodeId, PoolId, TxnId, User};
 use saltpan_runtime::{Host, Metrics};
 use tempfile::TempDir;
@@ -119,7 +119,7 @@ impl Pool {
             pid: 0,
             txn: engine.spill(&root, MIB).expect("a spill"),
         };
-        let left = (spills.iter().map(spill).collect(), parting.last_stores);
+        let left = (spills.iter().map(spill).collect(), parting.sessions);
         self.nodes.insert(node, start_gateway(dir, engine, left));
     }
 
@@ -158,7 +158,7 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
     start_gateway(dir, engine, Default::default())
 }
 
-fn start_gateway(dir: PathBuf, engine: Engine, left: (Vec<Unclaimed>, LastStores)) -> Node {
+fn start_gateway(dir: PathBuf, engine: Engine, left: (Vec<Unclaimed>, SavedSessions)) -> Node {
     let stop = CancellationToken::new();
     fs::write(dir.join("memory.current"), "0").expect("a file");
     fs::write(dir.join("memory.stat"), "").expect("a file");

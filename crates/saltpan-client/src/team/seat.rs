@@ -1,0 +1,112 @@
+//! A rank's place in its team: a connection of its own, whose end tells the node that the rank is gone.
+//!
+//! A node that stops cleanly hands its teams to its next process. The rank then takes its seat again,
+//! and repeats the call that had no answer.
+
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::time::Duration;
+
+use saltpan_proto::local::{Call, Reply};
+use saltpan_proto::team::{ABSENCE_LIMIT, Break, Note, TeamCall, TeamReply, TeamSpec};
+
+use crate::interrupt::{WaitLimit, running_time};
+use crate::link::Renewable;
+use crate::session::Session;
+use crate::wire::unpack;
+use crate::{Pool, Result, lock, restart_wait};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const PING_AFTER: Duration = Duration::from_secs(2);
+/// A node that has said nothing for this long is frozen.
+const SILENCE_LIMIT: Duration = Duration::from_secs(10);
+
+pub(super) struct Seat {
+    pool: Pool,
+    team: TeamSpec,
+    rank: u32,
+    /// The connection that has the seat, or why none will have it again.
+    holder: Mutex<Result<Arc<Session>>>,
+    this: Weak<Self>,
+}
+
+impl Seat {
+    /// `pool` must be a connection that the program does not use.
+    pub fn take(pool: Pool, team: TeamSpec, rank: u32) -> Result<Arc<Self>> {
+        let (session, join) = (pool.session()?, TeamCall::Join { team: team.clone(), rank });
+        let holder = Mutex::new(Ok(session.clone()));
+        let seat = Arc::new_cyclic(|this| Self { pool, team, rank, holder, this: this.clone() });
+        seat.call(&join)?;
+        session.link.renew_after_restart(seat.this.clone());
+        Ok(seat)
+    }
+
+    /// Waits for as long as the other ranks take, unless the node stops answering.
+    pub fn call(&self, call: &TeamCall) -> Result<TeamReply> {
+        self.repeating(|session| ask(session, call.clone()))
+    }
+
+    /// Breaks the team.
+    pub fn give_up(&self) {
+        let lost = Err(Break::RankLeft(self.rank).into());
+        if let Ok(session) = std::mem::replace(&mut *lock(&self.holder), lost) {
+            session.link.close();
+        }
+    }
+
+    fn repeating<T>(&self, mut attempt: impl FnMut(&Session) -> Result<Option<T>>) -> Result<T> {
+        loop {
+            let session = lock(&self.holder).clone()?;
+            if let Some(answer) = attempt(&session)? {
+                return Ok(answer);
+            }
+            let next = restart_wait::at_most(ABSENCE_LIMIT, || self.pool.await_session());
+            self.pass_on(&session, next.ok());
+        }
+    }
+
+    /// Moves the seat from a connection that has ended, unless another thread has.
+    fn pass_on(&self, old: &Arc<Session>, next: Option<Arc<Session>>) {
+        let mut holder = lock(&self.holder);
+        if holder.as_ref().is_ok_and(|it| Arc::ptr_eq(it, old)) {
+            let call = Call::Team(TeamCall::Return { team: self.team.clone(), rank: self.rank });
+            let limit = WaitLimit::until(running_time() + ABSENCE_LIMIT);
+            let seated = next.filter(|next| next.link.call(call, limit).is_ok());
+            seated.iter().for_each(|it| it.link.renew_after_restart(self.this.clone()));
+            *holder = seated.ok_or_else(|| Break::NodeLost(old.link.node).into());
+        }
+    }
+}
+
+/// A rank that is computing makes no call, and its seat is kept for only a few seconds.
+impl Renewable for Seat {
+    fn try_renew(&self) -> bool {
+        let Some(old) = lock(&self.holder).clone().ok().filter(|it| it.link.is_broken()) else {
+            return true;
+        };
+        self.pool.session().map(|next| self.pass_on(&old, Some(next))).is_ok()
+    }
+}
+
+/// `None` if the connection ends before the answer.
+fn ask(session: &Session, call: TeamCall) -> Result<Option<TeamReply>> {
+    let (link, (sender, answers)) = (&session.link, mpsc::channel());
+    let answer = sender.clone();
+    link.queue(Call::Team(call), move |reply| drop(answer.send(Some(reply))));
+    let mut interruption = WaitLimit::interruptible(None);
+    let (mut heard, mut has_pinged) = (running_time(), false);
+    loop {
+        match link.wait(&answers, WaitLimit::until(running_time() + LOOK_EVERY)) {
+            Ok(Some(Err(error))) if link.is_silence(&error) => return Ok(None),
+            Ok(Some(reply)) => return unpack!(reply?, Reply::Team(reply) => Some(reply)),
+            Ok(None) => (heard, has_pinged) = (running_time(), false),
+            Err(_) if running_time() > heard + SILENCE_LIMIT => {
+                return Err(Break::NodeLost(link.node).into());
+            }
+            Err(_) => drop(interruption.next_sleep()?),
+        }
+        if running_time() > heard + PING_AFTER && !std::mem::replace(&mut has_pinged, true) {
+            let pong = sender.clone();
+            link.queue(Call::Team(TeamCall::Note(Note::Ping)), move |_| drop(pong.send(None)));
+        }
+    }
+}
