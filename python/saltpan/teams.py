@@ -5,6 +5,7 @@ from __future__ import annotations
 import operator
 import os
 import pickle
+import sys
 from collections.abc import Iterator
 from contextlib import AbstractContextManager
 from typing import Any, Literal, TypeVar
@@ -117,7 +118,8 @@ class Team:
         """A loop of `count` steps, from the first that this job has not committed.
 
         A step commits once every rank has asked for the next, or has called `Step.finish`. Leaving
-        the loop in any other way aborts the step, and the job then fails.
+        the loop in any other way aborts the step, and the job then fails. In a notebook or at a
+        prompt, a team of one goes on instead, with the state that it had when the step began.
         """
         if not 0 <= operator.index(count) < 2**64:
             raise ValueError(f"a loop cannot have {count} steps")
@@ -140,12 +142,14 @@ class Team:
 
     def _loop(self, count: int) -> Iterator[Step]:
         has_run = self._native.begin_loop(_connection(), count)
+        is_interactive, at_start = self.size == 1 and hasattr(sys, "ps1"), None
         try:
             self._state.enter_loop()
             if has_run:
                 self._state.restore(self._native.state())
             while begun := self._native.next_step():
                 step = Step(self, *begun)
+                at_start = self._state.dumps() if is_interactive else None
                 try:
                     yield step
                 finally:
@@ -153,6 +157,8 @@ class Team:
                     self._hand_over_state()
         finally:
             self._native.leave_loop()
+            if is_interactive and self._native.drop_loop() and at_start:
+                self._state.restore(at_start)
 
     def _hand_over_state(self) -> None:
         if _joined.get(os.getpid()) is self:

@@ -65,6 +65,24 @@ def test_a_team_of_one_fails_too_if_it_breaks_out_of_a_step(stand_ins):
     assert "step 0 was aborted" in line
 
 
+def test_at_a_prompt_a_team_of_one_goes_on_after_an_exception_in_a_step(stand_ins, pool):
+    cell = """for step in team.steps(3):
+        with step.transaction(a.update()) as (y,):
+            y += 1
+        team.state["seen"].append(step.number)
+        1 / (bad - step.number)
+    """
+    start = "team, a = saltpan.team(), pool.create('a', 1, 'i8'); team.state['seen'] = []"
+    cells = [start, "bad = 0", cell, "bad = 2", cell, "bad = 9", cell, "team.state['seen']"]
+    code = f"""
+        import code, io
+        sys.stdin = io.StringIO({(chr(10) * 2).join(cells)!r})
+        code.interact(local=globals())
+    """
+    assert "[0, 1, 0, 1, 2]" in stand_ins.run(0, code)
+    assert pool.open("a")[0] == 5
+
+
 def test_changes_outside_a_step_raise_unless_they_are_repeatable(stand_ins, pool, unprivileged):
     code = """
         a = pool.create("a", 4, "i8")

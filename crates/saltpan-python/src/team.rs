@@ -98,6 +98,10 @@ impl Team {
         let _ = py.detach(|| self.0.leave_loop());
     }
 
+    fn drop_loop(&self) -> bool {
+        self.0.drop_loop().unwrap_or(false)
+    }
+
     fn state(&self, py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
         finishing(py, || self.0.with_state(|state| state.get(STATE_KEY).cloned()))
     }

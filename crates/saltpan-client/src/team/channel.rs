@@ -61,11 +61,15 @@ impl Channel {
 
     /// One collective call. Gives the parts of its result that are not empty, by rank.
     pub fn exchange(&mut self, op: Op, bytes: &[u8]) -> Result<BTreeMap<u32, Vec<u8>>> {
-        if matches!(self.standing, Standing::Alone) {
+        if self.is_alone() {
             return Ok([(0, bytes.to_vec())].into());
         }
         // After a call that was cut short, this rank's rounds would be paired with the wrong ones.
         self.rounds(op, bytes).inspect_err(|error| self.leave(Some(error)))
+    }
+
+    pub fn is_alone(&self) -> bool {
+        matches!(self.standing, Standing::Alone)
     }
 
     pub fn note(&self, note: Note) -> Result<()> {

@@ -128,6 +128,13 @@ impl Team {
         Ok(())
     }
 
+    /// For an interactive program, after [`Self::leave_loop`]: lets a team of one go on with other loops.
+    /// True if it had aborted a step, and may now go on.
+    pub fn drop_loop(&self) -> Result<bool> {
+        let (channel, steps) = &mut *self.calls()?;
+        Ok(steps.drop_loop(channel))
+    }
+
     /// The value that a key of this rank's state has, if any.
     pub fn state_value(&self, key: &str) -> Result<Option<Vec<u8>>> {
         self.calls()?.1.value(key)

@@ -189,6 +189,18 @@ impl Steps {
         }
     }
 
+    /// Ends a loop whose step was aborted, so that others may follow. Only a team of one with no
+    /// launcher can. It keeps no progress from then on, since no program would make the same loops again.
+    pub fn drop_loop(&mut self, channel: &Channel) -> bool {
+        let may_go_on = channel.is_alone() && matches!(self.position, Position::Abandoned(_));
+        if may_go_on {
+            (self.keeping, self.fence, self.position) = (Keeping::Nowhere, None, Position::Outside);
+            (self.progress.loops, self.progress.steps) = (self.loops, 0);
+            exit::set_uncommitted(None);
+        }
+        may_go_on
+    }
+
     fn advance(&mut self, channel: &mut Channel, finishes: bool) -> Result<()> {
         let vote = codec::encode(&self.vote(finishes)?);
         exit::flush_output();
