@@ -113,9 +113,10 @@ def test_another_user_cannot_join(stand_ins, second_user):
         ([0, 1, 2], "team.barrier(); team.rank == 2 and os._exit(0)", "rank 2 has exited"),
         ([0, 1, 1], "team.allreduce(np.ones(1 + team.rank // 2))", "all must make the same calls"),
         ([0, 1], "team.broadcast(1, root=team.rank)", "all must make the same calls"),
+        ([0, 0, 0], "team.barrier(); team.rank == 2 and os._exit(0)", "rank 2 has exited"),
         ([0, None], "", "only 1 of 2 ranks have joined"),
     ],
-    ids=["exit", "shapes", "roots", "absent"],
+    ids=["exit", "shapes", "roots", "neighbour", "absent"],
 )
 def test_no_rank_waits_for_ever(stand_ins, nodes, code, said):
     wait_s = 2 if None in nodes else 100

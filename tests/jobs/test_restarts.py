@@ -78,6 +78,31 @@ def test_a_job_outlives_the_leader_and_the_node_of_rank_0(start_pool, tmp_path):
     assert f"after 1 step: nodes 0, {max(dead)} were lost" in text
 
 
+def test_a_node_that_is_back_soon_after_a_crash_gets_its_ranks_again(start_pool, tmp_path):
+    code = """
+        last = None
+        for step in team.steps(10**6):
+            nodes = len(set(team.allgather(pool.node)))
+            if team.rank == 0 and nodes != last:
+                print(last := nodes)
+            if Path(sys.argv[1]).exists():
+                step.finish()
+            time.sleep(0.05)
+    """
+    stand_ins = start_pool(4)
+    with launched(stand_ins, 4, [*python(code), tmp_path / "end"]) as job:
+        assert job.hear() == "4"
+        killed = time.monotonic()
+        stand_ins.kill(2 if stand_ins.leader() == 3 else 3)
+        assert job.hear() == "3"
+        stand_ins.up()
+        if time.monotonic() - killed > 4.5:
+            pytest.skip("this machine is too crowded to bring a node back in time")
+        assert job.hear() == "4"
+        (tmp_path / "end").touch()
+        job.finish()
+
+
 def test_a_frozen_node_is_lost_to_the_job(start_pool, tmp_path):
     stand_ins = start_pool(5)
     with launched(stand_ins, 3, [*python(COUNTING), tmp_path / "go"]) as job:

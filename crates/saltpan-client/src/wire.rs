@@ -117,6 +117,11 @@ pub(crate) struct Greeted {
 
 /// Connects and says hello.
 pub(crate) fn greet(path: &Path, wait_limit: WaitLimit) -> Result<Greeted> {
+    greet_with(path, Call::Hello { protocol: PROTOCOL }, wait_limit)
+}
+
+/// Connects and makes a call whose answer brings descriptors.
+pub(crate) fn greet_with(path: &Path, call: Call, wait_limit: WaitLimit) -> Result<Greeted> {
     let unreachable = |error: io::Error| {
         let problem = format!("cannot reach the node at {}: {error}", path.display());
         match error.kind() {
@@ -133,8 +138,7 @@ pub(crate) fn greet(path: &Path, wait_limit: WaitLimit) -> Result<Greeted> {
     let socket = connect(path).map_err(unreachable)?;
     let mut greeted =
         Greeted { socket, inbox: Inbox::default(), welcome: Reply::Done, descriptors: Vec::new() };
-    greeted.welcome =
-        greeted.exchange(Call::Hello { protocol: PROTOCOL }, wait_limit).map_err(unreachable)??;
+    greeted.welcome = greeted.exchange(call, wait_limit).map_err(unreachable)??;
     Ok(greeted)
 }
 

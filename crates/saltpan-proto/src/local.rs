@@ -229,6 +229,9 @@ pub enum Call {
     CheckDiallable,
     /// Answers `Done`, once the node's present process has joined the pool.
     AwaitService,
+    /// In place of `Hello`. Answers `Done` with one descriptor, of the memory in which this node's ranks
+    /// of a team meet, and hangs up.
+    TeamTable(crate::team::TeamSpec),
     /// Answers `Status`.
     Status,
     /// The user's own job of this name, or its latest ones; for an operator, anyone's. Answers `Jobs`.

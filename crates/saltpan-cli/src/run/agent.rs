@@ -1,5 +1,6 @@
 //! The thread that follows a job's plan on one node.
 
+use std::collections::BTreeSet;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use saltpan_proto::codec;
 use saltpan_proto::team::{Post, Report, TeamCall, TeamReply};
 
 pub use super::decision::LOST_AFTER;
-use super::decision::{Decider, Heard, Limits, Status};
+use super::decision::{CRASHED_AFTER, Decider, Heard, Limits, Status};
 use super::launch::{Launch, Site};
 use super::output::Output;
 use super::ranks::Ranks;
@@ -94,6 +95,10 @@ struct Memory {
     pool: Option<Pool>,
     /// The attempt that it follows, and the nonce that its team had at first.
     following: Option<(u32, u64)>,
+    /// When it last followed a plan that gave it ranks.
+    had_ranks_at: Option<Instant>,
+    /// See [`Status::is_back`].
+    is_back: bool,
     total_steps: u64,
     decider: Decider,
 }
@@ -155,7 +160,14 @@ impl Agent {
             fresh: launch.fresh(),
         };
         let decider = Decider::new(limits, Instant::now());
-        let mut memory = Memory { pool: None, following: None, total_steps: 0, decider };
+        let mut memory = Memory {
+            pool: None,
+            following: None,
+            had_ranks_at: None,
+            is_back: false,
+            total_steps: 0,
+            decider,
+        };
         loop {
             // A tick that fails posts nothing, which is how the others learn of it.
             let is_starting = || self.ranks.lock().as_ref().is_some_and(Ranks::is_starting);
@@ -181,9 +193,9 @@ impl Agent {
         let reply = pool.team_call(TeamCall::Post { board, post, fresh_ms })?;
         memory.decider.note_contact(record.plan.attempt, Instant::now());
         let TeamReply::Board(Some(posts)) = reply else { return Ok(false) };
-        let hear = |Post { node, age_ms, bytes }| {
+        let hear = |Post { node, age_ms, is_down, bytes }| {
             let age = Duration::from_millis(age_ms);
-            codec::decode(&bytes).map(|status| (node, Heard { age, status }))
+            codec::decode(&bytes).map(|status| (node, Heard { age, is_down, status }))
         };
         let heard = posts.into_iter().map(hear).collect::<Result<_, _>>()?;
         let now = (Instant::now(), crate::words::now_s());
@@ -204,15 +216,24 @@ impl Agent {
         });
         let call = TeamCall::Follow { team: record.plan.team(), exited };
         let TeamReply::Report(report) = pool.team_call(call)? else { bail!("no report") };
+        let has_ranks = placement.contains(&self.site.node);
+        let had_ranks_at =
+            std::mem::replace(&mut memory.had_ranks_at, has_ranks.then(Instant::now));
         if memory.following.is_none_or(|(followed, _)| followed != attempt) {
             if record.plan.phase == Phase::Running {
                 self.prepare_ranks(pool, record)?;
             }
             memory.following = Some((attempt, report.nonce));
+            let is_crowded = BTreeSet::from_iter(placement).len() < placement.len();
+            let was_brief = |at: Instant| (CRASHED_AFTER..LOST_AFTER).contains(&at.elapsed());
+            memory.is_back = !has_ranks && is_crowded && had_ranks_at.is_some_and(was_brief);
+        }
+        let is_back = memory.is_back && report.is_up;
+        if is_back {
+            pool.team_call(TeamCall::Invite { team: record.plan.team(), node: placement[0] })?;
         }
         self.ranks.lock().iter_mut().for_each(|ranks| ranks.start_some(&self.job.output));
         let Report { is_draining, is_drained, verdict, .. } = report;
-        let has_ranks = placement.contains(&self.site.node);
         self.has_left.store((is_draining || is_drained) && !has_ranks && attempt > 0, SeqCst);
         self.job.uses_steps.fetch_or(report.uses_steps, SeqCst);
         memory.total_steps = memory.total_steps.max(verdict.progress.total_steps);
@@ -229,6 +250,7 @@ impl Agent {
             attempt,
             is_disrupted: memory.following != Some((attempt, report.nonce))
                 || report.is_interrupted && ranks.failure.is_some(),
+            is_back,
             uses_steps: self.job.uses_steps(),
             total_steps: memory.total_steps,
             ranks,

@@ -13,6 +13,8 @@ use super::ranks::{Failure, Standing};
 
 /// A node that has been absent for this long is lost to the job.
 pub const LOST_AFTER: Duration = ABSENCE_LIMIT;
+/// So is one that has been absent for this long, if its lease has ended and the team has given it up.
+pub const CRASHED_AFTER: Duration = Duration::from_secs(1);
 /// After the decider's own contact has been broken, the others get this long to post again.
 const RECOVERY: Duration = Duration::from_secs(2);
 /// A rank's death is its own failure only if every node is still there this much later.
@@ -28,6 +30,8 @@ pub struct Status {
     pub attempt: u32,
     /// The node has restarted or lost its lease, and that has cost it its team or a rank.
     pub is_disrupted: bool,
+    /// This attempt began without the node, which was back before [`LOST_AFTER`], and wants its ranks.
+    pub is_back: bool,
     pub uses_steps: bool,
     pub total_steps: u64,
     pub ranks: Standing,
@@ -36,7 +40,16 @@ pub struct Status {
 
 pub struct Heard {
     pub age: Duration,
+    /// The node's lease has ended.
+    pub is_down: bool,
     pub status: Status,
+}
+
+impl Heard {
+    /// A longer silence may be the whole pool's, after which every node gets time to post again.
+    fn has_crashed(&self) -> bool {
+        self.is_down && (CRASHED_AFTER..LOST_AFTER).contains(&self.age)
+    }
 }
 
 type Board = BTreeMap<NodeId, Heard>;
@@ -62,6 +75,8 @@ pub struct Decider {
 #[derive(Default)]
 struct Survey<'a> {
     lost: Vec<NodeId>,
+    /// Nodes without ranks that have asked for some.
+    back: Vec<NodeId>,
     /// The posts about this attempt from the others.
     posts: Vec<(NodeId, &'a Status)>,
     /// The longest that one of those others has been silent.
@@ -129,7 +144,7 @@ impl Decider {
         match (fault, failure) {
             (Some(_), _) if plan.uses_steps && self.awaits_joining(board, troubled) => None,
             (Some(why), _) if plan.uses_steps => {
-                Some(self.restart(plan, board, survey.unreachable(), (why, now_s)))
+                Some(self.restart(plan, board, &survey, (why, now_s)))
             }
             (Some(_), _) if waits_for(|ranks| ranks.running > 0) => None,
             (Some(why), _) => Some(stop(
@@ -151,7 +166,11 @@ impl Decider {
     }
 
     fn survey<'a>(&self, plan: &Plan, board: &'a Board, now: Instant) -> Survey<'a> {
-        let mut survey = Survey::default();
+        let current = || board.iter().filter(|(_, it)| it.status.attempt == plan.attempt);
+        let is_given_up =
+            current().any(|(_, it)| matches!(it.status.report.broken, Some(Break::NodeLost(_))));
+        let back = current().filter(|(_, it)| it.status.is_back).map(|(&node, _)| node).collect();
+        let mut survey = Survey { back, ..Survey::default() };
         for &node in BTreeSet::from_iter(&plan.placement) {
             let heard = board.get(&node);
             let age = heard.map_or(now - self.attempt_since.1, |it| it.age);
@@ -159,7 +178,8 @@ impl Decider {
             if status.is_some_and(|it| it.ranks.running == 0 && it.ranks.failure.is_none()) {
                 continue;
             }
-            let is_absent = age >= LOST_AFTER && now - self.in_contact_since >= RECOVERY;
+            let is_absent = age >= LOST_AFTER && now - self.in_contact_since >= RECOVERY
+                || is_given_up && heard.is_some_and(Heard::has_crashed);
             if is_absent || status.is_some_and(|it| it.report.is_drained && plan.uses_steps) {
                 survey.lost.push(node);
             } else {
@@ -174,18 +194,21 @@ impl Decider {
         &self,
         mut plan: Plan,
         board: &Board,
-        unreachable: Option<NodeId>,
+        survey: &Survey<'_>,
         (why, now_s): (String, u64),
     ) -> Plan {
         let before = plan.restarts.last().map_or(0, |restart| restart.after_steps);
         let steps = board.values().map(|it| it.status.total_steps).fold(before, u64::max);
-        plan.fruitless_restarts = if steps > before { 1 } else { plan.fruitless_restarts + 1 };
+        // A node's quick return is part of its loss, which has been counted.
+        let counted = u32::from(survey.back.is_empty() || !survey.lost.is_empty());
+        plan.fruitless_restarts =
+            counted + if steps > before { 0 } else { plan.fruitless_restarts };
         let most = self.limits.max_restarts;
         if plan.fruitless_restarts > most {
             return stop(plan, 1, format!("{why}, and --max-restarts is {most}"));
         }
         // Two nodes may both reach the pool and not each other. One gets a second chance, and then goes.
-        let shunned = unreachable.filter(|_| plan.fruitless_restarts > 1);
+        let shunned = survey.unreachable().filter(|_| plan.fruitless_restarts > 1);
         let mut plan = self.start(plan, board, shunned);
         if plan.phase == Phase::Running {
             plan.note_restart(now_s, steps, why);
@@ -194,7 +217,8 @@ impl Decider {
     }
 
     fn start(&self, plan: Plan, board: &Board, shunned: Option<NodeId>) -> Plan {
-        let is_usable = |it: &Heard| it.age <= self.limits.fresh && it.status.report.is_up;
+        let is_usable =
+            |it: &Heard| it.age <= self.limits.fresh && it.status.report.is_up && !it.has_crashed();
         let mut nodes = Vec::from_iter(board.iter().filter(|it| is_usable(it.1)).map(|it| *it.0));
         if nodes.len() > 1 {
             nodes.retain(|&node| Some(node) != shunned);
@@ -219,7 +243,11 @@ impl Survey<'_> {
         (said(&self.lost, "lost").or_else(|| said(&nodes(|it| it.is_disrupted), "restarted")))
             .or_else(|| said(self.unreachable().as_slice(), "out of reach"))
             .or_else(|| {
-                is_leaving.then(|| said(&draining, "drained").unwrap_or("a drain began".into()))
+                is_leaving.then(|| {
+                    said(&draining, "drained")
+                        .or_else(|| said(&self.back, "back in service"))
+                        .unwrap_or("a drain began".into())
+                })
             })
             .or_else(|| self.failure().filter(|_| is_disturbed).map(|it| it.words.clone()))
     }
@@ -283,12 +311,18 @@ mod tests {
         let limits = Limits { expected_nodes: 3, max_restarts: 1, fresh: 16 * TICK };
         let mut decider = Decider::new(limits, start);
         (0..300).find_map(|tick| {
-            board.values_mut().for_each(|heard| heard.age += TICK);
+            for heard in board.values_mut() {
+                heard.age += TICK;
+                heard.is_down = heard.age > 7 * TICK;
+            }
             for node in 0..3 {
                 let mut status = Status { attempt: 1, uses_steps: true, ..Status::default() };
                 (status.ranks.running, status.report.is_up) = (1, true);
                 if script(tick, node, &mut status) {
-                    board.insert(NodeId(node), Heard { age: Duration::ZERO, status });
+                    board.insert(
+                        NodeId(node),
+                        Heard { age: Duration::ZERO, is_down: false, status },
+                    );
                 }
             }
             let now = board[&NodeId(0)].age.is_zero().then_some(start + tick * TICK)?;
@@ -321,6 +355,17 @@ mod tests {
     fn neither_a_short_absence_nor_an_outage_of_the_whole_pool_loses_a_node() {
         assert_eq!(outcome(|tick, node, _| node != 1 || !(10..55).contains(&tick)), None);
         assert_eq!(outcome(|tick, node, _| !(10..200 + 7 * node).contains(&tick)), None);
+    }
+
+    #[test]
+    fn a_node_that_the_team_has_given_up_is_lost_once_its_lease_has_ended() {
+        let ended = outcome(|tick, node, status| {
+            status.report.broken = (tick >= 12).then_some(Break::NodeLost(NodeId(2)));
+            node != 2 || tick < 10
+        });
+        let (tick, plan) = ended.unwrap();
+        assert_eq!((tick, &*plan.restarts[0].why), (19, "node 2 was lost"));
+        assert!(!plan.placement.contains(&NodeId(2)));
     }
 
     #[test]

@@ -2,12 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use saltpan_proto::team::{Limits, Note, Op, TeamCall, TeamReply, TeamSpec};
+use saltpan_proto::team::{
+    Break, Limits, Note, Op, Part, Partial, RoundResult, TeamCall, TeamReply, TeamSpec,
+};
 
 use super::seat::Seat;
+use super::table::Table;
 use crate::wire::unpack;
 use crate::{Error, Pool, Reason, Result};
+
+/// A rank waits at the table for so long, and then asks its node, which also knows if the team breaks.
+const TABLE_WAIT: Duration = Duration::from_millis(100);
 
 enum Standing {
     /// A team of one with no launcher has nobody to talk to.
@@ -24,6 +31,7 @@ pub(super) struct Channel {
     pool: Option<Pool>,
     standing: Standing,
     limits: Option<Limits>,
+    table: Option<Table>,
     next_round: u64,
 }
 
@@ -37,6 +45,7 @@ impl Channel {
             pool,
             standing: Standing::Alone,
             limits: None,
+            table: None,
             next_round: 0,
         };
         if size > 1 || team.join_timeout_ms.is_none() {
@@ -73,7 +82,10 @@ impl Channel {
     }
 
     pub fn note(&self, note: Note) -> Result<()> {
-        self.call(TeamCall::Note(note)).map(drop)
+        match &self.standing {
+            Standing::Alone => Ok(()),
+            standing => standing.seat()?.call(&TeamCall::Note(note)).map(drop),
+        }
     }
 
     pub fn seat(&self) -> Option<Arc<Seat>> {
@@ -92,22 +104,13 @@ impl Channel {
     }
 
     fn rounds(&mut self, op: Op, mut rest: &[u8]) -> Result<BTreeMap<u32, Vec<u8>>> {
-        let limits = match self.limits {
-            Some(limits) => limits,
-            None => unpack!(self.call(TeamCall::Form)?, TeamReply::Limits(limits) => limits)?,
-        };
-        self.limits = Some(limits);
+        let limits = self.form()?;
         let mut parts = BTreeMap::<u32, Vec<u8>>::new();
         loop {
             let most_bytes = if op == Op::Announce { rest.len() } else { limits.of(op) };
             let (now, later) = rest.split_at(rest.len().min(most_bytes));
-            let call = TeamCall::Round {
-                number: self.next_round,
-                op,
-                bytes: now.to_vec().into(),
-                has_more: !later.is_empty(),
-            };
-            let result = unpack!(self.call(call)?, TeamReply::Round(result) => result)?;
+            let own = Partial::of_rank(self.rank, op, now.to_vec().into(), !later.is_empty());
+            let result = self.round(own)?;
             self.next_round += 1;
             for (rank, bytes) in result.parts {
                 match parts.entry(rank).or_default() {
@@ -122,11 +125,42 @@ impl Channel {
         }
     }
 
-    fn call(&self, call: TeamCall) -> Result<TeamReply> {
-        match &self.standing {
-            Standing::Alone => Ok(TeamReply::Done),
-            Standing::Seated(seat) => seat.call(&call),
-            Standing::Left(error) => Err(error.clone()),
+    fn form(&mut self) -> Result<Limits> {
+        if let Some(limits) = self.limits {
+            return Ok(limits);
+        }
+        let (limits, table) = self.standing.seat()?.form()?;
+        (self.limits, self.table) = (Some(limits), table);
+        Ok(limits)
+    }
+
+    fn round(&mut self, own: Partial) -> Result<RoundResult> {
+        let (seat, number) = (self.standing.seat()?, self.next_round);
+        let ask = |part| unpack!(seat.call(&TeamCall::Round { number, part })?, TeamReply::Round(result) => result);
+        let Some(table) = &mut self.table else { return ask(Part::OfNode(own)) };
+        // What is gathered is for rank 0 alone, and does not pass through the table.
+        let gathers = own.op == Op::Gather && self.rank == 0;
+        if !table.arrive(number, &own) {
+            let found = if gathers { None } else { table.await_result(number, TABLE_WAIT)? };
+            return found.map_or_else(|| ask(Part::Waiting(own.op)), Ok);
+        }
+        let sum = table.merge(self.size)?;
+        if let Err(Break::Mismatch(one, other)) = sum {
+            seat.call(&TeamCall::Note(Note::Mismatch(one, other)))?;
+        }
+        let result = ask(Part::OfNode(sum?))?;
+        let parts = if gathers { Vec::new() } else { result.parts.clone() };
+        table.publish(number, &RoundResult { parts, ..result });
+        Ok(result)
+    }
+}
+
+impl Standing {
+    fn seat(&self) -> Result<&Seat> {
+        match self {
+            Self::Seated(seat) => Ok(seat),
+            Self::Left(error) => Err(error.clone()),
+            Self::Alone => Err(Error::BadValue("a team of one has no seat".into())),
         }
     }
 }

@@ -14,6 +14,7 @@ mod overtaking;
 pub mod record;
 mod seat;
 mod steps;
+mod table;
 
 use std::sync::{Mutex, MutexGuard, TryLockError};
 

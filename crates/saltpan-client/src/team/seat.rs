@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::Duration;
 
 use saltpan_proto::local::{Call, Reply};
-use saltpan_proto::team::{ABSENCE_LIMIT, Break, Note, TeamCall, TeamReply, TeamSpec};
+use saltpan_proto::team::{ABSENCE_LIMIT, Break, Limits, Note, TeamCall, TeamReply, TeamSpec};
 
+use super::table::Table;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Renewable;
 use crate::session::Session;
@@ -42,7 +43,21 @@ impl Seat {
 
     /// Waits for as long as the other ranks take, unless the node stops answering.
     pub fn call(&self, call: &TeamCall) -> Result<TeamReply> {
-        self.repeating(|session| ask(session, call.clone()))
+        loop {
+            let session = lock(&self.holder).clone()?;
+            if let Some(answer) = ask(&session, call.clone())? {
+                return Ok(answer);
+            }
+            let next = restart_wait::at_most(ABSENCE_LIMIT, || self.pool.await_session());
+            self.pass_on(&session, next.ok());
+        }
+    }
+
+    /// Waits until every rank has joined. A rank that is alone on its node needs no table.
+    pub fn form(&self) -> Result<(Limits, Option<Table>)> {
+        let formed = unpack!(self.call(&TeamCall::Form)?, TeamReply::Formed(formed) => formed)?;
+        let open = || Table::open(self.pool.socket(), &self.team, formed);
+        Ok((formed.limits, (formed.local_ranks > 1).then(open).transpose()?))
     }
 
     /// Breaks the team.
@@ -50,17 +65,6 @@ impl Seat {
         let lost = Err(Break::RankLeft(self.rank).into());
         if let Ok(session) = std::mem::replace(&mut *lock(&self.holder), lost) {
             session.link.close();
-        }
-    }
-
-    fn repeating<T>(&self, mut attempt: impl FnMut(&Session) -> Result<Option<T>>) -> Result<T> {
-        loop {
-            let session = lock(&self.holder).clone()?;
-            if let Some(answer) = attempt(&session)? {
-                return Ok(answer);
-            }
-            let next = restart_wait::at_most(ABSENCE_LIMIT, || self.pool.await_session());
-            self.pass_on(&session, next.ok());
         }
     }
 

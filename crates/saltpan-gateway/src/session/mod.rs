@@ -67,7 +67,8 @@ pub(crate) async fn run(
         Ok(_) => {
             uncharged = None;
             match greet(gateway.clone(), &mut socket, user, pid).await {
-                Ok(session) => serve(Arc::new(session), &mut socket).await,
+                Ok(Some(session)) => serve(Arc::new(session), &mut socket).await,
+                Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "a connection ended before it was welcomed"),
             }
         }
@@ -104,12 +105,13 @@ async fn serve(session: Arc<Session>, socket: &mut UnixStream) {
     share.endings.free(session.workspace.clone(), session).await;
 }
 
+/// `None` if the program wanted only a descriptor.
 async fn greet(
     gateway: Arc<Gateway>,
     socket: &mut UnixStream,
     user: User,
     pid: u32,
-) -> io::Result<Session> {
+) -> io::Result<Option<Session>> {
     let share = gateway.admission.share_of(&user);
     share.rate_limit.admit(share.connection_bytes(), || share.threads.is_shared()).await;
     rustix::net::sockopt::set_socket_send_buffer_size(&*socket, SEND_BUFFER_BYTES)?;
@@ -120,6 +122,13 @@ async fn greet(
     let Incoming::Message { message: ToNode::Call { id, call }, .. } = greeting else {
         return Err(io::Error::other("the first message is not a call"));
     };
+    if let Call::TeamTable(team) = call {
+        let done = ToProgram::Reply { id, reply: Ok(Reply::Done) };
+        return match gateway.teams.table(user.uid, team) {
+            Ok(table) => wire::send(socket, &done, &[table.as_fd()]).await.map(|()| None),
+            Err(error) => reject_connection(socket, id, error).await,
+        };
+    }
     match check_greeting(&call).and_then(|()| Session::new(gateway, user, pid)) {
         Ok(session) => {
             let welcome = Reply::Welcome {
@@ -131,13 +140,17 @@ async fn greet(
             let cache = session.arena.open_read_only()?;
             let descriptors = [cache.as_fd(), session.workspace.descriptor()];
             wire::send(socket, &ToProgram::Reply { id, reply: Ok(welcome) }, &descriptors).await?;
-            Ok(session)
+            Ok(Some(session))
         }
         Err(error) => reject_connection(socket, id, error).await,
     }
 }
 
-async fn reject_connection(socket: &mut UnixStream, id: u64, error: Error) -> io::Result<Session> {
+async fn reject_connection(
+    socket: &mut UnixStream,
+    id: u64,
+    error: Error,
+) -> io::Result<Option<Session>> {
     wire::send(socket, &ToProgram::Reply { id, reply: Err(error.clone()) }, &[]).await?;
     Err(io::Error::other(error))
 }

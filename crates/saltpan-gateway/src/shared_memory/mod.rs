@@ -18,7 +18,7 @@ pub(crate) use workspace::{Slot, Workspace};
 
 /// A sparse file in memory. Nobody can change its size, so no access of ours ever faults past its
 /// end; and no other user can open it anew, so a read-only descriptor stays read-only.
-fn create_sealed(name: &str, len: u64) -> io::Result<File> {
+pub(crate) fn create_sealed(name: &str, len: u64) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let file = File::from(rustix::fs::memfd_create(name, flags)?);
     file.set_len(len)?;

@@ -49,6 +49,7 @@ pub(super) async fn post(peers: &Peers, request: PostRequest) -> Result<Option<V
         let mut posts = boards.concat();
         posts.sort_by_key(|post| (post.node, post.age_ms));
         posts.dedup_by_key(|post| post.node);
+        posts.iter_mut().for_each(|post| post.is_down = peers.is_down(post.node));
         posts
     }))
 }
@@ -87,6 +88,7 @@ impl Boards {
         let copy = |(&node, (at, bytes)): (_, &(_, Bytes))| Post {
             node,
             age_ms: age_ms(at),
+            is_down: false,
             bytes: bytes.clone(),
         };
         (!is_posting || first == Some(from)).then(|| posts().map(copy).collect())

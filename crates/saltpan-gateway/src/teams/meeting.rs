@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::NodeId;
-use saltpan_proto::team::{Break, Limits};
+use saltpan_proto::team::{Break, Limits, MAX_PART_BYTES};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -131,7 +131,8 @@ fn places(of_rank: &[Branch], round_bytes: u64) -> BTreeMap<Branch, Place> {
         }) += 1;
     }
     let (size, most_on_node) = (of_rank.len(), counts.into_values().max().unwrap_or(1));
-    let share = |parts: usize| (round_bytes / parts as u64).clamp(64, 256 << 10) as u32 / 64 * 64;
+    let share =
+        |parts: usize| (round_bytes / parts as u64).clamp(64, MAX_PART_BYTES) as u32 / 64 * 64;
     // Only neighbouring ranks can be combined, so each further run of a node stays a part of its own.
     let scattered = of_rank.chunk_by(PartialEq::eq).count() - order.len();
     let limits = Limits {

@@ -1,27 +1,27 @@
 //! The node's side of teams: see [`saltpan_proto::team`].
 //!
-//! A team's nodes find each other at a `meeting`, which gives each its place in a tree. In a
-//! `round`, a node combines the parts of its own ranks and of its children, and sends them to its
+//! A team's nodes find each other at a `meeting`, which gives each its place in a tree. In each of its
+//! `rounds`, a node combines the parts of its own ranks and of its children, and sends them to its
 //! parent, whose reply is the result. Launchers hear of each other through a `board`. None of this
 //! reaches the directory's log. A node that stops cleanly hands its teams to its next process.
 
 mod board;
 mod meeting;
 mod peers;
-mod reduce;
-mod round;
 mod rounds;
 mod seat;
 mod team;
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use saltpan_engine::Engine;
-use saltpan_proto::team::Break;
+use saltpan_proto::Result;
+use saltpan_proto::team::{Break, TeamSpec};
 use saltpan_runtime::{Handler, Message, Service};
 
 use self::board::Boards;
@@ -74,6 +74,11 @@ impl Teams {
         join_all(all().iter().map(|held| held.0.hand_over())).await.into_iter().flatten().collect()
     }
 
+    /// The memory in which this node's ranks of a user's team meet.
+    pub fn table(&self, uid: u32, spec: TeamSpec) -> Result<Arc<File>> {
+        self.find(&TeamId { uid, spec }).ok_or(Break::NodeLost(self.peers.0.node()))?.0.table()
+    }
+
     fn find(&self, id: &TeamId) -> Option<Arc<Held>> {
         self.by_id.lock().get(id).and_then(Weak::upgrade)
     }
@@ -110,6 +115,14 @@ impl Teams {
             },
             Request::Dismiss(id) => {
                 self.find(&id).map_or(Response::Unknown, |it| it.0.ping(Some(Break::Superseded)))
+            }
+            Request::Invite(id) => {
+                self.find(&id).iter().for_each(|it| it.0.invite());
+                Response::Alive
+            }
+            Request::Restarting { to } => {
+                find(to).iter().for_each(|it| it.note_restart());
+                Response::Alive
             }
             Request::Post(request) => Response::Board(self.boards.post(request)),
         }

@@ -2,7 +2,7 @@
 
 use saltpan_engine::{Engine, on_behalf_of};
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::team::{Break, Post, RoundResult, TeamSpec};
+use saltpan_proto::team::{Break, Partial, Post, RoundResult, TeamSpec};
 use saltpan_proto::{Incarnation, NodeId, codec};
 use saltpan_runtime::{Lane, Message, Service};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::board::PostRequest;
 use super::meeting::{Entry, Place};
-use super::round::Partial;
 
 /// So many nodes stand by for one name, so that one is left after two losses.
 pub(super) const HOMES: usize = 3;
@@ -34,6 +33,10 @@ pub(super) enum Request {
     Post(PostRequest),
     /// Answered by `Broken` or `Unknown`.
     Dismiss(TeamId),
+    /// Answered by `Alive`.
+    Invite(TeamId),
+    /// The caller is handing the team to its next process. Answered by `Alive`.
+    Restarting { to: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +74,10 @@ impl Peers {
 
     pub fn incarnation(&self) -> Option<Incarnation> {
         self.own_state().map(|(_, incarnation)| incarnation)
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.0.membership().members.get(&node).is_some_and(|it| it.state == NodeState::Down)
     }
 
     /// `None` if no answer came. The call counts against the user's share of the link.

@@ -6,24 +6,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use saltpan_proto::NodeId;
-use saltpan_proto::team::{Break, RoundResult};
+use saltpan_proto::team::{Break, Partial, RoundResult};
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
-use super::round::Partial;
-
 pub(super) type Outcome = Arc<SetOnce<Result<RoundResult, Break>>>;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Source {
-    Rank(u32),
-    Child(NodeId),
-}
 
 #[derive(Default)]
 pub(super) struct Rounds {
     number: u64,
-    given: BTreeSet<Source>,
+    given: BTreeSet<NodeId>,
     partial: Option<Partial>,
     outcome: Outcome,
     last: Option<Outcome>,
@@ -33,30 +25,26 @@ pub(super) struct Rounds {
 /// gives theirs again.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct SavedRounds {
-    number: u64,
+    pub number: u64,
     last: Option<RoundResult>,
 }
 
 impl Rounds {
-    /// Takes the part of one of the node's `sources`, in a team of `size` ranks. Gives where the result
-    /// will be, and if this part was the last to come, the sum of all.
+    /// Takes the part of one of the `sources`, which are the node and its children, in a team of `size`
+    /// ranks. Gives where the result will be, and if this part was the last to come, the sum of all.
     pub fn take(
         &mut self,
-        (source, number): (Source, u64),
-        partial: Partial,
+        (source, number): (NodeId, u64),
+        partial: Option<Partial>,
         (sources, size): (usize, u32),
     ) -> Result<(Outcome, Option<Partial>), Break> {
         if number != self.number {
-            return match (&self.last, source) {
-                (Some(last), _) if number == self.number - 1 => Ok((last.clone(), None)),
-                (_, Source::Rank(rank)) => Err(Break::DuplicateRank(rank)),
-                (_, Source::Child(node)) => Err(Break::NodeLost(node)),
-            };
+            let last = self.last.clone().filter(|_| number == self.number - 1);
+            return Ok((last.ok_or(Break::NodeLost(source))?, None));
         }
         let outcome = self.outcome.clone();
-        if outcome.initialized() || !self.given.insert(source) {
-            return Ok((outcome, None));
-        }
+        let is_new = |_: &Partial| !outcome.initialized() && self.given.insert(source);
+        let Some(partial) = partial.filter(is_new) else { return Ok((outcome, None)) };
         match &mut self.partial {
             Some(sum) => sum.merge(partial, size).inspect_err(|cause| self.fail(cause))?,
             none => *none = Some(partial),
@@ -97,7 +85,7 @@ mod tests {
 
     fn give(rounds: &mut Rounds, rank: u32, number: u8) -> (Outcome, Option<Partial>) {
         let partial = Partial::of_rank(rank, Op::Allgather, vec![number].into(), false);
-        rounds.take((Source::Rank(rank), number.into()), partial, (2, 2)).unwrap()
+        rounds.take((NodeId(rank), number.into()), Some(partial), (2, 2)).unwrap()
     }
 
     #[test]

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use saltpan_proto::team::{Break, MAX_RANKS, MAX_TEXT_BYTES, Op, TeamCall, TeamReply, TeamSpec};
+use saltpan_proto::team::{
+    Break, MAX_RANKS, MAX_TEXT_BYTES, Op, Part, TeamCall, TeamReply, TeamSpec,
+};
 use saltpan_proto::{Error, Result};
 
 use super::board::{self, PostRequest};
 use super::peers::{Request, TeamId};
-use super::round::Partial;
 use super::team::Team;
 use super::{Held, Teams};
 use crate::admission::{Charge, UserShare};
@@ -78,21 +79,31 @@ impl Seat {
                 *seat = Some(Taken { held, rank: Some(rank), kept: share.open() });
                 Ok(TeamReply::Done)
             }
-            TeamCall::Form => Ok(TeamReply::Limits(self.rank(teams)?.0.form().await?.limits)),
-            TeamCall::Round { number, op, bytes, has_more } => {
+            TeamCall::Form => {
                 let (team, rank) = self.rank(teams)?;
-                let most_bytes = match op {
-                    Op::Announce if rank == 0 => MAX_ANNOUNCEMENT_BYTES,
-                    Op::Announce | Op::Barrier => 0,
-                    Op::Broadcast { root } if root != rank => 0,
-                    _ => team.form().await?.limits.of(op),
+                Ok(TeamReply::Formed(team.formed(rank).await?))
+            }
+            TeamCall::Round { number, part } => {
+                let (team, rank) = self.rank(teams)?;
+                let limits = team.form().await?.limits;
+                let (op, partial) = match part {
+                    Part::OfNode(partial) => (partial.op, Some(partial)),
+                    Part::Waiting(op) => (op, None),
                 };
-                if bytes.len() > most_bytes {
-                    return Err(Error::BadValue(format!("this round takes {most_bytes} bytes")));
+                let most_bytes = |rank| match op {
+                    _ if !team.has_rank(rank) => None,
+                    Op::Announce if rank == 0 => Some(MAX_ANNOUNCEMENT_BYTES),
+                    Op::Announce | Op::Barrier => None,
+                    Op::Broadcast { root } if root != rank => None,
+                    _ => Some(limits.of(op)),
+                };
+                if partial.as_ref().is_some_and(|it| !it.is_within(most_bytes)) {
+                    return Err(Error::BadValue(format!("too many bytes for one round of {op}")));
                 }
-                let mut kept = Kept { seat: self, bytes: bytes.len() };
-                let partial = Partial::of_rank(rank, op, bytes, has_more);
-                let result = team.take_from_rank(rank, number, partial).await?;
+                let mut kept =
+                    Kept { seat: self, bytes: partial.as_ref().map_or(0, |it| it.bytes()) };
+                let result =
+                    team.take_from_ranks(number, partial, op != Op::Gather || rank == 0).await?;
                 let sharers = if op == Op::Gather { 1 } else { team.local_ranks() };
                 kept.bytes = result.parts.iter().map(|(_, it)| it.len()).sum::<usize>() / sharers;
                 Ok(TeamReply::Round(result))
@@ -113,6 +124,10 @@ impl Seat {
                     (Request::Dismiss(checked(uid, team)?), teams.peers.0.membership());
                 let nodes = members.members.keys().filter(|node| nodes.contains(node));
                 join_all(nodes.map(|&node| teams.peers.call(uid, node, &request))).await;
+                Ok(TeamReply::Done)
+            }
+            TeamCall::Invite { team, node } => {
+                teams.peers.call(uid, node, &Request::Invite(checked(uid, team)?)).await;
                 Ok(TeamReply::Done)
             }
             TeamCall::Post { board, post, fresh_ms } => {

@@ -1,6 +1,7 @@
 //! One node's part of one team: its ranks, its place in the tree, and the round that is under way.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::team::{
-    ABSENCE_LIMIT, Announcement, Break, Note, Op, Report, RoundResult, Verdict,
+    ABSENCE_LIMIT, Announcement, Break, Formed, Note, Op, Partial, Report, RoundResult, Verdict,
 };
 use saltpan_proto::{Error, Incarnation, NodeId, User, codec};
 use serde::{Deserialize, Serialize};
@@ -19,8 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::meeting::{Branch, Entry, Place};
 use super::peers::{HOMES, Peers, Request, Response, TeamId};
-use super::round::Partial;
-use super::rounds::{Outcome, Rounds, SavedRounds, Source};
+use super::rounds::{Outcome, Rounds, SavedRounds};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -29,6 +29,11 @@ const JOIN_PAUSE: Duration = Duration::from_millis(5);
 /// A node that is stopping waits for the open step: for the first of these and twice the team's longest
 /// step, but no longer than the second.
 const STEP_WAIT: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
+
+/// How long a neighbour gets to answer, by a node that is stopping or has heard that its lease has ended.
+const PROMPT_ANSWER: Duration = Duration::from_millis(250);
+/// More than the largest team's table. Only what the ranks write takes memory, and that is theirs.
+const TABLE_BYTES: u64 = 64 << 30;
 
 /// What a node that stops cleanly leaves of a team.
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,13 +46,17 @@ pub(crate) struct SavedTeam {
     notes: Notes,
 }
 
-/// What the launcher is told, besides why the team broke.
+/// What the node has heard of the job.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Notes {
     uses_steps: bool,
     is_disturbed: bool,
     verdict: Verdict,
+    is_invited: bool,
     longest_step: Duration,
+    /// When this node or a neighbour was last known to be restarting.
+    #[serde(skip)]
+    restart_at: Option<Instant>,
     /// When this process heard the verdict or made the team, and the node's incarnation then.
     #[serde(skip)]
     heard: Option<(Instant, Option<Incarnation>)>,
@@ -66,6 +75,8 @@ pub(super) struct Team {
     broken: SetOnce<Break>,
     rounds: Mutex<Rounds>,
     notes: Mutex<Notes>,
+    /// Made when the first rank asks for it. The node never touches it.
+    table: Mutex<Option<Arc<File>>>,
     /// The ranks of the node's last process that have not returned.
     vacant: Mutex<BTreeSet<u32>>,
     /// The team is to come to rest at the next verdict.
@@ -95,6 +106,7 @@ impl Team {
             broken: SetOnce::new(),
             rounds: Mutex::default(),
             notes: Notes { heard, ..Notes::default() }.into(),
+            table: Mutex::default(),
             vacant: Mutex::default(),
             is_stopping: SetOnce::new(),
             is_at_rest: SetOnce::new(),
@@ -106,7 +118,7 @@ impl Team {
                 ranks: watch::Sender::new(ranks),
                 place: place.into(),
                 rounds: Mutex::new(rounds.into()),
-                notes: notes.into(),
+                notes: Notes { restart_at: Some(Instant::now()), ..notes }.into(),
                 ..team
             };
         }
@@ -135,6 +147,14 @@ impl Team {
             let rounds = self.rounds.lock();
             self.come_to_rest(&rounds).then(|| rounds.save())?
         };
+        // Some ranks would meet in this process's table, and the rest in the next one's.
+        if rounds.number == 0 && self.table.lock().is_some() {
+            return None;
+        }
+        let warn = async |Branch { node, nonce: to }| {
+            self.peers.call(self.id.uid, node, &Request::Restarting { to }).await
+        };
+        let _ = timeout(PROMPT_ANSWER, join_all(place.neighbours().map(warn))).await;
         let (ranks, notes) = (self.ranks.borrow().clone(), *self.notes.lock());
         Some(SavedTeam { id: self.id.clone(), nonce: self.nonce, ranks, place, rounds, notes })
     }
@@ -171,6 +191,38 @@ impl Team {
         self.ranks.borrow().len()
     }
 
+    pub fn has_rank(&self, rank: u32) -> bool {
+        self.ranks.borrow().contains(&rank)
+    }
+
+    pub fn table(&self) -> Result<Arc<File>, Error> {
+        let mut table = self.table.lock();
+        if self.is_at_rest.initialized() {
+            return Err(Break::NodeLost(self.peers.0.node()).into());
+        }
+        let make =
+            || crate::shared_memory::create_sealed("saltpan-team", TABLE_BYTES).map(Arc::new);
+        let file = table.clone().map_or_else(make, Ok).map_err(|error| {
+            Error::Unavailable(format!("the node cannot make a team's shared memory: {error}"))
+        })?;
+        Ok(table.insert(file).clone())
+    }
+
+    pub fn invite(&self) {
+        self.notes.lock().is_invited = true;
+    }
+
+    pub fn note_restart(&self) {
+        self.notes.lock().restart_at = Some(Instant::now());
+    }
+
+    pub async fn formed(&self, rank: u32) -> Result<Formed, Break> {
+        let limits = self.form().await?.limits;
+        let ranks = self.ranks.borrow();
+        let local_rank = ranks.range(..rank).count() as u32;
+        Ok(Formed { limits, local_rank, local_ranks: ranks.len() as u32 })
+    }
+
     /// Waits until every rank has joined.
     pub async fn form(&self) -> Result<&Place, Break> {
         let limit = self.id.spec.join_timeout_ms.map_or(Duration::MAX, Duration::from_millis);
@@ -187,14 +239,14 @@ impl Team {
         }
     }
 
-    pub async fn take_from_rank(
+    /// Gives a round's result to a rank, which may bring the parts of all on this node.
+    pub async fn take_from_ranks(
         self: &Arc<Self>,
-        rank: u32,
         number: u64,
-        partial: Partial,
+        partial: Option<Partial>,
+        wants_parts: bool,
     ) -> Result<RoundResult, Break> {
-        let wants_parts = partial.op != Op::Gather || rank == 0;
-        let outcome = self.take(self.form().await?, Source::Rank(rank), number, partial)?;
+        let outcome = self.take(self.form().await?, self.peers.0.node(), number, partial)?;
         let result = copy(&outcome, wants_parts).await;
         if self.is_at_rest.initialized() {
             // The rank asks the next process, and so begins no transaction with this one.
@@ -211,8 +263,7 @@ impl Team {
     ) -> Response {
         let wants_parts = partial.op != Op::Gather;
         let Ok(place) = timeout(PING_EVERY, self.form()).await else { return Response::Unknown };
-        let result = match place.and_then(|it| self.take(it, Source::Child(child), number, partial))
-        {
+        let result = match place.and_then(|it| self.take(it, child, number, Some(partial))) {
             Ok(outcome) => copy(&outcome, wants_parts).await,
             Err(cause) => Err(cause),
         };
@@ -222,11 +273,11 @@ impl Team {
     fn take(
         self: &Arc<Self>,
         place: &Place,
-        source: Source,
+        source: NodeId,
         number: u64,
-        partial: Partial,
+        partial: Option<Partial>,
     ) -> Result<Outcome, Break> {
-        let sizes = (self.local_ranks() + place.children.len(), self.id.spec.size);
+        let sizes = (1 + place.children.len(), self.id.spec.size);
         let taken = self.rounds.lock().take((source, number), partial, sizes);
         let (outcome, sum) = taken.inspect_err(|cause| drop(self.fail(cause.clone())))?;
         if let Some(sum) = sum {
@@ -245,7 +296,8 @@ impl Team {
         outcome: Outcome,
     ) {
         let state = self.peers.own_state().map(|(state, _)| state);
-        partial.is_draining |= matches!(state, Some(NodeState::Draining | NodeState::Drained));
+        partial.is_draining |= matches!(state, Some(NodeState::Draining | NodeState::Drained))
+            || self.notes.lock().is_invited;
         let (op, from) = (partial.op, self.peers.0.node());
         let result = match parent {
             None => Ok(partial.into_result()),
@@ -286,6 +338,9 @@ impl Team {
     }
 
     pub fn note(&self, note: Note) -> Result<(), Break> {
+        if let Note::Mismatch(one, other) = note {
+            self.fail(Break::Mismatch(one, other));
+        }
         let (mut notes, broken) = (self.notes.lock(), self.broken.get());
         notes.uses_steps |= note == Note::UsesSteps;
         notes.is_disturbed |= note == Note::Disturbed && broken.is_none();
@@ -408,10 +463,30 @@ impl Team {
     async fn watch(&self, Branch { node, nonce: to }: Branch) {
         loop {
             let broken = timeout(PING_EVERY, self.broken.wait()).await.ok().cloned();
-            if let Err(cause) = self.ask(node, &Request::Ping { to, broken }).await {
+            let ping = Request::Ping { to, broken };
+            let answer = tokio::select! {
+                answer = self.ask(node, &ping) => answer,
+                () = self.await_crash(node) => Err(Break::NodeLost(node)),
+            };
+            if let Err(cause) = answer {
                 self.fail(cause);
                 return;
             }
+        }
+    }
+
+    /// Returns if a silent neighbour's lease has ended, with no word of a restart, in a job that can be
+    /// restarted. Its step has failed anyway, whereas any other job gains by waiting.
+    async fn await_crash(&self, node: NodeId) {
+        let has_launcher = self.id.spec.join_timeout_ms.is_none();
+        sleep(PROMPT_ANSWER).await;
+        loop {
+            let Notes { uses_steps, restart_at, .. } = *self.notes.lock();
+            let may_restart = restart_at.is_some_and(|at| at.elapsed() < ABSENCE_LIMIT);
+            if has_launcher && uses_steps && !may_restart && self.peers.is_down(node) {
+                return;
+            }
+            sleep(RETRY_PAUSE).await;
         }
     }
 

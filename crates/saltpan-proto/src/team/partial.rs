@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
-use saltpan_proto::team::{Break, Op, RoundResult};
 use serde::{Deserialize, Serialize};
 
 use super::reduce::combine;
+use super::{Break, MAX_RANKS, Op, RoundResult};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Partial {
+/// The parts of some ranks, combined as far as they can be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partial {
     pub op: Op,
     /// By first rank. One of level `n` stands for `2^n` ranks, or for all up to the last.
     parts: BTreeMap<u32, (u32, Bytes)>,
@@ -25,6 +26,18 @@ impl Partial {
     pub fn of_rank(rank: u32, op: Op, bytes: Bytes, has_more: bool) -> Self {
         let parts = BTreeMap::from_iter((!bytes.is_empty()).then_some((rank, (0, bytes))));
         Self { op, parts, has_more, is_draining: false }
+    }
+
+    /// Whether each part is well formed and within its first rank's limit, which is `None` for a rank
+    /// that the sender does not speak for.
+    pub fn is_within(&self, most_bytes: impl Fn(u32) -> Option<usize>) -> bool {
+        self.parts.iter().all(|(&first, (level, bytes))| {
+            *level <= MAX_RANKS.ilog2() && Some(bytes.len()) <= most_bytes(first)
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.parts.values().map(|(_, bytes)| bytes.len()).sum()
     }
 
     /// Takes in what other ranks of a team of `size` have given.
@@ -72,9 +85,9 @@ impl Partial {
 #[cfg(test)]
 mod tests {
     use rand::prelude::*;
-    use saltpan_proto::team::{Element, Reduction};
 
     use super::*;
+    use crate::team::{Element, Reduction};
 
     const SUM: Op = Op::Reduce { reduction: Reduction::Sum, element: Element::Float32, count: 1 };
 

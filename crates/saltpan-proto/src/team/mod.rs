@@ -4,16 +4,22 @@
 //! key have two teams.
 #![allow(missing_docs, reason = "the variants explain their fields")]
 
+mod partial;
+mod reduce;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::partial::Partial;
 use crate::{Error, NodeId, Reason, Result, TxnId};
 
 /// The most ranks in a team.
 pub const MAX_RANKS: u32 = 1 << 16;
+/// The most that a rank of any team gives to one round.
+pub const MAX_PART_BYTES: u64 = 256 << 10;
 /// The longest key of a team, name of a board, or post on one.
 pub const MAX_TEXT_BYTES: usize = 1024;
 /// A node that has been absent for this long is lost to a team.
@@ -39,11 +45,11 @@ pub enum TeamCall {
     Join { team: TeamSpec, rank: u32 },
     /// Takes the seat that a rank had at the node's last process. Answers `Done`.
     Return { team: TeamSpec, rank: u32 },
-    /// Answers `Limits`, once every rank has joined.
+    /// Answers `Formed`, once every rank has joined.
     Form,
-    /// This rank's part in a round. Answers `Round`, once every rank has given its part. Rounds are
-    /// numbered from 0, so that one can be repeated after the node has restarted.
-    Round { number: u64, op: Op, bytes: Bytes, has_more: bool },
+    /// Answers `Round`, once every rank has given its part. Rounds are numbered from 0, so that one can
+    /// be repeated after the node has restarted.
+    Round { number: u64, part: Part },
     /// Answers `Done`, or why the team is broken.
     Note(Note),
     /// For a launcher: follows a team, in place of the last one, which breaks. `exited` is a rank
@@ -56,13 +62,25 @@ pub enum TeamCall {
     /// For a launcher that takes a job over: breaks a team on those of these nodes that answer.
     /// Answers `Done`.
     Dismiss { team: TeamSpec, nodes: BTreeSet<NodeId> },
+    /// For a launcher whose node has no ranks: has a team stop after its present step, so that it can be
+    /// spread again. `node` is one of the team's. Answers `Done`.
+    Invite { team: TeamSpec, node: NodeId },
+}
+
+/// What a rank brings to its node for a round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// The parts of all the node's ranks. One of them brings it.
+    OfNode(Partial),
+    /// Nothing: another rank brings this one's part.
+    Waiting(Op),
 }
 
 /// The answer to a [`TeamCall`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TeamReply {
     Done,
-    Limits(Limits),
+    Formed(Formed),
     Round(RoundResult),
     Report(Report),
     Board(Option<Vec<Post>>),
@@ -77,6 +95,17 @@ pub enum Note {
     UsesSteps,
     /// The pool has failed a call since the present step began, for a reason that may pass.
     Disturbed,
+    /// Two ranks of the node have made different calls.
+    Mismatch(Op, Op),
+}
+
+/// What a rank learns once its team has formed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formed {
+    pub limits: Limits,
+    /// Its place among the ranks of its node, and their number.
+    pub local_rank: u32,
+    pub local_ranks: u32,
 }
 
 /// The most bytes that a rank may give to one round.
@@ -208,7 +237,7 @@ pub struct RoundResult {
     pub parts: Vec<(u32, Bytes)>,
     /// Some rank has more to give, so the call takes another round.
     pub has_more: bool,
-    /// Some rank's node is being drained.
+    /// Some rank's node is being drained, or another node has [invited](TeamCall::Invite) the team.
     pub is_draining: bool,
 }
 
@@ -259,6 +288,8 @@ pub struct Report {
 pub struct Post {
     pub node: NodeId,
     pub age_ms: u64,
+    /// The node's lease has ended.
+    pub is_down: bool,
     pub bytes: Bytes,
 }
 

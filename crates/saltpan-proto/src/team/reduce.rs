@@ -1,6 +1,6 @@
 //! The arithmetic of reductions.
 
-use saltpan_proto::team::{Element, Number, Reduction};
+use super::{Element, Number, Reduction};
 
 /// Replaces each element of `left` by its combination with that of `right`.
 pub(super) fn combine(reduction: Reduction, element: Element, left: &mut [u8], right: &[u8]) {
