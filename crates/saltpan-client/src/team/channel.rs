@@ -109,8 +109,7 @@ impl Channel {
         loop {
             let most_bytes = if op == Op::Announce { rest.len() } else { limits.of(op) };
             let (now, later) = rest.split_at(rest.len().min(most_bytes));
-            let own = Partial::of_rank(self.rank, op, now.to_vec().into(), !later.is_empty());
-            let result = self.round(own)?;
+            let result = self.round(op, now, !later.is_empty())?;
             self.next_round += 1;
             for (rank, bytes) in result.parts {
                 match parts.entry(rank).or_default() {
@@ -134,15 +133,18 @@ impl Channel {
         Ok(limits)
     }
 
-    fn round(&mut self, own: Partial) -> Result<RoundResult> {
+    fn round(&mut self, op: Op, bytes: &[u8], has_more: bool) -> Result<RoundResult> {
         let (seat, number) = (self.standing.seat()?, self.next_round);
         let ask = |part| unpack!(seat.call(&TeamCall::Round { number, part })?, TeamReply::Round(result) => result);
-        let Some(table) = &mut self.table else { return ask(Part::OfNode(own)) };
+        let Some(table) = &mut self.table else {
+            let own = Partial::of_rank(self.rank, op, bytes.to_vec().into(), has_more);
+            return ask(Part::OfNode(own));
+        };
         // What is gathered is for rank 0 alone, and does not pass through the table.
-        let gathers = own.op == Op::Gather && self.rank == 0;
-        if !table.arrive(number, &own) {
+        let gathers = op == Op::Gather && self.rank == 0;
+        if !table.arrive(number, (self.rank, op), bytes, has_more) {
             let found = if gathers { None } else { table.await_result(number, TABLE_WAIT)? };
-            return found.map_or_else(|| ask(Part::Waiting(own.op)), Ok);
+            return found.map_or_else(|| ask(Part::Waiting(op)), Ok);
         }
         let sum = table.merge(self.size)?;
         if let Err(Break::Mismatch(one, other)) = sum {

@@ -11,9 +11,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use rustix::thread::futex;
-use saltpan_proto::codec;
 use saltpan_proto::local::Call;
-use saltpan_proto::team::{Break, Formed, MAX_PART_BYTES, Partial, RoundResult, TeamSpec};
+use saltpan_proto::team::{Break, Formed, MAX_PART_BYTES, Op, Partial, RoundResult, TeamSpec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -21,7 +20,7 @@ use crate::interrupt::WaitLimit;
 use crate::mapping::{self, Mapping};
 use crate::{Error, Result, system_error, wire};
 
-/// Room for the [`Head`], or for a cell's length and all of its message but the ranks' bytes.
+/// Room for the [`Head`], or for all of a cell's message but the ranks' bytes.
 const HEAD_BYTES: usize = 4096;
 /// The most that a result takes for each rank, besides that rank's bytes.
 const ENTRY_BYTES: usize = 16;
@@ -32,6 +31,15 @@ struct Head {
     arrivals: AtomicU64,
     /// The low bits of the number of rounds whose results have been left. Ranks sleep on it.
     results: AtomicU32,
+}
+
+/// Is encoded as `Bytes` is, without a copy of its own.
+struct Borrowed<'a>(&'a [u8]);
+
+impl Serialize for Borrowed<'_> {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> std::result::Result<S::Ok, S::Error> {
+        to.serialize_bytes(self.0)
+    }
 }
 
 pub(super) struct Table {
@@ -58,16 +66,26 @@ impl Table {
     }
 
     /// Leaves this rank's part in a round. True if it is the last, and so must call the node.
-    pub fn arrive(&mut self, round: u64, part: &Partial) -> bool {
-        self.write(self.own, part);
+    pub fn arrive(
+        &mut self,
+        round: u64,
+        (rank, op): (u32, Op),
+        bytes: &[u8],
+        has_more: bool,
+    ) -> bool {
+        self.write(self.own, &(rank, op, Borrowed(bytes), has_more));
         self.head().arrivals.fetch_add(1, AcqRel) + 1 == (round + 1) * self.ranks as u64
     }
 
     /// For the last to arrive: all the parts as one, in a team of `size` ranks.
     pub fn merge(&self, size: u32) -> Result<std::result::Result<Partial, Break>> {
-        let mut sum: Partial = self.read(0)?;
+        let part = |cell| {
+            self.read(cell)
+                .map(|(rank, op, bytes, has_more)| Partial::of_rank(rank, op, bytes, has_more))
+        };
+        let mut sum = part(0)?;
         for cell in 1..self.ranks {
-            if let Err(mismatch) = sum.merge(self.read(cell)?, size) {
+            if let Err(mismatch) = sum.merge(part(cell)?, size) {
                 return Ok(Err(mismatch));
             }
         }
@@ -109,20 +127,17 @@ impl Table {
         std::ptr::slice_from_raw_parts_mut(start.cast(), end - start_of(cell))
     }
 
-    /// The node's limits keep every message within its cell.
     fn write(&mut self, cell: usize, message: &impl Serialize) {
-        let bytes = codec::encode(message);
         // SAFETY: the cell lies within the mapping, and no other rank uses it now (see the module).
-        let (length, body) = unsafe { &mut *self.cell(cell) }.split_at_mut(size_of::<usize>());
-        length.copy_from_slice(&bytes.len().to_le_bytes());
-        body[..bytes.len()].copy_from_slice(&bytes);
+        let cell = unsafe { &mut *self.cell(cell) };
+        postcard::to_slice(message, cell)
+            .expect("the node's limits keep a message within its cell");
     }
 
     fn read<T: DeserializeOwned>(&self, cell: usize) -> Result<T> {
         // SAFETY: the cell lies within the mapping, and no rank writes it now (see the module).
-        let framed = unsafe { &*self.cell(cell) }.split_first_chunk();
-        let bytes = framed.and_then(|(length, body)| body.get(..usize::from_le_bytes(*length)));
-        codec::decode(bytes.unwrap_or_default())
+        postcard::from_bytes(unsafe { &*self.cell(cell) })
+            .map_err(|_| Error::BadValue("a rank has overwritten the team's shared memory".into()))
     }
 }
 
