@@ -279,7 +279,7 @@ impl Team {
     ) -> Result<Outcome, Break> {
         let sizes = (1 + place.children.len(), self.id.spec.size);
         let taken = self.rounds.lock().take((source, number), partial, sizes);
-        let (outcome, sum) = taken.inspect_err(|cause| drop(self.fail(cause.clone())))?;
+        let (outcome, sum) = taken.map_err(|cause| self.fail(cause))?;
         if let Some(sum) = sum {
             tokio::spawn(self.clone().conclude(place.parent, number, sum, outcome.clone()));
         }
