@@ -1,12 +1,19 @@
 """Views on a node that is large enough for huge pages."""
 
+import contextlib
+import ctypes
 import mmap
 import os
+import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
-from standins import MIB, StandIns, running
+from standins import MIB, StandIns, noise, running, wait_until
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_FOR_THREADS = 0x40000000
 
 PRELUDE = """
 from concurrent.futures import ThreadPoolExecutor
@@ -108,4 +115,71 @@ with array.read() as x:
     in_threads(range(300), lambda at: (x[at] == row(at, 6)).all())
 """
     stand_ins.run(0, PRELUDE + code, uid=unprivileged)
+    assert stand_ins.total("oom_kills") == 0
+
+
+@contextlib.contextmanager
+def stopped_thread(pid: int, name: str) -> Iterator[None]:
+    """Keep one thread of a process from running, as a crowded machine may."""
+    (task,) = (it for it in Path(f"/proc/{pid}/task").glob("*") if name_of(it) == name)
+    ptrace, thread = ctypes.CDLL(None).ptrace, int(task.name)
+    if ptrace(PTRACE_SEIZE, thread, None, None):
+        pytest.skip("it needs the right to trace the node")
+    ptrace(PTRACE_INTERRUPT, thread, None, None)
+    os.waitpid(thread, WAIT_FOR_THREADS)
+    try:
+        yield
+    finally:
+        if ptrace(PTRACE_DETACH, thread, None, None):
+            os.waitpid(thread, WAIT_FOR_THREADS)  # It was killed.
+
+
+def name_of(task: Path) -> str:
+    with contextlib.suppress(OSError):
+        return (task / "comm").read_text().strip()
+    return ""
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        "with array.write(np.s_[at]) as y: y[:] = part",
+        "with array.update(np.s_[at], sweeps=2) as y: y += part",
+    ],
+    ids=["the node's buffers grow", "the views grow"],
+)
+def test_writers_that_start_on_a_full_cache_wait_for_a_late_governor(
+    start_pool, unprivileged, work
+):
+    stand_ins = start_pool(1, "--flash", "4GiB", memory="1GiB")
+    code = f"""
+        from concurrent.futures import ThreadPoolExecutor
+        part = np.random.default_rng(0).integers(1 << 62, size=1 << 17)
+        pool.create("a", (12, 24, len(part)), "i8")
+        arrays = [saltpan.connect().open("a") for _ in range(12)]
+        def write(at, array):
+            {work}
+        print("ready")
+        input()
+        with ThreadPoolExecutor(12) as threads:
+            list(threads.map(write, range(12), arrays))
+        assert all((arrays[0][at] == part).all() for at in range(12))
+    """
+    writers = stand_ins.start(0, code, uid=unprivileged)
+    assert writers.hear() == "ready"
+    filler = stand_ins.connect().create("filler", (1000, MIB // 8), "i8")
+    with filler.write() as y:
+        y[:] = noise(0, MIB).view("i8")
+    y = None
+
+    def is_full() -> bool:
+        assert all(filler[at : at + 50].any() for at in range(0, 1000, 50))
+        return stand_ins.total("memory_used_bytes") > 920 * MIB
+
+    wait_until(is_full, "a full cache")
+    time.sleep(2.5)  # The node frees the buffers that this took.
+    with stopped_thread(stand_ins.status()["nodes"][0]["pid"], "memory-governor"):
+        writers.tell()
+        time.sleep(1.5)
+    writers.finish()
     assert stand_ins.total("oom_kills") == 0

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -51,6 +52,19 @@ def test_a_program_that_fits_spills_nothing(start_pool, unprivileged, program):
         wait_until(lambda: x.sum() and stand_ins.total("cache_bytes") > 160 * MIB, "a full cache")
     x = None
     stand_ins.run(0, PROGRAMS_THAT_FIT[program] + NOTHING_SPILLED, uid=unprivileged)
+    assert stand_ins.total("oom_kills") == 0
+
+
+def test_the_buffers_that_traffic_has_left_in_the_node_make_nothing_spill(start_pool, unprivileged):
+    stand_ins = start_pool(1)
+    code = "print('ready')\ninput()\nassert np.ones(145 << 20, 'u1').all()"
+    program = stand_ins.start(0, code + NOTHING_SPILLED, uid=unprivileged)
+    assert program.hear() == "ready"
+    array, part = stand_ins.connect().create("a", (8, 24 * MIB), "u1"), noise(0, 24 * MIB)
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(array.__setitem__, range(8), [part] * 8))
+    program.tell()
+    program.finish()
     assert stand_ins.total("oom_kills") == 0
 
 

@@ -349,8 +349,8 @@ impl Link {
         self.memory.report_views(&|want| self.ask_for_room(want), want, outside_workspace);
     }
 
-    fn ask_for_room(&self, Want { least, flowing, most }: Want) {
-        self.tell(&ToNode::Want { least, flowing, most });
+    fn ask_for_room(&self, Want { least, flowing, most, own }: Want) {
+        self.tell(&ToNode::Want { least, flowing, most, own });
     }
 
     fn set_caller_reads(&self, caller_reads: bool) {
@@ -418,8 +418,14 @@ impl Link {
                         answered(reply);
                     }
                 }
-                Ok(Some(ToProgram::Allowance { slots, own_slots, streaming, unsent_bytes })) => {
-                    self.memory.limit_own_slots(own_slots);
+                Ok(Some(ToProgram::Allowance {
+                    slots,
+                    own_slots,
+                    ready_slots,
+                    streaming,
+                    unsent_bytes,
+                })) => {
+                    self.memory.limit_own_slots(own_slots, ready_slots);
                     self.memory.most_unsent_bytes.store(unsent_bytes, Ordering::Relaxed);
                     self.memory.handle_allowance(&|want| self.ask_for_room(want), slots, streaming)
                 }

@@ -13,6 +13,8 @@ pub struct GatewayConfig {
     pub socket: PathBuf,
     /// The one budget of the node and its programs.
     pub memory_bytes: u64,
+    /// Whether it is the only node in its process, so that the process's buffers are part of that budget.
+    pub owns_process: bool,
     /// The cgroup in which the kernel enforces that budget. Without one, the gateway adds up the
     /// resident memory of the node and of the programs that are connected.
     pub cgroup: Option<PathBuf>,

@@ -14,6 +14,7 @@ mod blocklist;
 mod config;
 mod gateway;
 mod governor;
+mod headroom;
 mod jobs;
 mod plan_room;
 mod programs;

@@ -13,6 +13,7 @@ use saltpan_runtime::Counter;
 use tokio::sync::watch;
 
 use crate::account::{Account, Metric};
+use crate::headroom::{Headroom, Ticket};
 use crate::shared_memory::Workspace;
 use crate::slots::MappingLimit;
 
@@ -53,6 +54,8 @@ pub(crate) struct Allowance {
     pub slots: u32,
     /// How many of them may be outside the cache, where its job is charged for them.
     pub own_slots: u32,
+    /// For how many outside the cache the node has made room.
+    pub ready_slots: u32,
     /// How many programs are streaming.
     pub streaming: u32,
     /// What its views may keep back for their end calls.
@@ -62,6 +65,8 @@ pub(crate) struct Allowance {
 struct Registered {
     program: Program,
     want: Want,
+    /// How many slots it is about to hold outside the cache, and its place in the queue for those.
+    growth: (u32, Ticket),
     is_writing: bool,
     /// What it has reserved for private copies.
     copies_bytes: u64,
@@ -73,7 +78,9 @@ struct Registered {
 pub(crate) struct Programs {
     register: Mutex<Register>,
     pub slots: Arc<MappingLimit>,
+    pub headroom: Headroom,
     most_unsent_bytes: Counter,
+    wake_governor: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 #[derive(Default)]
@@ -90,7 +97,6 @@ struct Register {
     job_slots: BTreeMap<Arc<Path>, u32>,
     /// A program needs its job's limits looked at.
     has_unchecked: bool,
-    wake_governor: Option<Box<dyn Fn() + Send>>,
 }
 
 impl Programs {
@@ -100,7 +106,9 @@ impl Programs {
         Self {
             register: Mutex::new(Register { untrusted_room_slots, ..Register::default() }),
             slots,
+            headroom: Headroom::new(),
             most_unsent_bytes,
+            wake_governor: OnceLock::new(),
         }
     }
 
@@ -115,6 +123,7 @@ impl Programs {
             Registered {
                 program,
                 want: Want::default(),
+                growth: Default::default(),
                 is_writing: false,
                 copies_bytes: 0,
                 limits: None,
@@ -181,9 +190,34 @@ impl Programs {
             .sum()
     }
 
-    /// Sets what to call when a program's first view needs its job's limits looked at.
-    pub fn watch_for_views(&self, wake: impl Fn() + Send + 'static) {
-        self.register.lock().wake_governor = Some(Box::new(wake));
+    /// Sets what to call when growth waits, or a program's first view needs its job's limits looked at.
+    pub fn set_governor(&self, wake: impl Fn() + Send + Sync + 'static) {
+        self.wake_governor.get_or_init(|| Box::new(wake));
+    }
+
+    fn wake_governor(&self) {
+        self.wake_governor.get().inspect(|wake| wake());
+    }
+
+    /// Queues some growth, and has room made for it if there is none.
+    pub fn ask_to_grow(&self, bytes: u64) -> Ticket {
+        let ticket = self.headroom.ask(bytes);
+        if !self.headroom.is_granted(ticket) {
+            self.wake_governor();
+        }
+        ticket
+    }
+
+    /// Tells the programs whose growth has been granted.
+    pub fn announce_grants(&self) {
+        let register = self.register.lock();
+        register.programs_by_number.values().for_each(|it| it.announce_grant(&self.headroom));
+    }
+
+    /// Each program, with what it has asked to hold outside the cache, within its allowance.
+    pub fn list_with_growth(&self) -> (Vec<Program>, Vec<u64>) {
+        let listed = |it: &Registered| (it.program.clone(), it.growth_bytes());
+        self.register.lock().programs_by_number.values().map(listed).unzip()
     }
 
     /// The programs that have views, if a look at their jobs' limits `is_due` or one of them is new.
@@ -258,15 +292,22 @@ impl Registered {
     fn holds_slots(&self) -> bool {
         self.want.flowing.max(self.want.most) > 1
     }
+
+    fn growth_bytes(&self) -> u64 {
+        let Allowance { slots, own_slots, .. } = *self.allowance.borrow();
+        u64::from(self.growth.0.min(slots).min(own_slots)) * BLOCK_BYTES
+    }
+
+    fn announce_grant(&self, headroom: &Headroom) {
+        let (slots, ticket) = self.growth;
+        let ready_slots = self.allowance.borrow().ready_slots;
+        if slots < ready_slots || slots > ready_slots && headroom.is_granted(ticket) {
+            self.allowance.send_modify(|allowance| allowance.ready_slots = slots);
+        }
+    }
 }
 
 impl Register {
-    fn ask_for_check(&mut self) {
-        if !std::mem::replace(&mut self.has_unchecked, true) {
-            self.wake_governor.iter().for_each(|wake| wake());
-        }
-    }
-
     fn share_out(&mut self) {
         let asked: Vec<_> = self
             .programs_by_number
@@ -305,6 +346,7 @@ impl Register {
             let new = Allowance {
                 slots,
                 own_slots: own_slots.max(registered.want.least).max(4),
+                ready_slots: registered.allowance.borrow().ready_slots,
                 streaming: if registered.want.least > 0 { streaming } else { 0 },
                 // Users share equally, and so do the writers of each.
                 unsent_bytes: match writers.get(&registered.program.uid) {
@@ -370,18 +412,28 @@ impl Attachment {
         }
     }
 
-    /// Revises what the program wants. It is told its allowance even if that stays the same.
-    pub fn want(&self, want: Want) {
+    /// Revises what the program wants, and how many slots it is about to hold outside the cache. It is
+    /// told its allowance even if that stays the same.
+    pub fn want(&self, want: Want, own_slots: u32) {
         let mut register = self.programs.register.lock();
+        let room_slots = register.room_slots;
         if let Some(registered) = register.programs_by_number.get_mut(&self.number) {
+            let more =
+                own_slots.saturating_sub(std::mem::replace(&mut registered.growth.0, own_slots));
+            if more > 0 {
+                let bytes = u64::from(more.min(room_slots)) * BLOCK_BYTES;
+                registered.growth.1 = self.programs.ask_to_grow(bytes);
+            }
             let held_slots = registered.holds_slots();
             registered.want = want;
             if registered.holds_slots() && !held_slots {
-                register.ask_for_check();
+                register.has_unchecked = true;
+                self.programs.wake_governor();
             }
         }
         register.share_out();
         if let Some(registered) = register.programs_by_number.get(&self.number) {
+            registered.announce_grant(&self.programs.headroom);
             registered.allowance.send_modify(|_| {});
         }
     }

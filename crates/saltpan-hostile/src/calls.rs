@@ -107,7 +107,12 @@ pub fn snapshots() -> Call {
 }
 
 pub fn want(least: u64, flowing: u64, most: u64) -> ToNode {
-    ToNode::Want { least: least as u32, flowing: flowing as u32, most: most as u32 }
+    ToNode::Want {
+        least: least as u32,
+        flowing: flowing as u32,
+        most: most as u32,
+        own: most as u32,
+    }
 }
 
 /// An array of bytes.

@@ -23,6 +23,10 @@ pub struct Usage {
     pub cache_bytes: u64,
     /// The part of that which programs hold against their allowances, outside the cache.
     pub workspace_bytes: u64,
+    /// The part of that which was asked for before it was taken.
+    pub granted_bytes: u64,
+    /// What has been asked for, and is not in use yet.
+    pub promised_bytes: u64,
     /// Pages of files. The kernel can drop them, but programs crawl if their code is among them.
     pub file_bytes: u64,
 }
@@ -37,7 +41,8 @@ pub struct CacheSizer {
     outside_cache_bytes: u64,
     /// The fading peak of everything but the cache and the workspaces.
     outside_slots_bytes: u64,
-    /// By how much use has lately passed its peak.
+    /// The fading peak of what grows without asking, and by how much it has lately passed that.
+    unasked_bytes: u64,
     trend_bytes: u64,
 }
 
@@ -50,6 +55,7 @@ impl CacheSizer {
             measured_at: now,
             outside_cache_bytes: 0,
             outside_slots_bytes: 0,
+            unasked_bytes: 0,
             trend_bytes: 0,
         };
         budget.handle_usage(now, usage);
@@ -65,9 +71,13 @@ impl CacheSizer {
         let follow = |peak: u64, level: u64| {
             level + fade(peak.saturating_sub(level), elapsed, PEAK_HALF_LIFE)
         };
+        let unasked = outside_cache.saturating_sub(usage.granted_bytes);
         self.trend_bytes = fade(self.trend_bytes, elapsed, TREND_HALF_LIFE)
-            + outside_cache.saturating_sub(self.outside_cache_bytes);
-        self.outside_cache_bytes = follow(self.outside_cache_bytes, outside_cache);
+            + unasked.saturating_sub(self.unasked_bytes);
+        self.unasked_bytes = follow(self.unasked_bytes, unasked);
+        // Everybody asks for a little more than they will use. That much lives in the slack.
+        let promised = usage.promised_bytes.saturating_sub(slack_bytes(self.memory_bytes) / 4);
+        self.outside_cache_bytes = follow(self.outside_cache_bytes, outside_cache + promised);
         self.outside_slots_bytes = follow(self.outside_slots_bytes, outside_slots);
         (self.usage, self.measured_at) = (usage, now);
     }
@@ -85,6 +95,16 @@ impl CacheSizer {
     /// Whether use has eaten well into the slack, so that everything idle should be freed.
     pub fn is_tight(&self) -> bool {
         self.headroom_bytes() < slack_bytes(self.memory_bytes) / 2
+    }
+
+    /// How much more may be promised, or else how much must first be freed for what has been, if the cache
+    /// may grow to `capacity_bytes`. Once it `has_made_way` as far as it can, waiting would not help.
+    pub fn grantable_bytes(&self, capacity_bytes: u64, has_made_way: bool) -> i64 {
+        let Usage { used_bytes, cache_bytes, promised_bytes, .. } = self.usage;
+        let slack = slack_bytes(self.memory_bytes);
+        let taken = used_bytes + promised_bytes + capacity_bytes.saturating_sub(cache_bytes);
+        let free = (self.memory_bytes - slack / 2) as i64 - taken as i64;
+        if has_made_way { free.max(slack as i64 / 8) } else { free }
     }
 
     /// How soon to measure again: before programs could use up the headroom, if there is a cache

@@ -97,3 +97,23 @@ fn a_full_cache_is_measured_every_few_milliseconds_whatever_the_nodes_size() {
         assert!(pause <= Duration::from_millis(4), "{pause:?}");
     }
 }
+
+#[test]
+fn what_is_promised_is_granted_once_the_cache_has_made_way_and_takes_no_more_of_it_than_that() {
+    let mut budget = CacheSizer::new(MEMORY_BYTES, Duration::ZERO, usage(20 * MIB, 0));
+    let full = budget.cache_bytes();
+    budget
+        .handle_usage(Duration::ZERO, Usage { promised_bytes: 100 * MIB, ..usage(20 * MIB, full) });
+    let shrunk = budget.cache_bytes();
+    assert!(budget.grantable_bytes(shrunk, false) < -68 * MIB as i64);
+    budget.handle_usage(
+        Duration::ZERO,
+        Usage { promised_bytes: 100 * MIB, ..usage(20 * MIB, shrunk) },
+    );
+    assert!((1..32 * MIB as i64).contains(&budget.grantable_bytes(shrunk, false)));
+    budget.handle_usage(
+        Duration::ZERO,
+        Usage { granted_bytes: 100 * MIB, ..usage(120 * MIB, shrunk) },
+    );
+    assert_eq!(budget.cache_bytes(), full - 100 * MIB);
+}

@@ -146,7 +146,8 @@ pub enum ToNode {
     /// and how many would keep its views wholly mapped. The step from `flowing` to `most` is granted
     /// whole or not at all, because a long window only takes from the cache what the next sweep
     /// would have hit. Answered, and revised at any time, by [`ToProgram::Allowance`].
-    Want { least: u32, flowing: u32, most: u32 },
+    /// It is about to hold up to `own` slots outside the cache, and waits until they are free.
+    Want { least: u32, flowing: u32, most: u32, own: u32 },
     /// Forgets a transaction and its pins, aborting it if it is open. So does disconnecting.
     Forget { txn: Handle },
     /// How much of its allowance the program now holds as copies in its own memory, which the node
@@ -344,7 +345,8 @@ pub enum ToProgram {
     /// `streaming` programs, itself included, share the read-ahead that keeps the node busy.
     /// Its views may keep `unsent_bytes` of stores back for their end calls.
     /// Its job's memory limit leaves room for `own_slots` of them outside the cache.
-    Allowance { slots: u32, own_slots: u32, streaming: u32, unsent_bytes: u64 },
+    /// The node has made room for `ready_slots` there, of those that it has asked for.
+    Allowance { slots: u32, own_slots: u32, ready_slots: u32, streaming: u32, unsent_bytes: u64 },
     /// A transaction takes no more stores, and some that were answered are on no flash. Its views
     /// should [`Call::Salvage`] them at once.
     Stranded { txn: Handle, error: Error },

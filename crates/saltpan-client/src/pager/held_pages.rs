@@ -105,6 +105,11 @@ impl HeldPages {
             .collect()
     }
 
+    /// Whether it is mapped from the node's cache, and so takes no memory of the program's.
+    pub(super) fn is_for_cache(&self, backing: &Backing) -> bool {
+        self.is_block && !backing.is_writable() && !backing.has_overflowed()
+    }
+
     /// Asks the node for it, unless it is all blank. It is `ahead` if nobody waits for it yet.
     pub(super) fn load(&mut self, backing: &Backing, batch: PageSetId, ahead: bool) -> Result<()> {
         self.runs.iter().try_for_each(|run| backing.check_kept(run))?;
@@ -112,7 +117,7 @@ impl HeldPages {
         let (call, slot) = if packed.is_empty() {
             self.contents = Contents::Blank;
             return Ok(());
-        } else if self.is_block && !backing.is_writable() && !backing.has_overflowed() {
+        } else if self.is_for_cache(backing) {
             let block = self.runs[0].start / BLOCK_BYTES;
             (Call::Pin { range, block, ahead }, None)
         } else {

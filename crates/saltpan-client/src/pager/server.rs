@@ -614,6 +614,7 @@ impl Server {
         let mut free_bytes =
             self.allowance.free_bytes(&self.views).saturating_sub(self.loads.values().sum());
         let (mut deferred, is_backed_up) = (Vec::new(), self.allowance.is_backed_up(&self.views));
+        let (mut ready_bytes, mut unready_bytes) = (self.allowance.ready_bytes(&self.views), 0);
         for nth in 0.. {
             let is_urgent = nth < urgent.len();
             let Some((id, batch)) = urgent.get(nth).copied().or_else(|| self.queue.pop_front())
@@ -640,6 +641,18 @@ impl Server {
                 deferred.extend((!is_urgent).then_some((id, batch)));
                 if has_room || is_urgent { continue } else { break }
             }
+            let own_bytes = if it.is_for_cache(&view.backing) { 0 } else { it.bytes() };
+            if own_bytes > ready_bytes {
+                // An urgent one is in the queue too, and is counted there unless the loop ends first.
+                unready_bytes = if is_urgent {
+                    unready_bytes.max(own_bytes)
+                } else {
+                    unready_bytes + own_bytes
+                };
+                deferred.extend((!is_urgent).then_some((id, batch)));
+                if unready_bytes < free_bytes || is_urgent { continue } else { break }
+            }
+            ready_bytes -= own_bytes;
             free_bytes = free_bytes.saturating_sub(it.bytes() + slot_bytes);
             let is_lone_page = self.loads.is_empty() && it.bytes() == PAGE_BYTES;
             self.polls_until =
@@ -651,6 +664,9 @@ impl Server {
             }
         }
         deferred.into_iter().rev().for_each(|it| self.queue.push_front(it));
+        if unready_bytes > std::mem::replace(&mut self.allowance.unready_bytes, unready_bytes) {
+            self.allowance.update(&mut self.policy, &self.views);
+        }
         self.link.flush();
     }
 

@@ -145,6 +145,7 @@ impl Node {
                 &ToProgram::Allowance {
                     slots: room,
                     own_slots: u32::MAX,
+                    ready_slots: u32::MAX,
                     streaming: 1,
                     unsent_bytes: u64::MAX,
                 },
@@ -248,6 +249,7 @@ impl Connection {
                     socket,
                     &ToProgram::Allowance {
                         own_slots: u32::MAX,
+                        ready_slots: u32::MAX,
                         slots: slots.max(4),
                         streaming: 1,
                         unsent_bytes: u64::MAX,

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use saltpan_memory::{Usage, heap_room_bytes};
 use saltpan_proto::local::{HeapClaim, Reply};
+use saltpan_runtime::Buffer;
 use tokio::sync::oneshot;
 
 use super::gauge::{heap_bytes, unwritten_bytes};
 use super::job_limits;
 use crate::programs::{Program, Programs};
 
-/// How long a program waits for the cache and the views' windows to make way. Then it spills.
+/// How long a program waits for the views' windows to make way. Then it spills.
 const MAKE_WAY_LIMIT: Duration = Duration::from_millis(500);
 /// If they did not, as when a frozen program holds its slots, then for this long they get less time.
 const STUCK_FOR: Duration = Duration::from_secs(5);
@@ -107,7 +108,9 @@ impl Claims {
         // A spill's pages come and go between the two measurements. The difference is not room.
         let own_bytes = heap_bytes(program, &programs).min(claim.resident_bytes);
         let mut room = if is_capped {
-            let held = usage.used_bytes.saturating_sub(usage.cache_bytes + usage.workspace_bytes);
+            // The buffers that a burst of traffic has left behind make way as the cache does.
+            let yielding = usage.cache_bytes + usage.workspace_bytes + Buffer::idle_bytes();
+            let held = usage.used_bytes.saturating_sub(yielding);
             room_in(self.memory_bytes, held, &self.measured_among(&programs))
         } else {
             let (total, available) = machine_bytes().unwrap_or((u64::MAX, u64::MAX));
@@ -139,9 +142,11 @@ impl Claims {
         }
     }
 
-    /// Answers the grants once memory `is_free` for them. Says whether some still wait.
-    pub fn poll(&mut self, now: Duration, is_free: bool) -> bool {
-        for mut grant in self.waiting.extract_if(.., |grant| is_free || now >= grant.until) {
+    /// Answers the grants once memory `is_free` for them. None is refused while the cache `is_making_way`,
+    /// however slowly. Says whether some still wait.
+    pub fn poll(&mut self, now: Duration, is_free: bool, is_making_way: bool) -> bool {
+        let is_due = |grant: &mut Grant| is_free || now >= grant.until && !is_making_way;
+        for mut grant in self.waiting.extract_if(.., is_due) {
             if !is_free {
                 if now >= self.stuck_until {
                     self.stuck_until = now + STUCK_FOR;

@@ -11,6 +11,7 @@ mod job_limits;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -34,7 +35,7 @@ const SHRINK_STEP_SHARE: u64 = 512;
 const KEEP_BUFFERS_PER_GIB: Duration = Duration::from_secs(1);
 const MAX_KEEP_BUFFERS: Duration = Duration::from_secs(30);
 
-/// How often to look whether the cache has made way for a claim.
+/// How often to look whether the cache has made way for a claim, or for other growth.
 const CLAIM_PAUSE: Duration = Duration::from_millis(1);
 /// How often to look what room their jobs leave the programs that have views.
 const JOBS_PAUSE: Duration = Duration::from_millis(100);
@@ -71,6 +72,7 @@ impl Governor {
             peak: host.metrics().counter("memory_peak_bytes"),
             cached: host.metrics().counter("cache_bytes"),
             claims: Claims::new(config.memory_bytes, gauge.is_enforced()),
+            is_woken: Arc::default(),
             gauge,
             host,
             blocks,
@@ -79,8 +81,18 @@ impl Governor {
         let mut pause = control.step(None)?;
         let (claims, requests) = mpsc::channel();
         let claims = Arc::new(claims);
-        let waker = Arc::downgrade(&claims);
-        control.programs.watch_for_views(move || drop(waker.upgrade().map(|it| it.send(None))));
+        let (waker, is_woken) = (Arc::downgrade(&claims), control.is_woken.clone());
+        control.programs.set_governor(move || {
+            if !is_woken.swap(true, Ordering::SeqCst) {
+                waker.upgrade().inspect(|it| drop(it.send(None)));
+            }
+        });
+        if config.owns_process {
+            let programs = Arc::downgrade(&control.programs);
+            Buffer::gate_growth(move |bytes| {
+                programs.upgrade().inspect(|it| it.headroom.wait_for(it.ask_to_grow(bytes)));
+            });
+        }
         std::thread::Builder::new().name("memory-governor".into()).spawn(move || {
             // Only a privileged node may; others rely on the slack.
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
@@ -89,6 +101,7 @@ impl Governor {
             {
                 pause = control.step(request.ok().flatten()).unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot measure memory; the cache keeps its size");
+                    control.grant_everything();
                     Duration::from_secs(1)
                 });
             }
@@ -107,6 +120,8 @@ struct ControlLoop {
     gauge: Gauge,
     sizer: CacheSizer,
     claims: Claims,
+    /// A message that only wakes the thread is on its way.
+    is_woken: Arc<AtomicBool>,
     memory_bytes: u64,
     floor_bytes: u64,
     /// The floor gives way so that the node itself, with its cache, stays under this.
@@ -121,17 +136,30 @@ struct ControlLoop {
     cached: Counter,
 }
 
+impl Drop for ControlLoop {
+    fn drop(&mut self) {
+        self.grant_everything();
+    }
+}
+
 impl ControlLoop {
+    /// Nobody may wait for a measurement that will not come.
+    fn grant_everything(&self) {
+        self.programs.headroom.lift();
+        self.programs.announce_grants();
+    }
+
     /// Measures and adjusts once. Returns how long to wait before the next time.
     fn step(&mut self, request: Option<ClaimRequest>) -> io::Result<Duration> {
         let now = self.host.now();
+        self.is_woken.store(false, Ordering::SeqCst);
+        let counted = self.programs.headroom.ask(0);
         let usage = self.gauge.measure(now, &self.blocks, &self.programs)?;
         if let Some(request) = request {
             self.claims.handle_request(now, request, usage, &self.programs);
         }
         let used_bytes = usage.used_bytes + self.claims.recent_unwritten_bytes(now, &self.programs);
         self.sizer.handle_usage(now, Usage { used_bytes, ..usage });
-        let claims_wait = self.claims.poll(now, !self.sizer.is_tight());
         let overdue_bytes = self.blocks.overdue_bytes();
         let slot_bytes = self.sizer.slot_bytes().saturating_sub(overdue_bytes);
         self.programs.set_room(slot_bytes.max(self.floor_bytes));
@@ -140,6 +168,13 @@ impl ControlLoop {
         let capacity_bytes = cache_bytes.max(self.floor_bytes.min(left_bytes));
         let step = SHRINK_STEP_BLOCKS.max(usage.cache_bytes / SHRINK_STEP_SHARE / BLOCK_BYTES);
         let more_to_free = self.blocks.resize(capacity_bytes, step as usize);
+        let is_making_way = more_to_free || self.blocks.is_freeing();
+        let claims_wait = self.claims.poll(now, !self.sizer.is_tight(), is_making_way);
+        if self.gauge.is_enforced() {
+            let free_bytes = self.sizer.grantable_bytes(capacity_bytes, !is_making_way);
+            self.programs.headroom.set_free(counted, free_bytes);
+            self.programs.announce_grants();
+        }
         if self.sizer.is_tight() && (self.gauge.is_enforced() || left_bytes == 0) {
             Buffer::release_idle();
         } else if now >= self.buffers_trimmed_at + self.keep_buffers_for {
@@ -158,7 +193,7 @@ impl ControlLoop {
         self.cached.set(usage.cache_bytes);
         Ok(if more_to_free {
             Duration::ZERO
-        } else if claims_wait {
+        } else if claims_wait || !self.programs.headroom.is_granted(counted) {
             CLAIM_PAUSE
         } else {
             self.sizer.next_measurement().max(self.gauge.least_pause())

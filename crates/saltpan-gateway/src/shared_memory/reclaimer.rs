@@ -11,6 +11,8 @@ use saltpan_proto::BLOCK_BYTES;
 /// The reclaimer is behind once a slot has waited this long, or this much memory waits.
 const BEHIND_AFTER: Duration = Duration::from_millis(20);
 const BEHIND_BYTES: u64 = 16 * BLOCK_BYTES;
+/// Nobody waits for a batch that has taken this long.
+const STUCK_AFTER: Duration = Duration::from_millis(250);
 /// The thread ends after this long without work.
 const IDLE_FOR: Duration = Duration::from_secs(1);
 
@@ -61,6 +63,10 @@ impl Reclaimer {
         let state = self.state.lock();
         let is_late = state.busy_since.is_some_and(|since| since.elapsed() > BEHIND_AFTER);
         (state.bytes, is_late || state.bytes > BEHIND_BYTES)
+    }
+
+    pub fn is_making_progress(&self) -> bool {
+        self.state.lock().busy_since.is_some_and(|since| since.elapsed() < STUCK_AFTER)
     }
 
     /// Waits until everything has been freed, unless that is overdue.

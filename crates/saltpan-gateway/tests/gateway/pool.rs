@@ -169,6 +169,7 @@ fn start_gateway(dir: PathBuf, engine: Engine, left: (Vec<Unclaimed>, LastStores
         pool: POOL,
         socket: dir.join("socket"),
         memory_bytes: MEMORY_BYTES,
+        owns_process: false,
         cgroup,
         compress: true,
     };

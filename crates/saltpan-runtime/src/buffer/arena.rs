@@ -15,6 +15,8 @@ pub(super) struct Arena {
     warm: BTreeSet<usize>,
     /// Those that have been handed out since the last call of [`Self::take_unused`].
     lately_used: BTreeSet<usize>,
+    /// Those that have not been seen to be wholly in memory.
+    pub unwritten: BTreeSet<usize>,
 }
 
 impl Arena {
@@ -27,9 +29,20 @@ impl Arena {
         let start = self.free.iter().find(|run| run.len() >= bytes)?.start;
         self.free.remove(start..start + bytes);
         let pages = (start - start % HUGE_PAGE_BYTES..start + bytes).step_by(HUGE_PAGE_BYTES);
-        self.warm.extend(pages.clone());
+        self.unwritten.extend(pages.clone().filter(|&page| self.warm.insert(page)));
         self.lately_used.extend(pages);
         Some(start)
+    }
+
+    /// The memory that it takes once all that was handed out has been written.
+    pub fn warm_bytes(&self) -> usize {
+        self.warm.len() * HUGE_PAGE_BYTES
+    }
+
+    /// The memory that [`Self::take_idle`] would free, at least.
+    pub fn idle_bytes(&self) -> usize {
+        let is_idle = |&&page: &&usize| is_free(&self.free, page);
+        self.warm.difference(&self.unwritten).filter(is_idle).count() * HUGE_PAGE_BYTES
     }
 
     pub fn give_back(&mut self, addresses: Range<usize>) {
@@ -46,10 +59,15 @@ impl Arena {
     /// Likewise, but only those that have not been handed out since the last call.
     pub fn take_unused(&mut self) -> Vec<usize> {
         let lately_used = std::mem::take(&mut self.lately_used);
-        let is_free =
-            |page: usize| self.free.get(&page).is_some_and(|run| run.end >= page + HUGE_PAGE_BYTES);
-        self.warm.extract_if(.., |&page| is_free(page) && !lately_used.contains(&page)).collect()
+        let unused = self
+            .warm
+            .extract_if(.., |&page| is_free(&self.free, page) && !lately_used.contains(&page));
+        unused.inspect(|page| _ = self.unwritten.remove(page)).collect()
     }
+}
+
+fn is_free(free: &RangeSet<usize>, page: usize) -> bool {
+    free.get(&page).is_some_and(|run| run.end >= page + HUGE_PAGE_BYTES)
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ mod streaming;
 use std::alloc::{self, Layout};
 use std::ops::{Deref, DerefMut};
 use std::ptr::{self, NonNull};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,6 +27,7 @@ const SIZE_STEP_BYTES: usize = 32 << 10;
 const REGION_BYTES: usize = 256 << 20;
 
 static ARENA: LazyLock<Mutex<Arena>> = LazyLock::new(Mutex::default);
+static GROWTH_GATE: OnceLock<Box<dyn Fn(u64) + Send + Sync>> = OnceLock::new();
 
 /// Page-aligned bytes. **A new buffer may hold another user's old bytes**: fill all of it.
 pub struct Buffer {
@@ -67,6 +68,31 @@ impl Buffer {
     /// Makes the buffer immutable and cheap to share. It is freed when the last clone is dropped.
     pub fn freeze(self) -> Bytes {
         Bytes::from_owner(self)
+    }
+
+    /// From now on, a thread that makes a buffer of new memory first calls `wait` with that memory's size.
+    pub fn gate_growth(wait: impl Fn(u64) + Send + Sync + 'static) {
+        GROWTH_GATE.get_or_init(|| Box::new(wait));
+    }
+
+    /// The memory that buffers have, and how much more they will have once they are written.
+    pub fn measure() -> (u64, u64) {
+        let arena = ARENA.lock();
+        let (warm_bytes, mut pages) = (arena.warm_bytes(), arena.unwritten.clone());
+        drop(arena);
+        let mut unwritten_bytes = 0;
+        pages.retain(|&page| {
+            let bytes = missing_bytes(page);
+            unwritten_bytes += bytes;
+            bytes == 0
+        });
+        ARENA.lock().unwritten.retain(|page| !pages.contains(page));
+        ((warm_bytes - unwritten_bytes) as u64, unwritten_bytes as u64)
+    }
+
+    /// The memory that no buffer is using.
+    pub fn idle_bytes() -> u64 {
+        ARENA.lock().idle_bytes() as u64
     }
 
     /// Returns the memory that no buffer is using to the kernel.
@@ -120,6 +146,7 @@ fn layout(size: usize) -> Layout {
 
 fn carve(size: usize) -> Option<NonNull<u8>> {
     let mut arena = ARENA.lock();
+    let warm_bytes = arena.warm_bytes();
     let start = match arena.take(size) {
         Some(start) => start,
         None => {
@@ -127,7 +154,20 @@ fn carve(size: usize) -> Option<NonNull<u8>> {
             arena.take(size)?
         }
     };
+    let new_bytes = arena.warm_bytes() - warm_bytes;
+    drop(arena);
+    GROWTH_GATE.get().filter(|_| new_bytes > 0).inspect(|wait| wait(new_bytes as u64));
     NonNull::new(ptr::with_exposed_provenance_mut(start))
+}
+
+/// How much of a huge page of the arena is not in memory.
+fn missing_bytes(page: usize) -> usize {
+    let mut states = [1u8; HUGE_PAGE_BYTES / PAGE_BYTES];
+    // SAFETY: there is a state for each small page, and the call changes nothing else.
+    unsafe {
+        libc::mincore(ptr::without_provenance_mut(page), HUGE_PAGE_BYTES, states.as_mut_ptr())
+    };
+    states.iter().filter(|&state| state & 1 == 0).count() * PAGE_BYTES
 }
 
 fn map_region(bytes: usize) -> Option<std::ops::Range<usize>> {
