@@ -94,3 +94,28 @@ def slabs(shape: Sequence[int], item_bytes: int, most_bytes: int) -> Iterator[tu
         for start in range(0, shape[cut], steps):
             stop = min(start + steps, shape[cut])
             yield (*(slice(at, at + 1) for at in outer), slice(start, stop))
+
+
+class Tiling:
+    """The tiles of one shape that cover an array, numbered in C order.
+
+    Attributes:
+        count: How many there are.
+    """
+
+    def __init__(self, shape: Sequence[int], tile: Sequence[int]) -> None:
+        self._axes = [range(0, length, step) for length, step in zip(shape, tile, strict=True)]
+        self.count = math.prod(map(len, self._axes))
+
+    @classmethod
+    def of_slabs(cls, shape: Sequence[int], item_bytes: int, most_bytes: int) -> "Tiling":
+        """The one whose tiles are the `slabs`."""
+        first = [part.stop for part in next(slabs(shape, item_bytes, most_bytes), ())]
+        return cls(shape, [*first, *(max(1, length) for length in shape[len(first) :])])
+
+    def __getitem__(self, number: int) -> tuple[slice, ...]:
+        tile = []
+        for axis in reversed(self._axes):
+            number, place = divmod(number, len(axis))
+            tile.append(slice(axis[place], min(axis[place] + axis.step, axis.stop)))
+        return tuple(reversed(tile))

@@ -13,12 +13,14 @@ import sys
 import threading
 import time
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, InvalidStateError, ProcessPoolExecutor
+from functools import partial
 from typing import Any, NoReturn
 
 import saltpan
 from saltpan import housekeeping
+from saltpan._crew import NoLeader
 from saltpan._memory import process_limit_bytes
 from saltpan.account import format_bytes
 
@@ -103,6 +105,29 @@ def _parser() -> argparse.ArgumentParser:
     save.add_argument(
         "--split", metavar="DIM=STEPS", type=_split, help="a numbered file for each so many steps"
     )
+    save.add_argument("--format", choices=("netcdf4", "classic", "zarr"), help="in place of that")
+    save.add_argument(
+        "--variables",
+        metavar="A,B",
+        type=lambda text: text.split(","),
+        action="extend",
+        help="only these, with their coordinates",
+    )
+    save.add_argument(
+        "--range",
+        metavar="DIM=START:STOP[:STEP]",
+        type=partial(_by_dimension, _slice, "time=0:12"),
+        action="extend",
+        help="only these positions, from 0 and without STOP; give several with commas",
+    )
+    save.add_argument(
+        "--chunks",
+        metavar="DIM=LENGTH",
+        type=partial(_by_dimension, int, "time=1,depth=10"),
+        action="extend",
+        help="a chunk's lengths, with commas; it is whole along other dimensions",
+    )
+    save.add_argument("--compress", metavar="LEVEL", type=int, help="from 0, for none, to 9")
     save.add_argument("--overwrite", action="store_true", help="replace FILE if it exists")
     cut = commands.add_parser("truncate", description="Keep only the first rows, or steps.")
     cut.add_argument("name", metavar="NAME", help="an array, or with --along a dataset")
@@ -112,6 +137,16 @@ def _parser() -> argparse.ArgumentParser:
     backup.add_argument("name", metavar="NAME", help="the arrays under this name; / for all")
     backup.add_argument("dir", metavar="DIR", help="a new folder")
     backup.add_argument("--snapshot", help="copy this named snapshot, not the newest version")
+    backup.add_argument(
+        "--since", metavar="DIR", help="share this earlier backup's files of unchanged arrays"
+    )
+    for command in (save, backup):
+        command.add_argument("--jobs", type=int, help="how many threads; by default one a core")
+        command.add_argument(
+            "--helper",
+            action=argparse.BooleanOptionalAction,
+            help="only work for the same command elsewhere; under srun, all tasks but the first",
+        )
     restore = commands.add_parser("restore", description="Bring arrays back, all at once.")
     restore.add_argument("name", metavar="NAME", nargs="?", default="/", help="only those under it")
     source = restore.add_mutually_exclusive_group(required=True)
@@ -126,7 +161,7 @@ def _parser() -> argparse.ArgumentParser:
     )
     for command in commands.choices.values():
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
-    for command in (load, save, backup, restore):
+    for command in (load, restore):
         command.add_argument("--jobs", type=int, default=4, help="how many parts to copy at once")
     for command in (load, save):
         command.add_argument(
@@ -143,6 +178,33 @@ def _split(text: str) -> tuple[str, int]:
     if not (dim and steps.isdigit()):
         raise argparse.ArgumentTypeError(f"expected something like time=12, not {text!r}")
     return dim, int(steps)
+
+
+def _by_dimension(parse: Callable[[str], Any], example: str, text: str) -> list[tuple[str, Any]]:
+    with contextlib.suppress(TypeError, ValueError):
+        return [(dim, parse(value)) for dim, value in (it.rsplit("=", 1) for it in text.split(","))]
+    raise argparse.ArgumentTypeError(f"expected something like {example}, not {text!r}")
+
+
+def _slice(text: str) -> slice:
+    if ":" not in text:
+        return slice(int(text), int(text) + 1 or None)
+    return slice(*(int(each) if each else None for each in text.split(":")))
+
+
+def _once_each(flag: str, pairs: list[tuple[str, Any]] | None) -> dict[str, Any] | None:
+    if pairs and len(dict(pairs)) < len(pairs):
+        raise ValueError(f"`{flag}` names a dimension twice; leave one out")
+    return dict(pairs) if pairs else None
+
+
+def _lead_or_help(run: Callable[..., list[str]], helper: bool | None) -> list[str] | None:
+    """None if it has helped. A task of `srun` that meets no leader has work of its own."""
+    if helper or (helper is None and os.environ.get("SLURM_PROCID", "0") != "0"):
+        with contextlib.suppress(*([] if helper else [NoLeader])):
+            run(helper=True)
+            return None
+    return run()
 
 
 def _attr(text: str) -> tuple[str, str, Any]:
@@ -242,9 +304,22 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
 def _export(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
-    flags = ("snapshot", "split", "overwrite", "jobs", "progress")
+    flags = (
+        "snapshot",
+        "format",
+        "variables",
+        "compress",
+        "split",
+        "overwrite",
+        "jobs",
+        "progress",
+    )
     options = {flag: getattr(args, flag) for flag in flags}
-    names = transfer.export_dataset(pool, args.name, args.file, **options)
+    options["ranges"] = _once_each("--range", args.range)
+    options["chunks"] = _once_each("--chunks", args.chunks)
+    run = partial(transfer.export_dataset, pool, args.name, args.file, **options)
+    if (names := _lead_or_help(run, args.helper)) is None:
+        return "helped"
     return f"exported {_count(names)} to {'files numbered after ' * bool(args.split)}{args.file}"
 
 
@@ -254,7 +329,10 @@ def _truncate(pool: saltpan.Pool, args: argparse.Namespace) -> str:
 
 
 def _backup(pool: saltpan.Pool, args: argparse.Namespace) -> str:
-    names = housekeeping.back_up(pool, args.name, args.dir, snapshot=args.snapshot, jobs=args.jobs)
+    options = {flag: getattr(args, flag) for flag in ("snapshot", "since", "jobs")}
+    run = partial(housekeeping.back_up, pool, args.name, args.dir, **options)
+    if (names := _lead_or_help(run, args.helper)) is None:
+        return "helped"
     return f"backed up {_count(names)} to {args.dir}"
 
 

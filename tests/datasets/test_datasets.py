@@ -1136,7 +1136,7 @@ def test_a_split_export_deletes_only_the_files_of_an_earlier_export(stand_ins, p
 def test_an_export_without_overwrite_never_replaces_a_file(pool, tmp_path, monkeypatch):
     """It looks only at its start. What is saved under the name while it runs is destroyed."""
     write_dataset(rows(0, 2), "d", pool=pool)
-    path, copy = tmp_path / "out.nc", saltpan.transfer.copy_variables
+    path, copy = tmp_path / "out.nc", saltpan.transfer.export._write
 
     def copy_while_another_job_saves(*args, **options):
         with contextlib.suppress(FileExistsError), open(path, "x") as file:
@@ -1145,7 +1145,7 @@ def test_an_export_without_overwrite_never_replaces_a_file(pool, tmp_path, monke
         copy(*args, **options)
 
     saved = []
-    monkeypatch.setattr(saltpan.transfer, "copy_variables", copy_while_another_job_saves)
+    monkeypatch.setattr(saltpan.transfer.export, "_write", copy_while_another_job_saves)
     with contextlib.suppress(FileExistsError):
         export_dataset(pool, "d", path)
     assert not saved or path.read_bytes() == b"another job's result"

@@ -1,6 +1,5 @@
 """What commands do to the user's files, and whether what they read from files is right."""
 
-import errno
 import grp
 import json
 import os
@@ -8,7 +7,6 @@ import pwd
 import shutil
 import stat
 import subprocess
-import time
 from pathlib import Path
 
 import netCDF4
@@ -21,11 +19,11 @@ from saltpan import housekeeping, transfer
 from saltpan.transfer import (
     _copying,
     _joining,
-    _replacing,
     export_dataset,
     import_dataset,
     import_files,
 )
+from saltpan.transfer.export import _replacing
 from saltpan.xarray import write_dataset
 from standins import COMMAND
 from support import NOBODY, as_user
@@ -104,7 +102,7 @@ def test_the_old_export_is_deleted_only_when_the_new_one_is_synced(
 
 KILLED_AFTER_A_RENAME = """
     from pathlib import Path
-    from saltpan.transfer import _replacing, export_dataset
+    from saltpan.transfer.export import _replacing, export_dataset
 
     def killing(rename):
         def call(*args):
@@ -138,26 +136,6 @@ def test_a_series_whose_export_is_killed_is_plainly_incomplete(stand_ins, pool, 
     visible = [*tmp_path.glob("out-*.zarr"), *tmp_path.glob("out.zarr.replaced-*/*")]
     assert sum(zarr.open(each, mode="r")["v"][0] == 1 for each in visible) == 2
     assert not (tmp_path / "out-0.zarr").exists()
-
-
-def test_a_zarr_export_onto_a_full_disk_says_so_and_leaves_nothing(pool, tmp_path, monkeypatch):
-    """Zarr goes on with a tile's other chunks after one has failed."""
-    pool.create("d/v", 1 << 19)[:] = 1
-    put = zarr.storage._local._put
-
-    def full(path, *args, **options):
-        if path.name == "1":
-            time.sleep(0.3)
-            path.parent.mkdir(parents=True, exist_ok=True)
-        if path.name.isdigit():
-            raise OSError(errno.ENOSPC, "No space left on device")
-        return put(path, *args, **options)
-
-    monkeypatch.setattr(zarr.storage._local, "_put", full)
-    with pytest.raises(OSError, match="No space"):
-        export_dataset(pool, "d", tmp_path / "out.zarr")
-    time.sleep(0.6)
-    assert list(tmp_path.iterdir()) == []
 
 
 def test_an_ordinary_user_replaces_an_export_in_a_drop_box(pool, public_dir, second_user):

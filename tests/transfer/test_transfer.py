@@ -15,8 +15,8 @@ from numpy.testing import assert_array_equal, assert_equal
 
 from saltpan import transfer
 from saltpan.pool import STAGING_PREFIX
-from saltpan.transfer import _replacing
 from saltpan.transfer._copying import tile_shape, with_long_runs
+from saltpan.transfer.export import _replacing
 from saltpan.xarray import write_dataset
 from standins import COMMAND, MIB, wait_until
 

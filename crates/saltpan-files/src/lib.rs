@@ -8,4 +8,5 @@ mod layout;
 mod mount;
 mod npy;
 
+pub use classic::ClassicFile;
 pub use mount::{FILESYSTEM_NAME, Mount};

@@ -7,6 +7,7 @@ mod allocator;
 mod call;
 mod catalog;
 mod connection;
+mod export;
 mod legacy;
 mod scope;
 mod subscript;
@@ -39,6 +40,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<catalog::GroupInfo>()?;
     module.add_class::<catalog::Listing>()?;
     module.add_class::<connection::Connection>()?;
+    module.add_class::<export::ClassicFile>()?;
     module.add_class::<scope::Scope>()?;
     module.add_class::<team::Team>()?;
     module.add_class::<transaction::Transaction>()?;
@@ -46,6 +48,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<view::View>()?;
     module.add_function(wrap_pyfunction!(call::limit_restart_wait, module)?)?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
+    module.add_function(wrap_pyfunction!(export::deflate, module)?)?;
     module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;
     module.add_function(wrap_pyfunction!(team::set_repeatable, module)?)?;
     module.add_function(wrap_pyfunction!(team::admit_length_read, module)?)?;

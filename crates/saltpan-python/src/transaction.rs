@@ -64,7 +64,7 @@ impl RangeArg {
 /// A transaction that has begun. Dropping an open one aborts it.
 #[pyclass(frozen, module = "saltpan._native")]
 pub struct Transaction {
-    inner: saltpan_client::Transaction,
+    pub(crate) inner: saltpan_client::Transaction,
 }
 
 impl Transaction {
@@ -90,6 +90,13 @@ impl Transaction {
     #[getter]
     fn shapes(&self) -> Vec<Vec<u64>> {
         self.inner.ranges().iter().map(|range| range.shape.clone()).collect()
+    }
+
+    /// For each range, a version after which its array's bytes and length have not changed.
+    #[getter]
+    fn last_changes(&self) -> Vec<u64> {
+        let version = self.inner.version();
+        self.inner.ranges().iter().map(|range| range.last_change.min(version).0).collect()
     }
 
     /// The array of each range at this version, with the attributes and figures that it was `listed` with.

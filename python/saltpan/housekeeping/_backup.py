@@ -2,13 +2,15 @@
 
 import os
 import shutil
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from saltpan import _access, _native
+from saltpan import _access, _crew, _native
 from saltpan.array import Array
 from saltpan.errors import NotFound, RangeLost, Unavailable
 from saltpan.housekeeping import _fair_backup, _manifest, _npy_files
+from saltpan.housekeeping._earlier_backup import EarlierBackup, last_change
 from saltpan.housekeeping._records import SavedArray, SavedGroup, groups_above, is_under
 from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
@@ -23,13 +25,21 @@ def back_up(
     path: str | os.PathLike[str],
     *,
     snapshot: str | None = None,
-    jobs: int = 4,
+    since: str | os.PathLike[str] | None = None,
+    # Off by default, since one process must publish. It spreads the work over machines. Use it in
+    # all but one of the processes that make the same call. See journal/parallel-export.md.
+    helper: bool = False,
+    jobs: int | None = None,
 ) -> list[str]:
     """Copy the array or the group `name`, or with "" all, at one version into a new folder.
 
     Each array becomes a `.npy` file. A manifest has the groups, and the arrays' names, attributes,
     fill values, permissions and checksums. Scratch arrays are left out. The folder appears once it
     is synced, and only its owner can read it. Returns the arrays' names.
+
+    With `since`, an earlier backup's folder, arrays that have not changed share its files by hard
+    links, once their checksums are right. Either backup can be restored or deleted without the
+    other. `helper` and `jobs` are as for `saltpan.transfer.export_dataset`.
 
     An array that cannot be saved, or is another user's and private, or vast and hardly written,
     does not stop the rest: the folder appears without it, and then `OSError` names it. The same
@@ -38,8 +48,14 @@ def back_up(
     appears.
     """
     path, name = Path(path), name.strip("/")
+    jobs, command = _crew.checked_jobs(pool, jobs), (pool.id, name, snapshot, "backup")
+    if helper:
+        if not _crew.help_leader(path, command, jobs, partial(_crew.is_marked, path, command)):
+            raise _crew.NoLeader
+        return []
     if path.exists():
         raise FileExistsError(f"{str(path)!r} exists; a backup goes into a new folder")
+    earlier = None if since is None else EarlierBackup(pool, Path(since), path.parent)
     closed: set[str] = set()
     with (
         _readable(pool, name, closed) if snapshot is None else pool.open_snapshot(snapshot) as fixed
@@ -56,21 +72,23 @@ def back_up(
         lacking |= dict.fromkeys(fixed._purged_under(name), _PURGED)
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
-            files, left_out, lost = _fair_backup.save_all(
-                arrays,
-                partial(_save, fixed, jobs=jobs),
-                hidden,
-                manifest_bytes=_manifest.most_bytes(
-                    [*saved.values(), *groups.values(), *ancestors.values()], lacking
-                ),
-                is_named=bool(name),
-            )
+            with _crew.leading(hidden, command, jobs) as crew:
+                files, left_out, lost = _fair_backup.save_all(
+                    arrays,
+                    partial(_save, fixed, crew=crew, earlier=earlier),
+                    hidden,
+                    manifest_bytes=_manifest.most_bytes(
+                        [*saved.values(), *groups.values(), *ancestors.values()], lacking
+                    ),
+                    is_named=bool(name),
+                )
             left_out |= lacking
             saved = {at: each for at, each in saved.items() if at in files}
             manifest = _manifest.Manifest(
                 pool.id, fixed.version, saved, groups, ancestors, files, [*left_out]
             )
             _manifest.write(hidden, manifest)
+            _crew.mark(hidden, command)
             for each in (*hidden.iterdir(), hidden):
                 _sync(each)
             _sync(hidden.rename(path).parent)
@@ -84,10 +102,14 @@ def back_up(
     return [*saved]
 
 
-def _save(fixed: Snapshot, array: Array, file: Path, jobs: int) -> _npy_files.Stored:
+def _save(
+    fixed: Snapshot, array: Array, file: Path, crew: _crew.Crew, earlier: EarlierBackup | None
+) -> _npy_files.Stored:
     """A version that was purged meanwhile is not worth another try."""
     try:
-        return _npy_files.save(array, file, jobs)
+        if earlier and (linked := earlier.link(array, file, crew)):
+            return linked
+        return replace(_npy_files.save(array, file, crew), changed=last_change(array))
     except Unavailable as error:
         if fixed.name and array.name in fixed.pool._connection().purged_from(fixed.name):
             raise NotFound(_PURGED) from error

@@ -98,10 +98,15 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
         {it.name: SavedArray.of(it) for it in arrays},
         groups("groups"),
         groups("ancestors"),
-        {it.name: Stored(it.file, it.offset, it.checksum) for it in arrays},
+        {it.name: _stored(it) for it in arrays},
         contents["left_out"],
         notes,
     )
+
+
+def _stored(entry: SimpleNamespace) -> Stored:
+    changed = getattr(entry, "changed", None)
+    return Stored(entry.file, entry.offset, entry.checksum, changed and (*changed,))
 
 
 def _entry(saved: Saved) -> dict[str, Any]:

@@ -8,6 +8,7 @@ import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import BinaryIO
@@ -15,12 +16,14 @@ from typing import BinaryIO
 import numpy as np
 from numpy.lib import format as npy
 
+from saltpan._crew import Crew, Work, write_span
 from saltpan._encoding import has_descr
-from saltpan._indexing import slabs
+from saltpan._indexing import Tiling, slabs
 from saltpan.array import Array
 
 _SLAB_BYTES = 4 << 20
 """A backup's checksums depend on this."""
+_LEAST_TASK_SLABS, _MOST_TASKS = 4, 1 << 16
 
 Slab = tuple[slice, ...]
 
@@ -36,26 +39,66 @@ class Stored:
     file: str
     offset: int
     checksum: str
+    changed: tuple[int, int] | None = None
+    """The version and the date of the array's last change before it was saved."""
 
 
-def save(array: Array, path: Path, jobs: int) -> Stored:
+def save(array: Array, path: Path, crew: Crew) -> Stored:
     """Write a snapshot's array. Zeros stay holes in the file."""
     dtype = array.dtype if has_descr(array.dtype) else np.dtype((np.void, array.dtype.itemsize))
     try:
         offset = npy.open_memmap(path, "w+", dtype, array.shape).offset
     except (ArithmeticError, OSError) as error:
         raise NoFileError(f"cannot make a file for {array!r} ({error})") from None
+    return Stored(
+        path.name, offset, _File(array, path.absolute(), offset).each_slab(_save_slab, crew)
+    )
 
-    def save_slab(slab: Slab, start: int) -> int:
-        data = array[(*slab, ...)].reshape(-1).view("u1")
-        done = 0 if data.any() else len(data)
-        while done < len(data):
-            done += os.pwrite(file.fileno(), data[done:].data, offset + start + done)
-        return zlib.crc32(data.data)
 
-    with open(path, "r+b") as file:
-        checksum = _checksum(array.shape, array.dtype.itemsize, save_slab, jobs)
-    return Stored(path.name, offset, checksum)
+def checksum_in(path: Path, offset: int, array: Array, crew: Crew) -> str:
+    """That of the bytes which a file has for an array of this shape and type."""
+    return _File(array, path.absolute(), offset).each_slab(_check_slab, crew)
+
+
+@dataclass(frozen=True)
+class _File:
+    array: Array
+    path: Path
+    offset: int
+
+    def each_slab(self, visit: Callable[["_File", Slab, int], int], crew: Crew) -> str:
+        """Have a crew call `visit` with each slab and its place, and digest the CRCs it returns."""
+        tiling = Tiling.of_slabs(self.array.shape, self.array.dtype.itemsize, _SLAB_BYTES)
+        run = max(_LEAST_TASK_SLABS, math.ceil(tiling.count / _MOST_TASKS))
+        task = partial(self._visit_run, visit, tiling, run)
+        crcs = crew.run(Work(task, range(math.ceil(tiling.count / run)), crew.jobs))
+        return hashlib.sha256(b"".join(crcs)).hexdigest()
+
+    def _visit_run(
+        self, visit: Callable[["_File", Slab, int], int], tiling: Tiling, run: int, task: int
+    ) -> bytes:
+        shape, item_bytes = self.array.shape, self.array.dtype.itemsize
+        own = (tiling[number] for number in range(tiling.count)[task * run :][:run])
+        crcs = [visit(self, it, self.offset + _start(it, shape, item_bytes)) for it in own]
+        return np.array(crcs, "<u4").tobytes()
+
+
+def _save_slab(file: _File, slab: Slab, start: int) -> int:
+    data = file.array[(*slab, ...)].reshape(-1).view("u1")
+    if data[:64].any() or data.any():
+        write_span(file.path, start, data.data)
+    return zlib.crc32(data.data)
+
+
+def _check_slab(file: _File, slab: Slab, start: int) -> int:
+    size = math.prod(part.stop - part.start for part in slab) * file.array.dtype.itemsize
+    with open(file.path, "rb") as opened:
+        opened.seek(start)
+        return zlib.crc32(opened.read(size))
+
+
+def _start(slab: Slab, shape: Sequence[int], item_bytes: int) -> int:
+    return item_bytes * sum(it.start * math.prod(shape[n + 1 :]) for n, it in enumerate(slab))
 
 
 def load(array: Array, shape: Sequence[int], file: BinaryIO, offset: int, jobs: int) -> str:
@@ -110,10 +153,9 @@ def _checksum(
 ) -> str:
     """Call `copy` with each slab and its offset, in threads, and digest the CRCs it returns."""
     digest = hashlib.sha256()
-    strides = [math.prod(shape[axis + 1 :]) * item_bytes for axis in range(len(shape))]
 
     def run(slab: Slab) -> int:
-        return copy(slab, sum(part.start * n for part, n in zip(slab, strides, strict=False)))
+        return copy(slab, _start(slab, shape, item_bytes))
 
     rest = slabs(tuple(shape), item_bytes, _SLAB_BYTES)
     with ThreadPoolExecutor(jobs) as threads:

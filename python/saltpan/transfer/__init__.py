@@ -4,18 +4,17 @@ Values are copied raw, in tiles, by a few threads, within a small share of the n
 """
 
 import os
-import stat
 from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import Executor
-from functools import partial
 from pathlib import Path
 from typing import Any
 
 from saltpan import _staging
 from saltpan.pool import Pool
-from saltpan.transfer import _choosing, _formats, _replacing, _splitting
+from saltpan.transfer import _formats
 from saltpan.transfer._copying import copy_variables
 from saltpan.transfer._joining import Join
+from saltpan.transfer.export import export_dataset
 
 __all__ = ["export_dataset", "import_dataset", "import_files"]
 
@@ -115,46 +114,6 @@ def import_files(
     return join.lead(executor, progress)
 
 
-def export_dataset(
-    pool: Pool,
-    name: str,
-    path: str | os.PathLike[str],
-    *,
-    snapshot: str | None = None,
-    split: tuple[str, int] | None = None,
-    # Off by default, since it deletes the earlier export. It keeps that until the new one is
-    # synced; there is no gain to measure. Use it to renew an export. See
-    # journal/bug-DS10-export-destroys-files.md.
-    overwrite: bool = False,
-    jobs: int = 4,
-    progress: bool = False,
-) -> list[str]:
-    """Write the arrays under `name`, at one version, to a Zarr store (`*.zarr`) or a netCDF-4 file.
-
-    One variable, or one subgroup, comes with the coordinates that it has from outside itself.
-    With `split`, such as `("time", 12)`, each 12 steps go to a file of their own, whose number is
-    put before the suffix: `ocean-0.nc`, `ocean-1.nc`. The files appear once all are synced, and
-    with `overwrite` replace all those of an earlier export. Returns the arrays' names.
-    """
-    path, name = Path(path), name.rstrip("/")
-    if not path.parent.is_dir():
-        raise FileNotFoundError(f"there is no directory {str(path.parent)!r}; make it first")
-    if not os.access(path.parent, os.W_OK):
-        raise PermissionError(f"you cannot write in {str(path.parent)!r}; pick another directory")
-    with _choosing.chosen(pool, name, snapshot) as whole:
-        _formats.drop_misfit_fills(whole)
-        files = {path: whole} if split is None else _splitting.split(whole, path, *split)
-        find_old = partial(_find_old, path, files, is_split=bool(split), overwrite=overwrite)
-        with _replacing.replacing(path, find_old) as folder:
-            for file, dataset in files.items():
-                built = folder / file.name
-                with _formats.writing(built, dataset, is_zarr=path.suffix == ".zarr") as targets:
-                    copy_variables(pool, dataset.variables, targets, jobs, progress)
-                if split:
-                    _splitting.mark_as_part(built)
-    return [each.data.name for each in whole.variables]
-
-
 def _names(given: Collection[str]) -> tuple[str, ...]:
     """A string is one name. With `in`, it would also hold every name that is a part of it."""
     return (given,) if isinstance(given, str) else tuple(given)
@@ -164,23 +123,3 @@ def _existing(path: str | os.PathLike[str]) -> Path:
     if not os.path.exists(path):
         raise FileNotFoundError(f"there is no file or directory {os.fspath(path)!r}")
     return Path(path)
-
-
-def _find_old(path: Path, files: Collection[Path], *, is_split: bool, overwrite: bool) -> set[Path]:
-    """What an export to these files replaces. Raises if any of that is not its to replace."""
-    old = {*filter(os.path.lexists, files), *(_splitting.earlier_parts(path) if is_split else ())}
-    for each in sorted(old):
-        name, mode = repr(str(each)), each.lstat().st_mode
-        if stat.S_ISDIR(mode):
-            if not (path.suffix == ".zarr" and _formats.is_store_or_empty(each)):
-                raise IsADirectoryError(f"{name} is a folder; name a file in it")
-            if stray := _formats.stray_file(each):
-                raise FileExistsError(f"{str(stray)!r} is no part of the store; move it out first")
-        elif not stat.S_ISREG(mode):
-            raise FileExistsError(f"{name} is a link, a pipe or a device; name a plain file")
-        if each not in files and not _splitting.is_part(each):
-            advice = "pick another path, or delete it yourself"
-            raise FileExistsError(f"{name} would pass for one of the files; {advice}")
-        if not overwrite:
-            raise FileExistsError(f"{name} exists; pick another path, or pass --overwrite")
-    return old

@@ -134,10 +134,5 @@ def _is_array(folder: Path) -> bool:
     return (folder / ".zarray").exists()
 
 
-def writing(path: Path, dataset: Dataset, *, is_zarr: bool) -> Any:
-    """A context that lays out a new file or store, and gives where each variable's values go."""
-    return _library(is_zarr=is_zarr).writing(path, dataset)
-
-
 def _library(*, is_zarr: bool) -> Any:
     return import_module("saltpan.transfer._zarr" if is_zarr else "saltpan.transfer._netcdf")

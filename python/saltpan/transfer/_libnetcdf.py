@@ -4,7 +4,7 @@ import ctypes
 from importlib import import_module
 from typing import Any
 
-_C = ctypes.CDLL(import_module("netCDF4._netCDF4").__file__)
+_C = ctypes.CDLL(import_module("netCDF4._netCDF4").__file__, use_errno=True)
 _C.nc_strerror.restype = ctypes.c_char_p
 _NC_GLOBAL, _NC_CHAR = -1, 2
 

@@ -1,12 +1,10 @@
-"""Reading and writing Zarr stores, formats 2 and 3, by xarray's conventions."""
+"""Reading Zarr stores, formats 2 and 3, by xarray's conventions."""
 
-import asyncio
 import base64
 import contextlib
 import json
 import os
 import struct
-import threading
 import warnings
 from collections.abc import Collection, Iterator
 from pathlib import Path
@@ -14,15 +12,13 @@ from typing import Any
 
 import numpy as np
 import zarr
-from zarr.storage import LocalStore
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._coding import same
-from saltpan.transfer._copying import fixed_width, tile_shape, write_back
+from saltpan.transfer._copying import fixed_width
 from saltpan.transfer._formats import ZARR_CHUNK, ZARR_METADATA
 
-_CHUNK_BYTES = 2 << 20
 _DIMENSIONS_KEY = "_ARRAY_DIMENSIONS"
 """Where xarray keeps the names of axes in format 2."""
 _TYPES_KEY = "_nc_attribute_types"
@@ -128,13 +124,6 @@ def _typed(attrs: dict[str, Any], types: dict[str, str]) -> dict[str, Any]:
     return attrs
 
 
-def _types(attrs: dict[str, Any]) -> dict[str, str]:
-    dtypes = {
-        key: getattr(each, "dtype", None) for key, each in attrs.items() if key != "_FillValue"
-    }
-    return {key: dtype.str for key, dtype in dtypes.items() if dtype and dtype.kind in "iuf"}
-
-
 def _variable(path: str, array: Any, attrs: dict[str, Any]) -> Variable:
     zarr_format = array.metadata.zarr_format
     dtype = fixed_width(array, array.shape) if array.dtype.kind in "OT" else array.dtype
@@ -165,119 +154,3 @@ def _decode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
     elif isinstance(value, str) and dtype.kind == "f" and value.endswith("="):
         (value,) = struct.unpack("<d", base64.b64decode(value))
     return value if value is None or dtype.kind == "U" else np.asarray(value, dtype)[()]
-
-
-def _encode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
-    if dtype.kind == "c":
-        return [_encode_fill(part, np.dtype(float)) for part in (value.real, value.imag)]
-    if dtype.kind == "f":
-        return base64.b64encode(struct.pack("<d", value)).decode()
-    return value
-
-
-class _NewStore(LocalStore):
-    """After a write fails, Zarr goes on with the others in a thread of its own.
-
-    They would make the store's folders again while it is being removed.
-    """
-
-    def __init__(self, *args: Any, **options: Any) -> None:
-        super().__init__(*args, **options)
-        self._changed, self._writes, self._is_ended = threading.Condition(), 0, False
-
-    async def set(self, key: str, value: Any) -> None:
-        with self._changed:
-            if self._is_ended:
-                raise OSError("the export has ended")
-            self._writes += 1
-        try:
-            await super().set(key, value)
-            await asyncio.to_thread(write_back, self.root / key)
-        finally:
-            with self._changed:
-                self._writes -= 1
-                self._changed.notify_all()
-
-    def end_writes(self) -> None:
-        """Wait for those that have begun, and turn down the rest."""
-        with self._changed:
-            self._is_ended = True
-            self._changed.wait_for(lambda: not self._writes)
-
-
-@contextlib.contextmanager
-def writing(path: Path, dataset: Dataset) -> Iterator[list[Any]]:
-    """A new store laid out for a dataset."""
-    zarr_format = _format_for(dataset)
-    dims = dataset.named_dims()
-    with zarr.config.set(_FRUGAL), warnings.catch_warnings(), contextlib.ExitStack() as stack:
-        stack.callback((store := _NewStore(path)).end_writes)
-        # Fixed-width strings and consolidated metadata: xarray writes and expects both.
-        warnings.filterwarnings("ignore", message=".*(specification|Consolidated metadata)")
-        root = zarr.open_group(store, mode="w-", zarr_format=zarr_format)
-        for at, group in dataset.groups.items():
-            (root.require_group(at) if at else root).attrs.update(_plain(group.attrs))
-        owners: dict[str, Any] = {
-            **dataset.groups,
-            **{each.path: each for each in dataset.variables},
-        }
-        if types := {at: found for at, it in owners.items() if (found := _types(it.attrs))}:
-            root.attrs[_TYPES_KEY] = types
-        yield [_create(root, variable, dims[variable.path]) for variable in dataset.variables]
-        zarr.consolidate_metadata(path)
-
-
-def _format_for(dataset: Dataset) -> Any:
-    """The one that it came from, or else 3.
-
-    xarray cannot open a store of format 3 in which text of a fixed width has a `_FillValue`.
-    """
-    texts = (v for v in dataset.variables if v.dtype.kind in "SU")
-    if any(
-        v.attrs.get("_FillValue") is not None and not v.storage.get("variable_width") for v in texts
-    ):
-        return 2
-    return dataset.variables[0].storage.get("zarr_format", 3) if dataset.variables else 3
-
-
-def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
-    attrs, storage, dtype = dict(variable.attrs), variable.storage, variable.dtype
-    if "\\" in variable.path:
-        raise ValueError(f"Zarr takes the backslash in {variable.path!r} for a `/`; export to *.nc")
-    if dtype.names:
-        # Zarr would store big-endian fields as they are, and read them back as little-endian.
-        dtype = dtype.newbyteorder("<")
-    missing = attrs.pop("_FillValue", None)
-    if root.metadata.zarr_format == 2:
-        attrs[_DIMENSIONS_KEY] = dims
-        options = {"fill_value": missing}
-    else:
-        if missing is not None:
-            attrs["_FillValue"] = _encode_fill(missing, dtype)
-        options = {"fill_value": storage.get("fill_value", missing), "dimension_names": dims}
-        options["shards"] = tuple(storage.get("shards", ())) or None
-    # With no fill value a missing chunk is undefined. And Zarr compares some types loosely.
-    if (root.metadata.zarr_format == 2 and missing is None) or dtype.kind in "cV":
-        options["config"] = {"write_empty_chunks": True}
-    chunks: Any = storage.get("chunks")
-    if "zarr_format" not in storage:  # netCDF's may be one step each, and here each is a file.
-        chunks = tile_shape(variable.shape, dtype.itemsize, chunks, _CHUNK_BYTES)
-    return root.create_array(
-        variable.path,
-        shape=variable.shape,
-        dtype=str if storage.get("variable_width") else dtype,
-        chunks=tuple(chunks),
-        attributes=_plain(attrs),
-        **options,
-    )
-
-
-def _plain(value: Any) -> Any:
-    """The nearest thing that JSON has."""
-    if isinstance(value, np.ndarray | np.generic):
-        value = (value.astype(str) if value.dtype.kind in "mMc" else value).tolist()
-    if isinstance(value, dict):
-        return {name: _plain(item) for name, item in value.items()}
-    if isinstance(value, list | tuple):
-        return [_plain(item) for item in value]
-    return value.decode(errors="backslashreplace") if isinstance(value, bytes) else value

@@ -1,12 +1,14 @@
 //! A group as a classic netCDF file: CDF-2 where that holds it, and otherwise CDF-5. No I/O.
 
 mod attribute;
+mod file;
 mod schema;
 mod types;
 
 use saltpan_proto::{ArraySpec, Error, GroupInfo, Result};
 
 use self::attribute::Attributes;
+pub use self::file::ClassicFile;
 use self::schema::Schema;
 pub(crate) use self::schema::{Declared, last_part};
 use crate::layout::{Layout, Section};
@@ -19,14 +21,17 @@ const MAX_CDF2_BYTES: u64 = (1 << 32) - 4;
 
 /// The file of a group that has these arrays, in this order.
 pub(crate) fn layout(group: &GroupInfo, arrays: &[ArraySpec]) -> Result<Layout> {
-    let schema = Schema::of(&group.attrs, &group.layout, arrays);
     let too_large = || Error::BadValue(format!("{:?} is too large for one file", group.name));
-    let is_cdf5 = !fits_cdf2(&schema);
+    lay_out(&Schema::of(&group.attrs, &group.layout, arrays)).ok_or_else(too_large)
+}
+
+fn lay_out(schema: &Schema) -> Option<Layout> {
+    let is_cdf5 = !fits_cdf2(schema);
     // The header's size does not depend on the offsets in it.
-    let (sections, _) = place(&schema, 0).ok_or_else(too_large)?;
-    let start = Header::of(&schema, &sections, is_cdf5).len() as u64;
-    let (sections, len) = place(&schema, start).ok_or_else(too_large)?;
-    Ok(Layout { header: Header::of(&schema, &sections, is_cdf5), sections, len })
+    let (sections, _) = place(schema, 0)?;
+    let start = Header::of(schema, &sections, is_cdf5).len() as u64;
+    let (sections, len) = place(schema, start)?;
+    Some(Layout { header: Header::of(schema, &sections, is_cdf5), sections, len })
 }
 
 fn fits_cdf2(schema: &Schema) -> bool {

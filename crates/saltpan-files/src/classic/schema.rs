@@ -36,6 +36,8 @@ pub(super) struct Schema {
     pub(super) record: Option<String>,
     pub(super) attributes: Attributes,
     pub(super) variables: Vec<Variable>,
+    /// All that the file lacks, each with the reason.
+    pub(super) left_out: Vec<String>,
 }
 
 pub(super) struct Variable {
@@ -76,7 +78,7 @@ impl Schema {
             attributes.insert(LEFT_OUT.into(), left_out.join("; ").as_str().into());
         }
         let dimensions = variables.iter().flat_map(|it| it.axes.clone()).collect();
-        Self { dimensions, record, attributes, variables }
+        Self { dimensions, record, attributes, variables, left_out }
     }
 
     pub(super) fn has_records(&self, variable: &Variable) -> bool {

@@ -8,7 +8,7 @@ import contextlib
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from typing import Any
@@ -33,7 +33,9 @@ _Find = Callable[[str], ArrayInfo | None]
 
 
 @contextlib.contextmanager
-def chosen(pool: Pool, name: str, snapshot: str | None) -> Iterator[Dataset]:
+def chosen(
+    pool: Pool, name: str, snapshot: str | None, variables: Collection[str] | None
+) -> Iterator[Dataset]:
     """The dataset to export, at one version: the newest, or that of a named snapshot."""
     if snapshot is None:
         fixed, outer = _fix_newest(pool, name)
@@ -49,7 +51,22 @@ def chosen(pool: Pool, name: str, snapshot: str | None) -> Iterator[Dataset]:
     with fixed:
         dataset = _dataset.read(fixed, name)
         fixed._warn_of_purged(name)
-        yield _with_outer(dataset, fixed, name, outer)
+        dataset = _with_outer(dataset, fixed, name, outer)
+        yield dataset if variables is None else _only(dataset, fixed, variables)
+
+
+def _only(dataset: Dataset, fixed: Snapshot, paths: Collection[str]) -> Dataset:
+    """These variables, their coordinates, and the groups that hold them."""
+    names = {each.path: each.data.name for each in dataset.variables}
+    for path in sorted({*paths} - names.keys()):
+        raise NotFound(f"there is no variable {path!r}; there are {', '.join(names):.500}")
+    infos = {at: fixed[at]._describe() for at in names.values()}
+    nodes, kept = ([*infos.values()], [*fixed.groups.values()]), set[str]()
+    for at in (names[path] for path in paths):
+        kept |= {at, *_needed(at, lineage(at)[0], lambda _: nodes, infos.get, fixed.groups.get)}
+    variables = [each for each in dataset.variables if each.data.name in kept]
+    homes = {"", *(at for each in variables for at in lineage(each.group))}
+    return Dataset(variables, {at: it for at, it in dataset.groups.items() if at in homes})
 
 
 def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[str]]:

@@ -4,25 +4,10 @@ import contextlib
 import itertools
 import os
 import re
-from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any
 
-from saltpan._dataset import Dataset, Variable
-
-
-@dataclass(frozen=True)
-class _Shifted:
-    """An array from `start` on along one axis."""
-
-    array: Any
-    axis: int
-    start: int
-
-    def __getitem__(self, tile: tuple[slice, ...]) -> Any:
-        span = slice(tile[self.axis].start + self.start, tile[self.axis].stop + self.start)
-        return self.array[(*tile[: self.axis], span, *tile[self.axis + 1 :])]
-
+from saltpan._dataset import Dataset
+from saltpan.transfer.export._subset import narrowed
 
 _MARK = "user.saltpan.export"
 
@@ -38,8 +23,8 @@ def split(dataset: Dataset, path: Path, dim: str, steps: int) -> dict[Path, Data
     starts = range(0, max(length, 1), steps)
     digits = len(str(len(starts) - 1))
     return {
-        path.with_stem(f"{path.stem}-{number:0{digits}}"): _part(
-            dataset, dim, start, min(steps, length - start)
+        path.with_stem(f"{path.stem}-{number:0{digits}}"): narrowed(
+            dataset, {dim: slice(start, start + steps)}
         )
         for number, start in enumerate(starts)
     }
@@ -68,18 +53,3 @@ def is_part(file: Path) -> bool:
     with contextlib.suppress(OSError):
         return os.getxattr(file, _MARK, follow_symlinks=False) == os.fsencode(file.name)
     return False
-
-
-def _part(dataset: Dataset, dim: str, start: int, length: int) -> Dataset:
-    def cut(variable: Variable) -> Variable:
-        if (axis := variable.axis(dim)) is None:
-            return variable
-        return replace(
-            variable.with_length(axis, length), data=_Shifted(variable.data, axis, start)
-        )
-
-    groups = {
-        at: replace(group, dims=group.dims | {dim: length}) if dim in group.dims else group
-        for at, group in dataset.groups.items()
-    }
-    return Dataset([*map(cut, dataset.variables)], groups)
