@@ -38,7 +38,8 @@ class _Target:
     """An array that each thread writes in an event loop of its own. Zarr's has a single core."""
 
     def __init__(self, array: Any) -> None:
-        self._array, self.chunks, self.shards = array._async_array, array.chunks, array.shards
+        self._array, self.dtype = array._async_array, array.dtype
+        self.chunks, self.shards = array.chunks, array.shards
 
     def __setitem__(self, tile: Any, values: Any) -> None:
         asyncio.run(self._array.setitem(tile, values))
