@@ -22,8 +22,13 @@ from saltpan import housekeeping
 from saltpan._memory import process_limit_bytes
 from saltpan.account import format_bytes
 
-_FILES_FOR_A_PROCESS = 4
+_FILES_FOR_A_PROCESS, _MANY_FILES = 4, 512
 _PROCESS_BYTES = 64 << 20
+_OF_ANY_IMPORT = ("drop", "revision", "room_check", "jobs", "progress")
+_OF_A_JOIN = (
+    *("along", "append", "stack", "recode", "lossy"),
+    *("overlap", "allow_repeats", "allow_gaps"),
+)
 
 
 class _StoreOnce(argparse.Action):
@@ -61,20 +66,32 @@ def _parser() -> argparse.ArgumentParser:
         "files",
         metavar="FILE",
         nargs="+",
-        help="a netCDF file, a Zarr store's directory, a quoted pattern, or @LIST with one a line",
+        help="a netCDF file, a Zarr store's directory or zip, an Icechunk repository, a quoted "
+        "pattern, or @LIST with one a line",
     )
     load.add_argument("name", metavar="NAME", help="each variable becomes the array NAME/variable")
     load.add_argument(
-        "--along", metavar="DIM", help="join the files, in order, along this dimension"
+        "--along",
+        metavar="DIM",
+        action="append",
+        default=[],
+        help="join the files along this dimension, which may be new; repeat it for several",
     )
+    for flag, form, text in [
+        ("--from-name", "DIM=PATTERN", "find each file's place along DIM in its path, by a regex"),
+        ("--rename", "OLD=NEW", "give a variable or a dimension of the files another name"),
+    ]:
+        load.add_argument(flag, metavar=form, type=_pair, action="append", default=[], help=text)
+    load.add_argument("--revision", help="an Icechunk branch, tag or snapshot, if not main")
     # `import_files`, `export_dataset` and `restore_backup` say what each of these switches gains,
     # why it is off and when to use it, and name its journal entry.
-    load.add_argument("--append", action="store_true", help="add them to the end of NAME")
+    load.add_argument("--append", action="store_true", help="add their steps and variables to NAME")
     load.add_argument(
         "--start", type=int, metavar="STEP", help="with --append, the length that NAME must have"
     )
     for flag, text in {
         "--drop": "leave this variable out",
+        "--stack": "give this variable the dimensions of --along, to keep each file's",
         "--recode": "with --append, rewrite this stored variable in a type that holds both",
         "--lossy": "let this variable's values be rounded, or become missing",
     }.items():
@@ -88,6 +105,16 @@ def _parser() -> argparse.ArgumentParser:
         help="read this attribute in place of the files' own; with no value, take it away",
     )
     load.add_argument("--allow-repeats", action="store_true", help="take a time more than once")
+    load.add_argument("--allow-gaps", action="store_true", help="what no file gives is missing")
+    load.add_argument(
+        "--overlap", choices=("first", "last"), help="which file counts where two give one step"
+    )
+    load.add_argument(
+        "--no-room-check",
+        dest="room_check",
+        action="store_false",
+        help="start even if it seems not to fit",
+    )
     load.add_argument(
         "--helper",
         action=argparse.BooleanOptionalAction,
@@ -145,10 +172,17 @@ def _split(text: str) -> tuple[str, int]:
     return dim, int(steps)
 
 
+def _pair(text: str) -> tuple[str, str]:
+    name, _, value = text.partition("=")
+    if not (name and value):
+        raise argparse.ArgumentTypeError(f"expected a name, `=` and a value, not {text!r}")
+    return name, value
+
+
 def _attr(text: str) -> tuple[str, str, Any]:
     target, equals, value = text.partition("=")
-    variable, _, name = target.rpartition(":")
-    if not (variable and name and equals):
+    variable, colon, name = target.rpartition(":")
+    if not (colon and name and equals):
         raise argparse.ArgumentTypeError(f"expected something like temp:units=K, not {text!r}")
     for number in (int, float) if name != "units" else ():
         with contextlib.suppress(ValueError):
@@ -205,21 +239,39 @@ def _follow_parent() -> None:
         threading.Thread(target=watch, daemon=True).start()
 
 
+def _useful_processes(files: Sequence[str]) -> int:
+    """As many as have work, and fit in memory with the files that each keeps open."""
+    from saltpan.transfer._mosaic import open_files_bytes
+
+    size_bytes = sum(map(os.path.getsize, filter(os.path.isfile, files[:_MANY_FILES])))
+    useful = max(len(files) // _FILES_FOR_A_PROCESS, size_bytes // _PROCESS_BYTES)
+    each_bytes = _PROCESS_BYTES + open_files_bytes() * (len(files) > _MANY_FILES)
+    return min(useful, process_limit_bytes() // each_bytes)
+
+
+def _mapping(pairs: Sequence[tuple[str, str]], flag: str) -> dict[str, str]:
+    for name, value in pairs:
+        if dict(pairs)[name] != value:
+            raise ValueError(f"`{flag}` gives {name} two values; leave one out")
+    return dict(pairs)
+
+
 def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
     files = [each for pattern in args.files for each in _matching(pattern)]
-    options = {flag: getattr(args, flag) for flag in ("drop", "jobs", "progress")}
+    options = {flag: getattr(args, flag) for flag in _OF_ANY_IMPORT}
+    options["rename"] = _mapping(args.rename, "--rename")
     options["attrs"] = {variable: {} for variable, _, _ in args.attr}
     for variable, name, value in args.attr:
         if options["attrs"][variable].setdefault(name, value) != value:
             raise ValueError(f"`--attr` gives {variable}:{name} two values; leave one out")
-    if args.along:
-        flags = ("along", "append", "start", "recode", "lossy", "allow_repeats", "helper")
-        options |= {flag: getattr(args, flag) for flag in flags}
-        most = min(len(files) // _FILES_FOR_A_PROCESS, process_limit_bytes() // _PROCESS_BYTES)
+    joining = {flag: getattr(args, flag) for flag in _OF_A_JOIN}
+    joining["from_name"] = _mapping(args.from_name, "--from-name")
+    if len(files) > 1 or any(joining.values()) or args.start is not None:
+        options |= joining | {"start": args.start, "helper": args.helper}
         with contextlib.ExitStack() as stack:
-            if (count := min(args.jobs, most)) > 1:
+            if (count := min(args.jobs, _useful_processes(files))) > 1:
                 options |= {
                     "executor": stack.enter_context(_processes(count)),
                     "jobs": 2,
@@ -229,8 +281,6 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
                 signal.signal(ending, signal.SIG_IGN)
         if args.helper:
             return "helped"
-    elif len(files) > 1 or args.append or args.start is not None:
-        raise ValueError("say which dimension to join along, such as `--along time`")
     else:
         names = transfer.import_dataset(pool, files[0], args.name, **options)
     size = ""
@@ -285,6 +335,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     # A shell's unset variable must not stand for everything, or for the default.
     for key in (key for key, value in vars(args).items() if value == ""):
         parser.error(f"the {key!r} of this {args.command} is empty; is a variable unset?")
+    if args.command == "import" and len({*args.along}) < len(args.along):
+        parser.error("one dimension is given twice to --along")
     # A scheduler ends a job with SIGTERM. Clean up as for Ctrl-C.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # After an error, Zarr abandons its other reads, and asyncio would report each one.

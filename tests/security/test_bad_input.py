@@ -193,7 +193,8 @@ def test_garbage_on_a_socket(unharmed, door):
 @pytest.mark.parametrize(
     "command",
     [
-        "import a.nc b.nc twice --along y --along x",
+        "import a.nc b.nc twice --along y --along y",
+        "import a.nc b.nc twice --along t --overlap first --overlap last",
         "import a.nc twice --along t --append --start 1 --start 2",
         "export twice a.nc --split t=1 --split t=2",
         "export twice a.nc --snapshot a --snap b",

@@ -93,7 +93,7 @@ def steps(folder, days, form, **others):
     times, ssh = [TIMES_AS_TEXT[form](day) for day in days], np.array(days, "f4")
     if form == "datetime64":
         root = zarr.open_group(path := folder / f"{days[0]}-{days[-1]}.zarr", mode="w")
-        for name, values in {"xtime": np.array(times), "ssh": ssh}.items():
+        for name, values in {"xtime": np.array(times), "ssh": ssh, **others}.items():
             root.create_array(name, data=values, dimension_names=["Time"])
         return path
     times = np.array(times, "S" if form in ("mpas", "wrf", "compact") else object)
@@ -106,9 +106,14 @@ def steps(folder, days, form, **others):
 @pytest.mark.parametrize("form", TIMES_AS_TEXT)
 def test_times_that_are_no_numbers_are_checked_as_numbers_are(pool, tmp_path, form):
     early, again, late = (steps(tmp_path, days, form) for days in ([8, 9], [9, 10], [10, 11]))
+    (tmp_path / "rerun").mkdir()
+    other = steps(tmp_path / "rerun", [9, 10], form, ssh=np.array([0, 10], "f4"))
     with pytest.raises(ValueError, match=r"repeats xtime .*9.* of .*8-9.*--allow-repeats"):
-        import_files(pool, [early, again], "run", along="Time")
+        import_files(pool, [early, other], "run", along="Time")
     assert pool.list() == []
+    with pytest.warns(UserWarning, match=r"repeats xtime .*9.* of .*8-9.*kept once"):
+        import_files(pool, [early, again], "restarted", along="Time")
+    assert pool.open("restarted/ssh")[:].tolist() == [8, 9, 10]
     with pytest.warns(UserWarning, match="xtime of .*8-9.* goes backwards"):
         import_files(pool, [late, early], "backwards", along="Time")
     with warnings.catch_warnings():

@@ -8,6 +8,7 @@ mod call;
 mod catalog;
 mod connection;
 mod legacy;
+mod room;
 mod scope;
 mod subscript;
 mod team;
@@ -39,6 +40,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<catalog::GroupInfo>()?;
     module.add_class::<catalog::Listing>()?;
     module.add_class::<connection::Connection>()?;
+    module.add_class::<room::Room>()?;
     module.add_class::<scope::Scope>()?;
     module.add_class::<team::Team>()?;
     module.add_class::<transaction::Transaction>()?;
@@ -47,6 +49,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(call::limit_restart_wait, module)?)?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
     module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;
+    module.add_function(wrap_pyfunction!(room::compressed_bytes, module)?)?;
+    module.add_function(wrap_pyfunction!(room::room, module)?)?;
     module.add_function(wrap_pyfunction!(team::set_repeatable, module)?)?;
     module.add_function(wrap_pyfunction!(system_call_advice, module)?)?;
     module.add_function(wrap_pyfunction!(subscript::view_at, module)?)?;

@@ -5,17 +5,19 @@ Values are copied raw, in tiles, by a few threads, within a small share of the n
 
 import os
 import stat
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from concurrent.futures import Executor
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 from saltpan import _staging
+from saltpan.errors import AlreadyExists
 from saltpan.pool import Pool
-from saltpan.transfer import _choosing, _formats, _replacing, _splitting
+from saltpan.transfer import _choosing, _decomposition, _formats, _replacing, _room, _splitting
 from saltpan.transfer._copying import copy_variables
 from saltpan.transfer._joining import Join
+from saltpan.transfer._rules import Rules
 
 __all__ = ["export_dataset", "import_dataset", "import_files"]
 
@@ -26,20 +28,28 @@ def import_dataset(
     name: str,
     *,
     drop: Collection[str] = (),
+    rename: Mapping[str, str] | None = None,
     attrs: Mapping[str, Mapping[str, Any]] | None = None,
+    revision: str | None = None,
+    room_check: bool = True,
     jobs: int = 4,
     progress: bool = False,
 ) -> list[str]:
-    """Load a netCDF file or a Zarr store, each variable as the array `name/variable`.
+    """Load a netCDF file, a Zarr store (also in a zip) or an Icechunk repository.
 
-    The arrays appear together once all are complete, or not at all. Returns their names.
-    The other arguments are those of `import_files`.
+    Each variable becomes the array `name/variable`. The arrays appear together once all are
+    complete, or not at all. Returns their names. The other arguments are those of `import_files`.
     """
     name = name.rstrip("/")
-    _staging.check_free(pool, name)
-    reader, path = _formats.Reader(_names(drop), attrs or {}), _existing(path)
+    _check_free(pool, name)
+    reader = _formats.Reader(_names(drop), rename or {}, attrs or {}, revision=revision)
+    path = _existing(path)
     with _staging.stage(pool, name) as stage:
         with reader.open(path) as dataset:
+            reader.check_used({each.path: each.dims for each in dataset.variables})
+            _decomposition.of(dataset).warn_if_a_tile(str(path))
+            if room_check:
+                _room.check_variables(pool, dataset.variables)
             arrays = stage.create(dataset)
             copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
         stage.publish_new(arrays)
@@ -51,20 +61,27 @@ def import_files(
     paths: Iterable[str | os.PathLike[str]],
     name: str,
     *,
-    along: str,
+    along: str | Sequence[str] = (),
+    from_name: Mapping[str, str] | None = None,
     # Off by default, so that a name in use is an error. Use it to add later files to a dataset
     # without loading it all again; the gain was not measured. See journal/joining-files.md.
     append: bool = False,
     start: int | None = None,
     drop: Collection[str] = (),
+    rename: Mapping[str, str] | None = None,
     attrs: Mapping[str, Mapping[str, Any]] | None = None,
-    # The next three let an import go on that would be refused; there is no gain to measure. They
-    # are off since `recode` rewrites the dataset, `lossy` changes values, and `allow_repeats` hides
-    # a file that is given twice. Use one when an error names it, and you accept that. See
-    # journal/read-back-rule.md.
+    stack: Collection[str] = (),
+    # The next five let an import go on that would be refused; there is no gain to measure. They are
+    # off since `recode` rewrites the dataset, `lossy` and `overlap` give up values, `allow_repeats`
+    # hides a file that is given twice, and `allow_gaps` one that is missing. Use one when an error
+    # names it, and you accept that. See journal/read-back-rule.md and journal/files-as-boxes.md.
     recode: Collection[str] = (),
     lossy: Collection[str] = (),
+    overlap: Literal["first", "last"] | None = None,
     allow_repeats: bool = False,
+    allow_gaps: bool = False,
+    revision: str | None = None,
+    room_check: bool = True,
     executor: Executor | None = None,
     # Off by default, since one process must check and publish. It spreads the copying over
     # machines; that gain was not measured. Use it in all but one of the processes that make the
@@ -73,7 +90,7 @@ def import_files(
     jobs: int = 4,
     progress: bool = False,
 ) -> list[str]:
-    """Load many netCDF files or Zarr stores as one dataset, joined in the order given.
+    """Load many files as one dataset: steps in time, a model's tiles, variables, an ensemble.
 
     The files may differ in length, time units, packing, fill value and valid range. Every value
     reads back as its file gave it, or an error names the file and a remedy. The result appears
@@ -81,38 +98,69 @@ def import_files(
 
     Args:
         pool: Where to load them.
-        paths: The files.
+        paths: netCDF files, Zarr stores (also in zips) or Icechunk repositories.
         name: Each variable becomes the array `name/variable`.
-        along: The dimension to join along.
-        append: Add them to the end of the dataset that has that name.
+        along: The dimension to join along, or several. One that the files lack is made. Tiles of
+            FMS, MOM, NEMO and ROMS say where they lie, so their dimensions need not be named.
+        from_name: For some of those dimensions, a regular expression that finds each file's place
+            in its path, such as `{"member": "run([0-9]+)/"}`.
+        append: Add their steps to the end of the dataset that has that name, along the first
+            dimension named, and add the variables that it lacks.
         start: With `append`, the length that the dataset must have. Give it to append files that
             another process has appended within the last day.
-        drop: Variables to leave out.
+        drop: Variables to leave out, by the names that they have in the files.
+        rename: New names for variables and dimensions, such as `{"nav_lat": "nav_lat_u"}`.
         attrs: Attributes to read in place of the files' own, such as `{"temp": {"units": "K"}}`.
-            `None` takes one away.
+            `None` takes one away. The global ones are those of `""`.
+        stack: Variables that are to get the dimensions of `along`, though the files' lack them.
         recode: With `append`, stored variables to rewrite in a type that holds the files too.
-        lossy: Variables whose values may be rounded, or become missing.
-        allow_repeats: Take a time, or another label of the dimension, more than once.
+        lossy: Variables whose values may be rounded, or become missing. Of one that all files
+            should have alike, such as a grid, one file's is then taken for all.
+        overlap: Which file counts, in the order given, where two give different values for the same
+            step or cell. A stored dataset is the first.
+        allow_repeats: Take a time, or another label of the first dimension, more than once.
+        allow_gaps: Let what no file gives read as missing.
+        revision: The branch, tag or snapshot of an Icechunk repository, if not `main`.
+        room_check: Raise `NoSpace` before copying if the quota or the flash is too small.
         executor: Processes to check and copy the files, such as Dask's `client.get_executor()`.
         helper: Only copy files for another process, on any node, that makes the same call.
         jobs: How many tiles to copy at once.
         progress: Show progress bars.
 
     Returns:
-        The names of the arrays that were made or lengthened; none for a helper.
+        The names of the arrays that were made or changed; none for a helper.
     """
-    files = [_existing(each).absolute() for each in paths]
-    reader, name = _formats.Reader(_names(drop), attrs or {}), name.rstrip("/")
-    recode, lossy = _names(recode), _names(lossy)
-    if start is not None and not append:
-        raise ValueError("`--start` says where an append is to start, so it needs `--append`")
-    join = Join(pool, files, name, along, reader, append, recode, lossy, allow_repeats, jobs, start)
-    if not join.paths:
+    files, name = [_existing(each).absolute() for each in paths], name.rstrip("/")
+    if not files:
         raise ValueError("name at least one file to import")
+    if start is not None and not (append and along):
+        raise ValueError(
+            "`--start` says where an append is to start, so it needs `--append` and `--along`"
+        )
+    drop, stack, recode, lossy = (tuple(sorted(_names(it))) for it in (drop, stack, recode, lossy))
+    rules = Rules(
+        *(_names(along), append, from_name or {}, stack, recode, lossy),
+        *(overlap, allow_repeats, allow_gaps),
+    )
+    labelled = {dim: rules.from_name.get(dim) for dim in rules.along}
+    reader = _formats.Reader(drop, rename or {}, attrs or {}, labelled, revision)
+    join = Join(pool, files, name, reader, rules, jobs, start, room_check)
     if helper:
         join.help(executor)
         return []
+    if not append:
+        _check_free(pool, name)
     return join.lead(executor, progress)
+
+
+def _check_free(pool: Pool, name: str) -> None:
+    try:
+        _staging.check_free(pool, name)
+    except AlreadyExists:
+        raise AlreadyExists(
+            f"{name!r} exists; pick another name, add steps or variables to it with `--append`, or "
+            f"run `saltpan rm -r {name}`"
+        ) from None
 
 
 def export_dataset(

@@ -4,9 +4,10 @@ There is one rule. Converted values are decoded again, by the netCDF and CF conv
 equal the given ones exactly: the same numbers or dates, and missing in the same places.
 """
 
+import enum
 import math
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import takewhile
@@ -19,9 +20,9 @@ from saltpan import _encoding
 from saltpan._dataset import Dataset, Variable
 
 _MARKS = ("_FillValue", "missing_value")
-_LIMITS = ("valid_range", "valid_min", "valid_max")
+LIMITS = ("valid_range", "valid_min", "valid_max")
 _PACKING = ("scale_factor", "add_offset")
-RAW_ATTRS = (*_MARKS, *_LIMITS)
+RAW_ATTRS = (*_MARKS, *LIMITS)
 """These hold raw values, and so have their variable's type."""
 CONVERTIBLE = (*RAW_ATTRS, *_PACKING, "_Unsigned")
 _MEANING = (
@@ -47,6 +48,12 @@ _VALID, _MISSING, _UNWRITTEN, _OUT_OF_RANGE = range(4)
 
 class InexactError(ValueError):
     """A value would not read back as it was given."""
+
+
+class Likeness(enum.IntEnum):
+    """How two sources' values for the same elements compare."""
+
+    EQUAL, ROUNDED, DIFFERENT = range(3)
 
 
 @dataclass(frozen=True)
@@ -75,6 +82,12 @@ class Coding:
         """Whether the values count from a date."""
         return self.dtype.kind in "iuf" and " since " in str(self.attrs.get("units"))
 
+    @property
+    def mark(self) -> Any:
+        """The raw value to write for a missing number, if there is one."""
+        marks = self._marks.astype(self.dtype) if self.dtype.kind in "iuf" else ()
+        return next(iter(marks), None)
+
     def conflict(self, other: "Coding") -> str | None:
         """An attribute in which the two differ, and which no conversion makes up for."""
         is_numeric = {self.dtype.kind, other.dtype.kind} <= set("iuf")
@@ -83,7 +96,14 @@ class Coding:
             theirs["units"] = ours["units"]
             if {ours["calendar"], theirs["calendar"]} == {"standard", "proleptic_gregorian"}:
                 theirs["calendar"] = ours["calendar"]
-        keys = _MEANING if is_numeric else ATTRS
+        # Readers disagree on what a number means that is written as text, so it is never converted.
+        texts = [
+            key
+            for key in CONVERTIBLE
+            for it in (ours, theirs)
+            if isinstance(it.get(key), str) and key != "_Unsigned"
+        ]
+        keys = (*texts, *_MEANING) if is_numeric else ATTRS
         return next((key for key in keys if not same(ours.get(key), theirs.get(key))), None)
 
     def convert(self, raw: NDArray[Any], target: "Coding", *, lossy: bool = False) -> NDArray[Any]:
@@ -92,7 +112,7 @@ class Coding:
         With `lossy`, numbers may be rounded, and become missing if they are outside their own valid
         range or equal the target's fill value.
         """
-        if self == target:
+        if self == target or (self._has_raw_values_of(target) and self.reads_alike(raw, target)):
             return raw
         flat, converted = raw.reshape(-1), np.empty(raw.size, target.dtype)
         for start in range(0, raw.size, _SLAB_ELEMENTS):
@@ -104,6 +124,47 @@ class Coding:
                     f"{self.show(flat[slab][~is_right][:1])} would not read back from {target}"
                 )
         return converted.reshape(raw.shape)
+
+    def reads_alike(self, raw: NDArray[Any], other: "Coding") -> bool:
+        """Whether the same raw values are valid, and missing, in a coding with the same packing."""
+        slabs = _in_slabs(raw)
+        return all(np.array_equal(self._states(each), other._states(each)) for each in slabs)
+
+    def compare(
+        self, raw: NDArray[Any], other: "Coding", theirs: NDArray[Any], *, may_be_rounded: bool
+    ) -> tuple[Likeness, str]:
+        """Whether they mean the same. If they are different, also the first two that are."""
+        if self == other and raw.tobytes() == theirs.tobytes():
+            return Likeness.EQUAL, ""
+        likeness, is_axis = Likeness.EQUAL, raw.ndim == 1
+        for ours, others in zip(_in_slabs(raw), _in_slabs(theirs), strict=True):
+            with np.errstate(all="ignore"):
+                is_equal, is_close = self._compare(ours, other, others, is_axis)
+            if not (is_same := is_equal | (is_close & may_be_rounded)).all():
+                pair = self.show(ours[~is_same][:1]), other.show(others[~is_same][:1])
+                return Likeness.DIFFERENT, ", not ".join(pair)
+            likeness = likeness if is_equal.all() else Likeness.ROUNDED
+        return likeness, ""
+
+    def widened(self, others: Sequence["Coding"]) -> "Coding":
+        """The same, but each of its limits takes in those that the others have."""
+        if self.dtype.kind not in "iuf":
+            return self
+        limits = [*self._limits]
+        for side, outermost in enumerate((min, max)):
+            found = [each._limits[side] for each in others if self._has_raw_values_of(each)]
+            if self.dtype.kind == "f" and self._packing == (None, None):
+                found = [_limit(each, side, self) for each in others]
+            if limits[side] is not None:
+                limit = outermost([limits[side], *(it for it in found if it is not None)])
+                with np.errstate(over="ignore"):
+                    limits[side] = self._viewed.type(limit)
+        if (*limits,) == self._limits:
+            return self
+        if len(self._raw_values("valid_range")) == 2:
+            return self._with(self.attrs | {"valid_range": np.array(limits).astype(self.dtype)})
+        pairs = zip(LIMITS[1:], limits, strict=True)
+        return self._with(self.attrs | {k: v.astype(self.dtype) for k, v in pairs if v is not None})
 
     def changed_default(self, raw: NDArray[Any], converted: NDArray[Any]) -> Any:
         """The default fill, if it is an integer, and an element that had it no longer does."""
@@ -151,6 +212,35 @@ class Coding:
     def _with(self, attrs: Mapping[str, Any], dtype: np.dtype[Any] | None = None) -> "Coding":
         text = _encoding.encode_attrs({key: attrs[key] for key in ATTRS if key in attrs})
         return replace(self, text=text, dtype=self.dtype if dtype is None else dtype)
+
+    def _has_raw_values_of(self, other: "Coding") -> bool:
+        """Whether a raw number means the same in both, if it is valid in both."""
+        return (
+            self.dtype == other.dtype
+            and self.dtype.kind in "iuf"
+            and (self._viewed, self._clock) == (other._viewed, other._clock)
+            and self._calendar == other._calendar
+            and repr(self._packing) == repr(other._packing)  # Their types decide the rounding.
+        )
+
+    def _compare(
+        self, raw: NDArray[Any], other: "Coding", theirs: NDArray[Any], is_axis: bool
+    ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+        """Which are equal, and which differ by no more than round-off."""
+        if not {self.dtype.kind, other.dtype.kind} <= set("iuf"):
+            return (is_equal := (raw == theirs) | (raw != raw) & (theirs != theirs)), is_equal
+        (values, states), (others, other_states) = self._decode(raw), other._decode(theirs)
+        given, read = self._in_units_of(values, other), other._in_units_of(others, other)
+        is_equal, is_close = given == read, np.zeros(raw.shape, bool)
+        floats = [each.dtype for each in (values, others) if each.dtype.kind == "f"]
+        if floats and self._clock and other._clock:
+            is_equal |= abs(read - given) * other._clock[0] < min(1000, self._clock[0] / 2)
+        elif floats and not self.is_time:
+            steps = abs(np.diff(read)) if is_axis else read[:0]
+            spacing = steps[steps > 0].min(initial=np.inf)
+            is_close = is_round_off(given, read, min(floats, key=lambda it: it.itemsize), spacing)
+        ours, theirs = (np.isin(each, (_MISSING, _UNWRITTEN)) for each in (states, other_states))
+        return np.where(ours | theirs, ours & theirs, is_equal), is_close & ~(ours | theirs)
 
     def _meaning(self) -> dict[str, Any]:
         positive = str(self.attrs.get("positive")).lower()
@@ -216,7 +306,7 @@ class Coding:
     def _limits(self) -> tuple[Any, Any]:
         if len(both := self._raw_values("valid_range")) == 2:
             return both[0], both[1]
-        low, high = (next(iter(self._raw_values(key)), None) for key in _LIMITS[1:])
+        low, high = (next(iter(self._raw_values(key)), None) for key in LIMITS[1:])
         return low, high
 
     @cached_property
@@ -232,6 +322,9 @@ class Coding:
 
     def _decode(self, raw: NDArray[Any]) -> tuple[NDArray[Any], NDArray[np.uint8]]:
         """Each element's number, and its state."""
+        return self._unpack(raw.astype(self._viewed, copy=False)), self._states(raw)
+
+    def _states(self, raw: NDArray[Any]) -> NDArray[np.uint8]:
         raw = raw.astype(self._viewed, copy=False)
         states, (low, high) = np.zeros(raw.shape, np.uint8), self._limits
         if low is not None:
@@ -242,7 +335,7 @@ class Coding:
             states[raw == self._default_fill] = _UNWRITTEN
         for mark in self._marks:
             states[raw == mark if mark == mark else raw != raw] = _MISSING
-        return self._unpack(raw), states
+        return states
 
     def _in_units_of(self, values: NDArray[Any], target: "Coding") -> NDArray[Any]:
         """In a type that holds both codings' values. A long double has 64 bits or more."""
@@ -292,10 +385,15 @@ class Coding:
 
 
 def common_coding(codings: Sequence[Coding], units: str | None) -> Coding:
-    """One that holds the values of all these, unpacked. `units` are from `common_time_units`."""
+    """One that holds the values of all these. `units` are from `common_time_units`.
+
+    It is unpacked, unless they differ only in their valid ranges.
+    """
     first = codings[0]
     if any(each.dtype.kind not in "iuf" for each in codings):
         return replace(first, dtype=np.result_type(*(each.dtype for each in codings)))
+    if not units and first.mark is not None and len({*map(_but_for_limits, codings)}) == 1:
+        return first.widened(codings)
     attrs = {key: value for key, value in first.attrs.items() if key in _MEANING}
     dtype = np.result_type(*(each._unpack(np.zeros(1, each._viewed)) for each in codings))
     if units:
@@ -315,6 +413,39 @@ def common_coding(codings: Sequence[Coding], units: str | None) -> Coding:
     if "valid_range" in first.attrs and attrs.keys() >= {"valid_min", "valid_max"}:
         attrs["valid_range"] = np.array([attrs.pop("valid_min"), attrs.pop("valid_max")])
     return first._with(attrs, dtype)
+
+
+def _but_for_limits(coding: Coding) -> tuple[Any, ...]:
+    """Equal for codings that differ only in the values of their limits."""
+    attrs = {key: value for key, value in coding.attrs.items() if key not in LIMITS}
+    return coding._with(attrs), *(each is None for each in coding._limits)
+
+
+def is_round_off(
+    one: NDArray[Any], other: NDArray[Any], narrowest: np.dtype[Any], spacing: float
+) -> NDArray[np.bool_]:
+    """Which of a grid's numbers differ only by their type, or in the last bits of the narrower one.
+
+    Near zero, a double may have the error of the grid's largest. Two whole numbers are never the
+    same, nor two that are apart by much of the `spacing` of the grid's points.
+    """
+    size, apart = np.maximum(abs(one), abs(other)), abs(one - other)
+    largest = size[size < 1e15].max(initial=0)  # Larger ones are marks, whatever the file says.
+    slack = np.maximum(2 * float(np.finfo(narrowest).eps) * size, 8 * np.finfo("f8").eps * largest)
+    are_whole = (one == np.rint(one)) & (other == np.rint(other))
+    return np.asarray((apart <= np.minimum(slack, spacing / 16)) & np.isfinite(apart) & ~are_whole)
+
+
+def spare_fill(dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> Any:
+    """A `_FillValue` for integers that name none: netCDF's default for the type that they have."""
+    viewed = Coding(dtype, "", True)._with(attrs)._viewed
+    fill = {"i1": -127, "u1": 255}.get(viewed.str[1:]) or _default_fill(viewed)
+    return viewed.type(fill).astype(dtype)
+
+
+def _in_slabs(values: NDArray[Any]) -> Iterator[NDArray[Any]]:
+    flat = values.reshape(-1)
+    return (flat[at : at + _SLAB_ELEMENTS] for at in range(0, flat.size, _SLAB_ELEMENTS))
 
 
 def _spelt_out(since: str) -> str:

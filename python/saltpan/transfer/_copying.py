@@ -40,11 +40,11 @@ class OpenRange:
         self._shape = transaction.shapes[number]
 
     def __setitem__(self, tile: Tile, values: NDArray[Any]) -> None:
-        shape = self._shape
+        shape, tile = self._shape, tile if self._shape else ()
         cut = max((axis for axis, n in enumerate(shape) if values.shape[axis] < n), default=0)
         for outer in np.ndindex(values.shape[:cut]):
             first = np.add([part.start for part in tile], [*outer, *[0] * (len(shape) - cut)])
-            start = int(np.ravel_multi_index(tuple(first), shape))
+            start = int(np.ravel_multi_index(tuple(first), shape)) if shape else 0
             self._transaction.write_from(values[outer], start=start, range=self._number)
 
 

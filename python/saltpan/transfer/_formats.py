@@ -6,7 +6,7 @@ import json
 import os
 import re
 import warnings
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from importlib import import_module
 from pathlib import Path
@@ -14,9 +14,10 @@ from typing import Any
 
 import numpy as np
 
-from saltpan._dataset import Dataset, Variable
+from saltpan._dataset import Dataset, lineage
 from saltpan._encoding import encode_element, missing_element
-from saltpan.transfer._coding import RAW_ATTRS
+from saltpan.transfer import _editing, _kinds
+from saltpan.transfer._kinds import Kind
 
 ZARR_METADATA = ("zarr.json", ".zgroup", ".zarray", ".zattrs", ".zmetadata")
 ZARR_CHUNK = re.compile(r"(c|\d+)(\.\d+)*")
@@ -25,42 +26,73 @@ ZARR_CHUNK = re.compile(r"(c|\d+)(\.\d+)*")
 
 @dataclass(frozen=True)
 class Reader:
-    """Opens files as if they lacked the variables in `drop`, and had the attributes in `attrs`."""
+    """Opens files as if they had been edited, in the order of these fields."""
 
     drop: Collection[str] = ()
+    rename: Mapping[str, str] = field(default_factory=dict)
     attrs: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
+    labelled: Mapping[str, str | None] = field(default_factory=dict)
+    """Dimensions that a file may lack, each with the pattern that finds its label in the path."""
+    revision: str | None = None
+    """Which branch, tag or snapshot of an Icechunk repository to read."""
 
     @contextlib.contextmanager
     def open(self, path: Path) -> Iterator[Dataset]:
-        """The dataset in a netCDF file, or in a Zarr store's directory.
+        """The dataset in a netCDF file, a Zarr store or an Icechunk repository.
 
         Leaving the block raises if that has changed, so nothing that was read may be published
         in it. The libraries read what was cut off or moved away as zeros.
         """
-        before = fingerprint(path)
-        with _library(is_zarr=path.is_dir()).reading(path, self.drop) as dataset:
-            variables = {each.path: each for each in dataset.variables}
-            for name, changes in self.attrs.items():
-                if name not in variables:
-                    raise ValueError(f"{path} has no variable {name!r} to set attributes of")
-                for key, value in changes.items():
-                    variables[name].attrs.pop(key, None)
-                    if value is not None:
-                        is_raw = key in (*RAW_ATTRS, "flag_values", "flag_masks")
-                        variables[name].attrs[key] = (
-                            _raw(value, variables[name]) if is_raw else value
-                        )
+        before, kind = self.fingerprint(path), _kinds.of(path)
+        if self.revision and kind != Kind.ICECHUNK:
+            raise ValueError(f"{str(path)!r} is no Icechunk repository; leave out `--revision`")
+        snapshot = [before] * (kind == Kind.ICECHUNK)
+        with _reader_of(kind).reading(path, self.drop, *snapshot) as dataset:
+            _editing.rename(dataset, self.rename)
+            _editing.set_attrs(dataset, self.attrs)
+            for dim, pattern in self.labelled.items():
+                _editing.add_label(dataset, dim, str(path), pattern)
             for each in dataset.variables:
                 each.fill_value = missing_element(each.dtype, each.attrs)
             yield dataset
-        check_unchanged(path, before)
+        self.check_unchanged(path, before)
+
+    def check_used(self, variables: Mapping[str, Sequence[str] | None]) -> None:
+        """Raises if an edit applied to none of the files, which gave these paths and dimensions."""
+        names = {
+            name for path, dims in variables.items() for name in (*path.split("/"), *(dims or ()))
+        }
+        for old in (old for old, new in self.rename.items() if new not in names):
+            raise ValueError(f"there is no variable or dimension {old!r} to rename")
+        owners = {"", *(each for path in variables for each in lineage(path))}
+        for path in self.attrs.keys() - owners:
+            raise ValueError(f"there is no variable {path!r} to set attributes of")
+
+    def check_unchanged(self, path: Path, before: str) -> None:
+        """Raises unless it still has the fingerprint `before`."""
+        if self.fingerprint(path) == before:
+            return
+        if path.is_dir() and _kinds.of(path) == Kind.ICECHUNK:
+            raise OSError(
+                f"{str(path)!r} got a commit while it was read; pass `--revision {before}`"
+            )
+        raise OSError(f"{str(path)!r} changed while it was read; import it again once it is whole")
+
+    def fingerprint(self, path: Path) -> str:
+        """Changes whenever a file does, or any file in a store. A repository's is a snapshot."""
+        if (is_folder := path.is_dir()) and _kinds.of(path) == Kind.ICECHUNK:
+            return str(_reader_of(Kind.ICECHUNK).snapshot_id(path, self.revision))
+        digest, path = hashlib.sha256(), path.resolve()
+        for file in _files_under(path) if is_folder else [path]:
+            with contextlib.suppress(FileNotFoundError):  # A broken link reads as a missing chunk.
+                stat = file.stat()  # Unlike mtime, ctime cannot be set.
+                facts = (file, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns)
+                digest.update(repr(facts).encode())
+        return digest.hexdigest()
 
 
-def _raw(value: Any, variable: Variable) -> Any:
-    raw = np.array(value, variable.dtype)[()]
-    if variable.dtype.kind in "iu" and np.asarray(value).dtype.kind == "f" and np.any(raw != value):
-        raise ValueError(f"{variable.path!r} holds {variable.dtype}, which cannot be {value!r}")
-    return raw
+def _reader_of(kind: Kind) -> Any:
+    return import_module(f"saltpan.transfer.{kind.value}")
 
 
 def drop_misfit_fills(dataset: Dataset) -> None:
@@ -83,23 +115,6 @@ def _holds(dtype: np.dtype[Any], value: Any) -> bool:
     except (TypeError, ValueError):
         return False
     return True
-
-
-def check_unchanged(path: Path, before: str) -> None:
-    """Raises unless it still has the fingerprint `before`."""
-    if fingerprint(path) != before:
-        raise OSError(f"{str(path)!r} changed while it was read; import it again once it is whole")
-
-
-def fingerprint(path: Path) -> str:
-    """Changes whenever a file does, or any file in a store. Unlike mtime, ctime cannot be set."""
-    digest, path = hashlib.sha256(), path.resolve()
-    for file in _files_under(path) if path.is_dir() else [path]:
-        with contextlib.suppress(FileNotFoundError):  # A broken link reads as a missing chunk.
-            stat = file.stat()
-            facts = (file, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns)
-            digest.update(repr(facts).encode())
-    return digest.hexdigest()
 
 
 def _files_under(path: Path) -> Iterator[Path]:

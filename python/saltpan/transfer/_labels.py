@@ -1,4 +1,4 @@
-"""The labels along the joined dimension, and whether they repeat or go backwards. No I/O."""
+"""The labels along a joined dimension: numbers, times and text, in a form that can be compared."""
 
 import contextlib
 import re
@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from saltpan._dataset import Variable
 from saltpan.transfer._coding import Coding
+from saltpan.transfer._copying import read_tile
 
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _CLOCK = (
@@ -45,22 +46,39 @@ class _Text(NamedTuple):
     """With the day taken for the month, if the form leaves that open, as in 01/02/2001."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Labels:
     """One variable's values along the dimension."""
 
     raw: NDArray[Any]
     coding: Coding
 
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Labels) and self._identity == other._identity
+
+    def __hash__(self) -> int:
+        return hash(self._identity)
+
+    @property
+    def _identity(self) -> tuple[Any, ...]:
+        return self.coding, self.raw.dtype, self.raw.tobytes()
+
     @classmethod
-    def of(cls, variable: Variable, coding: Coding, dim: str) -> "Labels | None":
-        """Those of the dimension's coordinate, or of times along it. Reads no other in full."""
-        is_spelled = variable.dtype == "S1" and len(variable.shape) == 2
-        if variable.axis(dim) != 0 or len(variable.shape) != 1 + is_spelled:
+    def of(cls, variable: Variable, coding: Coding, dim: str, source: str) -> "Labels | None":
+        """Those of the dimension's coordinate, or of times along it. Reads no other in full.
+
+        A scalar that has the dimension's name is the label of its file's only step.
+        """
+        is_scalar = variable.name == dim and variable.axis(dim) is None
+        is_spelled = variable.dtype == "S1" and len(variable.shape) == 2 - is_scalar
+        if len(variable.shape) != 1 + is_spelled - is_scalar:
+            return None
+        if variable.axis(dim) != 0 and not is_scalar:
             return None
 
         def read(rows: slice) -> Labels:
-            raw = variable.read((rows, *[slice(None)] * is_spelled))
+            raw = read_tile(variable, (rows, *[slice(None)] * is_spelled)[is_scalar:], source)
+            raw = raw[None] if is_scalar else raw
             return cls(_joined(raw) if is_spelled else raw, coding)
 
         if variable.name == dim:
@@ -119,30 +137,20 @@ def identifying(files: Sequence[Mapping[str, Labels]], dim: str) -> list[str]:
     return [path for path in coordinates if path in times] or times + coordinates
 
 
-def check(
-    files: Sequence[tuple[str, Mapping[str, Labels]]], dim: str, append: bool, allow_repeats: bool
-) -> None:
-    """Raises `ValueError` if a step comes twice, and warns if they go backwards.
+def tell_steps_apart(labels: Mapping[str, Labels], dim: str) -> bool:
+    """Whether a file's labels would show that a dataset has its steps already."""
+    columns = (labels[path].values for path in identifying([labels], dim))
+    return any(None not in label for label in zip(*columns, strict=True))
 
-    Each file is its name and its labels by path. With `append`, the first is the stored dataset.
-    """
-    if not (paths := identifying([columns for _, columns in files], dim)):
-        return
-    path, seen, steps = paths[0], dict[Any, str](), []
-    for number, (source, columns) in enumerate(files):
-        labels = list(zip(*(columns[each].values for each in paths), strict=True))
-        is_stored = append and number == 0
-        for position, label in enumerate(labels):
-            if label in seen and not (is_stored or allow_repeats or None in label):
-                raise ValueError(
-                    f"{source} repeats {path} {columns[path].show(position)} of {seen[label]}; "
-                    "leave one of them out, or pass `--allow-repeats`"
-                )
-            seen[label] = source
-        known = [(label[0], source) for label in labels if label[0] is not None]
-        steps += known[-1:] if is_stored else known
+
+def has_an_order(label: Any) -> bool:
+    """Whether it is a number or a date, and cannot be read as another."""
+    return not isinstance(label, _Text) or (label.is_date and label.key == label.swapped_key)
+
+
+def warn_if_backwards(path: str, steps: Sequence[tuple[Any, str]], is_time: bool) -> None:
+    """Each step is a label and its file's name. What is no time may fall all the way."""
     falls = min(_falls(steps), _falls([(_swapped(at), of) for at, of in steps]), key=len)
-    is_time = all(columns[path].may_be_times for _, columns in files)
     if falls and (is_time or len(falls) < len(steps) - 1):
         warnings.warn(
             f"{path} of {falls[0]} goes backwards: files are joined in the order given, and a "

@@ -1,8 +1,12 @@
 """What netCDF4 does not tell of a file, asked of the C library that it has loaded."""
 
 import ctypes
+from collections.abc import Sequence
 from importlib import import_module
 from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 _C = ctypes.CDLL(import_module("netCDF4._netCDF4").__file__)
 _C.nc_strerror.restype = ctypes.c_char_p
@@ -23,6 +27,20 @@ def get_text(owner: Any, name: str) -> bytes | None:
 def put_text(owner: Any, name: str, text: bytes) -> None:
     """Write an attribute of type `char`. netCDF4 would make any but ASCII a `string`."""
     _call(_C.nc_put_att_text, owner, name.encode(), ctypes.c_size_t(len(text)), text)
+
+
+def get_numbers(variable: Any, spans: Sequence[range], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Raw values of a plain type. netCDF4 takes 0.2 ms to parse an index, and a tile has many."""
+    values, sizes = (
+        np.empty([*map(len, spans)], dtype.newbyteorder("=")),
+        ctypes.c_size_t * len(spans),
+    )
+    corner, out = sizes(*(each.start for each in spans)), ctypes.c_void_p(values.ctypes.data)
+    if status := _C.nc_get_vara(
+        variable._grpid, variable._varid, corner, sizes(*values.shape), out
+    ):
+        raise RuntimeError(_C.nc_strerror(status).decode())
+    return values
 
 
 def has_hidden_dimension(variable: Any) -> bool:

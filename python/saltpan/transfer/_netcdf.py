@@ -9,6 +9,7 @@ import re
 import threading
 import warnings
 from collections.abc import Collection, Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +17,7 @@ import netCDF4
 import numpy as np
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
-from saltpan.transfer import _classic, _libnetcdf
+from saltpan.transfer import _classic, _kinds, _libnetcdf
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._coding import CONVERTIBLE
 from saltpan.transfer._copying import MissingFilter, fixed_width, write_back
@@ -60,7 +61,11 @@ class _Raw:
     def __getitem__(self, tile: Any) -> Any:
         try:
             with _LIBRARY:
-                return self._read_by_lines(tile) if any(self._unlimited) else self._variable[tile]
+                if any(self._unlimited):
+                    return self._read_by_lines(tile)
+                if isinstance(dtype := self._variable.datatype, np.dtype) and dtype.kind in "iuf":
+                    return _libnetcdf.get_numbers(self._variable, self._spans(tile), dtype)
+                return self._variable[tile]
         except RuntimeError as error:
             if "undefined filter" not in str(error):  # netCDF4 drops the library's number.
                 raise
@@ -69,15 +74,23 @@ class _Raw:
                 "that has one in HDF5_PLUGIN_PATH, or import a copy that is compressed with zlib"
             ) from None
 
+    @cached_property
+    def shape(self) -> tuple[int, ...]:
+        """That of a file which is read. HDF5 must ask every variable for an unlimited length."""
+        return tuple(self._variable.shape)
+
+    def _spans(self, tile: Any) -> list[range]:
+        parts = (*(() if tile is ... else tile), *[slice(None)] * len(self.shape))
+        return [range(length)[part] for length, part in zip(self.shape, parts, strict=False)]
+
     def _read_by_lines(self, tile: Any) -> Any:
         """Read with one index either of every unlimited axis, or of all axes before the last.
 
         A variable may have stored less than an unlimited dimension's length. libnetcdf (4.10) then
         packs what there is at the start of the result, which is right only along the first axis.
         """
-        shape = self._variable.shape
-        tile = (*(() if tile is ... else tile), *[slice(None)] * len(shape))[: len(shape)]
-        spans = [range(*it.indices(length)) for it, length in zip(tile, shape, strict=True)]
+        spans = self._spans(tile)
+        tile = tuple(slice(each.start, each.stop) for each in spans)
         choices = (self._unlimited, list(range(self._unlimited[-1])))
         axes = min(choices, key=lambda axes: math.prod(len(spans[axis]) for axis in axes))
         values = self._variable[tile]
@@ -171,6 +184,8 @@ def _open(path: Path) -> Any:
                 return netCDF4.Dataset(path.name, memory=mapped)
         return netCDF4.Dataset(path)
     except OSError as error:
+        if why := _kinds.what_else(path):
+            raise OSError(f"cannot open {str(path)!r} as netCDF: it {why}") from None
         raise OSError(
             f"cannot open {str(path)!r} as netCDF ({error.strerror}); check that it is a whole "
             "netCDF file that no program is writing, or give a Zarr store's directory"
@@ -215,8 +230,8 @@ def _storage(owner: Any, attrs: dict[str, Any]) -> dict[str, Any]:
 
 def _variable(path: str, variable: Any) -> Variable:
     raw, attrs = _Raw(variable), _attrs(variable)
-    data = Chunked(raw, variable.shape, raw.chunks)
-    dtype = fixed_width(data, variable.shape) if variable.dtype is str else variable.dtype
+    data = Chunked(raw, raw.shape, raw.chunks)
+    dtype = fixed_width(data, raw.shape) if variable.dtype is str else variable.dtype
     filters = variable.filters() or {}
     storage = {"chunks": data.chunks} | _storage(variable, attrs)
     if dtype.kind in "iu" and dtype.itemsize == 1:
@@ -228,7 +243,7 @@ def _variable(path: str, variable: Any) -> Variable:
         storage["enum"] = {name: int(value) for name, value in kind.enum_dict.items()}
     if filters.get("zlib"):
         storage["zlib"] = {name: filters[name] for name in ("complevel", "shuffle")}
-    return Variable(path, variable.dimensions, variable.shape, dtype, attrs, data, storage)
+    return Variable(path, variable.dimensions, raw.shape, dtype, attrs, data, storage)
 
 
 @contextlib.contextmanager

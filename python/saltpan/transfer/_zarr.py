@@ -17,6 +17,7 @@ import zarr
 from zarr.storage import LocalStore
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
+from saltpan.transfer import _kinds
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._coding import same
 from saltpan.transfer._copying import fixed_width, tile_shape, write_back
@@ -38,13 +39,20 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
     # By its path, a chunk would read as unwritten while a folder above the store is moved away.
     descriptor = os.open(path, os.O_PATH)
     try:
-        with zarr.config.set(_FRUGAL):
-            yield _describe(path, Path(f"/proc/self/fd/{descriptor}"), drop)
+        with reading_store(Path(f"/proc/self/fd/{descriptor}"), path, path, drop) as dataset:
+            yield dataset
     finally:
         os.close(descriptor)
 
 
-def _describe(path: Path, held: Path, drop: Collection[str]) -> Dataset:
+@contextlib.contextmanager
+def reading_store(store: Any, path: Path, files: Any, drop: Collection[str]) -> Iterator[Dataset]:
+    """The dataset in what Zarr can open. `files` is its folder, on disk or in a zip, if any."""
+    with zarr.config.set(_FRUGAL):
+        yield _describe(path, store, files, drop)
+
+
+def _describe(path: Path, held: Any, files: Any, drop: Collection[str]) -> Dataset:
     try:
         with warnings.catch_warnings():
             # Stray files, such as a README, are no part of the dataset.
@@ -54,10 +62,13 @@ def _describe(path: Path, held: Path, drop: Collection[str]) -> Dataset:
             members = sorted(root.members(max_depth=None)) if is_group else []
     except Exception as error:  # Broken metadata raises all sorts.
         why = str(error).replace(str(held), str(path))
+        if files is path and (other := _kinds.what_else(path)):
+            why = f"it {other}"
         raise OSError(f"cannot open {str(path)!r} as a Zarr store: {why}") from None
-    _check_links(path, [at for at, node in members if isinstance(node, zarr.Array)], drop)
-    if is_group:
-        _check_whole(path, dict(members) | {"": root}, drop)
+    if files is path:
+        _check_links(path, [at for at, node in members if isinstance(node, zarr.Array)], drop)
+    if is_group and files is not None:
+        _check_whole(files, dict(members) | {"": root}, drop)
     members.append(("" if is_group else path.stem, root))
     dropped = {at: dict(node.attrs) for at, node in members if at in drop}
     members = [(at, node) for at, node in members if at not in drop]
@@ -89,12 +100,12 @@ def _broken_links(folder: Path) -> Iterator[Path]:
                 yield Path(entry)
 
 
-def _check_whole(path: Path, members: dict[str, Any], drop: Collection[str]) -> None:
+def _check_whole(path: Any, members: dict[str, Any], drop: Collection[str]) -> None:
     """Zarr passes over a variable that has lost its metadata, as if it were a stray folder."""
     lost = [file.rpartition("/")[0] for file in _listed_files(path) if not (path / file).exists()]
     for at in (at for at, node in members.items() if isinstance(node, zarr.Group)):
-        for folder in filter(Path.is_dir, (path / at).iterdir()):
-            name = folder.relative_to(path).as_posix()
+        for folder in (each for each in (path / at if at else path).iterdir() if each.is_dir()):
+            name = f"{at}/{folder.name}".lstrip("/")
             if name not in members and _has_zarr_files(folder):
                 lost.append(name)
     for name in lost:
@@ -114,9 +125,15 @@ def _listed_files(path: Path) -> list[str]:
     return []
 
 
-def _has_zarr_files(folder: Path) -> bool:
-    names = (name for _, _, names in os.walk(folder) for name in names)
-    return any(name in ZARR_METADATA or ZARR_CHUNK.fullmatch(name) for name in names)
+def _has_zarr_files(folder: Any) -> bool:
+    with contextlib.suppress(OSError):
+        return any(
+            _has_zarr_files(each)
+            if each.is_dir()
+            else each.name in ZARR_METADATA or ZARR_CHUNK.fullmatch(each.name)
+            for each in folder.iterdir()
+        )
+    return False
 
 
 def _typed(attrs: dict[str, Any], types: dict[str, str]) -> dict[str, Any]:

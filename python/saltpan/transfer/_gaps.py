@@ -1,0 +1,95 @@
+"""Whether what no file gives is land that a model left out, or a file that is missing. No I/O."""
+
+import itertools
+import warnings
+from collections import defaultdict
+from typing import Any
+
+from saltpan.transfer._arrangement import Arrangement
+from saltpan.transfer._coverage import Box, Cover
+
+_ALLOW = "pass `--allow-gaps`, and it will read as missing"
+
+
+def check(arrangement: Arrangement) -> None:
+    """Raises `ValueError` for a gap, unless the user allows it or the model has no tile there."""
+    counts = _tiles_in_sets(arrangement)
+    sources, is_allowed = arrangement.sources, arrangement.rules.allow_gaps
+    for number, count in counts.items() if not is_allowed else ():
+        tile = sources[number].tile
+        # Without the domain's size, a missing tile at its edge would leave no gap.
+        if count < (tile.files or 0) and any(it.total is None for it in tile.extents.values()):
+            raise _missing_tiles(arrangement, number, count, "")
+    for cover in (each for each in arrangement.covers if each.gap() is not None):
+        if not is_allowed and (at := cover.gap(_land(arrangement, cover, counts))) is not None:
+            raise _gap(arrangement, cover, at, counts)
+    for dim in arrangement.axes.keys() & arrangement.cover_of.keys():
+        if arrangement.cover_of[dim].gap() is not None:
+            problem = f"no file gives a part of the coordinate {dim!r}, which reads as missing"
+            warnings.warn(problem, stacklevel=1)
+
+
+def _tiles_in_sets(arrangement: Arrangement) -> dict[int, int]:
+    """For each file that is a tile, how many different tiles have its variables and its steps."""
+    axes, sets = arrangement.axes.values(), defaultdict[Any, list[int]](list)
+    for number, source in enumerate(arrangement.sources):
+        if any(axis.is_tiled and axis.dim in source.tile.extents for axis in axes):
+            steps = tuple(axis.runs[number] for axis in axes if not axis.is_tiled)
+            sets[frozenset(source.forms), source.tile.files, steps].append(number)
+    counts = {}
+    for numbers in sets.values():
+        places = {tuple(axis.runs[number] for axis in axes) for number in numbers}
+        counts.update(dict.fromkeys(numbers, len(places)))
+    return counts
+
+
+def _land(arrangement: Arrangement, cover: Cover, counts: dict[int, int]) -> list[Box]:
+    """The whole domain, at the steps for which there are all the tiles that the model wrote."""
+    axes = [arrangement.axes[dim] for dim in cover.dims]
+    steps = {
+        tuple(((0, it.length),) if it.is_tiled else it.runs[number] or () for it in axes)
+        for numbers in arrangement.holders[cover.paths[0]]
+        for number in numbers
+        if number in counts and counts[number] == arrangement.sources[number].tile.files
+    }
+    boxes = (runs for each in steps for runs in itertools.product(*each))
+    return [tuple((run[0], run[1]) for run in runs) for runs in boxes]
+
+
+def _gap(
+    arrangement: Arrangement, cover: Cover, position: tuple[int, ...], counts: dict[int, int]
+) -> ValueError:
+    sources, path = arrangement.sources, cover.paths[0]
+    holders = [number for numbers in arrangement.holders[path] for number in numbers]
+    place = arrangement.show(cover.dims, position)
+
+    def is_there(number: int, *, anywhere_in_the_domain: bool = False) -> bool:
+        axes = zip((arrangement.axes[dim] for dim in cover.dims), position, strict=True)
+        return all(
+            (axis.is_tiled and anywhere_in_the_domain)
+            or any(run.start <= at < run.stop for run in axis.runs[number] or ())
+            for axis, at in axes
+        )
+
+    for number in (it for it in holders if it in counts):
+        if is_there(number, anywhere_in_the_domain=True):
+            return _missing_tiles(arrangement, number, counts[number], f", and none has {place}")
+    problem = f"no file gives {path!r} at {place}"
+    for number in itertools.islice(filter(is_there, range(len(sources))), 1):
+        problem = (
+            f"{sources[number].source} does not fit {sources[holders[0]].source}: {path!r} is in "
+            f"only one of them, and no other file gives it at {place}"
+        )
+    return ValueError(
+        f"{problem}; add the file that does, or {_ALLOW}. Variables with other steps or another "
+        "grid go under a name of their own, or are added with `--append` and `--rename`"
+    )
+
+
+def _missing_tiles(arrangement: Arrangement, number: int, count: int, where: str) -> ValueError:
+    file = arrangement.sources[number]
+    if file.tile.files:
+        problem = f"{file.source} is one of {file.tile.files} tiles, but {count} are given"
+    else:
+        problem = f"the tiles beside {file.source} do not say how many they are"
+    return ValueError(f"{problem}{where}; add the others, or if the rest is land, {_ALLOW}")

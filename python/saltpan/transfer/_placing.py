@@ -1,0 +1,397 @@
+"""Where each file lies along each dimension that is joined. No I/O.
+
+A dimension is placed by the first of these that the files have: their model's attributes, their
+names if the user has given a pattern, their labels, or else their order.
+"""
+
+import os
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from saltpan.transfer import _labels
+from saltpan.transfer._coding import is_round_off
+from saltpan.transfer._editing import label_in_name
+from saltpan.transfer._labels import Labels
+from saltpan.transfer._rules import Rules
+from saltpan.transfer._survey import Summary
+
+Steps = Sequence[Any]
+"""A label for each step of a file: a tuple of the values that tell it from other steps."""
+
+
+class Run(NamedTuple):
+    """Consecutive positions of the dataset, which a source has from its own `offset` on."""
+
+    start: int
+    stop: int
+    offset: int
+
+    def clipped(self, start: int, stop: int) -> "Run":
+        """The part of it between two positions. It is empty unless its start is before its stop."""
+        start = max(start, self.start)
+        return Run(start, min(stop, self.stop), self.offset + start - self.start)
+
+
+Runs = tuple[Run, ...] | None
+"""Those of one source along one dimension. `None` if it has no place along that."""
+
+
+@dataclass
+class Axis:
+    """One dimension along which sources are joined."""
+
+    dim: str
+    length: int
+    runs: list[Runs]
+    """For each source."""
+    is_tiled: bool = False
+    """Whether a model's attributes gave the places."""
+    label_paths: list[str] = field(default_factory=list)
+    """The variables that tell one step from another, if all the sources have such."""
+
+    def show(self, position: int, sources: Sequence[Summary]) -> str:
+        """A position, for a message."""
+        for source, runs in zip(sources, self.runs, strict=True):
+            for run in runs or () if self.label_paths else ():
+                if run.start <= position < run.stop:
+                    labels = source.labels[self.dim][path := self.label_paths[0]]
+                    return f"{path} {labels.show(position - run.start + run.offset)}"
+        return f"{self.dim} number {position}"
+
+
+def tiled_dims(sources: Sequence[Summary]) -> list[str]:
+    """Those in which the files' attributes give them different places."""
+    files = [each for each in sources if not each.is_stored]
+    dims = dict.fromkeys(dim for each in files for dim in each.tile.extents)
+    kinds = {(id(each.forms), id(each.tile.extents)): each for each in files}.values()
+
+    def places(dim: str) -> set[Any]:
+        sizes = ((each.tile.extents.get(dim), _size(each, dim)) for each in kinds)
+        found = [(extent, size) for extent, size in sizes if size is not None]
+        return max({size for _, size in found}, {it for it, _ in found if it}, key=len)
+
+    # One tile's files make a dataset of that tile. A row of tiles is a domain that lacks rows.
+    return [*dims] if any(len(places(dim)) > 1 for dim in dims) else []
+
+
+def lead_dim(sources: Sequence[Summary], rules: Rules) -> str | None:
+    """The one that an append lengthens: the first that was named, and is not one of tiles."""
+    tiled = tiled_dims(sources)
+    return next((dim for dim in rules.along if dim not in tiled), None)
+
+
+def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
+    """Raises `ValueError` unless the sources leave no doubt. A stored dataset comes first."""
+    tiled, lead = tiled_dims(sources), lead_dim(sources, rules)
+    # Files that all have the same wrong place have kept it from the first tile of an earlier join.
+    misplaced = {each.tile.problem: each.source for each in sources if each.tile.problem}
+    for problem, source in misplaced.items() if tiled or len(misplaced) > 1 else ():
+        raise ValueError(f"{source} cannot be placed: {problem}")
+    axes = {dim: _by_attributes(sources, dim) for dim in tiled}
+    unlabelled = {}
+    for dim in (each for each in rules.along if each not in tiled):
+        lengths = _lengths(sources, dim)
+        placed = [each for each, n in zip(sources, lengths, strict=True) if n is not None]
+        paths = _labels.identifying([each.labels[dim] for each in placed], dim)
+        is_series = len(rules.along) + len(tiled) == 1 and (
+            len({_variables_along(each, dim) for each in placed if not each.is_stored}) == 1
+        )
+        if dim in rules.from_name and any(dim in it.sizes and not it.is_stored for it in placed):
+            axes[dim] = _by_names(sources, lengths, dim, rules.from_name[dim], dim == lead)
+        elif (
+            paths
+            and not (rules.allow_repeats and dim == lead)
+            and (axis := _by_labels(sources, lengths, dim, paths, is_series=is_series))
+        ):
+            axes[dim] = axis
+            if not rules.overlap:
+                _check_steps_come_once(sources, axis, is_series=is_series)
+        else:
+            unlabelled[dim] = lengths, paths
+            continue
+        axes[dim].label_paths = paths
+    if len(unlabelled) > 1:
+        raise ValueError(
+            f"nothing in the files says where they lie along {' and '.join(unlabelled)}, "
+            "and their order can settle only one dimension; take the others from their names, as "
+            f"in `--from-name '{next(iter(unlabelled))}=_([0-9]+)[.]nc'`"
+        )
+    for dim, (lengths, paths) in unlabelled.items():
+        axes[dim] = _by_order(sources, lengths, dim, [*axes.values()], dim == lead)
+        axes[dim].label_paths = paths
+    return axes
+
+
+def repeat_error(later: str, step: str, earlier: str, detail: str = "") -> ValueError:
+    """The refusal of a step that two sources have."""
+    return ValueError(
+        f"{later} repeats {step} of {earlier}{detail}; pass `--overlap last` or `--overlap first` "
+        "to say which one counts, `--allow-repeats` to keep both, or for an ensemble add "
+        "`--along member`"
+    )
+
+
+def warn_if_backwards(sources: Sequence[Summary], axis: Axis) -> None:
+    """Of a stored dataset's steps, only the last counts."""
+    if not axis.label_paths:
+        return
+    steps: dict[int, tuple[Any, str]] = {}
+    seen, is_time = set(), True
+    for source, runs in zip(sources, axis.runs, strict=True):
+        if not runs or runs in seen:
+            continue
+        seen.add(runs)
+        labels = source.labels[axis.dim][axis.label_paths[0]]
+        is_time &= labels.may_be_times
+        for start, stop, offset in runs:
+            for position, label in enumerate(labels.values[offset : offset + stop - start], start):
+                steps.setdefault(position, (label, source.source))
+    known = [(at, step) for at, step in sorted(steps.items()) if step[0] is not None]
+    stored = sources[0].sizes.get(axis.dim, 0) if sources[0].is_stored else 0
+    first = max(0, sum(at < stored for at, _ in known) - 1)
+    _labels.warn_if_backwards(axis.label_paths[0], [step for _, step in known[first:]], is_time)
+
+
+def _size(source: Summary, dim: str) -> int | None:
+    return next(
+        (it.shape[it.dims.index(dim)] for it in source.forms.values() if dim in it.dims), None
+    )
+
+
+def _variables_along(source: Summary, dim: str) -> frozenset[str]:
+    """All of them, if the dimension is new to it."""
+    is_new = dim not in source.sizes
+    return frozenset(path for path, form in source.forms.items() if is_new or dim in form.dims)
+
+
+def _lengths(sources: Sequence[Summary], dim: str) -> list[int | None]:
+    """How many steps each source has. One that has only a scalar label has one."""
+    lengths = [each.sizes.get(dim, 1 if each.labels[dim] else None) for each in sources]
+    first = sources[0]
+    if first.is_stored and dim not in first.sizes:
+        raise ValueError(
+            f"{first.source} has no variable with a dimension {dim!r}; to give it one, import its "
+            f"files again with `--along {dim}`"
+        )
+    if any(n is not None for n in lengths[first.is_stored :]) or first.labels[dim]:
+        return lengths
+    return [1 if length is None else length for length in lengths]
+
+
+def _by_attributes(sources: Sequence[Summary], dim: str) -> Axis:
+    tiles = [(each, each.tile.extents[dim]) for each in sources if dim in each.tile.extents]
+    first, total = tiles[0][0], tiles[0][1].total or max(it.start + it.length for _, it in tiles)
+    runs: list[Runs] = []
+    for each in sources:
+        if extent := each.tile.extents.get(dim):
+            start, length, own, (before, after) = extent
+            runs.append((Run(start + before, start + length - after, before),))
+        else:
+            runs.append(None if (own := _size(each, dim)) is None else (Run(0, own, 0),))
+        if own not in (None, total):
+            raise ValueError(
+                f"{each.source} does not fit {first.source}: its domain has {own} points along "
+                f"{dim!r}, not {total}; import each domain under a name of its own"
+            )
+    return Axis(dim, total, _interned(runs), is_tiled=True)
+
+
+def _interned(runs: Iterable[Runs]) -> list[Runs]:
+    known: dict[Runs, Runs] = {}
+    return [known.setdefault(each, each) for each in runs]
+
+
+def _by_labels(
+    sources: Sequence[Summary],
+    lengths: Sequence[int | None],
+    dim: str,
+    paths: list[str],
+    *,
+    is_series: bool,
+) -> Axis | None:
+    """Equal labels are one step. A series keeps the order given, and other files are sorted.
+
+    Returns `None` if files are to be sorted, and some label is missing.
+    """
+    columns = [
+        None if length is None else tuple(each.labels[dim][path] for path in paths)
+        for each, length in zip(sources, lengths, strict=True)
+    ]
+    steps = {it: [*zip(*(each.values for each in it), strict=True)] for it in {*columns} if it}
+    stored = columns[0] if sources[0].is_stored else None
+    given = [it for it in dict.fromkeys(columns[sources[0].is_stored :]) if it]
+    if not is_series and any(None in step for it in given for step in steps[it]):
+        return None
+    if not is_series and len(paths) == 1:
+        _merge_round_off(steps, [*filter(None, [stored]), *given])
+    known = steps[stored] if stored else []
+    positions, length = {step: at for at, step in enumerate(known) if None not in step}, len(known)
+    for step in () if is_series else _in_order([steps[it] for it in given]):
+        length += positions.setdefault(step, length) == length
+    runs: list[Runs] = []
+    found: dict[Any, Runs] = {None: None}
+    for source, column in zip(sources, columns, strict=True):
+        if source.is_stored:
+            runs.append((Run(0, len(known), 0),))
+            continue
+        if column and (is_series or column not in found):
+            own = []
+            for step in steps[column]:
+                own.append(length if None in step else positions.setdefault(step, length))
+                length += own[-1] == length
+            found[column] = _runs(own)
+        runs.append(found[column])
+    return Axis(dim, length, runs, label_paths=paths)
+
+
+def _runs(positions: Sequence[int]) -> tuple[Run, ...]:
+    cuts = [0, *(np.flatnonzero(np.diff(positions) != 1) + 1).tolist(), len(positions)]
+    return tuple(Run(positions[a], positions[a] + b - a, a) for a, b in pairwise(cuts) if a < b)
+
+
+def _merge_round_off(
+    steps: dict[tuple[Labels, ...], list[Any]], columns: Sequence[tuple[Labels, ...]]
+) -> None:
+    """Coordinates that differ only by their type, or in their last bits, become one."""
+    if any(it.raw.dtype.kind != "f" or it.coding.is_time for (it,) in columns):
+        return
+    numbers = [[n for (n,) in steps[it] if n is not None] for it in columns]
+    spacings = [abs(b - a) for each in numbers for a, b in pairwise(each)]
+    values = np.unique(np.concatenate(numbers))
+    narrowest = min((it.raw.dtype for (it,) in columns), key=lambda dtype: dtype.itemsize)
+    is_same = is_round_off(values[:-1], values[1:], narrowest, min(spacings, default=0))
+    merged: dict[Any, Any] = {}
+    for low, high in zip(values[:-1][is_same].tolist(), values[1:][is_same].tolist(), strict=True):
+        merged[high,] = merged.get((low,), (low,))
+    for column in columns if merged else ():
+        steps[column] = [merged.get(step, step) for step in steps[column]]
+
+
+def _in_order(files: Sequence[Steps]) -> Steps:
+    """Each step once: rising, or falling if most do so within their files."""
+    given = [*dict.fromkeys(step for each in files for step in each)]
+    if not all(_labels.has_an_order(label) for step in given for label in step):
+        return given
+    rises = [Counter(a < b for a, b in pairwise(each)) for each in files]
+    is_disjoint = sum(map(len, {*map(tuple, files)})) == len(given)
+    if is_disjoint and any(len(each) > 1 for each in rises):
+        return given  # Sorting would shuffle the files' own elements, such as a mesh's nodes.
+    counts = sum(rises, Counter())
+    return sorted(given, reverse=counts[False] > counts[True])
+
+
+def _check_steps_come_once(sources: Sequence[Summary], axis: Axis, *, is_series: bool) -> None:
+    """No file may repeat itself. In a series, one may only begin before the last one has ended."""
+    for number, (source, runs) in enumerate(zip(sources, axis.runs, strict=True)):
+        if not runs or len(runs) == 1:
+            continue
+        others = [(source, a, b) for a, b in pairwise(sorted(runs))]
+        for other, theirs in zip(sources, axis.runs[: number * is_series], strict=False):
+            others += [(other, a, b) for a in theirs or () for b in runs]
+        for other, a, b in others:
+            if (shared := a.clipped(b.start, b.stop)).start < shared.stop:
+                raise repeat_error(source.source, axis.show(shared.start, sources), other.source)
+
+
+def _by_names(
+    sources: Sequence[Summary], lengths: Sequence[int | None], dim: str, pattern: str, is_lead: bool
+) -> Axis:
+    """Files with the same text in their names have the same place."""
+    keys, sizes = {}, dict[int | str, tuple[int, Summary]]()
+    for number, (source, length) in enumerate(zip(sources, lengths, strict=True)):
+        if length is not None and not source.is_stored:
+            keys[number] = label_in_name(source.source, dim, pattern)
+            size, first = sizes.setdefault(keys[number], (length, source))
+            if size != length:
+                raise ValueError(
+                    f"by their names, {source.source} and {first.source} have the same place along "
+                    f"{dim!r}, but their lengths are {length} and {size}; correct `--from-name`"
+                )
+    order = sorted(sizes, key=lambda key: re.sub(r"\d+", lambda it: it[0].zfill(20), str(key)))
+    *starts, total = accumulate((sizes[key][0] for key in order), initial=0)
+    by_key = dict(zip(order, starts, strict=True))
+    places = {number: by_key[key] for number, key in keys.items()}
+    return _beside_stored(sources, lengths, dim, places, total, is_lead)
+
+
+def _by_order(
+    sources: Sequence[Summary],
+    lengths: Sequence[int | None],
+    dim: str,
+    others: Sequence[Axis],
+    is_lead: bool,
+) -> Axis:
+    """Files with the same variables, and the same place along the others, follow each other."""
+    series: defaultdict[Any, list[int]] = defaultdict(list)
+    for number, (source, length) in enumerate(zip(sources, lengths, strict=True)):
+        if length is not None and not source.is_stored:
+            elsewhere = tuple(axis.runs[number] for axis in others)
+            series[_variables_along(source, dim), elsewhere].append(number)
+    places, totals = dict[int, int](), dict[int, str]()
+    for numbers in series.values():
+        *starts, total = accumulate((lengths[each] or 0 for each in numbers), initial=0)
+        places.update(zip(numbers, starts, strict=True))
+        totals.setdefault(total, sources[numbers[0]].source)
+    remedy = f"add what is missing, or place them by their names with `--from-name {dim}=PATTERN`"
+    if len(totals) > 1:
+        (a, one), (b, other), *_ = totals.items()
+        raise ValueError(
+            f"the files like {one} have {a} steps along {dim!r}, and those like {other} have {b}, "
+            f"and no coordinate says which steps those are; {remedy}"
+        )
+    names = [[sources[each].source for each in numbers] for numbers in series.values()]
+    if pair := _contradicted_by_names(names):
+        raise ValueError(
+            f"the order of the files puts {pair[0]} and {pair[1]} at different places along "
+            f"{dim!r}, though their names are alike; {remedy}"
+        )
+    return _beside_stored(sources, lengths, dim, places, next(iter(totals), 0), is_lead)
+
+
+def _contradicted_by_names(series: Sequence[Sequence[str]]) -> tuple[str, str] | None:
+    """Two files whose names differ alike from their fellows', and whose ranks differ."""
+    ranks: dict[Any, tuple[int, str]] = {}
+    for names in series if len(series) > 1 else ():
+        words = [re.findall(r"\d+|[^\W\d_]+", os.path.normpath(name)) for name in names]
+        if len({*map(len, words)}) > 1 or len({*names}) < len(names):
+            continue
+        varying = [at for at, column in enumerate(zip(*words, strict=True)) if len({*column}) > 1]
+        for rank, (name, own) in enumerate(zip(names, words, strict=True)):
+            known, other = ranks.setdefault(tuple(own[at] for at in varying), (rank, name))
+            if varying and known != rank:
+                return other, name
+    return None
+
+
+def _beside_stored(
+    sources: Sequence[Summary],
+    lengths: Sequence[int | None],
+    dim: str,
+    places: Mapping[int, int],
+    total: int,
+    is_lead: bool,
+) -> Axis:
+    """Files go after a stored dataset's end if they have its variables, and else lie along it."""
+    shift, stored = 0, (lengths[0] or 0) * sources[0].is_stored
+    if sources[0].is_stored and places:
+        own = _variables_along(sources[0], dim)
+        if is_lead and any(not own.isdisjoint(sources[each].forms) for each in places):
+            shift = stored
+        elif total != stored:
+            raise ValueError(
+                f"{sources[0].source} has {stored} steps along {dim!r}, the files have {total}, "
+                "and no coordinate says which steps those are; give files for all of them. An "
+                "append lengthens only the first `--along`, and only with the stored variables"
+            )
+    runs: list[Runs] = [None] * len(sources)
+    for number, start in places.items():
+        runs[number] = (Run(shift + start, shift + start + (lengths[number] or 0), 0),)
+    if sources[0].is_stored:
+        runs[0] = (Run(0, stored, 0),)
+    return Axis(dim, max(stored, shift + total), _interned(runs))

@@ -1,0 +1,116 @@
+"""Whether an import fits in the user's quota and on the pool's flash, asked before it starts."""
+
+import contextlib
+import math
+import os
+import random
+import warnings
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from saltpan import _native
+from saltpan._dataset import Variable
+from saltpan.account import format_bytes
+from saltpan.errors import Error, NoSpace
+from saltpan.pool import Pool
+from saltpan.transfer._copying import read_tile, tile_shape
+
+_LEAST_BYTES = 16 << 20
+"""A smaller import finds out as quickly by trying."""
+_SAMPLES, _SAMPLE_BYTES, _SAMPLE_ERROR = 48, 512 << 10, 0.1
+_WIDE_DOMAINS = 15
+
+
+def check(
+    pool: Pool, added_bytes: int, why: str, samples: Callable[[], Iterable[NDArray[Any]]]
+) -> None:
+    """Raises `NoSpace` if so many more bytes cannot fit. Where in doubt, it takes them to fit.
+
+    `why` explains a figure that is more than the files' own. Each of the `samples` stands for an
+    equal share of the bytes. They are read only if the answer depends on compression.
+    """
+    room = None
+    with contextlib.suppress(Error):
+        room = (
+            _native.room(pool._connection(), os.geteuid()) if added_bytes > _LEAST_BYTES else None
+        )
+    if room is None:
+        return
+    needs = f"this import needs room for {format_bytes(added_bytes)}{why}"
+    if room.quota_bytes is not None and added_bytes > (left := room.quota_bytes - room.own_bytes):
+        raise NoSpace(
+            f"{needs}, and {format_bytes(max(left, 0))} is left of your quota of "
+            f"{format_bytes(room.quota_bytes)}; delete something, import fewer files or variables, "
+            "or ask an operator to raise it with `saltpan quota`"
+        )
+    if room.flash_bytes is None:
+        return
+    coding = _least_coding_factor(room.domains)
+    # What has just been deleted is still held, and will be freed in time.
+    free_bytes = max(0, room.flash_bytes - min(room.held_bytes, round(room.kept_bytes * coding)))
+    if added_bytes * coding <= free_bytes:
+        return
+    share, error = _compressed_share(samples())
+    figures = (
+        f"{needs}, which is about {format_bytes(round(added_bytes * coding * share))} of flash "
+        f"once compressed and protected, and the pool has {format_bytes(free_bytes)} free"
+    )
+    if added_bytes * coding * (share - error) > free_bytes:
+        raise NoSpace(
+            f"{figures}; delete something, add nodes, or import fewer files or variables. The "
+            "figure is from a sample: `--no-room-check` tries anyway"
+        )
+    if added_bytes * coding * (share + error) > free_bytes:
+        warnings.warn(f"{figures}, so it may not fit", stacklevel=1)
+
+
+def check_variables(pool: Pool, variables: Sequence[Variable]) -> None:
+    """Likewise, for all of some variables of an open file."""
+    sizes = [each.nbytes for each in variables]
+    check(pool, sum(sizes), "", lambda: (sample(variables[n], at) for n, at in sampled(sizes)))
+
+
+def sampled(sizes: Sequence[int]) -> Iterator[tuple[int, float]]:
+    """Where to take samples of parts of these sizes: which part, and how far into it."""
+    ends, draw = np.cumsum(sizes), random.Random(0)  # A fixed step could meet only like rows.
+    for stretch in range(_SAMPLES):
+        at = (stretch + draw.random()) / _SAMPLES * ends[-1]
+        number = int(np.searchsorted(ends, at, side="right"))
+        yield number, 1 - (ends[number] - at) / sizes[number]
+
+
+def sample(variable: Variable, share: float) -> NDArray[Any]:
+    """Some consecutive values, from so far into a variable."""
+    size, shape = math.prod(variable.shape), variable.shape
+    tile = tile_shape(shape, variable.dtype.itemsize, None, _SAMPLE_BYTES)
+    corner = np.unravel_index(min(int(share * size), size - 1), shape)
+    starts = [
+        min(int(at) - int(at) % n, length - n)
+        for at, n, length in zip(corner, tile, shape, strict=True)
+    ]
+    return read_tile(variable, tuple(slice(at, at + n) for at, n in zip(starts, tile, strict=True)))
+
+
+def _least_coding_factor(domains: int) -> float:
+    """The flash for each byte, with the widest stripes that so many failure domains allow."""
+    data_shards = min(max(domains - 2, 1), 6)
+    return 15 / 12 if domains >= _WIDE_DOMAINS else (data_shards + 2) / data_shards
+
+
+def _compressed_share(samples: Iterable[NDArray[Any]]) -> tuple[float, float]:
+    """What compression leaves, and by how much the samples may be wrong about that."""
+    shares = []
+    for each in samples:
+        row_bytes = each.itemsize * math.prod(each.shape[-1:])
+        shares.append(
+            _native.compressed_bytes(each.tobytes(), each.itemsize, row_bytes) / each.nbytes
+        )
+    if not shares:
+        return 1, 1
+    mean = sum(shares) / len(shares)
+    # There is one from each stretch, so only the differences between neighbours are chance.
+    spread = math.sqrt(sum(np.diff(shares) ** 2) / 2) / len(shares)
+    return mean, max(2 * spread, mean * _SAMPLE_ERROR)

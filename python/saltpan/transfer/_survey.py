@@ -1,0 +1,174 @@
+"""What joining needs to know of each file. It is read once, by any process, and is kept small."""
+
+import hashlib
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeVar
+
+from saltpan._dataset import Dataset, Variable, resolve
+from saltpan._encoding import encode_attrs
+from saltpan.transfer import _decomposition, _labels
+from saltpan.transfer._coding import ATTRS, Coding, same
+from saltpan.transfer._copying import read_tile, tile_shape, tiles
+from saltpan.transfer._decomposition import Decomposition, without_places
+from saltpan.transfer._editing import NAMING_COORDINATES
+from saltpan.transfer._labels import Labels
+
+_OF_ONE_FILE = {
+    *("history", "filename", "file_name", "name", "uuid", "tracking_id"),
+    *("timeStamp", "TimeStamp", "creation_date", "date_created"),
+}
+"""Global attributes in which files are bound to differ, so that it is not worth a warning."""
+_CHECKSUMMED_BYTES = 1 << 20
+
+T = TypeVar("T")
+
+
+class Form(NamedTuple):
+    """A variable without its values. Attributes are encoded, so that it can be hashed."""
+
+    dims: tuple[str, ...]
+    """An axis that has no name has an empty one."""
+    shape: tuple[int, ...]
+    coding: Coding
+    enum: tuple[tuple[str, int], ...] | None
+    is_coordinate: bool
+    """Whether it says where other values lie: a dimension's labels, bounds, a grid's latitudes."""
+    bounds_of: str | None
+    description: str
+    """The attributes that are no part of its coding."""
+    handed_down: str | None
+    """What bounds that are no times have from a coordinate which was left out."""
+
+
+@dataclass(slots=True)
+class Summary:
+    """That of one file, or of the dataset that is appended to."""
+
+    source: str
+    tile: Decomposition
+    description: str
+    """The attributes of its groups, by path."""
+    forms: dict[str, Form] = field(default_factory=dict)
+    sizes: dict[str, int] = field(default_factory=dict)
+    """The lengths of those of its dimensions along which it may be joined."""
+    labels: dict[str, dict[str, Labels]] = field(default_factory=dict)
+    """By dimension and path: the values of its coordinate, and of the other times along it."""
+    checksums: dict[str, bytes] = field(default_factory=dict)
+    """Of the variables that other files are likely to repeat, so that few are read again."""
+    is_stored: bool = False
+    fingerprint: str = ""
+    """Of a file, from before it was read."""
+
+    @classmethod
+    def of(
+        cls, source: str, dataset: Dataset, along: Collection[str], *, is_stored: bool = False
+    ) -> "Summary":
+        """Reads the labels, and the variables that get a checksum."""
+        tile = Decomposition({}) if is_stored else _decomposition.of(dataset)
+        groups = {at: _described(it.attrs, _OF_ONE_FILE) for at, it in dataset.groups.items()}
+        summary = cls(source, tile, encode_attrs(groups), is_stored=is_stored)
+        summary._measure(dataset, {*along, *tile.extents})
+        codings = {each.path: Coding.of(each, dataset) for each in dataset.variables}
+        coordinates = _coordinates(dataset)
+        for dim in along:
+            found = {
+                it.path: Labels.of(it, codings[it.path], dim, source) for it in dataset.variables
+            }
+            summary.labels[dim] = {path: each for path, each in found.items() if each}
+            coordinates.update(_labels.identifying([summary.labels[dim]], dim))
+        for each in dataset.variables:
+            summary.forms[each.path] = _form(each, dataset, codings[each.path], coordinates)
+        if not is_stored:
+            joined = [len(summary.sizes.keys() & (it.dims or ())) for it in dataset.variables]
+            most = max(joined, default=0)
+            for each, count in zip(dataset.variables, joined, strict=True):
+                if count < most or each.path in coordinates:
+                    summary.checksums[each.path] = _checksum(each, source)
+        return summary
+
+    def _measure(self, dataset: Dataset, dims: Collection[str]) -> None:
+        for each in dataset.variables:
+            for dim, length in zip(each.dims or (), each.shape, strict=False):
+                if dim not in dims:
+                    continue
+                if (each.dims or ()).count(dim) > 1:
+                    problem = f"{each.path!r} has {dim!r} twice"
+                elif self.sizes.setdefault(dim, length) != length:
+                    problem = f"there are several lengths for the dimension {dim!r}"
+                else:
+                    continue
+                remedy = f"pass `--drop {each.path}`, or import each file under a name of its own"
+                raise ValueError(f"{self.source} cannot be joined: {problem}; {remedy}")
+
+
+class Interner:
+    """Makes summaries share their equal parts. Thousands of tiles have only a few forms."""
+
+    def __init__(self) -> None:
+        self._known: dict[Any, Any] = {}
+
+    def __call__(self, summary: Summary) -> Summary:
+        """The same summary. Its parts must not be changed afterwards."""
+        summary.description = self._one(summary.description)
+        summary.forms, summary.sizes = self._dict(summary.forms), self._dict(summary.sizes)
+        summary.checksums = self._dict(summary.checksums)
+        summary.labels = {self._one(dim): self._dict(it) for dim, it in summary.labels.items()}
+        summary.tile = summary.tile._replace(extents=self._dict(summary.tile.extents))
+        return summary
+
+    def _one(self, value: T) -> T:
+        known: T = self._known.setdefault((type(value), value), value)
+        return known
+
+    def _dict(self, values: Mapping[str, T]) -> dict[str, T]:
+        if (known := self._known.get((dict, *values.items()))) is None:
+            known = {self._one(key): self._one(value) for key, value in values.items()}
+            self._known[dict, *known.items()] = known
+        return known
+
+
+def _coordinates(dataset: Dataset) -> set[str]:
+    paths = {each.path for each in dataset.variables}
+    owners = [(it.group, it.attrs) for it in dataset.variables]
+    owners += [(at, it.attrs) for at, it in dataset.groups.items()]
+    named = {
+        (group, attrs[key])
+        for group, attrs in owners
+        for key in NAMING_COORDINATES
+        if isinstance(attrs.get(key), str)
+    }
+    return {each.path for each in dataset.variables if each.name in (each.dims or ())} | {
+        resolve(word.rstrip(":"), group, paths).lstrip("/")
+        for group, text in named
+        for word in text.split()
+    }
+
+
+def _form(variable: Variable, dataset: Dataset, coding: Coding, coordinates: set[str]) -> Form:
+    attrs, enum, parent = variable.attrs, variable.storage.get("enum"), dataset.bounded_by(variable)
+    handed_down = {k: v for k, v in variable.handed_down.items() if same(attrs.get(k), v)}
+    return Form(
+        variable.dims or ("",) * len(variable.shape),
+        variable.shape,
+        coding,
+        tuple(sorted(enum.items())) if enum else None,
+        variable.path in coordinates,
+        parent.path if parent else None,
+        encode_attrs(_described(attrs, ATTRS)),
+        encode_attrs(handed_down) if handed_down and not coding.is_time else None,
+    )
+
+
+def _described(attrs: Mapping[str, Any], left_out: Collection[str]) -> dict[str, Any]:
+    return {key: value for key, value in without_places(attrs).items() if key not in left_out}
+
+
+def _checksum(variable: Variable, source: str) -> bytes:
+    """Equal only for equal values. Read by whole chunks, so those are part of it."""
+    chunks = variable.storage.get("chunks")
+    shape = tile_shape(variable.shape, variable.dtype.itemsize, chunks, _CHECKSUMMED_BYTES)
+    checksum = hashlib.sha256(repr(shape).encode())
+    for tile in tiles(variable.shape, shape):
+        checksum.update(read_tile(variable, tile, source).tobytes())
+    return checksum.digest()

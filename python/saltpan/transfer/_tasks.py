@@ -1,0 +1,185 @@
+"""Cutting an import into tasks, each of which is one transaction. No I/O.
+
+A task has some neighbouring files, and writes what they give in as few boxes as it can. So each
+file is opened once, and the pool gets whole rows, however narrow the model's tiles are.
+"""
+
+import json
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field, replace
+from itertools import groupby
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from saltpan._dataset import Dataset, Variable
+from saltpan.transfer._arrangement import Arrangement
+from saltpan.transfer._copying import tile_shape, tiles
+from saltpan.transfer._coverage import Box, Cover, Piece
+from saltpan.transfer._mosaic import inside, shape_of
+from saltpan.transfer._placing import Run
+
+_TASK_BYTES = (16 << 20, 128 << 20)
+_TASKS = 16
+"""Within those bounds, enough to keep a few processes busy until the end."""
+_TASK_FILES = 32
+_ROW_FILES = 256
+"""A row of narrow tiles stays in one task up to this many."""
+_NARROW_BYTES = 256 << 10
+_TASK_WRITES = 4096
+
+
+class Write(NamedTuple):
+    """One range of a task's transaction."""
+
+    path: str
+    box: Box
+    mosaic: int
+    """Which of the task's mosaics gives its values."""
+
+
+@dataclass
+class Task:
+    """All that a process needs to know to do one."""
+
+    first: int
+    """The number of its first file. Here files are numbered in the order of their places."""
+    files: list[str]
+    mosaics: list[tuple[Sequence[str], list[Piece]]] = field(default_factory=list)
+    """Joined dimensions, and the pieces along them."""
+    writes: list[Write] = field(default_factory=list)
+
+    def encode(self) -> bytes:
+        """As it is kept in the pool."""
+        fields = [self.first, self.files, self.mosaics, self.writes]
+        return json.dumps(fields, separators=(",", ":")).encode()
+
+    @classmethod
+    def decode(cls, text: bytes) -> "Task":
+        """The inverse of `encode`."""
+        first, files, mosaics, writes = json.loads(text)
+        return cls(
+            first,
+            files,
+            [
+                (dims, [Piece(n, tuple(Run(*run) for run in runs)) for n, runs in pieces])
+                for dims, pieces in mosaics
+            ],
+            [Write(path, tuple((a, b) for a, b in box), n) for path, box, n in writes],
+        )
+
+
+class _Place(NamedTuple):
+    """That of a file, by its largest variable. Files sort in the order of the dataset's bytes."""
+
+    cover: int
+    starts: tuple[int, ...]
+    is_narrow: bool
+    source: int
+
+    @property
+    def row(self) -> Any:
+        """Equal for the files that must be written together to make long runs."""
+        return (self.cover, self.starts[:-1]) if self.is_narrow else self.source
+
+
+def cut(arrangement: Arrangement, layout: Dataset) -> list[Task]:
+    """Tasks that write all that the files give of the variables in `layout`."""
+    variables = {each.path: each for each in layout.variables if each.nbytes}
+    covers = [
+        (cover, own)
+        for cover in arrangement.covers
+        if (own := [variables[path] for path in cover.paths if path in variables])
+    ]
+    places, sizes = _measure(arrangement, covers)
+    task_bytes = int(np.clip(sum(sizes.values()) / _TASKS, *_TASK_BYTES))
+    tasks: list[Task] = []
+    groups, numbers = np.full(len(arrangement.sources), -1, np.int32), dict[int, int]()
+    for files in _neighbours(places, sizes, task_bytes):
+        groups[files] = len(tasks)
+        tasks.append(Task(len(numbers), [arrangement.sources[each].source for each in files]))
+        numbers.update((each, at) for at, each in enumerate(files, len(numbers)))
+    for cover, own in covers:
+        pieces = defaultdict(list)
+        for piece in (each for each in cover.owned if each.source in numbers):
+            pieces[groups[piece.source]].append(piece._replace(source=numbers[piece.source]))
+        is_of_rows = len(cover.dims) > 1 and cover.dims[-1] == arrangement.dims[own[0].path][-1]
+        for group, boxes in cover.boxes_by_group(groups, fills_rows=is_of_rows).items():
+            task = tasks[group]
+            task.writes += [
+                Write(each.path, arrangement.whole_box(each.path, box), len(task.mosaics))
+                for each in own
+                for box in boxes
+            ]
+            task.mosaics.append((cover.dims, pieces[group]))
+    return [part for task in tasks for part in _parts(task, variables, task_bytes)]
+
+
+def write_bytes(write: Write, variable: Variable) -> int:
+    """The size of its box."""
+    return math.prod(shape_of(write.box)) * variable.dtype.itemsize
+
+
+def _measure(
+    arrangement: Arrangement, covers: Sequence[tuple[Cover, list[Variable]]]
+) -> tuple[list[_Place], dict[int, int]]:
+    """The place of each file that gives something, in order, and how many bytes it gives."""
+    best: dict[int, tuple[tuple[int, int], _Place]] = {}
+    sizes: defaultdict[int, int] = defaultdict(int)
+    for number, (cover, own) in enumerate(covers):
+        cells = math.prod(arrangement.axes[dim].length for dim in cover.dims)
+        cell_bytes = sum(each.nbytes for each in own) // cells
+        largest = max(own, key=lambda each: each.nbytes)
+        last = largest.axis(cover.dims[-1]) or 0 if cover.dims else 0
+        step_bytes = math.prod(largest.shape[last + 1 :]) * largest.dtype.itemsize
+        for piece in (it for it in cover.owned if not arrangement.sources[it.source].is_stored):
+            shape = shape_of(piece.box)
+            sizes[piece.source] += math.prod(shape) * cell_bytes
+            weight = len(shape), cell_bytes
+            if piece.source not in best or weight > best[piece.source][0]:
+                is_narrow = len(shape) > 1 and shape[-1] * step_bytes < _NARROW_BYTES
+                starts = tuple(run.start for run in piece.runs)
+                best[piece.source] = weight, _Place(number, starts, is_narrow, piece.source)
+    return sorted(place for _, place in best.values()), sizes
+
+
+def _neighbours(
+    places: Sequence[_Place], sizes: dict[int, int], task_bytes: int
+) -> Iterator[list[int]]:
+    files: list[int] = []
+    for _, together in groupby(places, lambda place: place.row):
+        row = [place.source for place in together]
+        for part in (row[at : at + _ROW_FILES] for at in range(0, len(row), _ROW_FILES)):
+            is_full = sum(sizes[each] for each in files) >= task_bytes
+            if files and (is_full or len(files) + len(part) > _TASK_FILES):
+                yield files
+                files = []
+            files += part
+    if files:
+        yield files
+
+
+def _parts(task: Task, variables: dict[str, Variable], task_bytes: int) -> Iterator[Task]:
+    """Large files are shared by several tasks, so that more processes can work on them."""
+    total = sum(write_bytes(each, variables[each.path]) for each in task.writes)
+    # Each part opens all the files again, which only pays if it has much to copy.
+    most = max(task_bytes, min(len(task.files) << 22, 4 * _TASK_BYTES[1]))
+    if total <= 2 * most and len(task.writes) <= _TASK_WRITES:
+        yield task
+        return
+    writes: list[Write] = []
+    size = 0
+    for write in task.writes:
+        variable, shape = variables[write.path], shape_of(write.box)
+        chunks = variable.storage.get("chunks")
+        for tile in tiles(shape, tile_shape(shape, variable.dtype.itemsize, chunks, most)):
+            part = write._replace(box=inside(write.box, tile))
+            added = write_bytes(part, variable)
+            if writes and (size + added > most * 3 // 2 or len(writes) == _TASK_WRITES):
+                yield replace(task, writes=writes)
+                writes, size = [], 0
+            writes.append(part)
+            size += added
+    yield replace(task, writes=writes)
