@@ -38,6 +38,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [returning-voters](returning-voters.md) | How does a voter come back, when its disk may be old? |
 | [batches](batches.md) | How do 1,000 parts appear at one version, if each log entry may do only so much? |
 | [teams](teams.md) | How do a job's ranks meet, and how does the job outlive its nodes with the same answer? |
+| [overtaken-reads](overtaken-reads.md) | What does a restarted job get when it reads, outside its steps, what they have changed? |
 | [failing-closed](failing-closed.md) | Which checks could be passed by making them slow, and who may read an old version? |
 | [user-shares](user-shares.md) | How does one user leave enough for the others? |
 | [ending-connections](ending-connections.md) | How does a connection end, when its program is hostile? |
@@ -94,6 +95,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [open-compaction](open-compaction.md) | What keeps a transaction that overwrites itself from filling the flash? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [huge-pages](huge-pages.md) | How do views get huge pages, few mappings and plain memory's rate, with blocks of 1 MiB? |
+| [granted-growth](granted-growth.md) | How do writers start on a full cache without racing the governor? |
 | [real-machines](real-machines.md) | What killed jobs under Slurm's limits, `hidepid` and strict overcommit? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
