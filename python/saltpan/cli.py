@@ -13,12 +13,14 @@ import sys
 import threading
 import time
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, InvalidStateError, ProcessPoolExecutor
+from functools import partial
 from typing import Any, NoReturn
 
 import saltpan
 from saltpan import housekeeping
+from saltpan._crew import NoLeader
 from saltpan._memory import process_limit_bytes
 from saltpan.account import format_bytes
 
@@ -130,6 +132,29 @@ def _parser() -> argparse.ArgumentParser:
     save.add_argument(
         "--split", metavar="DIM=STEPS", type=_split, help="a numbered file for each so many steps"
     )
+    save.add_argument("--format", choices=("netcdf4", "classic", "zarr"), help="in place of that")
+    save.add_argument(
+        "--variables",
+        metavar="A,B",
+        type=lambda text: text.split(","),
+        action="extend",
+        help="only these, with their coordinates",
+    )
+    save.add_argument(
+        "--range",
+        metavar="DIM=START:STOP[:STEP]",
+        type=partial(_by_dimension, _slice, "time=0:12"),
+        action="extend",
+        help="only these positions, from 0 and without STOP; give several with commas",
+    )
+    save.add_argument(
+        "--chunks",
+        metavar="DIM=LENGTH",
+        type=partial(_by_dimension, int, "time=1,depth=10"),
+        action="extend",
+        help="a chunk's lengths, with commas; it is whole along other dimensions",
+    )
+    save.add_argument("--compress", metavar="LEVEL", type=int, help="from 0, for none, to 9")
     save.add_argument("--overwrite", action="store_true", help="replace FILE if it exists")
     cut = commands.add_parser("truncate", description="Keep only the first rows, or steps.")
     cut.add_argument("name", metavar="NAME", help="an array, or with --along a dataset")
@@ -139,6 +164,16 @@ def _parser() -> argparse.ArgumentParser:
     backup.add_argument("name", metavar="NAME", help="the arrays under this name; / for all")
     backup.add_argument("dir", metavar="DIR", help="a new folder")
     backup.add_argument("--snapshot", help="copy this named snapshot, not the newest version")
+    backup.add_argument(
+        "--since", metavar="DIR", help="share this earlier backup's files of unchanged arrays"
+    )
+    for command in (save, backup):
+        command.add_argument("--jobs", type=int, help="how many threads; by default one a core")
+        command.add_argument(
+            "--helper",
+            action=argparse.BooleanOptionalAction,
+            help="only work for the same command elsewhere; under srun, all tasks but the first",
+        )
     restore = commands.add_parser("restore", description="Bring arrays back, all at once.")
     restore.add_argument("name", metavar="NAME", nargs="?", default="/", help="only those under it")
     source = restore.add_mutually_exclusive_group(required=True)
@@ -153,7 +188,7 @@ def _parser() -> argparse.ArgumentParser:
     )
     for command in commands.choices.values():
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
-    for command in (load, save, backup, restore):
+    for command in (load, restore):
         command.add_argument("--jobs", type=int, default=4, help="how many parts to copy at once")
     for command in (load, save):
         command.add_argument(
@@ -177,6 +212,33 @@ def _pair(text: str) -> tuple[str, str]:
     if not (name and value):
         raise argparse.ArgumentTypeError(f"expected a name, `=` and a value, not {text!r}")
     return name, value
+
+
+def _by_dimension(parse: Callable[[str], Any], example: str, text: str) -> list[tuple[str, Any]]:
+    with contextlib.suppress(TypeError, ValueError):
+        return [(dim, parse(value)) for dim, value in (it.rsplit("=", 1) for it in text.split(","))]
+    raise argparse.ArgumentTypeError(f"expected something like {example}, not {text!r}")
+
+
+def _slice(text: str) -> slice:
+    if ":" not in text:
+        return slice(int(text), int(text) + 1 or None)
+    return slice(*(int(each) if each else None for each in text.split(":")))
+
+
+def _once_each(flag: str, pairs: list[tuple[str, Any]] | None) -> dict[str, Any] | None:
+    if pairs and len(dict(pairs)) < len(pairs):
+        raise ValueError(f"`{flag}` names a dimension twice; leave one out")
+    return dict(pairs) if pairs else None
+
+
+def _lead_or_help(run: Callable[..., list[str]], helper: bool | None) -> list[str] | None:
+    """None if it has helped. A task of `srun` that meets no leader has work of its own."""
+    if helper or (helper is None and os.environ.get("SLURM_PROCID", "0") != "0"):
+        with contextlib.suppress(*([] if helper else [NoLeader])):
+            run(helper=True)
+            return None
+    return run()
 
 
 def _attr(text: str) -> tuple[str, str, Any]:
@@ -249,25 +311,18 @@ def _useful_processes(files: Sequence[str]) -> int:
     return min(useful, process_limit_bytes() // each_bytes)
 
 
-def _mapping(pairs: Sequence[tuple[str, str]], flag: str) -> dict[str, str]:
-    for name, value in pairs:
-        if dict(pairs)[name] != value:
-            raise ValueError(f"`{flag}` gives {name} two values; leave one out")
-    return dict(pairs)
-
-
 def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
     files = [each for pattern in args.files for each in _matching(pattern)]
     options = {flag: getattr(args, flag) for flag in _OF_ANY_IMPORT}
-    options["rename"] = _mapping(args.rename, "--rename")
+    options["rename"] = _once_each("--rename", args.rename)
     options["attrs"] = {variable: {} for variable, _, _ in args.attr}
     for variable, name, value in args.attr:
         if options["attrs"][variable].setdefault(name, value) != value:
             raise ValueError(f"`--attr` gives {variable}:{name} two values; leave one out")
     joining = {flag: getattr(args, flag) for flag in _OF_A_JOIN}
-    joining["from_name"] = _mapping(args.from_name, "--from-name")
+    joining["from_name"] = _once_each("--from-name", args.from_name)
     if len(files) > 1 or any(joining.values()) or args.start is not None:
         options |= joining | {"start": args.start, "helper": args.helper}
         with contextlib.ExitStack() as stack:
@@ -292,9 +347,22 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
 def _export(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
-    flags = ("snapshot", "split", "overwrite", "jobs", "progress")
+    flags = (
+        "snapshot",
+        "format",
+        "variables",
+        "compress",
+        "split",
+        "overwrite",
+        "jobs",
+        "progress",
+    )
     options = {flag: getattr(args, flag) for flag in flags}
-    names = transfer.export_dataset(pool, args.name, args.file, **options)
+    options["ranges"] = _once_each("--range", args.range)
+    options["chunks"] = _once_each("--chunks", args.chunks)
+    run = partial(transfer.export_dataset, pool, args.name, args.file, **options)
+    if (names := _lead_or_help(run, args.helper)) is None:
+        return "helped"
     return f"exported {_count(names)} to {'files numbered after ' * bool(args.split)}{args.file}"
 
 
@@ -304,7 +372,10 @@ def _truncate(pool: saltpan.Pool, args: argparse.Namespace) -> str:
 
 
 def _backup(pool: saltpan.Pool, args: argparse.Namespace) -> str:
-    names = housekeeping.back_up(pool, args.name, args.dir, snapshot=args.snapshot, jobs=args.jobs)
+    options = {flag: getattr(args, flag) for flag in ("snapshot", "since", "jobs")}
+    run = partial(housekeeping.back_up, pool, args.name, args.dir, **options)
+    if (names := _lead_or_help(run, args.helper)) is None:
+        return "helped"
     return f"backed up {_count(names)} to {args.dir}"
 
 

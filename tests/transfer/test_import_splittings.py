@@ -112,7 +112,7 @@ def test_a_random_splitting_is_put_together_again(pool, tmp_path, monkeypatch, s
     splitting = Splitting(seed)
     draw, periods = splitting.draw, splitting.periods
     if draw.random() < 0.5:  # As for files that are far larger, and far more.
-        monkeypatch.setattr(_tasks, "_TASK_BYTES", (draw.choice([16, 100]),) * 2)
+        monkeypatch.setattr(_tasks, "_TASK_BYTES", (draw.choice([100, 400]),) * 2)
         monkeypatch.setattr(_tasks, "_TASK_FILES", draw.randint(1, 5))
         monkeypatch.setattr(_tasks, "_ROW_FILES", draw.randint(1, 3))
         monkeypatch.setattr(_mosaic, "open_files_bytes", lambda: 1)

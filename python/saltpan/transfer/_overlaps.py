@@ -3,7 +3,7 @@
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
-from itertools import chain
+from itertools import chain, takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -205,14 +205,19 @@ def _check_each_adds_something(arrangement: Arrangement) -> None:
     useful = {piece.source for cover in arrangement.covers for piece in cover.owned}
     sources, axis = arrangement.sources, arrangement.axes[lead]
     others = [each for each in arrangement.axes.values() if each is not axis]
+
+    def having(step: int) -> Iterator[int]:
+        return (
+            n for n, runs in enumerate(axis.runs) if any(a <= step < b for a, b, _ in runs or ())
+        )
+
     for number, source in enumerate(sources):
         runs = [run for run in axis.runs[number] or () if run.start < run.stop]
-        for earlier, other in enumerate(sources[:number]) if runs and number not in useful else ():
-            if other.is_stored:
-                is_same_place = max(run.stop for run in runs) <= other.sizes[lead]
-            else:
-                is_same_place = all(it.runs[earlier] == it.runs[number] for it in others) and any(
-                    start <= runs[0].start < stop for start, stop, _ in axis.runs[earlier] or ()
-                )
-            if is_same_place and other.forms.keys() >= source.forms.keys():
-                raise repeat_error(source.source, axis.show(runs[0].start, sources), other.source)
+        if number in useful or not runs:
+            continue
+        for earlier in takewhile(number.__gt__, having(runs[-1].stop - 1)):
+            is_alike = all(each.runs[earlier] == each.runs[number] for each in others)
+            other = sources[earlier]
+            if (is_alike or other.is_stored) and other.forms.keys() >= source.forms.keys():
+                step, first = runs[0].start, sources[next(having(runs[0].start))]
+                raise repeat_error(source.source, axis.show(step, sources), first.source)
