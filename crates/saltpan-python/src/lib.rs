@@ -9,6 +9,7 @@ mod catalog;
 mod connection;
 mod export;
 mod legacy;
+mod room;
 mod scope;
 mod subscript;
 mod team;
@@ -41,6 +42,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<catalog::Listing>()?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<export::ClassicFile>()?;
+    module.add_class::<room::Room>()?;
     module.add_class::<scope::Scope>()?;
     module.add_class::<team::Team>()?;
     module.add_class::<transaction::Transaction>()?;
@@ -50,6 +52,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
     module.add_function(wrap_pyfunction!(export::deflate, module)?)?;
     module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;
+    module.add_function(wrap_pyfunction!(room::compressed_bytes, module)?)?;
+    module.add_function(wrap_pyfunction!(room::room, module)?)?;
     module.add_function(wrap_pyfunction!(team::set_repeatable, module)?)?;
     module.add_function(wrap_pyfunction!(team::admit_length_read, module)?)?;
     module.add_function(wrap_pyfunction!(team::admit_key_read, module)?)?;
