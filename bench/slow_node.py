@@ -24,7 +24,13 @@ import saltpan
 
 WARM_UP_S = 3
 SETTLED_AFTER_S = 5
-COUNTERS = ["data_sent_bytes", "echo_sent_bytes", "slowness_trials", "slow_peers_found", "times_named_slow"]
+COUNTERS = [
+    "data_sent_bytes",
+    "echo_sent_bytes",
+    "slowness_trials",
+    "slow_peers_found",
+    "times_named_slow",
+]
 
 
 def rank(number: int, socket: str, options: argparse.Namespace, barrier, ends) -> None:

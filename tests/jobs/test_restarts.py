@@ -78,6 +78,31 @@ def test_a_job_outlives_the_leader_and_the_node_of_rank_0(start_pool, tmp_path):
     assert f"after 1 step: nodes 0, {max(dead)} were lost" in text
 
 
+def test_a_node_that_is_back_soon_after_a_crash_gets_its_ranks_again(start_pool, tmp_path):
+    code = """
+        last = None
+        for step in team.steps(10**6):
+            nodes = len(set(team.allgather(pool.node)))
+            if team.rank == 0 and nodes != last:
+                print(last := nodes)
+            if Path(sys.argv[1]).exists():
+                step.finish()
+            time.sleep(0.05)
+    """
+    stand_ins = start_pool(4)
+    with launched(stand_ins, 4, [*python(code), tmp_path / "end"]) as job:
+        assert job.hear() == "4"
+        killed = time.monotonic()
+        stand_ins.kill(2 if stand_ins.leader() == 3 else 3)
+        assert job.hear() == "3"
+        stand_ins.up()
+        if time.monotonic() - killed > 4.5:
+            pytest.skip("this machine is too crowded to bring a node back in time")
+        assert job.hear() == "4"
+        (tmp_path / "end").touch()
+        job.finish()
+
+
 def test_a_frozen_node_is_lost_to_the_job(start_pool, tmp_path):
     stand_ins = start_pool(5)
     with launched(stand_ins, 3, [*python(COUNTING), tmp_path / "go"]) as job:
@@ -179,6 +204,18 @@ def test_restarts_are_bounded_and_a_job_without_steps_has_none(start_pool, tmp_p
             1,
             "saltpan: node 1 was lost, and a job that has begun no step is not restarted",
         )
+
+
+def test_a_job_that_is_said_to_use_steps_is_restarted_before_its_first(start_pool, tmp_path):
+    stand_ins = start_pool(4)
+    code = "\n    print('started'); wait_for(sys.argv[1]); team.barrier()" + COUNTING
+    with launched(stand_ins, 2, [*python(code), tmp_path / "go"], "--uses-steps") as job:
+        assert [job.hear(), job.hear()] == ["started"] * 2
+        stand_ins.kill(1)
+        assert [job.hear(), job.hear()] == ["started"] * 2
+        (tmp_path / "go").touch()
+        job.finish()
+    assert stand_ins.connect().open("counts")[:].tolist() == [4] * 2
 
 
 @pytest.mark.skipif(not isolating_command(), reason="needs network namespaces and nftables")

@@ -12,7 +12,9 @@ mod exit;
 pub(crate) mod guard;
 mod overtaking;
 pub mod record;
+mod seat;
 mod steps;
+mod table;
 
 use std::sync::{Mutex, MutexGuard, TryLockError};
 
@@ -55,7 +57,7 @@ impl Team {
         let Origin { rank, team, keeping } = Origin::of_this_process()?;
         let size = team.size;
         let mut channel = Channel::join(pool.filter(|_| !keeping.has_launcher()), team, rank)?;
-        guard::note_team(channel.session());
+        guard::note_team(channel.seat());
         let steps = Steps::new(&mut channel, keeping).map_err(guard::report)?;
         let team = Self { rank, size, pid: std::process::id(), calls: (channel, steps).into() };
         Ok(joined.insert(Box::leak(Box::new(team))))
@@ -125,6 +127,13 @@ impl Team {
         let (channel, steps) = &mut *self.calls()?;
         steps.leave_loop(channel);
         Ok(())
+    }
+
+    /// For an interactive program, after [`Self::leave_loop`]: lets a team of one go on with other loops.
+    /// True if it had aborted a step, and may now go on.
+    pub fn drop_loop(&self) -> Result<bool> {
+        let (channel, steps) = &mut *self.calls()?;
+        Ok(steps.drop_loop(channel))
     }
 
     /// The value that a key of this rank's state has, if any.
