@@ -1,10 +1,10 @@
 """What repair and drains move, how fast, and what they cost a program's small commits and reads.
 
-    python bench/repair.py [--nodes 10] [--mib 2048] [--fault kill|drain] [--load] [--link MBIT_PER_S]
+    python bench/repair.py [--nodes 10] [--mib 2048] [--fault kill|drain] [--load] [--link MBIT/S]
 
 Prints one line of JSON. Every answer is checked, and at the end all the data.
-With `--link`, which takes root, `of_wire` is the rate as a share of what the links allow: a drain has
-the node's own, and a repair has all the others' for as many shards as it must read.
+With `--link`, which takes root, `of_wire` is the rate as a share of what the links allow:
+a drain has the node's own, and a repair has all the others' for as many shards as it must read.
 """
 
 import argparse

@@ -26,7 +26,8 @@ A command that is larger than the window waits until it is empty, and then goes 
 The round trip leaves out the time in which entries are applied. Otherwise two busy callers would lengthen each other's windows without end.
 With entries of 1 ms and a round trip of 300 ms, a caller now gets 300 entries in each, against 15 (`a_window_is_as_long_as_a_slow_round_trip_and_grows_no_further`).
 
-**The cycle.** Setting it up takes six commands of root, one after another, and its first waiter gives up after 20 s, or after 8 s without an answer. At 5 to 8 s a command, that waiter was probably gone before the cycle closed.
+**The cycle.** Setting it up takes six commands of root, one after another, and its first waiter gives up after 30 s, or after 8 s without an answer. At 5 to 8 s a command, that waiter was probably gone before the cycle closed.
+Detection reads only the replicated locks, and has no timer.
 The record has no times for the steps, so this is not proven. `tests/faults/test_deadlock_across_leaders.py` closes the same cycle after a change of leader, and gets `Deadlock`.
 
 **What remains.** With the change, on two cores that were so crowded that a bare `fdatasync` stalled for seconds, the leader's queue stayed short but round trips passed half a second. The slowest update took 8.9 s.

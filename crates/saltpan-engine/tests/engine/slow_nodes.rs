@@ -93,6 +93,7 @@ fn named(nodes: &[Node]) -> Vec<usize> {
 enum Harm {
     Link { mbit_per_s: u64 },
     LostPackets,
+    ResentPackets { percent: u64 },
     Stutter { stopped_ms: u64 },
     Disk { latency_ms: u64 },
 }
@@ -117,6 +118,7 @@ impl Harm {
                 Self::Disk { latency_ms } => {
                     pool.disks[slow].set_latency_ms(latency_ms..latency_ms + 1)
                 }
+                Self::ResentPackets { percent } => network.set_lossy_link(&address(slow), percent),
                 Self::Stutter { stopped_ms } => loop {
                     host.stutter(Duration::from_millis(stopped_ms), Duration::from_millis(10))
                         .await;
@@ -131,6 +133,7 @@ impl Harm {
         };
         network.set_narrow_link(&address(slow), None);
         network.set_conditions_at(&address(slow), None);
+        network.set_lossy_link(&address(slow), 0);
         if let Self::Disk { .. } = self {
             pool.disks[slow].set_latency_ms(0..2);
         }
@@ -185,7 +188,11 @@ fn a_node_that_stutters_is_named_and_avoided_until_it_recovers() {
 /// The job never rests, since a mild fault is named only if it keeps peers waiting for much of the time.
 #[test]
 fn a_mild_fault_is_named_and_avoided_until_it_passes() {
-    for harm in [Harm::Stutter { stopped_ms: 40 }, Harm::Disk { latency_ms: 30 }] {
+    for harm in [
+        Harm::ResentPackets { percent: 3 },
+        Harm::Stutter { stopped_ms: 40 },
+        Harm::Disk { latency_ms: 30 },
+    ] {
         World::run(0, async |world| {
             let (pool, nodes) = found(world, 8).await;
             let mut job = Job::start(&nodes, 7).await;

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{FakeHost, SeededRng, World};
-use crate::{Handler, Lane, Message, Network, Platform, Service, Unreachable};
+use crate::{Handler, Lane, Message, Network, Packets, Platform, Service, Unreachable};
 
 /// How long a peer may show no sign of life before calls to it fail.
 const SILENCE_LIMIT: Duration = Duration::from_secs(2);
@@ -20,6 +20,8 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(2);
 const RECHECK: Duration = Duration::from_millis(200);
 /// What a lost packet costs its connection.
 const STALL_MS: Range<u64> = 200..1000;
+/// What one costs that is missed at once, and sent again without a timeout.
+const RESEND_TIME: Duration = Duration::from_millis(5);
 /// How long a request may linger in some buffer after its caller gave up.
 const LINGER_MS: Range<u64> = 0..30_000;
 /// How much of a message a narrow link carries before it turns to the next.
@@ -59,6 +61,10 @@ struct Wires {
     undiallable: BTreeSet<String>,
     /// The bytes a second of each narrow link, and when it will have carried all that it has been given.
     narrow_links: BTreeMap<String, (u64, Instant)>,
+    /// The percentage of packets that is lost on the way to each of these.
+    lossy_links: BTreeMap<String, u64>,
+    /// By sender and receiver. They are counted only while some link is lossy.
+    packets: BTreeMap<(String, String), Packets>,
     conditions: Conditions,
     conditions_at: BTreeMap<String, Conditions>,
     bytes_per_s_to: BTreeMap<String, u64>,
@@ -159,6 +165,25 @@ impl FakeNetwork {
             sleep_until(crossed_at).await;
             left -= bytes;
         }
+    }
+
+    /// Loses this share of the packets of requests to `address`, each of which is soon sent again.
+    pub fn set_lossy_link(&self, address: &str, percent: u64) {
+        let links = &mut self.wires.lock().lossy_links;
+        links.insert(address.into(), percent);
+        links.retain(|_, percent| *percent > 0);
+    }
+
+    /// The time that it takes to send the lost packets of a message again, if there are any.
+    fn lose_packets(&self, [from, to]: [&str; 2], message: &Message) -> Option<Duration> {
+        let mut wires = self.wires.lock();
+        wires.lossy_links.first_key_value()?;
+        let percent = wires.lossy_links.get(to).copied().filter(|_| from != to).unwrap_or(0);
+        let sent = (message.head.len() + message.body.len()).div_ceil(PACKET_BYTES) as u64;
+        let lost = (0..sent).filter(|_| self.rng.percent(percent)).count() as u64;
+        let total = wires.packets.entry((from.into(), to.into())).or_default();
+        *total = [*total, Packets { sent, lost }].into_iter().sum();
+        (lost > 0).then(|| RESEND_TIME * lost as u32)
     }
 
     fn is_turned_away(&self, from: &str, to: &str) -> bool {
@@ -287,7 +312,11 @@ impl Parcel {
         if let Some(time) = network.time_on_wire(&self.to.address, &self.message) {
             sleep(time).await;
         }
-        network.cross_narrow_link([&self.from.address, &self.to.address], &self.message).await;
+        let ends = [&*self.from.address, &self.to.address];
+        if let Some(time) = network.lose_packets(ends, &self.message) {
+            sleep(time).await;
+        }
+        network.cross_narrow_link(ends, &self.message).await;
         let patience = SILENCE_LIMIT.saturating_sub(sent.elapsed());
         if network.await_way(&self.from, &self.to, patience).await {
             return self.deliver(Some(behind));
