@@ -3,6 +3,7 @@
 import queue
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 import saltpan
@@ -17,7 +18,7 @@ def test_a_cycle_through_a_batch_that_closes_under_a_new_leader_raises_deadlock(
 
     def take(row: int, batch: saltpan.Batch | None = None) -> None:
         with pool.transaction(array.update(row), timeout=120, batch=batch).copying() as txn:
-            txn.write_from(b"1")
+            txn.write_from(np.ones(1, "u1"))
 
     def open_batch_and_wait() -> None:
         with pool.batch() as batch:
@@ -32,4 +33,4 @@ def test_a_cycle_through_a_batch_that_closes_under_a_new_leader_raises_deadlock(
         with pytest.raises(saltpan.Deadlock):
             take(1)
     waiter.result()
-    assert array[:].tobytes() == b"11"
+    assert array[:].tolist() == [[1], [1]]

@@ -434,6 +434,11 @@ impl Network for Endpoint {
         self.await_reply(&peer, replied).await.ok_or(Unreachable::Lost)
     }
 
+    fn packets_to(&self, to: &str) -> Packets {
+        let ends = (self.port.address.clone(), to.to_owned());
+        self.network.wires.lock().packets.get(&ends).copied().unwrap_or_default()
+    }
+
     async fn can_dial(&self, to: &str) -> bool {
         let (network, own) = (&self.network, &*self.port);
         let Some(peer) = self.find(to) else { return false };

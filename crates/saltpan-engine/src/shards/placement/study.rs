@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use itertools::Itertools;
-use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Member, Membership, NodeState};
+use saltpan_proto::{Layout, NodeId};
 
 use super::tests::pool;
 use super::{Candidates, Load, Rings};
@@ -20,6 +20,7 @@ const SHARDS_REPAIRED: u64 = 15_000;
 
 struct Study {
     nodes: u32,
+    width: usize,
     membership: Membership,
     rings: Rings,
 }
@@ -27,7 +28,7 @@ struct Study {
 impl Study {
     fn new(nodes: u32, domains: u32, down: &[u32]) -> Self {
         let membership = pool(nodes, domains, down);
-        Self { nodes, rings: Rings::of(&membership), membership }
+        Self { nodes, width: WIDTH, rings: Rings::of(&membership), membership }
     }
 
     /// Nobody's load is known.
@@ -46,9 +47,10 @@ impl Study {
     /// 1,000 writers, dealt round the nodes, each with four extents.
     fn busiest_over_mean(&self) -> f64 {
         let writes = (0..4000).map(|extent| (NodeId(extent / 4 % self.nodes), extent.into()));
-        let shards =
-            writes.flat_map(|(node, random)| self.place(&[None; WIDTH], node, random)).counts();
-        *shards.values().max().unwrap() as f64 * f64::from(self.nodes) / (4000 * WIDTH) as f64
+        let shards = writes
+            .flat_map(|(node, random)| self.place(&vec![None; self.width], node, random))
+            .counts();
+        *shards.values().max().unwrap() as f64 * f64::from(self.nodes) / (4000 * self.width) as f64
     }
 
     /// A storm in which each node keeps three stripes in flight, and each domain is a machine whose link
@@ -195,7 +197,8 @@ impl Study {
             settled.push(set);
         }
         let writes = (0..self.nodes).map(NodeId).filter(is_up).cartesian_product(0..super::RINGS);
-        settled.extend(writes.map(|(writer, turn)| self.place(&[None; WIDTH], writer, turn)));
+        settled
+            .extend(writes.map(|(writer, turn)| self.place(&vec![None; self.width], writer, turn)));
         settled.into_iter().map(|set| set.into_iter().sorted().collect()).collect()
     }
 }
@@ -236,5 +239,29 @@ fn maintenance_does_not_add_to_the_triples_that_lose_data() {
             sets.len()
         );
         assert!(last < 1.1 * first && most <= 7);
+    }
+}
+
+#[test]
+fn wide_stripes_are_spread_evenly_and_lose_data_far_less_often_after_maintenance_too() {
+    for domains in [15, 16, 20, 512] {
+        // At most this percentage of the ways in which five nodes can die destroys data.
+        let [narrow, wide] = [Layout { data: 6, spare: 2 }, Layout::WIDE].map(|layout| {
+            let mut study = Study { width: layout.width(), ..Study::new(512, domains, &[]) };
+            assert!(study.rings.suits_wide_stripes() && study.busiest_over_mean() <= 1.25);
+            let mut sets = study.settle(BTreeSet::new());
+            for (node, state) in [(3, NodeState::Down), (200, NodeState::Drained)] {
+                for state in [state, NodeState::Up] {
+                    study.membership.members.get_mut(&NodeId(node)).unwrap().state = state;
+                    sets = study.settle(sets);
+                }
+            }
+            let losses = usize::from(layout.spare) + 1;
+            let fatal = sets.iter().flat_map(|set| set.iter().combinations(losses)).unique();
+            let chance: f64 = (0..losses).map(|at| (5 - at) as f64 / (512 - at) as f64).product();
+            100.0 * chance * fatal.count() as f64
+        });
+        println!("512 nodes in {domains} domains: {narrow:.3}% with 6+2, {wide:.3}% with 12+3");
+        assert!(wide < narrow / 15.0);
     }
 }
