@@ -26,4 +26,21 @@
 | `ncdump -h` of 60 TB, ms | 32 to 37 | 40 to 59 | 100 |
 
 The kernel reads 128 KiB ahead on FUSE, and only root can raise that. A copy call of that size fetches frames and caches no block, which is why the mount reads ahead itself.
-A first pass still copies each byte three times, and waits for the mount every 128 KiB. Pushing chunks into the kernel's cache with `FUSE_NOTIFY_STORE` would end those waits, and has not been tried.
+A first pass still copies each byte three times, and waits for the mount every 128 KiB.
+
+## Pushing chunks into the kernel's cache
+
+[mount-store.patch](mount-store.patch) sends what is read ahead with `FUSE_NOTIFY_STORE`, and leaves out each chunk's first page, so that the request for it shows where the reader is.
+Requests for 415 MB fell from 1,586 to 125. On an idle machine of 32 cores, in turn, three runs:
+
+| | As it is, 4 GiB nodes | Pushing | As it is, 1 GiB nodes | Pushing |
+|---|--:|--:|--:|--:|
+| Cold, GB/s | 0.53 to 0.95 | 1.06 to 1.21 | 0.92 to 1.17 | 0.98 to 1.03 |
+| In the node's cache, GB/s | 1.43 to 1.59 | 1.62 to 1.89 | 1.36 to 1.68 | 1.11 to 1.25 |
+| Straight after that, GB/s | 4.4 to 4.8 | 5.6 to 6.1 | 4.5 to 4.9 | 0.67 to 0.71 |
+| `cdo timmean`, s; a local file takes 0.48 to 0.72 | 1.40 to 1.57 | 1.35 to 1.61 | 1.53 to 1.94 | 1.71 to 1.80 |
+| Again | 0.97 to 1.12 | 0.96 to 1.03 | 0.91 to 1.08 | 2.43 to 2.57 |
+
+It was not taken. Pushed pages are charged to the mount's cgroup, and not to the reader's. Under a cap they are evicted while the first pages stay, so that nothing shows where a second reader is.
+CDO gained nothing. Its second run, which asks the mount for no bytes, takes 1.5 to 2 times a local file's in this benchmark, so no way of serving reads can reach the aim of 1.2.
+That cause was not found: on the crowded machine, with 415 MB and no time coordinate, the same ratio was 1.0 to 1.3.

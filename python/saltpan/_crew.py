@@ -104,8 +104,6 @@ class Crew:
                 is_over.set()
 
         count = max(1, min(self.jobs, work.most_threads, len(work.tasks)))
-        if count == 1:
-            return serve()
         with ThreadPoolExecutor(count) as threads:
             try:
                 for future in [threads.submit(serve) for _ in range(count)]:

@@ -6,11 +6,13 @@ The old ones are deleted last, once the new ones and their names are synced.
 import contextlib
 import ctypes
 import errno
+import itertools
 import os
 import shutil
 import stat
 import tempfile
 from collections.abc import Callable, Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 _AT_FDCWD, _RENAME_NOREPLACE, _RENAME_EXCHANGE = -100, 1, 2
@@ -131,8 +133,10 @@ def _copy_access(model: Path, file: Path) -> None:
 
 
 def _sync_tree(path: Path) -> None:
-    for each in path.iterdir() if path.is_dir() else ():
-        _sync_tree(each)
+    inner = path.rglob("*")
+    with ThreadPoolExecutor() as threads:
+        while [*threads.map(_sync, itertools.islice(inner, 1024))]:
+            pass
     _sync(path)
 
 

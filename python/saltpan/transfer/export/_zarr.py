@@ -34,6 +34,14 @@ def write(stores: Mapping[Path, Dataset], copier: Copier, scratch: Path) -> None
             zarr.consolidate_metadata(path)
 
 
+class _OneThreadLoop(asyncio.SelectorEventLoop):
+    """It starts no thread for a codec. Python starts those of all executors under one lock."""
+
+    def run_in_executor(self, executor: Any, func: Any, *args: Any) -> Any:  # type: ignore[override]
+        (future := self.create_future()).set_result(func(*args))
+        return future
+
+
 class _Target:
     """An array that each thread writes in an event loop of its own. Zarr's has a single core."""
 
@@ -42,7 +50,21 @@ class _Target:
         self.chunks, self.shards = array.chunks, array.shards
 
     def __setitem__(self, tile: Any, values: Any) -> None:
-        asyncio.run(self._array.setitem(tile, values))
+        array = self._array
+        if not self._may_have_empty_chunk(values):
+            # Zarr's own search for them holds the GIL, and takes longer than compressing.
+            array = zarr.AsyncArray(array.metadata, array.store_path, {"write_empty_chunks": True})
+        with asyncio.Runner(loop_factory=_OneThreadLoop) as loop:
+            loop.run(array.setitem(tile, values))
+
+    def _may_have_empty_chunk(self, values: Any) -> bool:
+        fill = self._array.metadata.fill_value
+        if values.dtype.kind not in "iuf" or fill is None:
+            return True
+        is_empty = np.isnan(values) if np.isnan(fill) else values == fill
+        for axis, chunk in reversed([*enumerate(self.chunks)]):
+            is_empty = np.logical_and.reduceat(is_empty, range(0, values.shape[axis], chunk), axis)
+        return bool(is_empty.any())
 
 
 class _NewStore(LocalStore):
