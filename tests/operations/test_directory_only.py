@@ -1,5 +1,8 @@
 """Nodes that only keep the directory."""
 
+import re
+import sys
+
 import pytest
 
 from standins import MIB, noise, wait_until
@@ -26,3 +29,9 @@ def test_a_drained_node_can_come_back_to_vote_and_do_nothing_else(start_pool):
     assert (array[:] == data[::-1]).all()
     with pytest.raises(ValueError, match="only keeps the directory"):
         stand_ins.connect(5).open("a")[0]
+
+    (row,) = (it for it in stand_ins.command("status").stdout.splitlines() if "-only" in it)
+    assert row.split()[0] == "5"
+    rank = "import saltpan; pool = saltpan.connect(); pool.open('a')[0]; print('on', pool.node)"
+    printed = stand_ins.command("run", "--ranks", 10, "--", sys.executable, "-c", rank).stdout
+    assert sorted(re.findall(r"on (\d)", printed)) == sorted("01234" * 2)

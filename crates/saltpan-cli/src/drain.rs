@@ -258,6 +258,7 @@ mod tests {
     fn look(others_up: u32, capacity_bytes: u64, last_held_bytes: u64) -> Result<Progress> {
         let counters = [("ready".into(), 1), ("flash_capacity_bytes".into(), capacity_bytes)];
         let nodes = (0..=others_up).map(|id| NodeStatus {
+            is_directory_only: false,
             id: NodeId(id),
             state: if id == 0 { NodeState::Draining } else { NodeState::Up },
             address: String::new(),

@@ -3,7 +3,7 @@
 use std::io;
 
 use saltpan_directory::Frozen;
-use saltpan_proto::{NodeId, PoolId, codec};
+use saltpan_proto::{NodeId, PoolId};
 use saltpan_runtime::Disk;
 use serde::Deserialize;
 
@@ -74,7 +74,7 @@ pub async fn write(
     watermark: &Watermark,
     log: Option<Log<'_>>,
 ) -> io::Result<()> {
-    watermark::save(disk, pool, 1, codec::encode(&watermark.0)).await?;
+    watermark::EncodedView::of(&watermark.0).save(disk, pool, 1).await?;
     let Some(Log { point, directory, term, intact }) = log else { return Ok(()) };
     let snapshot = RaftSnapshot::new(point.position, point.voter_set.clone(), directory);
     let mut contents = Contents::starting_at(snapshot);

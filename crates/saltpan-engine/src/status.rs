@@ -40,7 +40,8 @@ pub(crate) async fn gather(node: &Node) -> PoolStatus {
     let nodes = membership.members.iter().map(|(&id, member)| async move {
         let report = timeout(REPORT_WITHIN, peer::report(node, id)).await.ok().flatten();
         let (address, domain) = (member.address.clone(), member.domain.clone());
-        NodeStatus { id, state: member.state, address, domain, report }
+        let (state, is_directory_only) = (member.state, member.is_directory_only());
+        NodeStatus { id, state, address, domain, is_directory_only, report }
     });
     PoolStatus {
         directory: directory.map_err(|error| error.to_string()),

@@ -204,6 +204,11 @@ impl Config {
         self.listen.as_ref().unwrap_or(&self.address)
     }
 
+    /// Whether programs may run on it, which they may not if it only keeps the directory.
+    pub fn runs_programs(&self) -> bool {
+        self.directory_only != Some(true)
+    }
+
     pub(crate) fn data_threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(2, usize::from);
         let by_memory = (self.memory.0 / MEMORY_PER_THREAD.0) as usize;

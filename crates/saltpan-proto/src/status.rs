@@ -31,6 +31,8 @@ pub struct NodeStatus {
     pub address: String,
     /// Its failure domain.
     pub domain: String,
+    /// Whether it holds no shards and runs no programs.
+    pub is_directory_only: bool,
     /// What it says of itself, if it answered.
     pub report: Option<NodeReport>,
 }

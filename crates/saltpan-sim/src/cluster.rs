@@ -288,7 +288,21 @@ impl Cluster {
         rng: &SeededRng,
         call: impl FnOnce(Node) -> F,
     ) -> Option<T> {
-        let node = rng.pick(&self.running())?.clone();
+        self.on_one_of(self.numbers(), rng, call).await
+    }
+
+    /// Likewise, on one of these.
+    pub async fn on_one_of<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        numbers: std::ops::Range<usize>,
+        rng: &SeededRng,
+        call: impl FnOnce(Node) -> F,
+    ) -> Option<T> {
+        let node = {
+            let mut nodes = self.running();
+            nodes.retain(|node| numbers.contains(&node.number));
+            rng.pick(&nodes)?.clone()
+        };
         let answer = node.host.clone().run(call(node));
         tokio::time::timeout(Duration::from_secs(20), answer).await.ok()?
     }

@@ -67,9 +67,8 @@ async fn read_or_heal(
     let perform = async |purpose, rows| {
         let (script, shared) =
             (Script::plain(Tile::of_rows(array, purpose, rows)), cluster.clone());
-        cluster
-            .on_any(rng, async move |node| Program::new(shared, node).perform(script).await)
-            .await
+        let call = async move |node| Program::new(shared, node).perform(script).await;
+        cluster.on_one_of(0..cluster.scenario.storing(), rng, call).await
     };
     let look = async || match perform(Purpose::Read, Slice::ALL).await {
         Some(Ok(())) => Ok(()),

@@ -37,6 +37,9 @@ enum Role {
 }
 
 pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
+    if node.number >= cluster.scenario.storing() {
+        return;
+    }
     let _ = cluster.arrays.subscribe().wait_for(Option::is_some).await;
     if cluster.scenario.has_sweeps && node.number < SLABS {
         let ranks =
@@ -93,6 +96,11 @@ impl Program {
     async fn run(self, role: Role) {
         let own_row = Slice::of(self.node.number..self.node.number + 1);
         let pulse = Tile::of_rows(Array::Pulse, Purpose::Write, own_row);
+        if let spacing @ 2.. = self.cluster.scenario.pulse_spacing()
+            && let Role::Pulse = role
+        {
+            sleep(self.rng.millis(0..PULSE_REST_MS.start) * spacing).await;
+        }
         while !self.cluster.is_winding_down() {
             let (script, rest_ms) = match role {
                 Role::Pulse => (Script::plain(pulse), PULSE_REST_MS),
@@ -101,11 +109,15 @@ impl Program {
                 }
             };
             let may_batch = self.cluster.scenario.has_batches && matches!(role, Role::Competitor);
-            let _ = match may_batch && self.rng.percent(40) {
+            let ended = match may_batch && self.rng.percent(40) {
                 true => self.perform_batch(script.ending).await,
                 false => self.perform(script).await,
             };
-            sleep(self.rng.millis(rest_ms) + Duration::from_millis(1)).await;
+            let spacing = match (role, ended) {
+                (Role::Pulse, Ok(())) => self.cluster.scenario.pulse_spacing(),
+                _ => 1,
+            };
+            sleep(self.rng.millis(rest_ms) * spacing + Duration::from_millis(1)).await;
         }
     }
 

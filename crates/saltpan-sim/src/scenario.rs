@@ -4,10 +4,13 @@
 use std::ops::Range;
 
 use saltpan_engine::LayoutPolicy;
+use saltpan_proto::VOTERS;
 use saltpan_runtime::fake::SeededRng;
 
 /// As many as the largest pool that a seed draws.
 const MOST_COMPETING: usize = 9;
+/// In a larger pool each node rests longer between its pulses, so that all make as many as these would.
+const MOST_PULSING: usize = 128;
 /// Seeds below this keep the faults that they had when some of them found bugs.
 pub const FIRST_CLONE_SEED: u64 = 500_000;
 /// Likewise, seeds below this lose no files.
@@ -35,10 +38,14 @@ pub const FIRST_RANK_SEED: u64 = 6_000_000;
 /// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
 /// as much on. The others keep their programs.
 pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;
+/// A million seeds from this one have nodes that only keep the directory.
+pub const FIRST_DIRECTORY_ONLY_SEED: u64 = 10_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub nodes: usize,
+    /// So many of them, the last, hold no shards and run no programs.
+    pub directory_only: usize,
     /// At the start.
     pub domains: usize,
     pub layout: LayoutPolicy,
@@ -92,6 +99,7 @@ impl Scenario {
         let shard_bytes = [8, 16, 32, 96][rng.index(4)] << 10;
         let drawn = Self {
             nodes,
+            directory_only: 0,
             domains: if nodes > 6 && rng.percent(25) { 6 } else { nodes },
             layout: LayoutPolicy::Striped,
             data_shards: [1, 2, 3, 6, 6][rng.index(5)],
@@ -121,7 +129,18 @@ impl Scenario {
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };
-        if seed < FIRST_LOCAL_LAYOUT_SEED { drawn } else { drawn.with_local_layout(rng) }
+        if seed < FIRST_LOCAL_LAYOUT_SEED {
+            drawn
+        } else if seed / 1_000_000 == FIRST_DIRECTORY_ONLY_SEED / 1_000_000 {
+            drawn.with_local_layout(rng).with_directory_only([1, 3, 5, 5, 6, 7][rng.index(6)])
+        } else {
+            drawn.with_local_layout(rng)
+        }
+    }
+
+    fn with_directory_only(self, directory_only: usize) -> Self {
+        let nodes = self.nodes.max(VOTERS) + directory_only;
+        Self { nodes, domains: nodes, directory_only, ..self }
     }
 
     /// A node's slab then makes several full extents in each sweep.
@@ -143,6 +162,7 @@ impl Scenario {
         Self {
             nodes,
             domains: nodes,
+            directory_only: self.directory_only.min(nodes.saturating_sub(VOTERS)),
             changes_domains: self.changes_domains && nodes >= 5,
             has_histories: self.has_histories && nodes >= 5,
             ..self
@@ -153,6 +173,22 @@ impl Scenario {
     /// them would only make a queue that outlasts the run.
     pub fn competes(&self, node: usize) -> bool {
         node.is_multiple_of(self.nodes.div_ceil(MOST_COMPETING))
+    }
+
+    /// How many nodes, the first, hold shards and run programs.
+    pub fn storing(&self) -> usize {
+        self.nodes - self.directory_only
+    }
+
+    /// Whether five holders and five nodes that may vote are left, after any two are lost for good.
+    pub fn has_two_to_spare(&self) -> bool {
+        let electable = if self.directory_only < VOTERS { self.nodes } else { self.directory_only };
+        self.storing().min(electable) >= VOTERS + 2
+    }
+
+    /// How many times as long as in a small pool a node rests after a pulse that has committed.
+    pub fn pulse_spacing(&self) -> u32 {
+        self.nodes.div_ceil(MOST_PULSING) as u32
     }
 
     pub fn voters(&self) -> usize {

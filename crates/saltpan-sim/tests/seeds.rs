@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
-    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
+    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DIRECTORY_ONLY_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
     FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_RANK_SEED,
     FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED,
     FIRST_SURVIVOR_SEED, Promise, Summary, run, run_all, run_with,
@@ -194,6 +194,13 @@ fn every_promise_holds_through_holds_and_staggered_boots() {
     for path in ["faults: Hold", "faults: StaggeredBoot"] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
+}
+
+#[test]
+fn every_promise_holds_when_some_nodes_only_keep_the_directory() {
+    let summary = run_all((FIRST_DIRECTORY_ONLY_SEED..).take(16), threads(), run);
+    assert_all_pass(&summary);
+    assert!(summary.counts().get("victims: the leader").is_some_and(|&count| count > 0));
 }
 
 #[test]

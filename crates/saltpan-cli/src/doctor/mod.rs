@@ -32,16 +32,17 @@ pub fn run(target: &Target, config: Option<&Path>) -> Result<()> {
         Some(pool) => pool.nodes.clone(),
         None => config.map(Config::load).into_iter().collect::<Result<_>>()?,
     };
-    let mut findings = vec![
-        ("kernel", machine::kernel()),
-        ("page size", machine::page_size()),
-        ("userfaultfd", machine::userfaultfd()),
-        ("I/O on views", machine::system_calls()),
-        ("spilling", machine::spilling()),
-        ("mappings", machine::mappings()),
-        ("open files", machine::open_files()),
-        ("processes", machine::processes()),
-    ];
+    let runs_programs = nodes.is_empty() || nodes.iter().any(Config::runs_programs);
+    let mut findings = vec![("kernel", machine::kernel()), ("page size", machine::page_size())];
+    if runs_programs {
+        findings.extend([
+            ("userfaultfd", machine::userfaultfd()),
+            ("I/O on views", machine::system_calls()),
+            ("spilling", machine::spilling()),
+            ("mappings", machine::mappings()),
+        ]);
+    }
+    findings.extend([("open files", machine::open_files()), ("processes", machine::processes())]);
     let budget = Size(nodes.iter().map(|node| node.memory.0).fold(0, u64::saturating_add));
     findings.push(("overcommit", machine::overcommit(budget)));
     if let Some(first) = nodes.first() {
@@ -49,7 +50,8 @@ pub fn run(target: &Target, config: Option<&Path>) -> Result<()> {
         findings.push(("free flash", node::free_flash(&first.dir)));
         findings.push(("memory", node::memory(&nodes, budget, stand_ins.is_some())));
         if stand_ins.is_none() {
-            findings.extend(slurm::memory(budget).map(|finding| ("Slurm", finding)));
+            let slurm = runs_programs.then(|| slurm::memory(budget)).flatten();
+            findings.extend(slurm.map(|finding| ("Slurm", finding)));
             findings.extend(node::unit().map(|finding| ("unit", finding)));
         }
         findings.push(("peers", node::peers(first)));

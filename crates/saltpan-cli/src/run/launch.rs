@@ -58,13 +58,14 @@ impl Launch {
                     true => Some(node) == number("SALTPAN_NODE"),
                     false => node % tasks == task,
                 };
-                let own = pool.nodes.iter().filter(|node| is_own(node.id.0));
+                let own = pool.nodes.iter().filter(|node| node.runs_programs() && is_own(node.id.0));
                 let own = own.map(|it| Site {
                     node: it.id,
                     socket: it.socket.clone(),
                     is_stand_in: true,
                 });
-                (own.collect(), if is_attached { tasks as usize } else { pool.running().count() })
+                let running = || pool.running().filter(|node| node.runs_programs()).count();
+                (own.collect(), if is_attached { tasks as usize } else { running() })
             }
             _ => {
                 let pool = Pool::connect()?;

@@ -146,14 +146,14 @@ impl StandIns {
         self.dir.join(format!("log/node-{id}.log"))
     }
 
-    /// The nodes whose processes exist. Frozen ones come last.
+    /// The nodes whose processes exist. Frozen ones come last, after those that run no programs.
     pub fn running(&self) -> impl Iterator<Item = &Config> {
         let running = self.nodes.iter().filter_map(|node| {
             let presence = presence(&node.socket);
             presence.running.then(|| (presence.pid.is_some_and(super::process::is_frozen), node))
         });
         let mut running: Vec<_> = running.collect();
-        running.sort_by_key(|(frozen, _)| *frozen);
+        running.sort_by_key(|(frozen, node)| (*frozen, !node.runs_programs()));
         running.into_iter().map(|(_, node)| node)
     }
 }

@@ -14,7 +14,7 @@ use super::layout::{self, StandIns};
 use super::{addresses, cgroup, copies, launch, ports, process, ready};
 use crate::words::node_id;
 
-const MAX_NODES: i64 = 1024;
+const MAX_NODES: i64 = 4096;
 /// Enough for a node with an empty disk to find the pool, unless all of them are down.
 const MAX_SEEDS: usize = 16;
 /// A new stand-in's settings, before it has a number and a port. Stand-ins share one disk, so a

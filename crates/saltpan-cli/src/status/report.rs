@@ -106,9 +106,11 @@ fn totals_or_nulls<S: Serializer>(
 }
 
 impl Node {
-    fn new(NodeStatus { id, state, address, domain, report }: NodeStatus) -> Self {
+    fn new(status: NodeStatus) -> Self {
+        let NodeStatus { id, state, address, domain, is_directory_only, report } = status;
         let answering = report.is_some();
         let mut report = report.unwrap_or_default();
+        report.counters.entry("directory_only".into()).or_insert(is_directory_only.into());
         for name in PROMISED_COUNTERS {
             report.counters.entry(name.into()).or_default();
         }
@@ -141,6 +143,7 @@ impl Node {
             state: NodeState::Joining,
             address,
             domain,
+            is_directory_only: !config.runs_programs(),
             report: None,
         })
     }
@@ -159,9 +162,12 @@ impl Node {
     }
 
     pub fn role_name(&self) -> &'static str {
-        match (self.leader, self.voter) {
-            (true, _) => "leader",
-            (_, true) => "voter",
+        match (self.leader, self.voter, self.counter("directory_only") > 0) {
+            (true, _, false) => "leader",
+            (true, _, true) => "leader, directory-only",
+            (_, true, false) => "voter",
+            (_, true, true) => "voter, directory-only",
+            (.., true) => "directory-only",
             _ => "",
         }
     }
@@ -262,6 +268,7 @@ mod tests {
             Config::parse("id = 0\naddress = 'a:1'\nseeds = ['a:1']\ndir = '/d'\nmemory = '1GiB'")
                 .unwrap();
         let node = NodeStatus {
+            is_directory_only: false,
             id: NodeId(0),
             state: NodeState::Up,
             address: "a:1".into(),

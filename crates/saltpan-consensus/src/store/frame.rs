@@ -30,6 +30,7 @@ pub(crate) enum Kind {
     Watermark = 4,
     Secret = 5,
     Renumbering = 6,
+    LaterCommit = 7,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,6 +114,7 @@ impl LogRecord {
             Kind::Watermark,
             Kind::Secret,
             Kind::Renumbering,
+            Kind::LaterCommit,
         ];
         let kind = kinds.into_iter().find(|&known| known as u16 == kind);
         let kind = kind.filter(|_| tag(secret, PAYLOAD_LABEL, &payload) == payload_tag);

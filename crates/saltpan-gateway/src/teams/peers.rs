@@ -64,9 +64,11 @@ impl Peers {
         nodes
     }
 
-    /// This node's standing in the pool.
+    /// This node's standing in the pool. To a job, one that only keeps the directory is drained.
     pub fn own_state(&self) -> Option<(NodeState, Incarnation)> {
-        self.0.membership().members.get(&self.0.node()).map(|it| (it.state, it.incarnation))
+        let membership = self.0.membership();
+        let own = membership.members.get(&self.0.node())?;
+        Some((if own.is_directory_only() { NodeState::Drained } else { own.state }, own.incarnation))
     }
 
     /// `None` if no answer came. The call counts against the user's share of the link.

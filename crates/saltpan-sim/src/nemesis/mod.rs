@@ -92,14 +92,14 @@ impl Nemesis {
                 self.black_out_and_clone().await?;
             }
             16..=18 if scenario.has_file_faults => self.corrupt_most_reads().await?,
-            16..=19 if scenario.has_hung_flash && scenario.nodes >= 7 => {
+            16..=19 if scenario.has_hung_flash && scenario.has_two_to_spare() => {
                 self.hang_and_restart().await
             }
             3 => self.split().await,
             4 => self.storm().await,
             _ if scenario.tolerated_losses() == 0 => self.black_out().await,
             5 if scenario.nodes >= 5 => self.cut_pair().await,
-            6..=7 if scenario.nodes >= 7 && domains == scenario.nodes => {
+            6..=7 if scenario.has_two_to_spare() && domains == scenario.nodes => {
                 self.lose_two_for_good().await?;
                 self.strike_all_tolerated().await?;
             }

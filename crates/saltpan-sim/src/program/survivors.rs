@@ -16,7 +16,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Starts a reader and an opener of batches on each machine, if the scenario has such programs.
 pub fn start(cluster: &Arc<Cluster>) {
-    for number in cluster.numbers().filter(|_| cluster.scenario.has_survivors) {
+    for number in (0..cluster.scenario.storing()).filter(|_| cluster.scenario.has_survivors) {
         let survivor = Survivor { cluster: cluster.clone(), number };
         let reader = survivor.clone();
         cluster.world.spawn(async move { while reader.read().await.is_some() {} });
