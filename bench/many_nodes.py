@@ -64,6 +64,7 @@ def main() -> None:
         for node in VOTERS:
             stand_ins.stop(node)
             stand_ins.up("--node", node, "--memory", "4GiB", "--set", "directory_only=true")
+        os.nice(19)  # Voters would have machines of their own.
         with phase(stand_ins, "start"):
             stand_ins.up("--nodes", count)
         with phase(stand_ins, "idle") as figures:

@@ -18,6 +18,7 @@ use crate::calls::POLL_TIMEOUT;
 use crate::client::{
     Kind, NoAnswer, Readers, Submitter, Way, call_leader, call_leader_of_term, discovery,
 };
+use crate::pool_view::Members;
 use crate::shared::Shared;
 use crate::store::StoreError;
 use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
@@ -45,6 +46,8 @@ pub struct Control {
     readers: Arc<Mutex<Readers>>,
     under_way: Arc<Shares<Caller>>,
     submitter: Arc<Submitter>,
+    /// The incarnation that its last heartbeat found alive.
+    leased: Arc<Mutex<Option<Incarnation>>>,
 }
 
 impl Control {
@@ -85,6 +88,7 @@ impl Control {
             shared,
             submitter,
             readers: Arc::default(),
+            leased: Arc::default(),
             under_way: Arc::new(Shares::new(SHARE_KIB)),
         })
     }
@@ -151,6 +155,14 @@ impl Control {
 
     /// Asks a question. `Unavailable` if no voter answers in time.
     pub async fn ask(&self, query: Query, fresh: Freshness, within: Duration) -> Result<Answer> {
+        // The whole membership of a large pool takes its leader as long as a hundred commits.
+        let query = match (query, *self.leased.lock()) {
+            (Query::Membership, Some(incarnation)) => {
+                let since = self.shared.view.lock().membership.changed;
+                Query::MembershipChanges { node: self.shared.config.node, incarnation, since }
+            }
+            (query, _) => query,
+        };
         self.query(query, fresh, Duration::ZERO, within).await
     }
 
@@ -169,6 +181,7 @@ impl Control {
         let Reply::Heartbeat(mut reply) = reply.map_err(|it| Error::Unavailable(it.why))? else {
             return Err(mismatch());
         };
+        *self.leased.lock() = reply.alive.then_some(beat.incarnation);
         if reply.alive {
             self.shared.histories.lock().renewed_at = Some(sent_at);
         }
@@ -325,26 +338,21 @@ impl Control {
     /// A node that is alive is sent only the members that have changed since the membership that
     /// its heartbeat named. It had that one from here, so the last one here is at least as new.
     fn merge_membership(&self, news: Membership, is_alive: bool) -> Membership {
-        let mut membership = self.last_membership();
-        if news.changed > membership.changed {
-            membership.changed = news.changed;
-            if !is_alive {
-                membership.members.clear();
-            }
-            membership.members.extend(news.members);
-            (membership.quotas, membership.awaited) = (news.quotas, news.awaited);
-            membership.drain_modes = news.drain_modes;
-            membership.latecomers = news.latecomers;
-            self.shared.learn_membership(&membership);
-        }
-        membership
+        self.shared.learn_members(&news, if is_alive { Members::Changed } else { Members::All });
+        self.last_membership()
     }
 
     fn learn_from(&self, answer: Result<Answer>) -> Result<Answer> {
-        if let Ok(Answer::Membership(membership)) = &answer {
-            self.shared.learn_membership(membership);
+        match answer? {
+            Answer::MembershipChanges(news) => {
+                Ok(Answer::Membership(self.merge_membership(news, true)))
+            }
+            Answer::Membership(membership) => {
+                self.shared.learn_membership(&membership);
+                Ok(Answer::Membership(membership))
+            }
+            answer => Ok(answer),
         }
-        answer
     }
 }
 

@@ -13,6 +13,14 @@ use crate::voter_set::VoterSet;
 /// Each node's `host:port`.
 pub type Addresses = BTreeMap<NodeId, String>;
 
+/// Which members some news has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Members {
+    All,
+    /// At least those that have changed since the membership that is known.
+    Changed,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PoolView {
     /// The newest entry that is known to be committed.
@@ -72,12 +80,16 @@ impl PoolView {
     }
 
     /// Returns whether it was news.
-    pub fn learn_membership(&mut self, membership: &Membership) -> bool {
-        if membership.changed <= self.membership.changed {
+    pub fn learn_members(&mut self, news: &Membership, members: Members) -> bool {
+        if news.changed <= self.membership.changed {
             return false;
         }
-        self.membership = membership.clone();
+        let known = std::mem::replace(&mut self.membership, news.clone()).members;
         self.follow_record();
+        if members == Members::Changed {
+            let changed = std::mem::replace(&mut self.membership.members, known);
+            self.membership.members.extend(changed);
+        }
         true
     }
 

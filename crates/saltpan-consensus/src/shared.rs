@@ -16,7 +16,7 @@ use crate::histories::Histories;
 use crate::identity::{Claim, Sender};
 use crate::inbox::Inbox;
 use crate::misplaced::{Misplaced, explain_caller, explain_own};
-use crate::pool_view::PoolView;
+use crate::pool_view::{Members, PoolView};
 use crate::rivals::{Ruling, Standing};
 use crate::store::HUNG_AFTER;
 use crate::voter_set::VoterSet;
@@ -257,12 +257,16 @@ impl Shared {
     }
 
     pub fn learn_membership(&self, membership: &Membership) {
-        if self.view.lock().learn_membership(membership) {
+        self.learn_members(membership, Members::All);
+    }
+
+    pub fn learn_members(&self, membership: &Membership, members: Members) {
+        if self.view.lock().learn_members(membership, members) {
             let view = self.view.lock();
             self.histories.lock().count_members(&view);
             drop(view);
-            if let Some(member) = membership.members.get(&self.config.node) {
-                self.with_claim(|claim| claim.handle_member(member));
+            if let Some(member) = self.own_member() {
+                self.with_claim(|claim| claim.handle_member(&member));
             }
             self.news.notify_one();
         }

@@ -83,7 +83,12 @@ impl EncodedView {
     }
 
     /// Writes it as the record of this number.
-    pub async fn save(self, disk: &dyn Disk, pool: PoolId, generation: u64) -> io::Result<SavedView> {
+    pub async fn save(
+        self,
+        disk: &dyn Disk,
+        pool: PoolId,
+        generation: u64,
+    ) -> io::Result<SavedView> {
         let file = disk.open(FILES[file_of(generation)]).await?;
         if file.size().await? == 0 {
             // It has just been made, so its name is not durable yet.

@@ -107,6 +107,11 @@ impl Directory {
         &self.nodes.membership
     }
 
+    /// The membership, without the members that have been as they are since `known`.
+    pub fn membership_since(&self, known: Version) -> Membership {
+        self.nodes.changes_since(known)
+    }
+
     /// The version of the last change to a member, such as the end of its lease.
     pub fn member_changed(&self, node: NodeId) -> Version {
         self.nodes.records.get(&node).map_or(Version(0), |record| record.changed)

@@ -37,6 +37,16 @@ pub(crate) struct Lapse {
     pub keeps_shards_from: Incarnation,
 }
 
+/// All that the pool's totals and its [`Liveness`] take from one member, but whether it serves.
+#[derive(PartialEq, Eq)]
+pub(crate) struct Contribution {
+    domain: String,
+    capacity_bytes: u64,
+    directory_bytes: u64,
+    drain: Option<Version>,
+    leaving_state: Option<NodeState>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Nodes {
     pub membership: Membership,
@@ -52,6 +62,16 @@ pub(crate) struct Nodes {
 impl Nodes {
     pub fn state(&self, node: NodeId) -> Option<NodeState> {
         self.membership.members.get(&node).map(|member| member.state)
+    }
+
+    pub fn contribution(&self, node: NodeId) -> Option<Contribution> {
+        let &Member { ref domain, capacity_bytes, state, .. } =
+            self.membership.members.get(&node)?;
+        let &NodeRecord { directory_bytes, drain, .. } = self.records.get(&node)?;
+        let leaving_state =
+            matches!(state, NodeState::Draining | NodeState::Drained).then_some(state);
+        let domain = domain.clone();
+        Some(Contribution { domain, capacity_bytes, directory_bytes, drain, leaving_state })
     }
 
     /// The node's present or last incarnation, 0 if it has had none.
@@ -83,11 +103,15 @@ impl Nodes {
         members.filter(|(_, member)| member.takes_shards())
     }
 
+    pub fn changed_since(&self, known: Version) -> impl Iterator<Item = (NodeId, &Member)> {
+        let records = self.records.iter().take_while(move |_| self.membership.changed > known);
+        let changed = records.filter(move |(_, record)| record.changed > known);
+        changed.filter_map(|(&node, _)| Some((node, self.membership.members.get(&node)?)))
+    }
+
     /// The membership without those members that have been as they are since `known`.
     pub fn changes_since(&self, known: Version) -> Membership {
-        let members = self.membership.members.iter().zip(self.records.values());
-        let changed = members.filter(|(_, record)| record.changed > known);
-        let members = changed.map(|((&node, member), _)| (node, member.clone())).collect();
+        let members = self.changed_since(known).map(|(node, it)| (node, it.clone())).collect();
         Membership {
             changed: self.membership.changed,
             members,

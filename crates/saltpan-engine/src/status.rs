@@ -1,13 +1,16 @@
 //! The pool's health: the directory's account, and each node's own.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use futures::future::join_all;
 use saltpan_consensus::Freshness;
+use saltpan_proto::codec;
 use saltpan_proto::directory::{Answer, NodeState, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
+use saltpan_proto::local::MAX_FRAME_BYTES;
 use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus};
 use tokio::time::{Instant, timeout};
 
@@ -18,6 +21,8 @@ use crate::shards::peer;
 /// Status is asked for when things are broken, so it never waits long.
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
 const REPORT_WITHIN: Duration = Duration::from_secs(1);
+/// All reports together must fit one answer to a program, beside the directory's status.
+const REPORTS_BYTES: usize = MAX_FRAME_BYTES / 4 * 3;
 const MAX_AGES: usize = 256;
 const MAX_DEPENDANTS: usize = 1000;
 const MAX_LISTED_JOBS: usize = 200;
@@ -37,8 +42,10 @@ pub(crate) async fn gather(node: &Node) -> PoolStatus {
         Answer::Status(status) => Ok(status),
         other => Err(unexpected(other)),
     });
+    let report_bytes = REPORTS_BYTES / membership.members.len().max(1);
     let nodes = membership.members.iter().map(|(&id, member)| async move {
         let report = timeout(REPORT_WITHIN, peer::report(node, id)).await.ok().flatten();
+        let report = report.map(|report| shorten(report, report_bytes));
         let (address, domain) = (member.address.clone(), member.domain.clone());
         let (state, is_directory_only) = (member.state, member.is_directory_only());
         NodeStatus { id, state, address, domain, is_directory_only, report }
@@ -47,6 +54,23 @@ pub(crate) async fn gather(node: &Node) -> PoolStatus {
         directory: directory.map_err(|error| error.to_string()),
         nodes: join_all(nodes).await,
     }
+}
+
+/// Leaves out the counters that are zero, and then the ends of the lists, until a report fits.
+fn shorten(mut report: NodeReport, most_bytes: usize) -> NodeReport {
+    for most_items in [MAX_DEPENDANTS, 64, 16, 4, 1] {
+        if codec::encode(&report).len() <= most_bytes {
+            break;
+        }
+        report.counters.retain(|_, value| *value > 0);
+        report.ages_ms.truncate(most_items);
+        report.dependants.truncate(most_items);
+        report.processes.truncate(most_items);
+        report.programs.truncate(most_items);
+        report.written_by.sort_by_key(|&(_, bytes)| Reverse(bytes));
+        report.written_by.truncate(most_items);
+    }
+    report
 }
 
 /// The latest come last. A node that does not answer is left out.
@@ -88,5 +112,27 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
         misplaced: node.control.misplaced_callers(),
         undiallable: node.roster.undiallable(node.host.now()),
         at_limit: node.refusals.at_limit(node.host.now()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltpan_proto::share::Payer;
+    use saltpan_proto::status::Dependant;
+
+    use super::*;
+
+    #[test]
+    fn the_reports_of_2500_busy_nodes_fit_one_answer() {
+        let report = NodeReport {
+            counters: (0..200).map(|n| (format!("{n:024}"), (n % 2) << 40)).collect(),
+            dependants: vec![Dependant::default(); MAX_DEPENDANTS],
+            written_by: (0..200).map(|uid| (Payer::User(uid), u64::from(uid) << 40)).collect(),
+            ..NodeReport::default()
+        };
+        assert_eq!(shorten(report.clone(), REPORTS_BYTES / 512), report);
+        let short = shorten(report, REPORTS_BYTES / 2500);
+        assert!(2500 * codec::encode(&short).len() <= REPORTS_BYTES);
+        assert_eq!((short.counters.len(), short.written_by[0].0), (100, Payer::User(199)));
     }
 }

@@ -58,7 +58,8 @@ impl Launch {
                     true => Some(node) == number("SALTPAN_NODE"),
                     false => node % tasks == task,
                 };
-                let own = pool.nodes.iter().filter(|node| node.runs_programs() && is_own(node.id.0));
+                let own =
+                    pool.nodes.iter().filter(|node| node.runs_programs() && is_own(node.id.0));
                 let own = own.map(|it| Site {
                     node: it.id,
                     socket: it.socket.clone(),

@@ -35,6 +35,7 @@ struct Search {
     /// What each address last said, or `None` if it did not answer, and when.
     reports: BTreeMap<String, (Option<Report>, Instant)>,
     rounds_without_leader: u32,
+    others_asked_at: Option<Instant>,
 }
 
 impl Search {
@@ -102,6 +103,10 @@ fn addresses_to_ask(shared: &Shared, search: &mut Search) -> BTreeSet<String> {
     search.rounds_without_leader = if has_leader { 0 } else { search.rounds_without_leader + 1 };
     let is_absent =
         |voter: &String| matches!(search.recent(voter), Some(None | Some(Activity::Absent)));
+    // Each costs a connection, and in a large pool thousands of nodes are searching.
+    if search.others_asked_at.is_some_and(|at| at.elapsed() < retry_pause(shared)) {
+        return addresses;
+    }
     let count = if addresses.iter().all(is_absent) {
         OTHERS_PER_ROUND
     } else if ROUND * search.rounds_without_leader >= ASK_ANOTHER_AFTER {
@@ -110,6 +115,7 @@ fn addresses_to_ask(shared: &Shared, search: &mut Search) -> BTreeSet<String> {
     } else {
         return addresses;
     };
+    search.others_asked_at = Some(Instant::now());
     let mut others = Vec::from_iter(&shared.all_addresses() - &addresses);
     others.retain(|other| *other != shared.config.address);
     for _ in 0..count.min(others.len()) {

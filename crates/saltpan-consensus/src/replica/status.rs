@@ -1,10 +1,12 @@
 //! Shows a replica's state to the node's other tasks, and through them to recovery polls.
 
+use saltpan_proto::Version;
 use saltpan_runtime::Counter;
 
 use super::context::Context;
 use super::raft_node::RaftNode;
 use super::state_machine::StateMachine;
+use crate::pool_view::Members;
 use crate::shared::Role;
 use crate::wire::{Activity, Leader};
 
@@ -13,6 +15,8 @@ pub(super) struct StatusPublisher {
     announced_term: u64,
     /// The index from which this node has been in every group of voters.
     voter_since: Option<u64>,
+    /// The last membership that it has made known.
+    membership: Option<Version>,
     directory_bytes: Counter,
     log_bytes: Counter,
 }
@@ -22,13 +26,21 @@ impl StatusPublisher {
         Self {
             announced_term: 0,
             voter_since: None,
+            membership: None,
             directory_bytes: cx.shared.host.metrics().counter("directory_bytes"),
             log_bytes: cx.shared.host.metrics().counter("directory_log_used_bytes"),
         }
     }
 
-    pub fn handle_applied(&self, cx: &Context, state: &StateMachine) {
-        cx.shared.learn_membership(state.directory.membership());
+    pub fn handle_applied(&mut self, cx: &Context, state: &StateMachine) {
+        let (directory, known) = (&state.directory, cx.shared.view.lock().membership.changed);
+        let changed = directory.membership().changed;
+        if changed > known && self.membership == Some(known) {
+            cx.shared.learn_members(&directory.membership_since(known), Members::Changed);
+        } else {
+            cx.shared.learn_membership(directory.membership());
+        }
+        self.membership = Some(changed);
         self.directory_bytes.set(state.directory.footprint_bytes());
     }
 

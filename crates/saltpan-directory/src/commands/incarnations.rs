@@ -6,7 +6,7 @@ use saltpan_proto::{Error, Incarnation, NodeId, Result, TxnId};
 
 use crate::Directory;
 use crate::batches::{Batch, Phase};
-use crate::nodes::NodeRecord;
+use crate::nodes::{Contribution, NodeRecord};
 
 const MAX_LABEL_BYTES: usize = 512;
 
@@ -50,10 +50,11 @@ impl Directory {
         if !self.membership().members.contains_key(&node) && self.series.all_held_bytes() > 0 {
             self.nodes.membership.note_latecomer(node);
         }
+        let before = self.nodes.contribution(node);
         self.nodes.membership.members.insert(node, member);
-        self.change_member(node, |_, record| {
-            (record.leased, record.directory_bytes) = (true, directory_bytes);
-        });
+        let record = self.nodes.records.entry(node).or_default();
+        (record.leased, record.directory_bytes) = (true, directory_bytes);
+        self.follow_member(node, before);
         Ok(Applied::Joined(incarnation))
     }
 
@@ -159,13 +160,23 @@ impl Directory {
         node: NodeId,
         change: impl FnOnce(&mut NodeState, &mut NodeRecord),
     ) {
+        let before = self.nodes.contribution(node);
         let Some(member) = self.nodes.membership.members.get_mut(&node) else { return };
-        let record = self.nodes.records.entry(node).or_default();
-        change(&mut member.state, record);
-        record.changed = self.version;
+        change(&mut member.state, self.nodes.records.entry(node).or_default());
+        self.follow_member(node, before);
+    }
+
+    /// A member that only comes or goes costs no look at the others, since all may do so at once.
+    fn follow_member(&mut self, node: NodeId, before: Option<Contribution>) {
+        self.nodes.records.entry(node).or_default().changed = self.version;
         self.nodes.membership.changed = self.version;
-        self.nodes.room_bytes = self.nodes.least_room_bytes(None);
-        self.nodes.flash_bytes = self.nodes.total_flash_bytes();
-        self.series.set_liveness(self.nodes.liveness());
+        if before == self.nodes.contribution(node) {
+            let serves = self.nodes.state(node).is_some_and(NodeState::serves);
+            self.series.set_serving(node, serves);
+        } else {
+            self.nodes.room_bytes = self.nodes.least_room_bytes(None);
+            self.nodes.flash_bytes = self.nodes.total_flash_bytes();
+            self.series.set_liveness(self.nodes.liveness());
+        }
     }
 }

@@ -63,7 +63,14 @@ impl Directory {
             Query::Verdicts { node, shards } => Answer::Verdicts(
                 shards.iter().map(|&key| self.verdicts().verdict(*node, key)).collect(),
             ),
-            Query::Membership => Answer::Membership(self.membership().clone()),
+            &Query::MembershipChanges { node, incarnation, since }
+                if self.nodes.is_alive(node, incarnation) =>
+            {
+                Answer::MembershipChanges(self.nodes.changes_since(since))
+            }
+            Query::Membership | Query::MembershipChanges { .. } => {
+                Answer::Membership(self.membership().clone())
+            }
             Query::Locks { from } => Answer::Locks(self.lock_page(*from)),
             Query::Losses { array, version, index, cursor } => {
                 Answer::Losses(self.check_losses((*array, *version), index, *cursor)?)

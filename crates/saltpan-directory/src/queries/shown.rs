@@ -39,6 +39,7 @@ impl Directory {
                 | Query::Shards { .. }
                 | Query::Verdicts { .. }
                 | Query::Membership
+                | Query::MembershipChanges { .. }
                 | Query::Status
                 | Query::Doubts { .. }
                 | Query::Bloated { .. }

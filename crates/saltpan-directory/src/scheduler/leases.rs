@@ -1,6 +1,7 @@
 //! Failure detection: what the leader has heard from each node that has a lease. A node whose lease
 //! ends counts as dead, and `commands/incarnations.rs` fences it.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -85,24 +86,24 @@ impl Leases {
     /// Keeps exactly one entry for each incarnation that has a lease.
     pub fn follow(&mut self, now: Duration, directory: &Directory) {
         let membership = directory.membership();
-        if std::mem::replace(&mut self.membership, membership.changed) == membership.changed {
+        let known = std::mem::replace(&mut self.membership, membership.changed);
+        if known == membership.changed {
             return;
         }
         self.overdue_after = heartbeat_interval(membership.members.len()) + LATE;
-        let ended =
-            self.leases.extract_if(.., |&node, it| !directory.nodes.is_alive(node, it.incarnation));
-        for (node, lease) in ended {
-            let is_replaced =
-                membership.members.get(&node).is_some_and(|it| it.instance != lease.instance);
-            if is_replaced || lease.probed == Some(Probed::Exited) {
-                self.exits.insert(node, lease.left_behind());
-            } else {
-                self.exits.remove(&node);
+        for (node, member) in directory.nodes.changed_since(known) {
+            if let Entry::Occupied(lease) = self.leases.entry(node)
+                && !directory.nodes.is_alive(node, lease.get().incarnation)
+            {
+                let lease = lease.remove();
+                if member.instance != lease.instance || lease.probed == Some(Probed::Exited) {
+                    self.exits.insert(node, lease.left_behind());
+                } else {
+                    self.exits.remove(&node);
+                }
+                self.full_terms.insert(node, lease.heard + LEASE);
+                self.last_knew.insert(node, lease.report.map(|it| it.membership));
             }
-            self.full_terms.insert(node, lease.heard + LEASE);
-            self.last_knew.insert(node, lease.report.map(|it| it.membership));
-        }
-        for (&node, member) in &membership.members {
             if directory.nodes.is_alive(node, member.incarnation) {
                 let lease = NodeReport {
                     incarnation: member.incarnation,

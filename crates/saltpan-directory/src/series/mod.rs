@@ -385,6 +385,18 @@ impl SeriesTable {
         }
     }
 
+    /// [`Self::set_liveness`], where only this has changed.
+    pub fn set_serving(&mut self, node: NodeId, serves: bool) {
+        if self.liveness.serves(node) == serves {
+            return;
+        }
+        let Indexes { holdings, health, .. } = &mut self.indexes;
+        let held = || holdings.of(node, SeriesId::default()).filter_map(|id| self.records.get(id));
+        held().for_each(|(_, record)| health.count(record, &self.liveness, false));
+        set_member(&mut self.liveness.serving, node, serves);
+        held().for_each(|(_, record)| health.count(record, &self.liveness, true));
+    }
+
     /// The one way to change where a series lies, so that the indexes stay true.
     fn change(&mut self, id: SeriesId, change: impl FnOnce(&mut Record)) {
         let Some((_, record)) = self.records.get_mut(id) else { return };

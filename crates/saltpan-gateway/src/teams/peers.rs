@@ -68,7 +68,10 @@ impl Peers {
     pub fn own_state(&self) -> Option<(NodeState, Incarnation)> {
         let membership = self.0.membership();
         let own = membership.members.get(&self.0.node())?;
-        Some((if own.is_directory_only() { NodeState::Drained } else { own.state }, own.incarnation))
+        Some((
+            if own.is_directory_only() { NodeState::Drained } else { own.state },
+            own.incarnation,
+        ))
     }
 
     /// `None` if no answer came. The call counts against the user's share of the link.

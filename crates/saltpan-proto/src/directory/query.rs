@@ -48,6 +48,8 @@ pub enum Query {
     Verdicts { node: NodeId, shards: Vec<ShardKey> },
     /// Who is in the pool.
     Membership,
+    /// Likewise. While the asker's incarnation has its lease, it is told only what has changed `since`.
+    MembershipChanges { node: NodeId, incarnation: Incarnation, since: Version },
     /// The pool's health.
     Status,
     /// A page of the locks.
@@ -93,6 +95,8 @@ pub enum Answer {
     Shards(Vec<Vec<ShardKey>>),
     Verdicts(Vec<Verdict>),
     Membership(Membership),
+    /// Without the members that have not changed.
+    MembershipChanges(Membership),
     Status(DirectoryStatus),
     /// Whether the range has changed cannot be told until a batch has been published. It is held as
     /// `Pending` is.
