@@ -19,7 +19,7 @@ use rustix::net::{self, SendFlags, Shutdown};
 use saltpan_proto::local::{Call, Handle, Reply, ToNode, ToProgram};
 
 use crate::descriptor::PrivateFd;
-use crate::interrupt::WaitLimit;
+use crate::interrupt::{WaitLimit, interruptions};
 use crate::memory::{CopyShare, Memory, Want};
 use crate::wire::{self, Inbox, unexpected};
 use crate::{
@@ -330,6 +330,22 @@ impl Link {
         let answer = self.wait(answer, wait_limit).ok()?;
         let is_silence = answer.as_ref().is_err_and(|error| self.is_silence(error));
         (!is_silence).then_some(answer)
+    }
+
+    /// Likewise for a call that may take any time, for as long as the node answers others `within` a time.
+    pub(crate) fn verdict_while_alive(
+        &self,
+        answer: &Receiver<Result<Reply>>,
+        within: Duration,
+    ) -> Option<Result<Reply>> {
+        let (limit, interrupted) = (|| WaitLimit::interruptible(Some(within)), interruptions());
+        loop {
+            let verdict = self.verdict(answer, limit());
+            if verdict.is_some() || interruptions() > interrupted {
+                return verdict;
+            }
+            self.verdict(&self.ask(Call::Account).1, limit()).map(drop)?;
+        }
     }
 
     /// Hangs up, after which the node may reuse every slot that it pinned.

@@ -1,6 +1,6 @@
 //! Whole listings, put together from the pages in which a node gives them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{Call, MAX_ACCESSES, Reply};
@@ -193,7 +193,7 @@ impl Pool {
         let Listing { arrays, groups, .. } = earlier.listing;
         let mut arrays: HashMap<_, _> = arrays.into_iter().map(|it| (it.id, it)).collect();
         let mut groups: HashMap<_, _> = groups.into_iter().map(|it| (it.id, it)).collect();
-        let mut pass = Pass::default();
+        let (mut pass, mut skipped) = (Pass::default(), HashSet::new());
         loop {
             let page = self.page(&asked)?;
             pass.is_torn |= *pass.stamp.get_or_insert(page.stamp) != page.stamp;
@@ -213,7 +213,9 @@ impl Pool {
                 (listing.stamp, listing.version) = (page.stamp, page.version);
                 listing.ancestors = page.ancestors;
             }
+            skipped.extend(page.unchanged_under);
             if page.is_last {
+                listing.add_under(&skipped, arrays.into_values(), groups.into_values());
                 return Ok(pass);
             }
         }
@@ -230,6 +232,21 @@ impl Pool {
 }
 
 impl Listing {
+    /// Takes those of an earlier pass's arrays and groups that are under these of its own groups.
+    fn add_under(
+        &mut self,
+        skipped: &HashSet<ArrayId>,
+        arrays: impl Iterator<Item = ArrayInfo>,
+        groups: impl Iterator<Item = GroupInfo>,
+    ) {
+        let skipped = self.groups.iter().filter(|it| skipped.contains(&it.id));
+        let names: HashSet<_> = skipped.map(|it| it.name.clone()).collect();
+        let is_under =
+            |name: &str| name.match_indices('/').any(|(end, _)| names.contains(&name[..end]));
+        self.arrays.extend(arrays.filter(|it| is_under(&it.spec.name)));
+        self.groups.extend(groups.filter(|it| is_under(&it.name)));
+    }
+
     fn sorted(mut self) -> Self {
         self.arrays.sort_by(|a, b| a.spec.name.cmp(&b.spec.name));
         self.groups.sort_by(|a, b| a.name.cmp(&b.name));

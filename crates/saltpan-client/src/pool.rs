@@ -136,9 +136,14 @@ impl Pool {
             let reply = session.link.call(Call::Ticket, wait_limit)?;
             unpack!(reply, Reply::Ticket(ticket) => (Arc::clone(session), wait_limit, ticket))
         })?;
-        let link = &session.link;
+        let (link, is_long) =
+            (&session.link, matches!(change, CatalogChange::CreateSnapshot { .. }));
         let (_, answer) = link.ask(Call::Catalog { ticket, change });
-        link.verdict(&answer, wait_limit).ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
+        let verdict = match is_long {
+            true => link.verdict_while_alive(&answer, ANSWER_LIMIT / 2),
+            false => link.verdict(&answer, wait_limit),
+        };
+        verdict.ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
     }
 
     /// The final word on a transaction. One that is still undecided is refused by asking, so only

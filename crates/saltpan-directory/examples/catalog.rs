@@ -18,25 +18,39 @@ fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
     result
 }
 
-fn apply(directory: &mut Directory, command: Command) {
-    let version = Version(directory.version().0 + 1);
-    directory.apply(version, command).0.expect("the command is valid");
+/// Runs `entry` until it says that no other is needed.
+fn timed_entries(what: &str, mut entry: impl FnMut() -> bool) {
+    let (mut times, mut has_more) = (Vec::new(), true);
+    while has_more {
+        let start = Instant::now();
+        has_more = entry();
+        times.push(start.elapsed());
+    }
+    times.sort();
+    let (total, count) = (times.iter().sum::<Duration>(), times.len());
+    let (median, longest) = (times[count / 2], times[count - 1]);
+    println!("{what}: {total:.2?} in {count} entries; median {median:.1?}, longest {longest:.1?}");
 }
 
-fn change(directory: &mut Directory, change: CatalogChange) {
+fn apply(directory: &mut Directory, command: Command) -> Applied {
+    let version = Version(directory.version().0 + 1);
+    directory.apply(version, command).0.expect("the command is valid")
+}
+
+fn command(directory: &Directory, change: CatalogChange) -> Command {
     let sequence = directory.version().0;
     let txn = TxnId { node: NODE, incarnation: INCARNATION, sequence };
     let user = User { uid: 0, gids: vec![0], operator: true };
     // Real ids are random.
     let fresh_id = ArrayId(sequence.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 2);
-    apply(directory, Command::Catalog { txn, user, change, fresh_id });
+    Command::Catalog { txn, user, change, fresh_id }
 }
 
 fn create(directory: &mut Directory, nth: u64) {
     let name = format!("cmip/m{}/ds{}/v{}", nth / 10_000, nth / 10, nth % 10);
     let attrs = format!("{{\"history\":\"{}\"}}", "some CF text of usual length".repeat(10));
     let spec = ArraySpec { attrs, ..ArraySpec::of_bytes(&name, &[100, 180, 1440]) };
-    change(directory, CatalogChange::Create { spec, mode: 0o644 });
+    apply(directory, command(directory, CatalogChange::Create { spec, mode: 0o644 }));
 }
 
 fn checkpoint(directory: &mut Directory, next: u64) {
@@ -65,6 +79,17 @@ fn main() {
     timed(&format!("make {arrays} arrays"), || (0..arrays).for_each(|it| create(directory, it)));
     checkpoint(directory, arrays);
     let snapshot = CatalogChange::CreateSnapshot { name: "all".into(), prefix: "cmip".into() };
-    timed("a named snapshot of them all", || change(directory, snapshot));
+    let snapshot = command(directory, snapshot);
+    timed_entries("a named snapshot", || apply(directory, snapshot.clone()) != Applied::Done);
     checkpoint(directory, arrays + 1000);
+    let delete = CatalogChange::DeleteSnapshot { name: "all".into(), unchanged_since: None };
+    let mut next = command(directory, delete);
+    timed_entries("its deletion", || {
+        let before_bytes = directory.footprint_bytes();
+        apply(
+            directory,
+            std::mem::replace(&mut next, Command::Maintenance(Maintenance::FreeDeleted)),
+        );
+        directory.footprint_bytes() < before_bytes
+    });
 }

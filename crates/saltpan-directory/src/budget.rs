@@ -52,6 +52,8 @@ pub(crate) const CREATE_STEPS: u64 = 384;
 pub(crate) const FREE_STEPS: u64 = 128;
 /// A log entry merges an overlay for about this long.
 pub(crate) const MERGE_STEPS: u64 = 2 << 20;
+/// A log entry lists or frees a part of a named snapshot for this long.
+pub(crate) const SNAPSHOT_STEPS: u64 = 192 << 10;
 /// A collection stops here, and the next one goes on.
 pub(crate) const COLLECTION_STEPS: u64 = 256 << 10;
 
@@ -118,6 +120,10 @@ pub fn first_allowance(command: &Command) -> u64 {
             record(pieces, &commit.series) + searches * TILE_STEPS
         }
         Command::Remap(remap) => record(remap.pieces.len() + 1024, &remap.series),
+        Command::Catalog {
+            change: CatalogChange::CreateSnapshot { .. } | CatalogChange::DeleteSnapshot { .. },
+            ..
+        } => SNAPSHOT_STEPS,
         // These take no budget. They touch as many arrays as their user's quota allows.
         Command::Catalog { change, .. } if change.touches_many_arrays() => LOCKING.steps,
         Command::Maintenance(Maintenance::ReviewWaiters { .. }) => 32 * BASE_STEPS,

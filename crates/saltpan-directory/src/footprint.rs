@@ -2,7 +2,9 @@
 //!
 //! Every voter must decide alike, so this is reckoned from counts and never measured.
 
-use saltpan_proto::{GroupInfo, Piece, Series, SnapshotInfo, Source};
+use saltpan_proto::{GroupInfo, Piece, Series, Source};
+
+use crate::snapshot::Snapshot;
 
 /// Each includes its part of a Raft snapshot. An entry is priced as if it were retired, which is dearer,
 /// since deleting an array must never be refused.
@@ -60,13 +62,17 @@ pub(crate) fn weight_of_purged(name: &str) -> u64 {
     PURGED_NAME_BYTES + weight_of_text(name.len())
 }
 
-pub(crate) fn weight_of_snapshot(snapshot: &SnapshotInfo) -> u64 {
-    let groups = snapshot.groups.iter().chain(&snapshot.ancestors).map(GroupInfo::text_bytes);
+pub(crate) fn weight_of_snapshot(snapshot: &Snapshot) -> u64 {
+    let groups = snapshot.groups.iter().map(|it| &**it).chain(&snapshot.ancestors);
     let arrays = snapshot.arrays.iter().map(|array| array.spec.text_bytes());
-    weight_of_snapshot_of(&snapshot.name, arrays.chain(groups))
+    let texts = arrays.chain(groups.map(GroupInfo::text_bytes)).chain([snapshot.name.len()]);
+    texts.map(weight_of_copy).sum()
 }
 
-/// The weight of a snapshot of arrays and groups with texts so long, before any of them is copied.
-pub(crate) fn weight_of_snapshot_of(name: &str, texts: impl Iterator<Item = usize>) -> u64 {
-    weight_of_copy(name.len()) + texts.map(weight_of_copy).sum::<u64>()
+/// With the names of the arrays that have been purged from it.
+pub(crate) fn weight_with_purged<'a>(
+    snapshot: &Snapshot,
+    purged: impl IntoIterator<Item = &'a String>,
+) -> u64 {
+    weight_of_snapshot(snapshot) + purged.into_iter().map(|it| weight_of_purged(it)).sum::<u64>()
 }

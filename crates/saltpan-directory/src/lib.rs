@@ -25,6 +25,7 @@ mod queries;
 mod rules;
 mod scheduler;
 mod series;
+mod snapshot;
 mod tree;
 mod usage;
 

@@ -36,7 +36,9 @@ pub(crate) enum Attempt {
     TooCostly,
     /// It may be tried again when a batch has been published.
     Busy,
-    /// One of its records is staged, and it is still undecided.
+    /// It is a large snapshot, and may be tried again when those before it have been made.
+    Queued,
+    /// One of its records, or a part of its snapshot, is staged, and it is still undecided.
     Staged,
 }
 

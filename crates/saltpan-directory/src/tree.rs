@@ -10,6 +10,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
+use saltpan_proto::team::JOBS_PREFIX;
 use saltpan_proto::{Access, ArrayId, STAGING_PREFIX, STICKY, Version};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +81,18 @@ pub(crate) struct Visit<'a> {
     pub name: String,
     /// When it got that name.
     pub named_at: Version,
+}
+
+impl Visit<'_> {
+    /// Whether it is a group under which no name, attributes or permissions have `changed_after` a version.
+    pub fn is_unchanged_under(&self, changed_after: Option<Version>) -> bool {
+        is_unchanged_under(self.node.group, self.named_at, changed_after)
+    }
+
+    /// Its place in a walk: the name, and for a group a slash.
+    pub fn sort_key(&self) -> String {
+        self.name.clone() + if self.node.group.is_some() { "/" } else { "" }
+    }
 }
 
 impl Tree {
@@ -209,14 +222,37 @@ impl Tree {
 
     /// A node and all under it, in the order of their names.
     pub fn under(&self, id: ArrayId) -> impl Iterator<Item = Visit<'_>> {
-        self.under_after(id, "")
+        self.under_after(id, "", None)
     }
 
-    /// Those of them that come after `after`. A group's name counts with a slash at its end.
-    pub fn under_after<'a>(
+    /// What a listing of `prefix` has after the sort key `after`. It leaves out what is under a group
+    /// in which nothing has `changed_after` a version.
+    pub fn listing<'a>(
+        &'a self,
+        prefix: &str,
+        after: &str,
+        changed_after: Option<Version>,
+    ) -> impl Iterator<Item = Visit<'a>> + use<'a> {
+        let top = self.find(prefix.trim_end_matches('/'));
+        let walk = top.map(|top| {
+            self.under_after(top, after, changed_after).filter(move |it| is_listed(top, it))
+        });
+        walk.into_iter().flatten()
+    }
+
+    /// A node's sort key, if a listing of `prefix` has it.
+    pub fn sort_key_under(&self, prefix: &str, id: ArrayId) -> Option<String> {
+        let top = self.find(prefix.trim_end_matches('/'))?;
+        self.lineage(id).find(|&(above, _)| above == top)?;
+        self.visit(id).filter(|it| is_listed(top, it)).map(|it| it.sort_key())
+    }
+
+    /// Those under a node that come after `after`. A group's name counts with a slash at its end.
+    fn under_after<'a>(
         &'a self,
         id: ArrayId,
         after: &str,
+        changed_after: Option<Version>,
     ) -> impl Iterator<Item = Visit<'a>> + use<'a> {
         let mut first = self.visit(id);
         let (mut path, named_at) =
@@ -232,7 +268,10 @@ impl Tree {
         } else {
             resume = Some((id, "", named_at));
         }
-        while let Some((group, rest, named_at)) = resume.take() {
+        let enters = move |group, named_at| !is_unchanged_under(group, named_at, changed_after);
+        while let Some((group, rest, named_at)) = resume.take()
+            && enters(self.group(group), named_at)
+        {
             let (key, tail) = rest.split_at(rest.find('/').map_or(rest.len(), |end| end + 1));
             stack.push((path.len(), named_at, self.children(group, key)));
             if let Some(&child) = self.children.get(&(group, key.into())) {
@@ -251,7 +290,7 @@ impl Tree {
                 let named_at = node.placed_at.max(*named_at);
                 path.truncate(*path_bytes);
                 path += key;
-                if node.group.is_some() {
+                if node.group.is_some() && enters(node.group, named_at) {
                     stack.push((path.len(), named_at, self.children(id, "")));
                 }
                 return Some(Visit { id, node, name: path.trim_end_matches('/').into(), named_at });
@@ -369,6 +408,19 @@ impl Tree {
             id = node.parent;
         }
     }
+}
+
+fn is_unchanged_under(
+    group: Option<GroupState>,
+    named_at: Version,
+    since: Option<Version>,
+) -> bool {
+    group.zip(since).is_some_and(|(group, since)| group.tree_at.max(named_at) <= since)
+}
+
+/// The records of jobs are no part of the pool's data, so only their own group lists them.
+fn is_listed(top: ArrayId, visit: &Visit) -> bool {
+    top != ROOT || !visit.name.starts_with(JOBS_PREFIX)
 }
 
 fn key(parent: ArrayId, leaf: &str, is_group: bool) -> (ArrayId, Arc<str>) {

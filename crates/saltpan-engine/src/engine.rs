@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltpan_consensus::Control;
+use saltpan_consensus::{Control, NoAnswer};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
     Answer, Applied, Command, DrainMode, LockOwner, Maintenance, Query,
@@ -258,9 +258,8 @@ impl Engine {
         change.check_size()?;
         let fresh_id = ArrayId(self.0.host.random());
         let command = Command::Catalog { txn: job.id(), user, change, fresh_id };
-        let deadline = Instant::now() + DIRECTORY_TIMEOUT;
+        let (mut answer, deadline) = self.submit_change(&command, DIRECTORY_TIMEOUT).await;
         let left = || deadline.saturating_duration_since(Instant::now());
-        let mut answer = self.0.control.submit(command.clone(), DIRECTORY_TIMEOUT).await;
         while let Ok(Ok(Applied::AwaitsCollection(refusal))) = answer {
             // A copy of the command may still land, so only the directory can say that it failed.
             let next = match left() > LAST_WORD + ROOM_PAUSE {
@@ -270,7 +269,7 @@ impl Engine {
                 }
                 false => Command::Refuse { txn: job.id() },
             };
-            answer = match self.0.control.submit(next, left().max(LAST_WORD)).await {
+            answer = match self.submit_change(&next, left().max(LAST_WORD)).await.0 {
                 Ok(Ok(Applied::Outcome(Outcome::Refused))) => return Err(refusal),
                 Ok(applied) => Ok(applied),
                 Err(_) => return Err(Error::OutcomeUnknown(job.id())),
@@ -285,6 +284,24 @@ impl Engine {
             Ok(Err(error)) => Err(error),
             Err(silence) if silence.maybe_logged => Err(Error::OutcomeUnknown(job.id())),
             Err(silence) => Err(Error::Unavailable(silence.why)),
+        }
+    }
+
+    /// A large snapshot takes many entries, and its time starts again with each. Gives the last
+    /// answer, and the deadline that that had.
+    async fn submit_change(
+        &self,
+        command: &Command,
+        mut within: Duration,
+    ) -> (Result<Result<Applied>, NoAnswer>, Instant) {
+        loop {
+            let deadline = Instant::now() + within;
+            match self.0.control.submit(command.clone(), within).await {
+                Ok(Ok(Applied::Staged(_))) => {}
+                Ok(Ok(Applied::Queued)) => sleep(ROOM_PAUSE).await,
+                answer => return (answer, deadline),
+            }
+            within = DIRECTORY_TIMEOUT;
         }
     }
 

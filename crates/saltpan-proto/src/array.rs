@@ -371,13 +371,7 @@ impl CatalogChange {
 
     /// Whether its cost depends on how many arrays it names or finds.
     pub fn touches_many_arrays(&self) -> bool {
-        matches!(
-            self,
-            Self::Rename { .. }
-                | Self::CreateSnapshot { .. }
-                | Self::DeleteSnapshot { .. }
-                | Self::Settle { .. }
-        )
+        matches!(self, Self::Rename { .. } | Self::Settle { .. })
     }
 
     /// Turns down a change that is too large to be valid, before it reaches the log.

@@ -31,6 +31,8 @@ pub struct TreePage {
     pub ancestors: Vec<GroupInfo>,
     /// The arrays and groups that are no newer than `changed_after`.
     pub unchanged: Vec<ArrayId>,
+    /// The groups under which nothing is newer. What is under them is left out.
+    pub unchanged_under: Vec<ArrayId>,
     /// Where the next page goes on.
     pub last: String,
     /// Whether the listing ends here.

@@ -148,7 +148,9 @@ impl Program {
         let (engine, name) = (&self.node.engine, format!("of-node-{}", self.node.number));
         while !self.cluster.is_winding_down() {
             let array = Array::ALL[self.rng.index(Array::ALL.len())];
-            let create = CatalogChange::CreateSnapshot { name: name.clone(), prefix: array.name() };
+            let is_of_all = self.cluster.scenario.has_large_snapshots;
+            let prefix = if is_of_all { String::new() } else { array.name() };
+            let create = CatalogChange::CreateSnapshot { name: name.clone(), prefix };
             let _ = engine.catalog(&operator(), create).await;
             sleep(self.rng.millis(1..10_000)).await;
             let _ = self.read_snapshot(&name, array).await;
@@ -159,13 +161,14 @@ impl Program {
     }
 
     async fn read_snapshot(&self, name: &str, array: Array) -> Result<()> {
-        let snapshot = Some(name.into());
-        let listing = ArrayListing { snapshot, with_attrs: true, ..ArrayListing::default() };
+        let (snapshot, after) = (Some(name.into()), Some(array.name()[..1].into()));
+        let listing = ArrayListing { snapshot, after, with_attrs: true, ..ArrayListing::default() };
         let page = self.node.engine.arrays(listing).await?;
         if page.items.iter().any(|kept| kept.spec.name == array.name()) {
             let whole = Tile::of_rows(array, Purpose::Read, Slice::ALL);
             let (record, txn) = self.begin(vec![whole], Some(page.stamp)).await?;
             self.act(&record, &txn, Action::ReadAll(0)).await?;
+            self.cluster.history().count("snapshots read", 1);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltpan_proto::{ArrayId, ArraySpec, CatalogChange, Error};
+use saltpan_proto::{ArrayId, ArraySpec, CatalogChange, Edit, Error, Revision};
 use saltpan_runtime::fake::{DiskImage, SeededRng, World};
 
 use crate::arrays::Array;
@@ -102,6 +102,11 @@ async fn set_up(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<Vec<DiskImage
             other => return Promise::Progress.broken(format!("creating {array:?} gave {other:?}")),
         }
     }
+    if cluster.scenario.has_large_snapshots
+        && let other @ (None | Some(Err(_))) = cluster.on_any(rng, create_many).await
+    {
+        return Promise::Progress.broken(format!("creating many arrays gave {other:?}"));
+    }
     cluster.arrays.send_replace(Some(ids));
     cluster.history().load = cluster.world.now()..Duration::MAX;
     Ok(first_images)
@@ -111,4 +116,11 @@ async fn create(node: Node, spec: ArraySpec) -> Result<ArrayId, Error> {
     let name = spec.name.clone();
     node.engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o600 }).await?;
     Ok(node.engine.array(&name).await?.id)
+}
+
+/// Their names come first, so a snapshot lists the arrays that are written in its last log entry.
+async fn create_many(node: Node) -> Result<(), Error> {
+    let spec = |number| ArraySpec::of_bytes(&format!("0/{number}"), &[1]);
+    let edits = (0..2500).map(|number| Edit::CreateArray { spec: spec(number), mode: None });
+    node.engine.catalog(&operator(), Revision::of(edits).into()).await
 }

@@ -62,6 +62,8 @@ pub struct Scenario {
     pub bloats_log: bool,
     /// Whether it has named snapshots, all disks full at once, and commits hidden from a majority.
     pub has_rarities: bool,
+    /// Whether those snapshots are of so many arrays that each takes several log entries.
+    pub has_large_snapshots: bool,
     /// Whether nodes are started twice, from copies of their disks.
     pub has_clones: bool,
     /// Whether its faults are mostly files lost under running nodes, and reads that fail for a while.
@@ -112,6 +114,7 @@ impl Scenario {
             // Taken from the seed, not drawn, so that seeds which once failed keep their other draws.
             bloats_log: seed % 5 == 2,
             has_rarities: seed % 10 == 1,
+            has_large_snapshots: false,
             has_clones: seed >= FIRST_CLONE_SEED && seed.is_multiple_of(10),
             has_file_faults: seed >= FIRST_FILE_FAULT_SEED && seed.is_multiple_of(2),
             has_hung_flash: seed >= FIRST_HUNG_FLASH_SEED && seed % 4 == 3,
@@ -140,7 +143,13 @@ impl Scenario {
 
     fn with_directory_only(self, directory_only: usize) -> Self {
         let nodes = self.nodes.max(VOTERS) + directory_only;
-        Self { nodes, domains: nodes, directory_only, ..self }
+        Self {
+            nodes,
+            domains: nodes,
+            directory_only,
+            has_large_snapshots: self.has_rarities,
+            ..self
+        }
     }
 
     /// A node's slab then makes several full extents in each sweep.

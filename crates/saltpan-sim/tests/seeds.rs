@@ -200,7 +200,8 @@ fn every_promise_holds_through_holds_and_staggered_boots() {
 fn every_promise_holds_when_some_nodes_only_keep_the_directory() {
     let summary = run_all((FIRST_DIRECTORY_ONLY_SEED..).take(16), threads(), run);
     assert_all_pass(&summary);
-    assert!(summary.counts().get("victims: the leader").is_some_and(|&count| count > 0));
+    let paths = ["snapshots read", "victims: the leader"];
+    assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 2]);
 }
 
 #[test]

@@ -123,6 +123,13 @@ impl Array {
         Self { is_group: true, ..Self::new(id, spec, access, now) }
     }
 
+    /// A copy that has no map, and is described as this one is but for its stored bytes.
+    pub fn without_bytes(&self) -> Self {
+        let Self { id, access, is_group, last_catalog_change, modified_s, .. } = *self;
+        let empty = Self::new(id, self.spec.clone(), access, last_catalog_change);
+        Self { metadata: self.metadata.clone(), is_group, modified_s, ..empty }
+    }
+
     pub fn kind(&self) -> &'static str {
         kind(self.is_group)
     }

@@ -1,6 +1,7 @@
 //! Every array and group by id, deleted ones too for as long as a version of them is kept.
 
 mod array;
+mod capture;
 mod changes;
 mod checks;
 mod copies;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use self::array::Pinners;
 pub(crate) use self::array::{Array, Epoch, kind};
+pub(crate) use self::capture::{Capture, SavedRecord};
 use self::copies::Copies;
 pub(crate) use self::edit::Edit;
 use self::holds::Holds;
@@ -52,6 +54,8 @@ pub(crate) struct Arrays {
     overlaid: OrdSet<ArrayId>,
     pub usage: Usage,
     pub holds: Holds,
+    /// Present while a large snapshot is being made.
+    pub capture: Option<Capture>,
     /// No version up to this one is collected, since a silent node may be reading any of them.
     pub kept_through: Option<Version>,
     /// The old versions that snapshots have let go, each with when, and who pays. A reader's pin may not
@@ -159,6 +163,7 @@ impl Arrays {
     pub fn update(&mut self, id: ArrayId, change: impl FnOnce(&mut Array)) {
         let Some(array) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         self.touched.iter_mut().for_each(|touched| _ = touched.insert(id));
+        self.capture.iter_mut().for_each(|capture| capture.save(array));
         let entries = |array: &Array| {
             (array.map.live.entries() + array.overlay.live.entries() + array.retired_entries())
                 as u64

@@ -1,6 +1,6 @@
 //! Which module makes each change to the catalog, and freeing what has been deleted.
 
-use saltpan_proto::{ArrayId, CatalogChange, Error, Result, User};
+use saltpan_proto::{ArrayId, CatalogChange, Error, Result, TxnId, User};
 
 use crate::Directory;
 use crate::arrays::Metadata;
@@ -15,7 +15,7 @@ const MAX_FREED_TOPS: usize = 2048;
 impl Directory {
     pub(crate) fn change_catalog(
         &mut self,
-        user: &User,
+        (txn, user): (TxnId, &User),
         change: CatalogChange,
         fresh_id: ArrayId,
         budget: &StepBudget,
@@ -29,13 +29,15 @@ impl Directory {
             | CatalogChange::Rename { .. }
             | CatalogChange::SetAttrs { .. }
             | CatalogChange::SetAccess { .. } => {
-                return self.change_catalog(user, change.spelled_out(), fresh_id, budget);
+                return self.change_catalog((txn, user), change.spelled_out(), fresh_id, budget);
             }
             CatalogChange::Truncate { lengths } => self.truncate(user, &lengths, budget)?,
             CatalogChange::Reflink { source, version, name, bytes } => {
                 self.reflink(user, (source, version), &name, &bytes, budget)?;
             }
-            CatalogChange::CreateSnapshot { name, prefix } => self.snapshot(user, name, &prefix)?,
+            CatalogChange::CreateSnapshot { name, prefix } => {
+                return self.snapshot((txn, user), name, prefix, budget);
+            }
             CatalogChange::DeleteSnapshot { name, unchanged_since } => {
                 self.delete_snapshot(user, &name, unchanged_since)?;
             }
@@ -66,8 +68,13 @@ impl Directory {
         self.free_deleted([id]);
     }
 
+    pub(crate) fn has_anything_to_free(&self) -> bool {
+        self.arrays.tree.deleted_tops().next().is_some() || self.has_discarded_snapshots()
+    }
+
     pub(crate) fn go_on_freeing(&mut self) {
         self.free_deleted(Vec::from_iter(self.arrays.tree.deleted_tops().take(MAX_FREED_TOPS)));
+        self.free_discarded();
     }
 
     /// Frees deleted subtrees for a bounded time, and at least one node of each. The leader has the rest

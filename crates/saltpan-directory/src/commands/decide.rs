@@ -82,14 +82,16 @@ impl Directory {
             if forgoes_release {
                 it.forgo_release();
             }
-            it.change_catalog(user, change, fresh_id, budget)
+            it.change_catalog((txn, user), change, fresh_id, budget)
         };
         let applied = self.decide(txn, |it| match it.deferring(attempt) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             attempt => it.awaiting_release(attempt),
         });
         match applied {
-            Ok(Applied::OverBudget | Applied::Busy) => return applied,
+            Ok(Applied::OverBudget | Applied::Busy | Applied::Staged(_) | Applied::Queued) => {
+                return applied;
+            }
             Ok(Applied::Crowded) => return Ok(self.answer_to_wait()),
             _ => {}
         }
@@ -124,6 +126,7 @@ impl Directory {
                     Ok(Attempt::OverBudget) => return Ok(Applied::OverBudget),
                     Ok(Attempt::TooCostly) => return Ok(Applied::TooCostly),
                     Ok(Attempt::Busy) => return Ok(Applied::Busy),
+                    Ok(Attempt::Queued) => return Ok(Applied::Queued),
                     Ok(Attempt::Staged) => return Ok(Applied::Staged(self.version)),
                     Ok(Attempt::Published(appended_at)) => {
                         self.series.close(txn..=txn);

@@ -23,5 +23,6 @@ pub(crate) mod relocate;
 mod restores;
 pub(crate) mod revisions;
 pub(crate) mod shard_reports;
+mod snapshot_deletion;
 mod snapshots;
 pub(crate) mod staging;

@@ -4,7 +4,7 @@ use saltpan_proto::{ArrayId, Error, GroupInfo, Result};
 
 use crate::Directory;
 use crate::arrays::Array;
-use crate::footprint::{weight_of_purged, weight_of_snapshot};
+use crate::footprint::weight_with_purged;
 
 impl Directory {
     /// Builds the tree of a directory that has none. `groups` come parents first. Each of `arrays` is
@@ -31,8 +31,7 @@ impl Directory {
         self.catalog.snapshot_bytes = 0;
         let charges = Vec::from_iter(self.catalog.snapshots.values().map(|snapshot| {
             let purged = self.purged.get(&snapshot.name).into_iter().flatten();
-            let names_bytes: u64 = purged.map(|name| weight_of_purged(name)).sum();
-            (snapshot.owner, weight_of_snapshot(snapshot) + names_bytes)
+            (snapshot.owner, weight_with_purged(snapshot, purged))
         }));
         charges.into_iter().for_each(|(owner, bytes)| self.recharge_snapshot(owner, 0, bytes));
     }

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use saltpan_proto::{ArrayId, ArrayInfo, Conflict, Result, User, Version, check_name};
+use saltpan_proto::{ArrayId, Conflict, Result, User, Version, check_name};
 
 use crate::Directory;
 use crate::arrays::Array;
+use crate::catalog::Unfinished;
 use crate::commands::conditions::is_later;
-use crate::footprint::{weight_of_purged, weight_of_snapshot};
+use crate::footprint::{weight_of_copy, weight_of_purged};
 use crate::rules::names::not_owned;
+use crate::snapshot::Snapshot;
 
 /// The most names in one answer.
 const PAGE_NAMES: usize = 256;
@@ -29,9 +31,10 @@ impl Directory {
         self.arrays.doubts.check_name(name)?;
         let deleted = (self.arrays.old())
             .filter(|it| it.is_deleted() && it.spec.name == name && it.target.is_none());
-        let listed = self.catalog.snapshots.values().flat_map(|snapshot| &snapshot.arrays);
-        let listed = listed.filter(|array| array.spec.name == name).map(|array| array.id);
-        let others = listed.chain(self.arrays.tree.find_deleted(name));
+        let snapshots = self.catalog.snapshots.values();
+        let listed = snapshots.filter_map(|snapshot| Some(snapshot.arrays.named(name)?.id));
+        let captured = self.arrays.capture.as_ref().and_then(|it| it.tree.find(name));
+        let others = listed.chain(captured).chain(self.arrays.tree.find_deleted(name));
         let found: Vec<&Array> = (self.names().named(name).into_iter().chain(deleted))
             .chain(others.filter_map(|id| self.arrays.get(id)))
             .filter(|it| !it.is_group)
@@ -63,41 +66,50 @@ impl Directory {
     }
 
     fn remove_from_others_snapshots(&mut self, ids: &BTreeSet<ArrayId>) {
-        let mut removed: BTreeMap<Version, BTreeSet<ArrayId>> = BTreeMap::new();
+        let mut removed: BTreeMap<(Version, u32), Vec<ArrayId>> = BTreeMap::new();
         for &id in ids {
             self.arrays.update(id, |array| {
                 let owner = array.access.owner;
-                for (version, _) in array.snapshots.extract_if(.., |_, uid| *uid != owner) {
-                    removed.entry(version).or_default().insert(id);
+                for snapshot in array.snapshots.extract_if(.., |_, uid| *uid != owner) {
+                    removed.entry(snapshot).or_default().push(id);
                 }
             });
         }
+        for (&(version, uid), ids) in &removed {
+            ids.iter().for_each(|&id| self.arrays.let_go(id, version, uid, self.version));
+        }
         let mut charges = Vec::new();
         for snapshot in self.catalog.snapshots.values_mut() {
-            if let Some(ids) = removed.get(&snapshot.version) {
-                let snapshot = Arc::make_mut(snapshot);
-                for &id in ids {
-                    self.arrays.let_go(id, snapshot.version, snapshot.owner, self.version);
-                }
-                let old_bytes = weight_of_snapshot(snapshot);
-                let mut names_bytes = 0;
-                for ArrayInfo { spec, .. } in
-                    snapshot.arrays.extract_if(.., |it| ids.contains(&it.id))
-                {
-                    if !spec.scratch {
-                        names_bytes += weight_of_purged(&spec.name);
-                        self.purged.entry(snapshot.name.clone()).or_default().insert(spec.name);
-                    }
-                }
-                charges.push((
-                    snapshot.owner,
-                    old_bytes,
-                    weight_of_snapshot(snapshot) + names_bytes,
-                ));
+            if let Some(ids) = removed.get(&(snapshot.version, snapshot.owner)) {
+                let names = self.purged.entry(snapshot.name.clone()).or_default();
+                charges.push(remove_from(Arc::make_mut(snapshot), ids, names));
             }
+        }
+        self.purged.retain(|_, names| !names.is_empty());
+        if let Some(Unfinished { snapshot, purged, .. }) = &mut self.catalog.unfinished
+            && let Some(ids) = removed.get(&(snapshot.version, snapshot.owner))
+        {
+            charges.push(remove_from(snapshot, ids, purged));
         }
         for (owner, old_bytes, new_bytes) in charges {
             self.recharge_snapshot(owner, old_bytes, new_bytes);
         }
     }
+}
+
+/// Returns its owner, what the arrays weighed in it, and what their names do.
+fn remove_from(
+    snapshot: &mut Snapshot,
+    ids: &[ArrayId],
+    purged: &mut BTreeSet<String>,
+) -> (u32, u64, u64) {
+    let (mut old_bytes, mut new_bytes) = (0, 0);
+    for array in ids.iter().filter_map(|&id| snapshot.arrays.remove(id)) {
+        old_bytes += weight_of_copy(array.spec.text_bytes());
+        if !array.spec.scratch {
+            new_bytes += weight_of_purged(&array.spec.name);
+            purged.insert(array.spec.name.clone());
+        }
+    }
+    (snapshot.owner, old_bytes, new_bytes)
 }

@@ -1,121 +1,204 @@
-//! Making and deleting named snapshots.
+//! Making named snapshots.
+//!
+//! One log entry lists a few thousand names. If there are more, the catalog is [captured](Capture) at
+//! that entry's version, and each repeat of the command lists the next part. Nobody else waits meanwhile,
+//! except for the makers of other large snapshots: a checkpoint has a capture's tree twice.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use saltpan_proto::{
-    ArrayId, ArrayInfo, Conflict, Error, Result, STAGING_PREFIX, SnapshotInfo, User, Version,
-    check_name,
+    ArrayId, ArrayInfo, Error, GroupInfo, Result, STAGING_PREFIX, TxnId, User, check_name,
 };
 
 use crate::Directory;
-use crate::commands::conditions::is_later;
-use crate::footprint::{weight_of_purged, weight_of_snapshot, weight_of_snapshot_of};
-use crate::rules::names::not_owned;
+use crate::arrays::Capture;
+use crate::budget::{SNAPSHOT_STEPS, StepBudget, VISIT_STEPS, steps_to_copy};
+use crate::catalog::Unfinished;
+use crate::footprint::{weight_of_copy, weight_of_purged, weight_of_snapshot, weight_with_purged};
+use crate::outcomes::{Attempt, TxnState};
+use crate::rules::names::Named;
+use crate::snapshot::Snapshot;
 use crate::usage::{Account, Cost};
 
+/// What one log entry adds to a snapshot.
+#[derive(Default)]
+struct Part {
+    arrays: Vec<ArrayInfo>,
+    groups: Vec<GroupInfo>,
+    /// The ids of the saved records that it has passed, whether or not it lists them.
+    passed: Vec<ArrayId>,
+    has_met_arrays: bool,
+    /// The sort key at which it stops, unless it is the last.
+    stops_at: Option<String>,
+}
+
 impl Directory {
-    pub(crate) fn snapshot(&mut self, user: &User, name: String, prefix: &str) -> Result<()> {
+    pub(crate) fn snapshot(
+        &mut self,
+        (txn, user): (TxnId, &User),
+        name: String,
+        prefix: String,
+        budget: &StepBudget,
+    ) -> Result<Attempt> {
         check_name(&name)?;
         self.arrays.doubts.check_snapshot(Some(&name))?;
-        self.arrays.doubts.check_tree(prefix)?;
+        self.arrays.doubts.check_tree(&prefix)?;
         if self.catalog.snapshots.contains_key(&name) {
             return Err(Error::AlreadyExists(format!(
                 "snapshot {name:?} already exists; delete it or choose another name"
             )));
         }
-        let is_hidden = format!("{prefix}/").starts_with(STAGING_PREFIX);
-        let all = || self.names().under(prefix, "").take_while(|_| !is_hidden);
-        let kept =
-            Vec::from_iter(all().filter(|it| it.record.is_group || it.record.may_read(user)));
-        let readable = || kept.iter().map(|it| it.record).filter(|it| !it.is_group);
-        let ancestors = self.names().ancestors(prefix);
-        let texts =
-            kept.iter().map(|it| it.text_bytes()).chain(ancestors.iter().map(|it| it.text_bytes()));
-        self.shares().check_catalog_room(user, user.uid, 0, weight_of_snapshot_of(&name, texts))?;
-        self.shares().check_flash(user, user.uid, 0)?;
-        // It would keep a version as a view does.
-        for (array, epoch) in readable().filter_map(|it| Some((it, it.epoch(self.version)?))) {
-            self.shares().check_may_pin(user, array, epoch)?;
-        }
-        let (mut arrays, mut groups) = (Vec::new(), Vec::new());
-        kept.into_iter().for_each(|it| match it.record.is_group {
-            true => groups.push(it.group_info(true)),
-            false => arrays.push(it.array_info(true)),
-        });
-        if arrays.is_empty() && (groups.is_empty() || all().any(|it| !it.record.is_group)) {
+        self.discard_abandoned_snapshot();
+        let begun = self.catalog.unfinished.as_ref().filter(|it| it.txn == txn);
+        let begun = begun.cloned().zip(self.arrays.capture.clone());
+        let is_new = begun.is_none();
+        let (mut unfinished, capture) =
+            begun.unwrap_or_else(|| self.begin_snapshot((txn, user), name, prefix));
+        let first_bytes = if is_new { weight_of_snapshot(&unfinished.snapshot) } else { 0 };
+        let part = self.next_part(&capture, budget.left().min(SNAPSHOT_STEPS), first_bytes)?;
+        unfinished.has_met_arrays |= part.has_met_arrays;
+        unfinished.has_met_readable |= !part.arrays.is_empty();
+        let has_groups = !(unfinished.snapshot.groups.is_empty() && part.groups.is_empty());
+        let is_of_use = unfinished.has_met_readable || (has_groups && !unfinished.has_met_arrays);
+        if part.stops_at.is_none() && !is_of_use {
             return Err(Error::NotFound(format!(
-                "there is no readable array under {prefix:.80}; `saltpan ls` lists the arrays"
+                "there is no readable array under {:.80}; `saltpan ls` lists the arrays",
+                capture.prefix
             )));
         }
         self.check_deferred(user)?;
-        let (owner, version, created_s) = (user.uid, self.version, self.arrays.unix_s);
-        let snapshot = SnapshotInfo { name, owner, version, created_s, arrays, groups, ancestors };
-        if user.operator {
-            self.catalog.operators.insert(owner);
+        if is_new && part.stops_at.is_some() && !self.take_turn(user.uid, txn) {
+            return Ok(Attempt::Queued);
+        } else if !is_new {
+            // The clones must be the only ones, or each change to them would copy its path.
+            (self.catalog.unfinished, self.arrays.capture) = (None, None);
         }
-        self.add_snapshot(snapshot, BTreeSet::new());
-        Ok(())
+        self.catalog.operators.extend(user.operator.then_some(user.uid));
+        self.recharge_snapshot(user.uid, 0, first_bytes);
+        Ok(self.add_part(unfinished, capture, part))
     }
 
-    /// `purged` are the names of the arrays that have been purged from it.
-    pub(crate) fn add_snapshot(&mut self, snapshot: SnapshotInfo, purged: BTreeSet<String>) {
-        let SnapshotInfo { owner, version, .. } = snapshot;
-        self.recharge_snapshot(owner, 0, weight_with(&snapshot, &purged));
-        for info in &snapshot.arrays {
+    fn begin_snapshot(
+        &self,
+        (txn, user): (TxnId, &User),
+        name: String,
+        prefix: String,
+    ) -> (Unfinished, Capture) {
+        let (owner, version, created_s) = (user.uid, self.version, self.arrays.unix_s);
+        let ancestors = self.names().ancestors(&prefix);
+        let snapshot =
+            Snapshot { name, owner, version, created_s, ancestors, ..Snapshot::default() };
+        let (purged, has_met_arrays, has_met_readable, listed_to, saved) = Default::default();
+        let (user, tree) = (user.clone(), self.arrays.tree.clone());
+        (
+            Unfinished { txn, snapshot, purged, has_met_arrays, has_met_readable },
+            Capture { version, user, prefix, tree, listed_to, saved },
+        )
+    }
+
+    /// Checks that its user has room for it, and for `more_bytes`, before it copies anything.
+    fn next_part(&self, capture: &Capture, steps: u64, more_bytes: u64) -> Result<Part> {
+        let Capture { user, prefix, tree, listed_to, saved, .. } = capture;
+        let is_hidden = format!("{prefix}/").starts_with(STAGING_PREFIX);
+        let (budget, mut part) = (StepBudget::of_steps(steps), Part::default());
+        let mut kept = Vec::new();
+        for visit in tree.listing(prefix, listed_to).take_while(|_| !is_hidden) {
+            let old = saved.get(&visit.id).map(|it| &it.record);
+            let Some(record) = old.or_else(|| self.arrays.get(visit.id)) else { continue };
+            part.passed.extend(old.map(|it| it.id));
+            part.has_met_arrays |= !record.is_group;
+            let steps = VISIT_STEPS + steps_to_copy(record.text_bytes() + user.gids.len());
+            part.stops_at = (!budget.try_spend(steps)).then(|| visit.sort_key());
+            if record.is_group || record.may_read(user) {
+                kept.push(Named { visit, record });
+            }
+            if part.stops_at.is_some() {
+                break;
+            }
+        }
+        let bytes = kept.iter().map(|it| weight_of_copy(it.text_bytes())).sum::<u64>();
+        self.shares().check_catalog_room(user, user.uid, 0, bytes + more_bytes)?;
+        self.shares().check_flash(user, user.uid, 0)?;
+        for named in kept {
+            let old = saved.get(&named.record.id);
+            if named.record.is_group {
+                part.groups.push(named.group_info(true));
+                continue;
+            }
+            // It would keep a version as a view does.
+            let array = old.and_then(|_| self.arrays.get(named.record.id)).unwrap_or(named.record);
+            if let Some(epoch) = array.epoch(capture.version) {
+                self.shares().check_may_pin(user, array, epoch)?;
+            }
+            let info = named.array_info(true);
+            let written_bytes = old.map_or(info.written_bytes, |it| it.stored_bytes);
+            part.arrays.push(ArrayInfo { written_bytes, ..info });
+        }
+        Ok(part)
+    }
+
+    /// Whether a large snapshot may begin now. If not, it has a place in the queue, or its user has.
+    fn take_turn(&mut self, uid: u32, txn: TxnId) -> bool {
+        let waiting = &mut self.catalog.waiting;
+        waiting.retain(|&(_, txn)| self.outcomes.state(txn) == TxnState::Undecided);
+        if waiting.iter().all(|&(user, _)| user != uid) {
+            waiting.push_back((uid, txn));
+        }
+        let is_turn = self.catalog.unfinished.is_none() && waiting.front() == Some(&(uid, txn));
+        is_turn && waiting.pop_front().is_some()
+    }
+
+    fn add_part(
+        &mut self,
+        mut unfinished: Unfinished,
+        mut capture: Capture,
+        part: Part,
+    ) -> Attempt {
+        let Unfinished { snapshot, purged, .. } = &mut unfinished;
+        let (owner, version) = (snapshot.owner, snapshot.version);
+        let mut bytes: u64 = part.groups.iter().map(|it| weight_of_copy(it.text_bytes())).sum();
+        snapshot.groups.extend(part.groups.into_iter().map(Arc::new));
+        for array in part.arrays {
+            // Saving its record marked it, and only a purge takes a mark away.
+            let is_purged = capture.saved.contains_key(&array.id)
+                && self.arrays.get(array.id).is_none_or(|it| !it.snapshots.contains_key(&version));
+            if !is_purged {
+                self.arrays.set_snapshot(array.id, version, Some(owner));
+                bytes += weight_of_copy(array.spec.text_bytes());
+                snapshot.arrays.push(array);
+            } else if !array.spec.scratch {
+                bytes += weight_of_purged(&array.spec.name);
+                purged.insert(array.spec.name);
+            }
+        }
+        self.recharge_snapshot(owner, 0, bytes);
+        let Some(listed_to) = part.stops_at else {
+            self.show_snapshot(unfinished.snapshot, unfinished.purged);
+            return Attempt::Published(Vec::new());
+        };
+        part.passed.iter().for_each(|id| _ = capture.saved.remove(id));
+        self.arrays.capture = Some(Capture { listed_to, ..capture });
+        self.catalog.unfinished = Some(unfinished);
+        Attempt::Staged
+    }
+
+    /// Adds a whole snapshot. `purged` are the names of the arrays that have been purged from it.
+    pub(crate) fn add_snapshot(&mut self, snapshot: Snapshot, purged: BTreeSet<String>) {
+        let Snapshot { owner, version, .. } = snapshot;
+        self.free_discarded_at(version);
+        self.recharge_snapshot(owner, 0, weight_with_purged(&snapshot, &purged));
+        for info in snapshot.arrays.iter() {
             self.arrays.set_snapshot(info.id, version, Some(owner));
         }
+        self.show_snapshot(snapshot, purged);
+    }
+
+    fn show_snapshot(&mut self, snapshot: Snapshot, purged: BTreeSet<String>) {
         if !purged.is_empty() {
             self.purged.insert(snapshot.name.clone(), purged);
         }
         self.catalog.snapshots.insert(snapshot.name.clone(), snapshot.into());
-    }
-
-    pub(crate) fn delete_snapshot(
-        &mut self,
-        user: &User,
-        name: &str,
-        unchanged_since: Option<Version>,
-    ) -> Result<()> {
-        check_name(name)?;
-        self.arrays.doubts.check_may_delete_snapshot(name)?;
-        let Some(snapshot) = self.catalog.snapshots.get(name) else {
-            return Err(Error::NotFound(format!("there is no snapshot {name:?}")));
-        };
-        if !user.operator && user.uid != snapshot.owner {
-            return Err(not_owned("snapshot", name, snapshot.owner));
-        } else if is_later(snapshot.version, unchanged_since) {
-            return Err(Conflict::Made.of(name));
-        }
-        // Whoever has overwritten or deleted one of its arrays since may have relied on it.
-        let is_replaced =
-            |info: &&ArrayInfo| is_later(self.last_replaced(info.id), unchanged_since);
-        if let Some(info) = unchanged_since.and_then(|_| snapshot.arrays.iter().find(is_replaced)) {
-            return Err(Conflict::Written.of(&info.spec.name));
-        }
-        let purged = self.purged.remove(name).unwrap_or_default();
-        if let Some(snapshot) = self.catalog.snapshots.remove(name) {
-            self.let_go_of(&snapshot);
-            self.recharge_snapshot(snapshot.owner, weight_with(&snapshot, &purged), 0);
-        }
-        Ok(())
-    }
-
-    /// When an array was last overwritten, or deleted. If that is under way, it is now.
-    fn last_replaced(&self, id: ArrayId) -> Version {
-        match self.arrays.get(id) {
-            Some(array) if !array.is_being_published() && !self.arrays.tree.is_deleted(id) => {
-                array.last_overwrite
-            }
-            _ => self.version,
-        }
-    }
-
-    /// Its arrays no longer keep a snapshot's version.
-    pub(crate) fn let_go_of(&mut self, snapshot: &SnapshotInfo) {
-        for info in &snapshot.arrays {
-            self.arrays.set_snapshot(info.id, snapshot.version, None);
-            self.arrays.let_go(info.id, snapshot.version, snapshot.owner, self.version);
-        }
     }
 
     /// Charges a snapshot's owner for its new weight, in place of its old one.
@@ -124,8 +207,4 @@ impl Directory {
         self.arrays.usage.recharge((owner, Account::Snapshots), cost(old_bytes), cost(new_bytes));
         self.catalog.snapshot_bytes = self.catalog.snapshot_bytes + new_bytes - old_bytes;
     }
-}
-
-fn weight_with(snapshot: &SnapshotInfo, purged: &BTreeSet<String>) -> u64 {
-    weight_of_snapshot(snapshot) + purged.iter().map(|name| weight_of_purged(name)).sum::<u64>()
 }

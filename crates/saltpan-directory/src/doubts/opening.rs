@@ -1,9 +1,8 @@
 //! What `replay` and `settling` both do to the directory.
 
-use saltpan_proto::SnapshotInfo;
-
 use super::records::{Other, Record};
 use crate::Directory;
+use crate::snapshot::Snapshot;
 
 impl Directory {
     /// Repeats past changes that had room when they were first made, and must not be refused now.
@@ -28,7 +27,7 @@ impl Directory {
 
     /// What deleting a snapshot is about to do.
     pub(super) fn deletion_of(&self, name: &str) -> Option<Other> {
-        let snapshot = SnapshotInfo::clone(self.catalog.snapshots.get(name)?);
+        let snapshot = Snapshot::clone(self.catalog.snapshots.get(name)?);
         let purged = self.purged.get(name).cloned().unwrap_or_default();
         Some(Other::DeletedSnapshot { snapshot, purged })
     }
@@ -39,8 +38,9 @@ impl Directory {
     }
 
     /// Has a snapshot's arrays keep its version. Each one's owner pays, so no purge takes it away.
-    pub(super) fn keep_version_of(&mut self, snapshot: &SnapshotInfo) {
-        for info in &snapshot.arrays {
+    pub(super) fn keep_version_of(&mut self, snapshot: &Snapshot) {
+        self.free_discarded_at(snapshot.version);
+        for info in snapshot.arrays.iter() {
             self.arrays
                 .update(info.id, |it| _ = it.snapshots.insert(snapshot.version, it.access.owner));
         }

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use saltpan_proto::{Doubt, Error, Outcome, Reason, Result, SnapshotInfo, TxnId, User};
+use saltpan_proto::{Doubt, Error, Outcome, Reason, Result, TxnId, User};
 use serde::{Deserialize, Serialize};
+
+use crate::snapshot::Snapshot;
 
 /// A page of doubts ends with the one that takes it past this many names and transactions.
 const PAGE_ITEMS: usize = 1024;
@@ -40,7 +42,7 @@ pub(super) enum Other {
     MadeSnapshot(String),
     /// Its arrays still keep its version.
     DeletedSnapshot {
-        snapshot: SnapshotInfo,
+        snapshot: Snapshot,
         purged: BTreeSet<String>,
     },
     /// This one cannot be taken back, so it is not made until it is kept.
@@ -238,7 +240,7 @@ impl Record {
     }
 
     /// The snapshots that it deleted.
-    pub(super) fn deleted(&self) -> impl Iterator<Item = &SnapshotInfo> {
+    pub(super) fn deleted(&self) -> impl Iterator<Item = &Snapshot> {
         self.others.iter().filter_map(|other| match other {
             Other::DeletedSnapshot { snapshot, .. } => Some(snapshot),
             _ => None,

@@ -58,7 +58,9 @@ impl Replay {
     pub fn new(mut directory: Directory) -> Self {
         directory.free_all_deleted();
         // An entry that makes a snapshot changes no array.
-        let taken = BTreeSet::from_iter(directory.catalog.snapshots.values().map(|it| it.version));
+        let mut taken =
+            BTreeSet::from_iter(directory.catalog.snapshots.values().map(|it| it.version));
+        taken.extend(directory.arrays.capture.as_ref().map(|it| it.version));
         let mut earlier = (0..=directory.version.0).rev().map(Version);
         let certain = Certain {
             version: earlier.find(|it| !taken.contains(it)).unwrap_or_default(),
@@ -180,7 +182,7 @@ impl Replay {
 impl Directory {
     /// So that each deletion shows in the records at its own entry.
     fn free_all_deleted(&mut self) {
-        while self.arrays.tree.deleted_tops().next().is_some() {
+        while self.has_anything_to_free() {
             self.go_on_freeing();
         }
     }
@@ -191,7 +193,7 @@ impl Directory {
             return None;
         }
         let (name, snapshot) = (snapshot.name.clone(), SnapshotInfo { owner, ..snapshot });
-        self.add_snapshot(snapshot, BTreeSet::new());
+        self.add_snapshot(snapshot.into(), BTreeSet::new());
         Some(name)
     }
 }

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArraySpec, Doubt, Error, GroupInfo, Outcome, Result, STAGING_PREFIX,
-    SnapshotInfo, User, Version,
+    ArrayId, ArrayInfo, ArraySpec, Doubt, Error, GroupInfo, Outcome, Result, STAGING_PREFIX, User,
+    Version,
 };
 
 use super::records::{Other, Record};
 use crate::Directory;
 use crate::arrays::{Array, Metadata};
 use crate::budget::StepBudget;
+use crate::snapshot::Snapshot;
 use crate::tree::STAGING;
 
 impl Directory {
@@ -84,7 +85,7 @@ impl Directory {
     }
 
     /// Whether a later undo has brought a deleted snapshot back, or put its deletion in doubt again.
-    fn is_back(&self, deleted: &SnapshotInfo) -> bool {
+    fn is_back(&self, deleted: &Snapshot) -> bool {
         let doubts = &self.arrays.doubts;
         let in_doubt = doubts.open.values().flat_map(Record::deleted);
         let mut all =
@@ -125,10 +126,10 @@ impl Directory {
     /// one if its bytes have changed, as after any restore.
     fn restore_names(&mut self, doubt: &Doubt, fresh_id: ArrayId) -> Result<()> {
         let before = doubt.before.as_ref().map(|name| self.names().snapshot(name)).transpose()?;
-        let (version, arrays, groups) = before
-            .map_or_else(Default::default, |it: &SnapshotInfo| {
-                (it.version, it.arrays.clone(), it.groups.clone())
-            });
+        let (version, arrays, groups) = before.map_or_else(Default::default, |it: &Snapshot| {
+            let groups = Vec::from_iter(it.groups.iter().map(|group| GroupInfo::clone(group)));
+            (it.version, Vec::from_iter(it.arrays.iter().cloned()), groups)
+        });
         let present = doubt.names.iter().flat_map(|name| self.names().under(name, ""));
         let present = Vec::from_iter(present.map(|it| it.record));
         let is_intact = |it: &&&Array| it.last_write.max(it.last_append) <= version;

@@ -4,11 +4,11 @@ use std::ops::Bound;
 
 use itertools::Itertools;
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArrayListing, Error, GroupInfo, Page, Result, SnapshotInfo,
-    SnapshotSummary, TreePage,
+    ArrayId, ArrayInfo, ArrayListing, Error, GroupInfo, Page, Result, SnapshotSummary, TreePage,
 };
 
 use crate::Directory;
+use crate::snapshot::Snapshot;
 
 /// A page ends with the item that takes it past this.
 const PAGE_BYTES: usize = 256 << 10;
@@ -39,14 +39,15 @@ impl Directory {
         if is_first {
             self.arrays.doubts.check_listing(prefix)?;
         }
-        let rest = names.under(prefix, after.unwrap_or("")).map(|it| {
-            let key = it.visit.name.clone() + if it.record.is_group { "/" } else { "" };
+        let rest = names.changed_under(prefix, after.unwrap_or(""), changed_after).map(|it| {
+            let skipped = it.visit.is_unchanged_under(changed_after).then_some(it.record.id);
+            let key = it.visit.sort_key();
             let listed = match changed_after {
                 Some(stamp) if it.version() <= stamp => Listed::Unchanged(it.record.id),
                 _ if it.record.is_group => Listed::Group(it.group_info(with_attrs)),
                 _ => Listed::Array(it.array_info(with_attrs)),
             };
-            (key, listed)
+            (key, listed, skipped)
         });
         Ok(TreePage {
             ancestors: if is_first { names.ancestors(prefix) } else { Vec::new() },
@@ -64,7 +65,7 @@ impl Directory {
                 return Page { items, is_last: false };
             }
             bytes += ITEM_BYTES + name.len();
-            let SnapshotInfo { owner, version, created_s, .. } = **snapshot;
+            let Snapshot { owner, version, created_s, .. } = **snapshot;
             let (name, arrays) = (name.clone(), snapshot.arrays.len() as u64);
             items.push(SnapshotSummary { name, owner, version, created_s, arrays });
         }
@@ -72,13 +73,15 @@ impl Directory {
     }
 }
 
-fn list_snapshot(snapshot: &SnapshotInfo, after: Option<&str>) -> TreePage {
-    let SnapshotInfo { arrays, groups, ancestors, version, .. } = snapshot;
+fn list_snapshot(snapshot: &Snapshot, after: Option<&str>) -> TreePage {
+    let Snapshot { arrays, groups, ancestors, version, .. } = snapshot;
     let last = after.unwrap_or("");
-    let arrays = &arrays[arrays.partition_point(|it| *it.spec.name <= *last)..];
-    let groups = &groups[groups.partition_point(|it| *it.sort_key() <= *last)..];
-    let arrays = arrays.iter().map(|it| (it.spec.name.clone(), Listed::Array(it.clone())));
-    let groups = groups.iter().map(|it| (it.sort_key(), Listed::Group(it.clone())));
+    let first_group = groups.binary_search_by(|it| it.sort_key().as_str().cmp(last));
+    let groups =
+        (first_group.map_or_else(|at| at, |at| at + 1)..groups.len()).map(|at| &*groups[at]);
+    let arrays =
+        arrays.after(last).map(|it| (it.spec.name.clone(), Listed::Array(it.clone()), None));
+    let groups = groups.map(|it| (it.sort_key(), Listed::Group(it.clone()), None));
     TreePage {
         ancestors: if after.is_none() { ancestors.clone() } else { Vec::new() },
         stamp: *version,
@@ -87,14 +90,18 @@ fn list_snapshot(snapshot: &SnapshotInfo, after: Option<&str>) -> TreePage {
     }
 }
 
-/// The first of some items, each of which comes with its sort key.
-fn page(rest: impl Iterator<Item = (String, Listed)>, most_bytes: usize) -> TreePage {
+/// The first of some items, each of which comes with its sort key, and its id if what is under it is left out.
+fn page(
+    rest: impl Iterator<Item = (String, Listed, Option<ArrayId>)>,
+    most_bytes: usize,
+) -> TreePage {
     let (mut page, mut bytes) = (TreePage::default(), 0);
-    for (key, listed) in rest {
+    for (key, listed, skipped) in rest {
         if bytes >= most_bytes {
             return page;
         }
         page.last = key;
+        page.unchanged_under.extend(skipped);
         match listed {
             Listed::Array(array) => {
                 bytes += ITEM_BYTES + array.spec.text_bytes();

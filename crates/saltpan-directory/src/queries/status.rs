@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use saltpan_proto::Version;
 use saltpan_proto::directory::Pin;
 use saltpan_proto::status::{DirectoryStatus, LockCursor, LockPage, LockStatus, OldVersion};
-use saltpan_proto::{ArrayId, ArrayInfo, SnapshotInfo, Version};
 
 use super::loss_report::{LossReport, MAX_LISTED};
 use crate::Directory;
@@ -89,31 +89,16 @@ impl Directory {
         let mut changed = BTreeMap::<_, BTreeSet<_>>::new();
         kept.take(MAX_LISTED).for_each(|(at, id)| _ = changed.entry(at).or_default().insert(id));
         self.catalog.snapshots.values().flat_map(move |snapshot| {
-            let found = changed.get(&snapshot.version).map(|ids| self.find_in(snapshot, ids));
-            found.into_iter().flatten().filter_map(move |info| {
+            let ids = changed.get(&snapshot.version).into_iter().flatten();
+            let mut found = Vec::from_iter(ids.filter_map(|&id| snapshot.arrays.get(id)));
+            found.sort_by_key(|info| &info.spec.name);
+            found.into_iter().filter_map(move |info| {
                 let pin = Pin { array: info.id, version: snapshot.version, uid: snapshot.owner };
                 let old = self.old_version(pin, || format!("snapshot {:?}", snapshot.name))?;
                 // An array that was replaced has since been moved to a hidden name.
                 Some(OldVersion { array: info.spec.name.clone(), ..old })
             })
         })
-    }
-
-    /// Some arrays of a snapshot, in its order. It is read whole only if one has been renamed.
-    fn find_in<'a>(
-        &self,
-        snapshot: &'a SnapshotInfo,
-        ids: &BTreeSet<ArrayId>,
-    ) -> Vec<&'a ArrayInfo> {
-        let all = &snapshot.arrays;
-        let place = |&id: &ArrayId| {
-            let name = self.arrays.name(id);
-            all.binary_search_by(|it| it.spec.name.cmp(&name)).ok().filter(|&at| all[at].id == id)
-        };
-        match ids.iter().map(place).collect::<Option<BTreeSet<_>>>() {
-            Some(places) => places.into_iter().map(|at| &all[at]).collect(),
-            None => all.iter().filter(|it| ids.contains(&it.id)).collect(),
-        }
     }
 
     /// Describes what a pin holds, if the array has changed since.

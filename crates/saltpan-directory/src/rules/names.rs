@@ -1,13 +1,12 @@
 //! Finding arrays and groups by name, and describing them.
 
-use saltpan_proto::team::JOBS_PREFIX;
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArraySpec, Error, GroupInfo, Reason, Result, SnapshotInfo, User, Version,
-    check_name,
+    ArrayId, ArrayInfo, ArraySpec, Error, GroupInfo, Reason, Result, User, Version, check_name,
 };
 
 use crate::arrays::{Array, Arrays, kind};
 use crate::catalog::Catalog;
+use crate::snapshot::Snapshot;
 use crate::tree::{STAGING, Tree, Visit};
 
 /// The parts of the directory that say what each array and group is called.
@@ -49,14 +48,19 @@ impl<'a> Names<'a> {
 
     /// What has the name `prefix` and all under it, in the order of their names, from after `after`.
     pub fn under(self, prefix: &str, after: &str) -> impl Iterator<Item = Named<'a>> + use<'a> {
-        let tree = &self.arrays.tree;
-        let walk = tree.find(prefix.trim_end_matches('/')).map(|id| tree.under_after(id, after));
-        // The records of jobs are no part of the pool's data, so only their own group lists them.
-        let is_whole = prefix.trim_end_matches('/').is_empty();
-        let is_listed = move |it: &Visit| !(is_whole && it.name.starts_with(JOBS_PREFIX));
-        walk.into_iter()
-            .flatten()
-            .filter(is_listed)
+        self.changed_under(prefix, after, None)
+    }
+
+    /// Likewise, without what is in groups in which nothing has changed `since` a version.
+    pub fn changed_under(
+        self,
+        prefix: &str,
+        after: &str,
+        since: Option<Version>,
+    ) -> impl Iterator<Item = Named<'a>> + use<'a> {
+        self.arrays
+            .tree
+            .listing(prefix, after, since)
             .filter_map(move |visit| self.with_record(visit))
     }
 
@@ -94,7 +98,7 @@ impl<'a> Names<'a> {
         self.stamp("").max(self.arrays.tree.group(STAGING).unwrap_or_default().tree_at)
     }
 
-    pub fn snapshot(self, name: &str) -> Result<&'a SnapshotInfo> {
+    pub fn snapshot(self, name: &str) -> Result<&'a Snapshot> {
         check_name(name)?;
         self.arrays.doubts.check_snapshot(Some(name))?;
         self.catalog.snapshots.get(name).map(|it| &**it).ok_or_else(|| {

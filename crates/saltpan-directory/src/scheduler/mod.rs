@@ -45,7 +45,7 @@ const LOOK_FOR_GARBAGE_EVERY: Duration = Duration::from_millis(5);
 const PAUSE_PER_LOOK: Duration = Duration::from_micros(10);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 const SCAN_STAGING_EVERY: Duration = Duration::from_secs(2);
-/// The arrays of a large group that has been deleted are freed a few thousand at a time.
+/// The arrays of a large group or snapshot that has been deleted are freed a few thousand at a time.
 const FREE_EVERY: Duration = Duration::from_millis(100);
 /// The last writer of a sweep merges its overlay. If that one has died, it is merged after this long.
 const MERGE_AFTER: Duration = Duration::from_secs(5);
@@ -227,9 +227,7 @@ impl Scheduler {
             maintenance
                 .extend(stages.into_iter().map(|stage| Maintenance::DeleteAbandoned { stage }));
         }
-        if directory.arrays.tree.deleted_tops().next().is_some()
-            && clock >= self.last_freeing + FREE_EVERY
-        {
+        if directory.has_anything_to_free() && clock >= self.last_freeing + FREE_EVERY {
             self.last_freeing = clock;
             maintenance.push(Maintenance::FreeDeleted);
         }

@@ -8,6 +8,7 @@ mod costs;
 mod doubts;
 mod groups;
 mod lapses;
+mod large_snapshots;
 mod leader;
 mod leases;
 mod lengths;

@@ -190,7 +190,9 @@ impl Pool {
 
     pub fn catalog(&mut self, uid: u32, change: CatalogChange) -> Result<ArrayId> {
         let (txn, fresh_id) = (self.txn(0), ArrayId(self.counter));
-        self.apply(Command::Catalog { txn, user: user(uid), change, fresh_id }).map(|_| fresh_id)
+        let command = Command::Catalog { txn, user: user(uid), change, fresh_id };
+        while let Applied::Staged(_) = self.apply(command.clone())? {}
+        Ok(fresh_id)
     }
 
     pub fn create(&mut self, spec: ArraySpec) -> ArrayId {

@@ -274,8 +274,9 @@ pub enum Applied {
     Joined(Incarnation),
     /// The locks have been held since this version.
     Granted(Version),
+    /// The request waits for its locks. Or a large snapshot waits for its turn: send it again later.
     Queued,
-    /// The record is in its staging arrays at this version.
+    /// The record is in its staging arrays at this version. Or a large snapshot has one more part: send it again.
     Staged(Version),
     /// A batch is being published or cleared away, and this has to wait for that. Send it again.
     Busy,

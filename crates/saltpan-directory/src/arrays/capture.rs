@@ -1,0 +1,49 @@
+//! The catalog as it was at one version, while a large snapshot of it is listed over many log entries.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use saltpan_proto::{ArrayId, User, Version};
+use serde::{Deserialize, Serialize};
+
+use super::array::Array;
+use crate::tree::Tree;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Capture {
+    pub version: Version,
+    pub user: User,
+    pub prefix: String,
+    /// It shares with the present tree all that has not changed.
+    pub tree: Tree,
+    /// The sort key of the last name that has been listed.
+    pub listed_to: String,
+    /// The records that have yet to be listed and may have changed, as they were.
+    pub saved: OrdMap<ArrayId, Arc<SavedRecord>>,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SavedRecord {
+    /// See [`Array::without_bytes`].
+    pub record: Array,
+    pub stored_bytes: u64,
+}
+
+impl Capture {
+    /// Call it before any change to a record. One that has yet to be listed is saved, and from then
+    /// on keeps the snapshot's version.
+    pub fn save(&mut self, record: &mut Array) {
+        let is_ahead = |key: String| key > self.listed_to;
+        if self.saved.contains_key(&record.id)
+            || !self.tree.sort_key_under(&self.prefix, record.id).is_some_and(is_ahead)
+        {
+            return;
+        }
+        let saved =
+            SavedRecord { record: record.without_bytes(), stored_bytes: record.stored_bytes() };
+        self.saved.insert(record.id, saved.into());
+        if record.may_read(&self.user) {
+            record.snapshots.insert(self.version, self.user.uid);
+        }
+    }
+}
