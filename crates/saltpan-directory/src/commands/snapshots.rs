@@ -103,7 +103,7 @@ impl Directory {
         let is_hidden = format!("{prefix}/").starts_with(STAGING_PREFIX);
         let (budget, mut part) = (StepBudget::of_steps(steps), Part::default());
         let mut kept = Vec::new();
-        for visit in tree.listing(prefix, listed_to).take_while(|_| !is_hidden) {
+        for visit in tree.listing(prefix, listed_to, None).take_while(|_| !is_hidden) {
             let old = saved.get(&visit.id).map(|it| &it.record);
             let Some(record) = old.or_else(|| self.arrays.get(visit.id)) else { continue };
             part.passed.extend(old.map(|it| it.id));

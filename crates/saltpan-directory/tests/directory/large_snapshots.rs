@@ -109,7 +109,7 @@ impl Pool {
         Ok((page, purged, maps))
     }
 
-    fn delete_snapshot(&mut self, name: &str, unchanged_since: Option<Version>) -> Result<ArrayId> {
+    fn delete_unchanged(&mut self, name: &str, unchanged_since: Option<Version>) -> Result<ArrayId> {
         self.catalog(0, CatalogChange::DeleteSnapshot { name: name.into(), unchanged_since })
     }
 
@@ -172,7 +172,7 @@ proptest! {
             prop_assert_eq!(pool.status(), model.status());
         }
         for it in [&mut pool, &mut model] {
-            _ = it.delete_snapshot("s", None);
+            _ = it.delete_unchanged("s", None);
             it.free_all();
         }
         prop_assert_eq!(pool.status(), model.status());
@@ -203,10 +203,10 @@ fn a_large_snapshot_is_gone_at_once_and_freed_over_several_entries() {
     pool.snapshot_of_all();
     let made_at = pool.version();
     pool.write(array, 0..100);
-    let refused = pool.delete_snapshot("all", Some(made_at));
+    let refused = pool.delete_unchanged("all", Some(made_at));
     assert_eq!(conflict_in(&refused), Some(Conflict::Written));
 
-    pool.delete_snapshot("all", Some(pool.version())).expect("nothing has changed since");
+    pool.delete_unchanged("all", Some(pool.version())).expect("nothing has changed since");
     assert!(pool.snapshot_contents("all").is_err());
     pool.restore();
     assert!(pool.directory.footprint_bytes() > footprint_bytes + 100 * MANY as u64);
@@ -220,7 +220,7 @@ fn a_large_snapshot_whose_deletion_is_undone_after_a_rebuild_is_whole() {
     pool.snapshot_of_all();
     pool.write(array, 0..100);
     let (contents, certain) = (pool.snapshot_contents("all"), pool.start_tail());
-    pool.delete_snapshot("all", None).expect("it exists");
+    pool.delete_unchanged("all", None).expect("it exists");
     pool.rebuild(certain);
     let undo = CatalogChange::Settle { doubt: pool.doubts()[0].id, outcome: Outcome::Refused };
     pool.catalog(0, undo).expect("it is in doubt");

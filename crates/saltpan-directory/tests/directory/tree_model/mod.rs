@@ -251,11 +251,17 @@ impl History {
         }
         // A listing that is brought up to date misses no change.
         let changed = self.page(ArrayListing { changed_after: at, ..Default::default() });
+        let mut covered = changed.unchanged.len() + changed.items.len() + changed.groups.len();
         for (name, node) in &self.model.nodes {
             if changed.unchanged.contains(&self.ids[&node.serial]) {
                 assert_eq!(before.nodes.get(name), Some(node));
             }
+            if changed.unchanged_under.contains(&self.ids[&node.serial]) {
+                assert!(before.under(name).eq(self.model.under(name)), "{name}");
+                covered += before.under(name).count() - 1;
+            }
         }
+        assert_eq!(covered, self.under("").len());
     }
 
     /// The snapshots are as they were taken, and all that was charged is given back.
