@@ -269,8 +269,9 @@ impl Tree {
             resume = Some((id, "", named_at));
         }
         let enters = move |group, named_at| !is_unchanged_under(group, named_at, changed_after);
+        // The root is in no listing, so none can say that nothing under it has changed.
         while let Some((group, rest, named_at)) = resume.take()
-            && enters(self.group(group), named_at)
+            && (group == ROOT || enters(self.group(group), named_at))
         {
             let (key, tail) = rest.split_at(rest.find('/').map_or(rest.len(), |end| end + 1));
             stack.push((path.len(), named_at, self.children(group, key)));

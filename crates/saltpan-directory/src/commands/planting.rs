@@ -29,10 +29,13 @@ impl Directory {
     pub fn recount(&mut self) {
         self.arrays.recount();
         self.catalog.snapshot_bytes = 0;
-        let charges = Vec::from_iter(self.catalog.snapshots.values().map(|snapshot| {
-            let purged = self.purged.get(&snapshot.name).into_iter().flatten();
-            (snapshot.owner, weight_with_purged(snapshot, purged))
-        }));
+        let named = self.catalog.snapshots.values().map(|it| (&**it, self.purged.get(&it.name)));
+        let unfinished = self.catalog.unfinished.iter().map(|it| (&it.snapshot, Some(&it.purged)));
+        let discarded = self.catalog.discarded.iter().map(|it| (&it.snapshot, None));
+        let charges =
+            Vec::from_iter(named.chain(unfinished).chain(discarded).map(|(snapshot, purged)| {
+                (snapshot.owner, weight_with_purged(snapshot, purged.into_iter().flatten()))
+            }));
         charges.into_iter().for_each(|(owner, bytes)| self.recharge_snapshot(owner, 0, bytes));
     }
 

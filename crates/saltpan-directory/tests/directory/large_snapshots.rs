@@ -109,7 +109,11 @@ impl Pool {
         Ok((page, purged, maps))
     }
 
-    fn delete_unchanged(&mut self, name: &str, unchanged_since: Option<Version>) -> Result<ArrayId> {
+    fn delete_unchanged(
+        &mut self,
+        name: &str,
+        unchanged_since: Option<Version>,
+    ) -> Result<ArrayId> {
         self.catalog(0, CatalogChange::DeleteSnapshot { name: name.into(), unchanged_since })
     }
 
