@@ -2,7 +2,7 @@
 
     python bench/catalog.py [--arrays 100000] [--nodes 3]
 
-It makes the arrays, forces checkpoints, lists the arrays and takes a named snapshot.
+It makes the arrays, forces checkpoints, lists the arrays, and makes and deletes a snapshot.
 For each phase it prints the longest commit of a bystander, as a line of JSON.
 """
 
@@ -15,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-from standins import StandIns, running
+from standins import StandIns, running, wait_until
 
 MAKERS = 4
 MAKE = """
@@ -70,8 +70,16 @@ def main() -> None:
         pool = stand_ins.connect()
         with phase(stand_ins, "list"):
             assert len(pool.list("cmip")) == args.arrays
+
+        def directory_bytes() -> int:
+            return int(stand_ins.total("directory_bytes"))
+
+        before = directory_bytes()
         with phase(stand_ins, "snapshot"):
             pool.create_snapshot("all", "cmip")
+        with phase(stand_ins, "delete_snapshot"):
+            pool.delete_snapshot("all")
+            wait_until(lambda: directory_bytes() < before + (1 << 20), "its memory", 600)
 
 
 if __name__ == "__main__":

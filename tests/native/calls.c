@@ -60,6 +60,18 @@ static void fill_values(void) {
     OK(saltpan_copy_out(txn, 0, 0, got, sizeof got));
     EXPECT(got[0] == land && got[1] == land && got[2] == 0);
     OK(saltpan_end(txn));
+    EXPECT(saltpan_assign(pool, &range, got, sizeof got) == SALTPAN_BAD_VALUE);
+    for (int row = 0; row < 2; row++) {
+        range = saltpan_write(filled, row, row + 1);
+        OK(saltpan_assign(pool, &range, &sea, sizeof sea));
+        EXPECT(saltpan_assign(pool, &range, got, sizeof got) == SALTPAN_BAD_INDEX);
+        EXPECT(saltpan_assign(pool, &range, got, 2) == SALTPAN_BAD_INDEX);
+    }
+    range = saltpan_read(filled, 0, SALTPAN_END);
+    OK(saltpan_begin(pool, &range, 1, NULL, &txn));
+    OK(saltpan_copy_out(txn, 0, 0, got, sizeof got));
+    EXPECT(got[0] == sea && got[1] == sea && got[2] == 0);
+    OK(saltpan_end(txn));
     saltpan_close(filled);
     OK(saltpan_delete(pool, "filled"));
 }

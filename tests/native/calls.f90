@@ -38,6 +38,12 @@ program calls
   call saltpan_create(pool, "grid", "i4", [10_int64, 6_int64], grid)
   if (any(saltpan_shape(grid) /= [10, 6])) error stop 2
 
+  call saltpan_assign(pool, saltpan_write(grid), [(-i, i=1, 60)], 240_int64)
+  call saltpan_begin(pool, [saltpan_read(grid)], txn)
+  call saltpan_view(txn, 1, x)
+  if (x(10, 6) /= -60) error stop 123
+  call saltpan_end(txn)
+
   call saltpan_begin(pool, [saltpan_write(grid)], txn)
   call saltpan_copy_in(txn, 1, 0_int64, [(i, i=1, 60)], 240_int64)
   call saltpan_commit(txn, version=written)

@@ -18,6 +18,7 @@ module saltpan
   public :: saltpan_read, saltpan_write, saltpan_update, saltpan_append, saltpan_narrow
   public :: saltpan_begin, saltpan_view, saltpan_end, saltpan_commit, saltpan_release
   public :: saltpan_copy_out, saltpan_copy_in, saltpan_pin, saltpan_unpin, saltpan_locate
+  public :: saltpan_assign
   public :: saltpan_begin_batch
   public :: saltpan_version, saltpan_id, saltpan_outcome, saltpan_wait_for_change
   public :: saltpan_team_join, saltpan_barrier, saltpan_broadcast, saltpan_allreduce
@@ -501,6 +502,15 @@ contains
     type(*), target, contiguous, intent(in) :: from(..)
     integer, intent(out), optional :: stat
     call check(c_copy_in(txn%handle, range - 1, offset, c_loc(from), bytes), stat)
+  end subroutine
+
+  subroutine saltpan_assign(pool, range, from, bytes, stat)
+    type(saltpan_pool), intent(in) :: pool
+    type(saltpan_range), intent(in) :: range
+    type(*), target, contiguous, intent(in) :: from(..)
+    integer(int64), intent(in) :: bytes
+    integer, intent(out), optional :: stat
+    call check(c_assign(pool%handle, range%c, c_loc(from), bytes), stat)
   end subroutine
 
   subroutine saltpan_pin(txn, range, offset, bytes, span, stat)

@@ -192,6 +192,13 @@ module saltpan_c
       integer(c_int) :: count
     end function
 
+    integer(c_int) function c_assign(pool, range, from, bytes) bind(c, name="saltpan_assign")
+      import
+      type(c_ptr), value :: pool, from
+      type(c_range), intent(in) :: range
+      integer(c_size_t), value :: bytes
+    end function
+
     integer(c_int) function c_begin(pool, ranges, count, options, txn) &
         bind(c, name="saltpan_begin")
       import

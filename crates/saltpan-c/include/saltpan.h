@@ -247,6 +247,11 @@ void saltpan_release(saltpan_txn *txn);
 /* Commits, and then releases the transaction whether or not that worked. */
 saltpan_status saltpan_end(saltpan_txn *txn);
 
+/* Replaces a whole saltpan_write range, in a transaction of its own. For a small range this is the
+ * fastest way, since its commit takes the lock. SALTPAN_BAD_INDEX unless `bytes` is the range's size. */
+saltpan_status saltpan_assign(saltpan_pool *pool, const saltpan_range *range, const void *from,
+                              size_t bytes);
+
 /* ---- Batches: one commit for many processes ---- */
 
 /* Room for any id, with its final zero. */

@@ -4,7 +4,7 @@ use std::ffi::{CString, c_char, c_int, c_void};
 use std::sync::Mutex;
 
 use saltpan_client::{BeginOptions, PinnedSpan, Pool, Transaction, View};
-use saltpan_proto::{Error, Result, TxnId, Version};
+use saltpan_proto::{Error, Intent, Result, TxnId, Version};
 
 use crate::argument::{
     Out, buffer, give, give_list, give_shape, items, required, text, timeout, unsigned,
@@ -98,6 +98,23 @@ unsafe fn begin(
     };
     txn.write(Txn::new(pool.begin(&declared, options)?));
     Ok(())
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_assign(
+    pool: Option<&Pool>,
+    range: Option<&Range>,
+    from: *const u8,
+    bytes: usize,
+) -> c_int {
+    status(|| {
+        let (pool, (range, _)) = (required(pool, "pool")?, required(range, "range")?.declare()?);
+        let Intent::Write(index) = range.intent else {
+            return Err(Error::BadValue("only a saltpan_write range can be assigned to".into()));
+        };
+        // SAFETY: the header's contract.
+        pool.assign(range.array, index, unsafe { items(from, bytes, "from") }?).map(drop)
+    })
 }
 
 #[unsafe(no_mangle)]

@@ -275,13 +275,10 @@ impl Pool {
         };
         match session.link.call(call, patience_for(options.timeout))? {
             Reply::Begun { id, version, ranges: opened } if opened.len() == ranges.len() => {
-                Ok(Transaction::new(
-                    (&self.connection, session),
-                    remote,
-                    (id, version),
-                    ranges,
-                    opened,
-                ))
+                let through = (&self.connection, session);
+                let mut txn = Transaction::new(through, remote, (id, version), ranges, opened);
+                txn.is_assignment = options.may_defer_lock;
+                Ok(txn)
             }
             other => Err(unexpected(&other)),
         }
@@ -292,6 +289,12 @@ impl Pool {
         let range = [(Declared { array, intent: Intent::Write(index) }, Hints::default())];
         let attempt = |may_defer_lock| {
             let txn = self.begin(&range, BeginOptions { may_defer_lock, ..Default::default() })?;
+            let (given, len) = (bytes.len() as u64, BlockGrid::of(&txn.ranges()[0].selection).len);
+            if given != len {
+                return Err(Error::BadIndex(format!(
+                    "{given} bytes cannot replace a range of {len}"
+                )));
+            }
             txn.write_from(0, 0, bytes)?;
             txn.commit()
         };

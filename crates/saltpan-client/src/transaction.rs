@@ -42,6 +42,8 @@ const RENEW_WITHIN: Duration = Duration::from_secs(300);
 const LEAST_RESIDENT_BYTES: u64 = 96 << 20;
 /// A transaction may have this much in writable private copies without asking, and asks for as much more.
 const COPIES_STEP_BYTES: u64 = 4 << 20;
+/// An assignment of no more than this travels in the same packet as its commit.
+const WITH_COMMIT_BYTES: u64 = 64 << 10;
 
 /// Some ranges, seen at one version and changed together or not at all.
 ///
@@ -51,6 +53,8 @@ pub struct Transaction {
     id: TxnId,
     version: Version,
     opened: Vec<Opened>,
+    /// It is an assignment: once its range has been written, the next call is the commit.
+    pub(crate) is_assignment: bool,
     open: ProcessOwned<Mutex<Option<Arc<Open>>>>,
 }
 
@@ -131,7 +135,13 @@ impl Transaction {
         };
         let ranges = (0..).zip(declared.iter().zip(&opened)).map(range).collect();
         let open = Open::new(through, remote, version, ranges, None);
-        Self { id, version, opened, open: ProcessOwned::new(Mutex::new(Some(open))) }
+        Self {
+            id,
+            version,
+            opened,
+            is_assignment: false,
+            open: ProcessOwned::new(Mutex::new(Some(open))),
+        }
     }
 
     /// A batch that this `thread` has opened.
@@ -142,7 +152,13 @@ impl Transaction {
         thread: u64,
     ) -> Self {
         let open = Open::new(through, remote, version, Vec::new(), Some((id, thread)));
-        Self { id, version, opened: Vec::new(), open: ProcessOwned::new(Mutex::new(Some(open))) }
+        Self {
+            id,
+            version,
+            opened: Vec::new(),
+            is_assignment: false,
+            open: ProcessOwned::new(Mutex::new(Some(open))),
+        }
     }
 
     /// Its name in the pool, for [`Pool::outcome`](crate::Pool::outcome).
@@ -241,6 +257,14 @@ impl Transaction {
                 if !range.intent.reads() && !bytes.is_empty() {
                     let end = packed_offset + bytes.len() as u64;
                     lock(&range.copied_to).insert(packed_offset..end);
+                }
+                let all = 0..range.remote.grid.len;
+                if self.is_assignment
+                    && bytes.len() as u64 == all.end
+                    && all.end <= WITH_COMMIT_BYTES
+                {
+                    return copy::write_behind(&range.remote, bytes, &[all])
+                        .inspect_err(|error| open.remote.fail(error));
                 }
                 copy::write(&range.remote, packed_offset, bytes)
             }

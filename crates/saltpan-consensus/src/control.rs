@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::POLL_TIMEOUT;
 use crate::client::{
-    Kind, NoAnswer, Readers, Submitter, Way, call_leader, call_leader_of_term, discovery,
+    Kind, NoAnswer, Readers, Submitter, Way, Witnesses, call_leader, call_leader_of_term, discovery,
 };
 use crate::pool_view::Members;
 use crate::shared::Shared;
@@ -44,6 +44,7 @@ const QUERY_ANSWER_KIB: u64 = 32;
 pub struct Control {
     shared: Arc<Shared>,
     readers: Arc<Mutex<Readers>>,
+    witnesses: Arc<Witnesses>,
     under_way: Arc<Shares<Caller>>,
     submitter: Arc<Submitter>,
     /// The incarnation that its last heartbeat found alive.
@@ -88,6 +89,7 @@ impl Control {
             shared,
             submitter,
             readers: Arc::default(),
+            witnesses: Arc::default(),
             leased: Arc::default(),
             under_way: Arc::new(Shares::new(SHARE_KIB)),
         })
@@ -290,9 +292,20 @@ impl Control {
         };
         let hold_ms = hold.as_millis() as u32;
         let caller = Caller::of_this_task();
+        let is_awaited = freshness == Freshness::Newest && is_worth_witnesses(&query);
+        let witnessed = is_awaited.then(|| self.witnesses.choose(&self.shared)).flatten();
+        let witnessed = witnessed.map(|it| (it, query.clone()));
         let request = self.shared.request(Call::Ask { caller, query, freshness, hold_ms });
         let share = self.wait_for_share(caller, request.head.len(), QUERY_ANSWER_KIB, within).await;
         let _share = share.map_err(|silence| Error::Unavailable(silence.why))?;
+        if let Some((witnessed, query)) = witnessed {
+            let call = Call::AskWitnessed { caller, query, witnessed: witnessed.clone() };
+            let of_leader = self.ask_leader(self.shared.request(call), hold, within);
+            let reply = self.witnesses.confirm(&self.shared, &witnessed, of_leader);
+            if let Some(Reply::Answered(answer)) = Box::pin(reply).await? {
+                return self.learn_from(answer);
+            }
+        }
         if let Some(reader) = reader {
             let call = self.shared.call(&reader, Lane::Control, request.clone());
             let limit = hold + READER_TIMEOUT.min(within / 2);
@@ -354,6 +367,13 @@ impl Control {
             answer => Ok(answer),
         }
     }
+}
+
+/// Under load, one of the leader's rounds serves the batches of many nodes with fewer messages.
+fn is_worth_witnesses(query: &Query) -> bool {
+    const FEW: usize = 4;
+    let is_small = matches!(query, Query::Begin(begins) if begins.len() <= FEW);
+    is_small || matches!(query, Query::Array { .. })
 }
 
 fn mismatch() -> Error {

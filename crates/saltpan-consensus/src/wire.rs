@@ -103,6 +103,30 @@ pub(crate) enum Call {
     Consent(Consent),
     /// Likewise for `saltpan rebuild-directory --accept`, with the members that are destroyed.
     AcceptRebuild(BTreeSet<NodeId>),
+    /// An `Ask` for the newest answer, whose asker has the lead confirmed.
+    AskWitnessed {
+        caller: Caller,
+        query: Query,
+        witnessed: Witnessed,
+    },
+    /// Answered with `Received` by this node's replica, if it has seen no later term.
+    Witness {
+        node: NodeId,
+        term: u64,
+    },
+}
+
+/// The asker will use the answer only if these nodes, at these addresses, are still in this term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Witnessed {
+    pub term: u64,
+    pub by: Vec<(NodeId, String)>,
+}
+
+impl Witnessed {
+    pub fn address_of(&self, node: NodeId) -> Option<&str> {
+        self.by.iter().find(|it| it.0 == node).map(|it| it.1.as_str())
+    }
 }
 
 /// A command, encoded by its sender so that the leader decodes it only to apply it.

@@ -8,7 +8,7 @@ use saltpan_runtime::{Lane, Message, Service};
 pub const HEADER_BYTES: usize = 18;
 
 /// In the order of their codes on the wire.
-pub const LANES: [Lane; 4] = [Lane::Control, Lane::Urgent, Lane::Read, Lane::Write];
+pub const LANES: [Lane; 5] = [Lane::Control, Lane::Urgent, Lane::Read, Lane::Write, Lane::Program];
 /// Likewise.
 pub const SERVICES: [Service; 4] =
     [Service::Directory, Service::Engine, Service::Cache, Service::Team];

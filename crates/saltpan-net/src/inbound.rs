@@ -57,6 +57,7 @@ async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr) {
         let key = shared.current_key();
         let handshake = handshake::accept(stream, &key);
         let (session, lane) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let lane = if lane == Lane::Program { Lane::Control } else { lane };
         // A socket is polled by the runtime that registered it, so move it to its lane's.
         let _inside = shared.runtime(lane).enter();
         let stream = TcpStream::from_std(session.stream.into_std()?)?;

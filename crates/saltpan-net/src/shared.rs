@@ -76,7 +76,7 @@ impl Shared {
     /// How many connections a lane may have to one peer.
     pub fn max_links(&self, lane: Lane) -> usize {
         match lane {
-            Lane::Control | Lane::Urgent => 1,
+            Lane::Control | Lane::Urgent | Lane::Program => 1,
             Lane::Read | Lane::Write => {
                 self.data.metrics().num_workers().clamp(*BULK_LINKS.start(), *BULK_LINKS.end())
             }

@@ -34,6 +34,9 @@ pub enum Lane {
     Read,
     /// Large writes.
     Write,
+    /// Calls to the directory that a program is waiting for. They are served like `Control`, but sent
+    /// by the threads that serve programs, which saves two hand-offs.
+    Program,
 }
 
 /// A request or a reply.

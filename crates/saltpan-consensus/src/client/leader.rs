@@ -128,7 +128,9 @@ async fn send(
     let Some(relay_route) =
         relay_route.filter(|relay_route| route == Route::AnyWay && relay_route.leader == leader)
     else {
-        return shared.call(leader, Lane::Control, request.clone()).await;
+        let is_for_user = matches!(Caller::of_this_task(), Caller::User(_));
+        let lane = if is_for_user { Lane::Program } else { Lane::Control };
+        return shared.call(leader, lane, request.clone()).await;
     };
     // Leader discovery finds out when the leader answers again, or that there is another.
     shared.leader_suspected.notify_one();

@@ -4,8 +4,10 @@ pub(crate) mod discovery;
 mod leader;
 mod readers;
 mod submitter;
+mod witnesses;
 
 pub use leader::NoAnswer;
 pub(crate) use leader::{admission, await_directory, call_leader, call_leader_of_term};
 pub(crate) use readers::Readers;
 pub(crate) use submitter::{Kind, Submitter, Way};
+pub(crate) use witnesses::Witnesses;

@@ -196,6 +196,21 @@ impl Replica {
                     (Freshness::Newest, None) => question.decline(),
                 }
             }
+            (Call::AskWitnessed { caller, query, witnessed }, Some(leader)) => {
+                let question = Question::new(cx, caller, query, 0, responder);
+                if leader.is_confirmed_by(cx, state, &witnessed) {
+                    self.queries.push(raft.committed(), state, question);
+                } else {
+                    leader.handle_question(question);
+                }
+            }
+            (Call::Witness { node, term }, None) => {
+                let is_meant = (node, term) == (cx.node(), raft.term());
+                let is_sound = raft.activity() == Activity::Following && !self.writer.is_hung();
+                if is_meant && is_sound && !self.is_superseded() {
+                    let _ = responder.send(Reply::Received);
+                }
+            }
             (Call::Submit(submission), Some(leader)) => {
                 leader.handle_submit(state, submission, responder);
             }

@@ -8,8 +8,8 @@ use saltpan_proto::directory::{
     Answer, Applied, Command, LockOwner, LockRequest, NodeState, Query,
 };
 use saltpan_proto::{Declared, Error, Index, Intent, NodeId, PoolId};
-use saltpan_runtime::fake::{FakeNetwork, World};
-use tokio::time::sleep;
+use saltpan_runtime::fake::{Conditions, FakeNetwork, World};
+use tokio::time::{Instant, sleep};
 
 use crate::agent::{Agent, operator};
 use crate::harness::{Pool, address, for_seeds, seconds};
@@ -81,6 +81,54 @@ fn a_leader_that_is_cut_off_never_answers_as_the_newest() {
         pool.network.heal();
         pool.await_health(seconds(10)).await;
     });
+}
+
+/// The asker's witnesses are cut off from it, or know of the later term, or one of them does not.
+#[test]
+fn a_deposed_leader_gives_no_old_answer_to_a_node_that_still_reaches_it() {
+    for_seeds(0..24, async |world| {
+        let pool = Pool::up(world, 7).await;
+        let (old, voters) = (pool.leader().unwrap(), pool.voters());
+        let asker = pool.all_but(&voters)[0];
+        let followers = Vec::from_iter(voters.into_iter().filter(|&it| it != old));
+        let behind = [old, asker, followers[0]];
+        behind.iter().for_each(|&node| pool.nodes[node].host.pause());
+        let cut_off = if pool.rng.index(2) == 0 { &behind[..] } else { &[old, followers[0]] };
+        for &node in cut_off {
+            let others = pool.all_but(&behind).into_iter();
+            others.for_each(|other| pool.network.cut(&address(node), &address(other)));
+        }
+        let name = pool.write(followers[1], seconds(9)).await.unwrap();
+        behind.iter().for_each(|&node| pool.nodes[node].host.resume());
+        assert!(pool.agent(old).unwrap().control.role().leader);
+        let answer = pool.on(asker, async |agent| find_array(&agent, name).await).await;
+        assert!(matches!(answer, Ok(_) | Err(Error::Unavailable(_))), "{answer:?}");
+    });
+}
+
+#[test]
+fn the_newest_answer_takes_one_round_trip_also_while_a_voter_is_frozen() {
+    for_seeds(0..8, async |world| {
+        let pool = Pool::up(world, 5).await;
+        let name = pool.write(0, seconds(1)).await.unwrap();
+        let followers = pool.all_but(&[pool.leader().unwrap()]);
+        pool.network.set_conditions(Conditions { delay_ms: 20..21, ..Conditions::default() });
+        pool.nodes[followers[1]].host.pause();
+        let slow = pool.on(followers[0], async move |agent| {
+            let mut slow = 0;
+            for _ in 0..100 {
+                let started = Instant::now();
+                find_array(&agent, name.clone()).await.unwrap();
+                slow += u32::from(started.elapsed() > Duration::from_millis(60));
+            }
+            slow
+        });
+        assert!(slow.await < 25);
+    });
+}
+
+async fn find_array(agent: &Agent, name: String) -> Result<Answer, Error> {
+    agent.control.ask(Query::Array { name }, Freshness::Newest, seconds(3)).await
 }
 
 #[test]

@@ -80,6 +80,8 @@ impl Directory {
             && let Some((it, capture)) =
                 self.catalog.unfinished.take().zip(self.arrays.capture.take())
         {
+            let purged_bytes = it.purged.iter().map(|name| weight_of_purged(name)).sum();
+            self.recharge_snapshot(it.snapshot.owner, purged_bytes, 0);
             let discarded = Discarded { snapshot: it.snapshot, unlisted: capture.saved };
             self.catalog.discarded.push_back(discarded);
         }

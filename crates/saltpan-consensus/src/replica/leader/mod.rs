@@ -33,7 +33,7 @@ use super::transport::Transport;
 use crate::identity::Sender;
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
-use crate::wire::{Admission, Reply, Submission};
+use crate::wire::{Admission, Reply, Submission, Witnessed};
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
 #[derive(Default)]
@@ -114,6 +114,15 @@ impl Leadership {
     /// Takes a question that needs the newest version.
     pub fn handle_question(&mut self, question: Question) {
         self.unconfirmed.questions.push(question);
+    }
+
+    /// Whether an asker's witnesses can stand in for a round of confirmation.
+    pub fn is_confirmed_by(&self, cx: &Context, state: &StateMachine, it: &Witnessed) -> bool {
+        let view = cx.shared.view.lock();
+        let is_witness = |node| it.address_of(node).is_some_and(|at| view.admits(node, at));
+        it.term == self.term
+            && self.scheduler.is_some()
+            && state.voter_set.is_quorum(|node| node == cx.node() || is_witness(node))
     }
 
     /// A heartbeat that was sent to the leader of another `term` only renews the lease. That leader

@@ -257,7 +257,7 @@ impl History {
                 assert_eq!(before.nodes.get(name), Some(node));
             }
             if changed.unchanged_under.contains(&self.ids[&node.serial]) {
-                assert!(before.under(name).eq(self.model.under(name)), "{name}");
+                assert!(before.under(name).skip(1).eq(self.model.under(name).skip(1)), "{name}");
                 covered += before.under(name).count() - 1;
             }
         }
