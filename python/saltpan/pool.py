@@ -390,7 +390,7 @@ class Pool(Client):
 
     @repeatable()
     def _snapshot_through_log(self, prefix: str, is_wanted: _Choice) -> Snapshot | None:
-        """A named snapshot is made in one log entry, so no other change can hold it up."""
+        """A named snapshot is that of its first log entry, so no later change can tear it."""
         start = f"{_PASSING_PREFIX}/{os.geteuid()}/"
         for old in self.list_snapshots():
             with contextlib.suppress(NotFound, PermissionDenied, ValueError):

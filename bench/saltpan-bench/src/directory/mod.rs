@@ -244,7 +244,7 @@ impl Directory {
         let directory_bytes = grown.of(load.after.leader) as f64 - others;
         report.figure("leader_bytes_per_entry", directory_bytes / self.rows() as f64);
         report.figure("directory_bytes", load.after.levels("directory_bytes").max());
-        let are_tiny = load.gains("stripes_written").sum() >= self.rows();
+        let are_tiny = self.stripes.is_none() || load.gains("stripes_written").sum() >= self.rows();
         report.check(are_tiny, "too few stripes were written; set the nodes' `shard_size`");
         if self.kill_two {
             let stall_ms = log.latency("commit_during_failover").max_ms;
