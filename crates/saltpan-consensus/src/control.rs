@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::POLL_TIMEOUT;
 use crate::client::{
-    Kind, NoAnswer, Readers, Submitter, Way, Witnesses, call_leader, call_leader_of_term, discovery,
+    Attesters, Kind, NoAnswer, Readers, Submitter, Way, call_leader, call_leader_of_term, discovery,
 };
 use crate::pool_view::Members;
 use crate::shared::Shared;
@@ -44,7 +44,7 @@ const QUERY_ANSWER_KIB: u64 = 32;
 pub struct Control {
     shared: Arc<Shared>,
     readers: Arc<Mutex<Readers>>,
-    witnesses: Arc<Witnesses>,
+    attesters: Arc<Attesters>,
     under_way: Arc<Shares<Caller>>,
     submitter: Arc<Submitter>,
     /// The incarnation that its last heartbeat found alive.
@@ -89,7 +89,7 @@ impl Control {
             shared,
             submitter,
             readers: Arc::default(),
-            witnesses: Arc::default(),
+            attesters: Arc::default(),
             leased: Arc::default(),
             under_way: Arc::new(Shares::new(SHARE_KIB)),
         })
@@ -292,16 +292,16 @@ impl Control {
         };
         let hold_ms = hold.as_millis() as u32;
         let caller = Caller::of_this_task();
-        let is_awaited = freshness == Freshness::Newest && is_worth_witnesses(&query);
-        let witnessed = is_awaited.then(|| self.witnesses.choose(&self.shared)).flatten();
-        let witnessed = witnessed.map(|it| (it, query.clone()));
+        let is_awaited = freshness == Freshness::Newest && is_worth_attesters(&query);
+        let attested = is_awaited.then(|| self.attesters.choose(&self.shared)).flatten();
+        let attested = attested.map(|it| (it, query.clone()));
         let request = self.shared.request(Call::Ask { caller, query, freshness, hold_ms });
         let share = self.wait_for_share(caller, request.head.len(), QUERY_ANSWER_KIB, within).await;
         let _share = share.map_err(|silence| Error::Unavailable(silence.why))?;
-        if let Some((witnessed, query)) = witnessed {
-            let call = Call::AskWitnessed { caller, query, witnessed: witnessed.clone() };
+        if let Some((attested, query)) = attested {
+            let call = Call::AskAttested { caller, query, attested: attested.clone() };
             let of_leader = self.ask_leader(self.shared.request(call), hold, within);
-            let reply = self.witnesses.confirm(&self.shared, &witnessed, of_leader);
+            let reply = self.attesters.confirm(&self.shared, &attested, of_leader);
             if let Some(Reply::Answered(answer)) = Box::pin(reply).await? {
                 return self.learn_from(answer);
             }
@@ -370,7 +370,7 @@ impl Control {
 }
 
 /// Under load, one of the leader's rounds serves the batches of many nodes with fewer messages.
-fn is_worth_witnesses(query: &Query) -> bool {
+fn is_worth_attesters(query: &Query) -> bool {
     const FEW: usize = 4;
     let is_small = matches!(query, Query::Begin(begins) if begins.len() <= FEW);
     is_small || matches!(query, Query::Array { .. })

@@ -104,13 +104,13 @@ pub(crate) enum Call {
     /// Likewise for `saltpan rebuild-directory --accept`, with the members that are destroyed.
     AcceptRebuild(BTreeSet<NodeId>),
     /// An `Ask` for the newest answer, whose asker has the lead confirmed.
-    AskWitnessed {
+    AskAttested {
         caller: Caller,
         query: Query,
-        witnessed: Witnessed,
+        attested: Attested,
     },
     /// Answered with `Received` by this node's replica, if it has seen no later term.
-    Witness {
+    Attest {
         node: NodeId,
         term: u64,
     },
@@ -118,12 +118,12 @@ pub(crate) enum Call {
 
 /// The asker will use the answer only if these nodes, at these addresses, are still in this term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Witnessed {
+pub(crate) struct Attested {
     pub term: u64,
     pub by: Vec<(NodeId, String)>,
 }
 
-impl Witnessed {
+impl Attested {
     pub fn address_of(&self, node: NodeId) -> Option<&str> {
         self.by.iter().find(|it| it.0 == node).map(|it| it.1.as_str())
     }

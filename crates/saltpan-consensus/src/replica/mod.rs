@@ -196,15 +196,15 @@ impl Replica {
                     (Freshness::Newest, None) => question.decline(),
                 }
             }
-            (Call::AskWitnessed { caller, query, witnessed }, Some(leader)) => {
+            (Call::AskAttested { caller, query, attested }, Some(leader)) => {
                 let question = Question::new(cx, caller, query, 0, responder);
-                if leader.is_confirmed_by(cx, state, &witnessed) {
+                if leader.is_confirmed_by(cx, state, &attested) {
                     self.queries.push(raft.committed(), state, question);
                 } else {
                     leader.handle_question(question);
                 }
             }
-            (Call::Witness { node, term }, None) => {
+            (Call::Attest { node, term }, None) => {
                 let is_meant = (node, term) == (cx.node(), raft.term());
                 let is_sound = raft.activity() == Activity::Following && !self.writer.is_hung();
                 if is_meant && is_sound && !self.is_superseded() {

@@ -33,7 +33,7 @@ use super::transport::Transport;
 use crate::identity::Sender;
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
-use crate::wire::{Admission, Reply, Submission, Witnessed};
+use crate::wire::{Admission, Attested, Reply, Submission};
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
 #[derive(Default)]
@@ -116,8 +116,8 @@ impl Leadership {
         self.unconfirmed.questions.push(question);
     }
 
-    /// Whether an asker's witnesses can stand in for a round of confirmation.
-    pub fn is_confirmed_by(&self, cx: &Context, state: &StateMachine, it: &Witnessed) -> bool {
+    /// Whether an asker's attesters can stand in for a round of confirmation.
+    pub fn is_confirmed_by(&self, cx: &Context, state: &StateMachine, it: &Attested) -> bool {
         let view = cx.shared.view.lock();
         let is_witness = |node| it.address_of(node).is_some_and(|at| view.admits(node, at));
         it.term == self.term

@@ -2,7 +2,7 @@
 //!
 //! Such an answer needs a quorum that was still in the leader's term after the question began. The
 //! leader finds that out with a round trip of its own. But the asker can, too, and at the same time:
-//! it names some followers as its witnesses, and asks them while it asks the leader. If they and the
+//! it names some followers as its attesters, and asks them while it asks the leader. If they and the
 //! leader make a quorum, the leader answers at once. That answer counts only if all of them confirm.
 
 use std::pin::pin;
@@ -15,26 +15,26 @@ use saltpan_runtime::Lane;
 use tokio::time::{Instant, timeout};
 
 use crate::shared::Shared;
-use crate::wire::{Call, Reply, Witnessed};
+use crate::wire::{Attested, Call, Reply};
 
-/// Witnesses may take this much longer than twice the leader's time.
+/// Attesters may take this much longer than twice the leader's time.
 const GRACE: Duration = Duration::from_millis(1);
 /// After one has failed, the leader confirms its lead itself for this long.
 const REST: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(crate) struct Witnesses(Mutex<State>);
+pub(crate) struct Attesters(Mutex<State>);
 
 #[derive(Default)]
 struct State {
     /// With the voter set that they are from. They stay until one is late, so the near ones stay.
-    drawn: Option<(u64, Witnessed)>,
+    drawn: Option<(u64, Attested)>,
     failed_at: Option<Instant>,
 }
 
-impl Witnesses {
-    /// The witnesses for the next question, if it is to have any.
-    pub fn choose(&self, shared: &Shared) -> Option<Witnessed> {
+impl Attesters {
+    /// The attesters for the next question, if it is to have any.
+    pub fn choose(&self, shared: &Shared) -> Option<Attested> {
         let mut state = self.0.lock();
         if state.failed_at.is_some_and(|failed_at| failed_at.elapsed() < REST) {
             return None;
@@ -46,7 +46,7 @@ impl Witnesses {
         if state.drawn.is_none() {
             let mut followers = Vec::from_iter(voter_set.all_voters().filter(|&it| it != leader));
             followers.sort_by_cached_key(|&it| (it == shared.config.node, shared.host.random()));
-            let mut drawn = Witnessed { term, by: Vec::new() };
+            let mut drawn = Attested { term, by: Vec::new() };
             while !voter_set.is_quorum(|it| it == leader || drawn.address_of(it).is_some()) {
                 let node = followers.pop()?;
                 drawn.by.push((node, view.addresses.get(&node)?.clone()));
@@ -60,11 +60,11 @@ impl Witnesses {
     pub async fn confirm(
         &self,
         shared: &Shared,
-        witnessed: &Witnessed,
+        attested: &Attested,
         of_leader: impl Future<Output = Result<Reply>>,
     ) -> Result<Option<Reply>> {
-        let (started, term) = (Instant::now(), witnessed.term);
-        let calls = witnessed.by.iter().map(|(node, to)| is_in_term(shared, *node, to, term));
+        let (started, term) = (Instant::now(), attested.term);
+        let calls = attested.by.iter().map(|(node, to)| is_in_term(shared, *node, to, term));
         let mut words = pin!(maybe_done(join_all(calls)));
         let reply = tokio::select! {
             biased;
@@ -82,6 +82,6 @@ impl Witnesses {
 }
 
 async fn is_in_term(shared: &Shared, node: NodeId, address: &str, term: u64) -> bool {
-    let request = shared.request(Call::Witness { node, term });
+    let request = shared.request(Call::Attest { node, term });
     matches!(shared.call(address, Lane::Program, request).await, Ok(Reply::Received))
 }
