@@ -183,3 +183,42 @@ def test_writers_that_start_on_a_full_cache_wait_for_a_late_governor(
         time.sleep(1.5)
     writers.finish()
     assert stand_ins.total("oom_kills") == 0
+
+
+def test_a_user_keeps_a_view_of_most_of_the_node_mapped(start_pool, unprivileged):
+    stand_ins = start_pool(1, "--flash", "4GiB", memory="1GiB")
+    code = """
+with fill("a", 560).read(sweeps=3) as x:
+    for sweep in range(3):
+        before = pool.account()["faults"]
+        in_threads(range(560), lambda at: (x[at] == row(at)).all())
+    assert pool.account()["faults"] == before
+"""
+    stand_ins.run(0, PRELUDE + code, uid=unprivileged)
+
+
+def test_a_spill_lies_on_huge_pages_and_is_still_ordinary_memory(large, unprivileged, monkeypatch):
+    monkeypatch.setenv("SALTPAN_HEAP", "0")
+    code = """
+import ctypes
+spill = np.empty((64, ROW), "u8")
+for at in range(64):
+    spill[at] = at + 1
+print(open("/proc/self/smaps_rollup").read().partition("AnonHugePages:")[2].split()[0])
+page = spill[33, (-spill[33].ctypes.data % 4096) // 8 :][:512]
+madvise = {"x86_64": 28, "aarch64": 233}[os.uname().machine]
+assert ctypes.CDLL(None).syscall(madvise, ctypes.c_void_p(page.ctypes.data), 4096, 4) == 0
+for step in range(3):
+    lost = [ROW - np.count_nonzero(spill[at] == at + 1 + step) for at in range(64)]
+    assert lost == [512 * (at == 33) for at in range(64)] and (page == step).all()
+    if not (child := os.fork()):
+        os._exit(int((page != step).any() or spill[40, 7] != 41 + step))
+    spill += np.uint64(1)
+    assert os.waitpid(child, 0)[1] == 0
+"""
+    huge_kib = int(large.run(0, PRELUDE + code, uid=unprivileged))
+    can_move = tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 8)
+    setting = Path("/sys/kernel/mm/transparent_hugepage/enabled")
+    assert (
+        huge_kib > 40 << 10 or not (can_move and can_collapse()) or "[never]" in setting.read_text()
+    )

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use saltpan_proto::PAGE_BYTES;
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 use twox_hash::XxHash3_128;
 
 use crate::blank::Blank;
@@ -17,6 +17,9 @@ const PAGE: usize = PAGE_BYTES as usize;
 
 /// Each run costs an entry in the directory, so more than this many in a block are stored as one.
 const MAX_RUNS: usize = 32;
+
+/// If the first so many pages have changed, and every so-manyth after them, the rest are not hashed.
+const SAMPLE_PAGES: usize = 15;
 
 /// Random, so that no data can be prepared to collide.
 static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(0));
@@ -33,11 +36,10 @@ impl Baseline {
         Self::Hashes(bytes.chunks(PAGE).map(hash).collect())
     }
 
-    /// The runs of `bytes` to store, as offsets that count from `start`.
-    pub(crate) fn changes(&self, bytes: &[u8], start: u64) -> Vec<Range<u64>> {
-        let mut runs: Vec<Range<u64>> = Vec::new();
+    /// Tells whether a page has changed, given its number. The first page must come first.
+    fn comparer(&self) -> impl FnMut(usize, &[u8]) -> bool {
         let mut blank_page = [0; PAGE];
-        let mut has_changed = |nth: usize, page: &[u8]| match self {
+        move |nth, page| match self {
             Self::Blank(blank) => {
                 if nth == 0 || !blank.repeats_after(PAGE_BYTES) {
                     blank.shifted((nth * PAGE) as i64).paint(&mut blank_page);
@@ -45,7 +47,36 @@ impl Baseline {
                 *page != blank_page[..page.len()]
             }
             Self::Hashes(before) => hash(page) != before[nth],
-        };
+        }
+    }
+
+    /// Whether nothing has changed.
+    pub(crate) fn matches(&self, bytes: &[u8]) -> bool {
+        let mut has_changed = self.comparer();
+        !bytes.chunks(PAGE).enumerate().any(|(nth, page)| has_changed(nth, page))
+    }
+
+    /// The [changes](Self::changes), which the node is taken to have from now on.
+    pub(crate) fn advance(&mut self, bytes: &[u8], start: u64) -> Vec<Range<u64>> {
+        let changes = self.changes(bytes, start);
+        if !changes.is_empty() {
+            *self = Self::of(bytes);
+        }
+        changes
+    }
+
+    /// The runs of `bytes` to store, as offsets that count from `start`.
+    pub(crate) fn changes(&self, bytes: &[u8], start: u64) -> Vec<Range<u64>> {
+        let (mut runs, mut has_changed) = (Vec::<Range<u64>>::new(), self.comparer());
+        let whole = || std::iter::once(start..start + bytes.len() as u64).collect();
+        let is_sampled = |&(nth, _): &(usize, _)| nth < SAMPLE_PAGES || nth % SAMPLE_PAGES == 0;
+        let mut sample = bytes.chunks(PAGE).enumerate().filter(is_sampled);
+        if bytes.len() == BLOCK_BYTES as usize
+            && matches!(self, Self::Hashes(_))
+            && sample.all(|(nth, page)| has_changed(nth, page))
+        {
+            return whole();
+        }
         let changed = bytes.chunks(PAGE).enumerate().filter(|&(nth, page)| has_changed(nth, page));
         let mut changed_bytes = 0;
         for (nth, page) in changed {
@@ -62,7 +93,7 @@ impl Baseline {
                 Self::Hashes(_) => 2 * changed_bytes > bytes.len(),
             };
             if is_dense {
-                return std::iter::once(start..start + bytes.len() as u64).collect();
+                return whole();
             }
         }
         if runs.len() > MAX_RUNS {
@@ -92,6 +123,23 @@ mod tests {
         assert_eq!(baseline.changes(&bytes, 100), [100..8292, 20580..20590]);
         bytes[3 * PAGE] = 8;
         assert_eq!(baseline.changes(&bytes, 100).pop(), Some(100..20590));
+    }
+
+    #[test]
+    fn a_block_is_stored_whole_on_a_sample_but_not_for_a_column_or_a_row_of_it() {
+        let stored_pages = |is_changed: fn(&usize) -> bool| {
+            let mut bytes = vec![7; 256 * PAGE];
+            let baseline = Baseline::of(&bytes);
+            (0..256).filter(is_changed).for_each(|page| bytes[page * PAGE] = 8);
+            baseline
+                .changes(&bytes, 0)
+                .iter()
+                .map(|it| (it.end - it.start) / PAGE_BYTES)
+                .sum::<u64>()
+        };
+        assert_eq!(stored_pages(|_| true), 256);
+        assert_eq!(stored_pages(|page| page % SAMPLE_PAGES == 0), 18);
+        assert_eq!(stored_pages(|&page| page < 100), 100);
     }
 
     #[test]

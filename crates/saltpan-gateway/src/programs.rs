@@ -34,6 +34,8 @@ pub(crate) struct Program {
     pub pid: u32,
     /// Whether its memory is counted in the node's cgroup.
     pub in_cgroup: bool,
+    /// The most that all programs may map while it could keep that.
+    pub most_mapped_bytes: u64,
     /// The cgroups that it says it is in, as `/proc` lists them.
     pub cgroups: Arc<OnceLock<String>>,
     pub workspace: Arc<Workspace>,
@@ -88,8 +90,6 @@ struct Register {
     programs_by_number: BTreeMap<u64, Registered>,
     next_number: u64,
     room_slots: u32,
-    /// The room while anyone but an operator is connected.
-    untrusted_room_slots: u32,
     /// What all the programs together may keep back for their end calls.
     unsent_bytes: u64,
     has_had_outsider: bool,
@@ -101,11 +101,9 @@ struct Register {
 
 impl Programs {
     pub fn new(memory_bytes: u64, most_unsent_bytes: Counter) -> Self {
-        let slots = MappingLimit::new(memory_bytes);
-        let untrusted_room_slots = (slots.untrusted_room_bytes() / BLOCK_BYTES) as u32;
         Self {
-            register: Mutex::new(Register { untrusted_room_slots, ..Register::default() }),
-            slots,
+            register: Mutex::default(),
+            slots: MappingLimit::new(memory_bytes),
             headroom: Headroom::new(),
             most_unsent_bytes,
             wake_governor: OnceLock::new(),
@@ -318,10 +316,9 @@ impl Register {
             .collect();
         let streaming =
             asked.iter().filter(|(_, want, _)| want.flowing > want.least).count() as u32;
-        let is_trusted =
-            self.programs_by_number.values().all(|registered| registered.program.is_operator);
-        let room =
-            self.room_slots.min(if is_trusted { u32::MAX } else { self.untrusted_room_slots });
+        let limits =
+            self.programs_by_number.values().map(|it| it.program.most_mapped_bytes / BLOCK_BYTES);
+        let room = limits.fold(self.room_slots.into(), u64::min) as u32;
         let mut writers = BTreeMap::<u32, u64>::new();
         for registered in self.programs_by_number.values().filter(|it| it.is_writing) {
             *writers.entry(registered.program.uid).or_default() += 1;

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use saltpan_proto::BLOCK_BYTES;
+
+use crate::budget::margin_bytes;
+
 /// Every program gets this many, however tight memory is, so that none is stuck for ever.
 const FLOOR_SLOTS: u32 = 4;
-/// The most that views which are wholly mapped leave of the room.
-const MAX_MARGIN_SLOTS: u32 = 2048;
 
 /// What one program asks for, in slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,7 +66,7 @@ pub fn allowances(room: u32, programs: &[(Want, u32)]) -> Vec<u32> {
     for at in order {
         // The gap between the two limits stops a view at the edge from being mapped and unmapped
         // with every measurement. What neither reaches is for a newcomer's least.
-        let margin = (room / 8).min(MAX_MARGIN_SLOTS);
+        let margin = (margin_bytes(u64::from(room) * BLOCK_BYTES) / BLOCK_BYTES) as u32;
         let limit = room - if is_resident(at) { margin / 2 } else { margin };
         let extra = programs[at].0.most.saturating_sub(granted[at]);
         if total(&granted) + u64::from(extra) <= u64::from(limit) {

@@ -135,6 +135,11 @@ fn slack_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes / 8).min(24 * MIB + memory_bytes / 32)
 }
 
+/// What data must leave of some room to count as fitting: to stay wholly mapped, and not to be compressed.
+pub(crate) fn margin_bytes(room_bytes: u64) -> u64 {
+    (room_bytes / 8).min(128 * MIB + room_bytes / 64).min(2048 * MIB)
+}
+
 /// How much programs' heaps may grow under a cap, of which `held_bytes` cannot be taken back.
 ///
 /// A heap cannot be spilled later. So some room is always kept for the spills that may follow, more

@@ -8,6 +8,7 @@ use std::time::Duration;
 use saltpan_proto::BLOCK_BYTES;
 
 use crate::block::{Access, BlockAddress, EntryId, Key, Owner, Priority};
+use crate::budget::margin_bytes;
 use crate::predictor::{Direction, ReusePredictor, ScanId};
 use crate::queues::{EvictionQueues, Queue, RANDOM_SHARE};
 use crate::scan::{EvictionCost, Scan};
@@ -309,9 +310,16 @@ impl<T> Cache<T> {
             && self.bytes + BLOCK_BYTES * RESERVE_BLOCKS.start() > self.capacity_bytes
     }
 
-    /// Whether the working set, which is all that scans expect to use again, exceeds 7/8 of the cache.
+    /// Whether the working set, which is all that scans expect to use again, does not fit.
     pub fn is_oversubscribed(&self, now: Duration) -> bool {
-        self.queues.working_set_bytes(now) > self.capacity_bytes - self.capacity_bytes / 8
+        self.queues.working_set_bytes(now) > self.capacity_bytes - margin_bytes(self.capacity_bytes)
+    }
+
+    /// Whether a block that comes by this access will probably stay, and not just pass through.
+    pub fn is_likely_to_keep(&self, now: Duration, access: Access) -> bool {
+        let scan = if let Access::Pass { scan, .. } = access { self.predictor(scan) } else { None };
+        scan.is_none_or(|it| it.blocks() <= self.capacity_bytes / BLOCK_BYTES)
+            && !self.is_oversubscribed(now)
     }
 
     /// How much more it could keep for peers.

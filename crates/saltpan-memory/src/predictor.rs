@@ -183,6 +183,11 @@ impl ReusePredictor {
         self.closed_at.is_none()
     }
 
+    /// The size of its range.
+    pub(crate) fn blocks(&self) -> u64 {
+        self.blocks
+    }
+
     /// How many more passes are declared after this one.
     pub fn sweeps_left(&self) -> u32 {
         self.declared_sweeps.saturating_sub(self.passes.max(1))

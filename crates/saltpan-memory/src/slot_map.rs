@@ -5,7 +5,9 @@
 //! memory and is *idle*, until its segment is empty and is used again, or too many are idle.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+const MOST_SEARCHED: usize = 64;
 
 /// Where a block lies among its neighbours.
 #[derive(Clone, Copy, Debug)]
@@ -14,6 +16,8 @@ pub struct Position {
     pub sequence: u64,
     /// Its number there.
     pub block: u64,
+    /// Whether they are likely to stay, and so repay new memory in the place of idle slots.
+    pub will_stay: bool,
 }
 
 /// A slot that was handed out.
@@ -67,6 +71,8 @@ pub struct SlotMap {
     empty: BTreeSet<(Reverse<u32>, u32)>,
     idle: BTreeMap<u64, u32>,
     cold: BTreeSet<u32>,
+    /// By sequence and block, the newest first.
+    kept_halves: VecDeque<((u64, u64), u32)>,
     ticks: u64,
     strays: u64,
 }
@@ -84,6 +90,7 @@ impl SlotMap {
             empty,
             idle,
             cold,
+            kept_halves: VecDeque::new(),
             ticks,
             strays,
         }
@@ -95,8 +102,19 @@ impl SlotMap {
     }
 
     /// A slot for a block: beside its neighbours if it has a `position`, and there is a segment for them.
-    pub fn take(&mut self, position: Option<Position>) -> Option<Taken> {
-        let slot = (position.and_then(|it| self.place(Some(it.sequence), it.block)))
+    /// Idle slots beyond `most_idle` will be freed.
+    pub fn take(&mut self, position: Option<Position>, most_idle: usize) -> Option<Taken> {
+        let mut placed = position.and_then(|it| self.place(Some(it.sequence), it.block));
+        let is_cold = |slot: u32| self.slots[slot as usize] == State::Cold;
+        // Making a huge page and freeing another costs more than all else that is done with a block.
+        let would_churn = placed.is_some_and(|slot| is_cold(slot) || is_cold(slot ^ 1))
+            && self.idle.len() >= most_idle.max(1);
+        if let Some(position) = position.filter(|it| !it.will_stay) {
+            placed = self
+                .other_half(position)
+                .or_else(|| if would_churn { self.idle_pair(position) } else { placed });
+        }
+        let slot = placed
             .or_else(|| self.idle.values().next().copied())
             .or_else(|| {
                 self.strays += 2;
@@ -106,9 +124,10 @@ impl SlotMap {
         let (own, other) = (self.slots[slot as usize], self.slots[slot as usize ^ 1]);
         self.set(slot, State::Busy);
         // A slot that has its memory is used as it is, unless the next block will want the other.
-        let is_alone = other != State::Busy && (own == State::Cold || position.is_some());
+        let is_alone = other != State::Busy && (own == State::Cold || placed.is_some());
         let adds_other = is_alone && other == State::Cold;
-        if adds_other {
+        // That makes it the last to be taken for another block.
+        if is_alone {
             self.give_back(slot ^ 1);
         }
         Some(Taken {
@@ -166,6 +185,26 @@ impl SlotMap {
             self.by_stretch.insert(stretch, segment);
             Some(segment * size + nth)
         })
+    }
+
+    /// The slot that is kept for a block because its neighbour took half of an [idle pair](Self::idle_pair).
+    fn other_half(&mut self, Position { sequence, block, .. }: Position) -> Option<u32> {
+        let at = self.kept_halves.iter().position(|it| it.0 == (sequence, block))?;
+        self.kept_halves.remove(at).map(|it| it.1).filter(|&slot| self.is_idle(slot))
+    }
+
+    /// The block's half of any pair that is idle.
+    fn idle_pair(&mut self, Position { sequence, block, .. }: Position) -> Option<u32> {
+        let either =
+            self.idle.values().take(MOST_SEARCHED).find(|&&slot| self.is_idle(slot ^ 1))?;
+        let slot = either / 2 * 2 + (block % 2) as u32;
+        self.kept_halves.truncate(MOST_SEARCHED);
+        self.kept_halves.push_front(((sequence, block ^ 1), slot ^ 1));
+        Some(slot)
+    }
+
+    fn is_idle(&self, slot: u32) -> bool {
+        matches!(self.slots[slot as usize], State::Idle(_))
     }
 
     fn add_segment(&mut self) -> Option<u32> {

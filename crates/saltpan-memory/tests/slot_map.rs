@@ -19,7 +19,7 @@ fn interleaved_sweeps_through_a_full_cache_lie_in_order_and_need_no_new_memory()
             if cached.len() == 1500 {
                 map.give_back(cached.pop_front().unwrap());
             }
-            let taken = map.take(Some(Position { sequence, block })).unwrap();
+            let taken = map.take(Some(Position { sequence, block, will_stay: true }), 400).unwrap();
             let before = std::mem::replace(&mut last[sequence as usize], taken.slot);
             assert_eq!(u64::from(taken.slot) % 16, block % 16);
             assert!(block % 16 == 0 || taken.slot == before + 1);
@@ -32,6 +32,22 @@ fn interleaved_sweeps_through_a_full_cache_lie_in_order_and_need_no_new_memory()
 }
 
 #[test]
+fn blocks_that_pass_through_take_idle_slots_however_few_may_be_idle() {
+    let (mut map, mut cached, mut new_slots) = (SlotMap::new(4096, 2), Vec::new(), 0);
+    for nth in 0..24_000 {
+        if cached.len() == 100 {
+            map.give_back(cached.remove(nth as usize * 7 % 50));
+        }
+        let position = Position { sequence: nth % 12, block: nth / 12, will_stay: false };
+        let taken = map.take(Some(position), 8).unwrap();
+        cached.push(taken.slot);
+        new_slots += taken.new_slots;
+        free_surplus(&mut map, 8);
+    }
+    assert!(new_slots <= 150, "{new_slots}");
+}
+
+#[test]
 fn no_slot_is_handed_out_twice_and_all_memory_is_counted_in_any_order() {
     let (mut map, mut busy, mut with_memory) = (SlotMap::new(256, 8), BTreeSet::new(), 0);
     let mut state = 1u64;
@@ -41,8 +57,9 @@ fn no_slot_is_handed_out_twice_and_all_memory_is_counted_in_any_order() {
     };
     for _ in 0..100_000 {
         if random(100) < 52 {
-            let position = Position { sequence: random(3), block: random(500) };
-            let taken = map.take(Some(position).filter(|_| random(4) > 0));
+            let position =
+                Position { sequence: random(3), block: random(500), will_stay: random(2) > 0 };
+            let taken = map.take(Some(position).filter(|_| random(4) > 0), 6);
             assert_eq!(taken.is_none(), busy.len() == 256);
             assert!(taken.is_none_or(|it| busy.insert(it.slot)));
             with_memory += taken.map_or(0, |it| it.new_slots);

@@ -28,7 +28,7 @@ impl Budget {
             trail_bytes: node_bytes / 8,
             piece_bytes: (node_bytes / 3).min(MOST_DIRTY_BYTES),
             keep_bytes: (node_bytes * 2 / 3)
-                .max((node_bytes / 8 * 7).saturating_sub(MOST_DIRTY_BYTES)),
+                .max((node_bytes / 32 * 29).saturating_sub(384 * BLOCK_BYTES)),
         }
     }
 }

@@ -169,7 +169,7 @@ impl Backing {
 
     fn huge_page_lead(&self) -> Option<u64> {
         let lead = (self.span.addresses().start as u64 - self.pages().start) % HUGE_PAGE_BYTES;
-        (self.link().memory.has_huge_pages() && self.span.spill().is_none()).then_some(lead)
+        (self.link().memory.has_huge_cache() || self.is_writable()).then_some(lead)
     }
 
     /// Some offsets, rounded out to the huge pages that they may lie in.

@@ -62,7 +62,9 @@ impl FaultAround {
 
     fn ask(&mut self, gap: Range<u64>, len: u64, until: u64) -> Option<Probe> {
         // Calls end where the node's runs of slots do, so that no huge page is mapped in halves.
-        let end = gap.start + len - (gap.start + len) % len.min(FIRST_BLOCKS);
+        let step = len.min(FIRST_BLOCKS);
+        let end = ((gap.start + len) / step * step)
+            .max((gap.start + STRAY_BLOCKS).next_multiple_of(step));
         let wanted = gap.start..gap.end.min(end);
         let blocks = self.asked.gaps(&wanted).next();
         let blocks = blocks.filter(|it| it.start == gap.start && self.misses < MOST_MISSES)?;

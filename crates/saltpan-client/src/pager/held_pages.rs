@@ -14,7 +14,7 @@ use super::backing::{Backing, InSlot, must};
 use super::event::Event;
 use crate::changes::Baseline;
 use crate::mapping::HUGE_PAGE;
-use crate::memory::Slot;
+use crate::memory::{Slot, UnmadePage};
 use crate::trap::{Shown, SpillPages};
 use crate::wire::unexpected;
 use crate::{BLOCK_BYTES, Result};
@@ -69,15 +69,21 @@ impl HeldPages {
         self.runs[0].start / BLOCK_BYTES
     }
 
-    /// A slot for its bytes. One that will be mapped shares a huge page with its neighbour's, if it can.
-    fn take_slot(&self, backing: &Backing) -> Result<Slot> {
+    /// A slot for its bytes. A block's shares a huge page with its neighbour's, if it can.
+    fn reserve_slot(&self, backing: &Backing) -> Result<(Slot, Option<UnmadePage>)> {
         let (memory, span) = (&backing.link().memory, backing.span.addresses());
         let address = backing.addresses(&self.runs[0]).start;
         let page = address - address % HUGE_PAGE;
-        let is_mapped = self.is_block && backing.span.spill().is_none();
-        let is_paired = is_mapped && span.start <= page && page + HUGE_PAGE <= span.end;
+        let is_paired = self.is_block && span.start <= page && page + HUGE_PAGE <= span.end;
         let paired = is_paired.then(|| memory.take_paired_slot(address)).flatten();
-        paired.map_or_else(|| memory.take_slot(), Ok)
+        paired.map_or_else(|| Ok((memory.take_slot()?, None)), Ok)
+    }
+
+    /// Likewise, for use at once.
+    fn take_slot(&self, backing: &Backing) -> Result<Slot> {
+        let (slot, unmade) = self.reserve_slot(backing)?;
+        unmade.into_iter().for_each(UnmadePage::make);
+        Ok(slot)
     }
 
     pub(super) fn overlaps(&self, offsets: &Range<u64>) -> bool {
@@ -111,7 +117,14 @@ impl HeldPages {
     }
 
     /// Asks the node for it, unless it is all blank. It is `ahead` if nobody waits for it yet.
-    pub(super) fn load(&mut self, backing: &Backing, batch: PageSetId, ahead: bool) -> Result<()> {
+    /// Pages that are added to `unmade` are best made before the link is flushed.
+    pub(super) fn load(
+        &mut self,
+        backing: &Backing,
+        batch: PageSetId,
+        ahead: bool,
+        unmade: &mut Vec<UnmadePage>,
+    ) -> Result<()> {
         self.runs.iter().try_for_each(|run| backing.check_kept(run))?;
         let (range, mut packed) = (backing.range.name(), self.remote_runs(backing));
         let (call, slot) = if packed.is_empty() {
@@ -121,7 +134,8 @@ impl HeldPages {
             let block = self.runs[0].start / BLOCK_BYTES;
             (Call::Pin { range, block, ahead }, None)
         } else {
-            let slot = self.take_slot(backing)?;
+            let (slot, page) = self.reserve_slot(backing)?;
+            unmade.extend(page);
             let call = match self.is_block {
                 true => Call::Load { range, packed: packed.remove(0), slot: slot.number },
                 false => Call::Gather { range, packed, slot: slot.number },
@@ -208,51 +222,72 @@ impl HeldPages {
         self.contents = Contents::Copied(self.runs.iter().filter_map(install).collect());
     }
 
-    /// Copies a spill's block into it, and gives its slot up.
-    pub(super) fn install_block(&mut self, backing: &Backing) {
+    /// The bytes that a spill's block is to have, unless they are zeros.
+    fn bytes_to_install(&self) -> Option<&[u8]> {
+        let Contents::Own(slot, _) = &self.contents else { return None };
+        // SAFETY: the node has done with the slot but for reading it, and no view maps it.
+        Some(unsafe { &slot.shared_bytes()[..len(&self.runs[0])] })
+    }
+
+    /// Gives up the slot of a block that has been copied into a spill.
+    fn finish_install(&mut self, backing: &Backing) {
         let (run, in_slot) = (&self.runs[0], backing.in_slot(&self.runs[0]));
         let baseline = match std::mem::replace(&mut self.contents, Contents::Blank) {
             Contents::Own(slot, known) => {
-                // SAFETY: the node has done with the slot but for reading it, and no view maps it.
-                let bytes = unsafe { slot.shared_bytes() };
-                must(backing.span.install(backing.addresses(run), Some(&bytes[..len(run)])));
-                let baseline = known.unwrap_or_else(|| Baseline::of(&bytes[in_slot]));
+                // SAFETY: as in `bytes_to_install`.
+                let baseline =
+                    known.unwrap_or_else(|| Baseline::of(unsafe { &slot.shared_bytes()[in_slot] }));
                 Arc::into_inner(slot).into_iter().for_each(Slot::give_way_to_copy);
                 baseline
             }
-            _ => {
-                must(backing.span.install(backing.addresses(run), None));
-                Baseline::Blank(backing.blank_from(run.start))
-            }
+            _ => Baseline::Blank(backing.blank_from(run.start)),
         };
         self.contents = Contents::Copied(vec![baseline]);
     }
 
-    /// Takes it out of a spill, in which it has been sealed. It can be stored, or shown again.
-    pub(super) fn withdraw(&mut self, backing: &Backing, pages: &SpillPages) {
+    /// Whether it is a block that fills a huge page together with the `next`.
+    pub(super) fn pairs_with(&self, next: &Self, backing: &Backing) -> bool {
+        let (first, second) = (backing.addresses(&self.runs[0]), backing.addresses(&next.runs[0]));
+        first.start.is_multiple_of(HUGE_PAGE)
+            && first.len() == second.len()
+            && second.end == first.start + HUGE_PAGE
+    }
+
+    /// Takes it out of a spill, in which it has been sealed. It can be stored, and unless it `is_evicted`,
+    /// shown again.
+    pub(super) fn withdraw(&mut self, backing: &Backing, pages: &SpillPages, is_evicted: bool) {
         let Contents::Copied(mut baselines) =
             std::mem::replace(&mut self.contents, Contents::Blank)
         else {
             unreachable!("all that a spill shows is copied")
         };
-        let withdraw_to = |mut out: &mut [u8]| {
-            for part in self.addresses(backing) {
-                let out = out.split_off_mut(..part.len()).expect("it has room for the batch");
-                must(pages.withdraw(part, out));
-            }
-        };
-        self.contents = if self.is_block {
-            let mut slot = must_have(backing.link().memory.take_slot());
-            slot.populate();
-            // SAFETY: no call or view has the slot yet.
-            unsafe { slot.visit(withdraw_to) };
-            Contents::Own(slot.into(), baselines.pop())
-        } else {
-            let mut bytes = vec![0; self.bytes() as usize];
-            withdraw_to(&mut bytes);
-            Contents::Withdrawn(baselines, bytes)
-        };
         self.is_shown = false;
+        let moved = self.addresses(backing).into_iter().flat_map(|part| must(pages.withdraw(part)));
+        // SAFETY: withdrawn pages are readable and nobody else's, and no call or view has the slot yet.
+        unsafe {
+            if !self.is_block {
+                let mut bytes = Vec::with_capacity(self.bytes() as usize);
+                moved.for_each(|part| bytes.extend_from_slice(part.bytes()));
+                self.contents = Contents::Withdrawn(baselines, bytes);
+                return;
+            }
+            let (moved, in_slot) = (Vec::from_iter(moved), backing.in_slot(&self.runs[0]));
+            if is_evicted
+                && matches!(&moved[..], [all] if baselines[0].matches(&all.bytes()[in_slot]))
+            {
+                return;
+            }
+            let mut slot = must_have(self.take_slot(backing));
+            slot.populate();
+            slot.visit(|mut out| {
+                for bytes in moved.iter().map(|part| part.bytes()) {
+                    out.split_off_mut(..bytes.len())
+                        .expect("it has room for a block")
+                        .copy_from_slice(bytes);
+                }
+            });
+            self.contents = Contents::Own(slot.into(), baselines.pop());
+        }
     }
 
     /// What it counts for in the program's own memory.
@@ -355,15 +390,34 @@ impl HeldPages {
                 *known = None;
                 return Ok(Some((changes, Arc::clone(shared))));
             }
+            // The slot of a spill's block is a copy already.
+            if backing.span.spill().is_some() {
+                let changes = slot.visit(|bytes| baseline.advance(&bytes[in_slot], start));
+                return Ok(Some((changes, Arc::clone(shared))));
+            }
             let mut copy = backing.link().memory.take_slot()?;
             let bytes = &mut copy.bytes()[in_slot.clone()];
             slot.visit(|own| bytes.copy_from_slice(&own[in_slot]));
-            let changes = baseline.changes(bytes, start);
-            if !changes.is_empty() {
-                *baseline = Baseline::of(bytes);
-            }
+            let changes = baseline.advance(bytes, start);
             Ok(Some((changes, copy.into())))
         }
+    }
+}
+
+/// Copies a block into a spill, or the two of a huge page, and gives their slots up.
+pub(super) fn install_blocks(backing: &Backing, pages: &SpillPages, blocks: &mut [&mut HeldPages]) {
+    let is_done = match blocks {
+        [first, second] => {
+            let halves = [first.bytes_to_install(), second.bytes_to_install()];
+            must(pages.install_huge(backing.addresses(&first.runs[0]).start, halves))
+        }
+        _ => false,
+    };
+    for block in blocks {
+        if !is_done {
+            must(backing.span.install(backing.addresses(&block.runs[0]), block.bytes_to_install()));
+        }
+        block.finish_install(backing);
     }
 }
 
@@ -400,10 +454,7 @@ pub(super) fn store_pieces<'a>(
                 None if backing.read_in_place(piece, staged) => {}
                 None => continue,
             }
-            let (changes, mut kept) = (baseline.changes(staged, piece.start), 0);
-            if !changes.is_empty() {
-                *baseline = Baseline::of(staged);
-            }
+            let (changes, mut kept) = (baseline.advance(staged, piece.start), 0);
             for packed in changes.iter().map(|run| backing.packed(run)) {
                 let start = (packed.start + backing.range.grid.lead - piece.start) as usize;
                 staged.copy_within(start..start + len(&packed), kept);

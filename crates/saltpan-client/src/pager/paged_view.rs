@@ -15,7 +15,7 @@ use super::held_pages::{self, Contents, HeldPages};
 use super::hold::Hold;
 use super::joins::Joins;
 use super::{PinUser, parallel};
-use crate::memory::Slot;
+use crate::memory::{Slot, UnmadePage};
 use crate::trap::SpillPages;
 use crate::{BLOCK_BYTES, Result, mapping};
 
@@ -148,9 +148,14 @@ impl PagedView {
     }
 
     /// Starts to get a queued batch. One that fails is forgotten.
-    pub(super) fn load(&mut self, id: PageSetId, ahead: bool) -> Result<(), (Runs, crate::Error)> {
+    pub(super) fn load(
+        &mut self,
+        id: PageSetId,
+        ahead: bool,
+        unmade: &mut Vec<UnmadePage>,
+    ) -> Result<(), (Runs, crate::Error)> {
         let batch = self.batches.get_mut(&id).expect("it is queued");
-        if let Err(error) = batch.load(&self.backing, id, ahead) {
+        if let Err(error) = batch.load(&self.backing, id, ahead, unmade) {
             return Err((self.remove(id).runs, error));
         }
         *if batch.is_block { &mut self.usage.blocks } else { &mut self.usage.pieces } +=
@@ -236,6 +241,20 @@ impl PagedView {
         }
     }
 
+    /// Whether a block shares a huge page with one that is wanted too, and on its way. Mapped one by one, they
+    /// would take an entry in the page tables for each small page.
+    pub(super) fn awaits_other_half(&self, id: PageSetId, policy: &Policy) -> bool {
+        let batch = &self.batches[&id];
+        let is_coming = |it: &HeldPages| {
+            it.is_block && it.is_wanted && matches!(it.contents, Contents::Loading)
+        };
+        let page = self.backing.huge_pages_of(&batch.runs[0]);
+        batch.is_block
+            && policy
+                .page_sets_in(self.backing.view, page)
+                .any(|(_, it)| is_coming(&self.batches[&it]))
+    }
+
     /// Shows the program those of some batches that are ready.
     pub(super) fn show(&mut self, mut ids: Vec<PageSetId>) {
         if self.is_held() {
@@ -256,14 +275,16 @@ impl PagedView {
             let (mut blocks, pieces): (Vec<_>, Vec<_>) =
                 batches.iter_mut().partition(|it| it.is_block);
             pieces.into_iter().for_each(|batch| batch.show_pieces(backing));
-            if is_spill {
-                return parallel::for_each(&mut blocks, COPIES_OF_THREAD, |it| {
-                    it.install_block(backing)
+            blocks.sort_unstable_by_key(|block| block.runs[0].start);
+            if let Some(pages) = backing.span.spill() {
+                let mut pairs =
+                    Vec::from_iter(blocks.chunk_by_mut(|a, b| a.pairs_with(b, backing)));
+                return parallel::for_each(&mut pairs, COPIES_OF_THREAD, |pair| {
+                    held_pages::install_blocks(backing, pages, pair)
                 });
             }
             let scans = if backing.is_writable() { SCANS_OF_THREAD } else { usize::MAX / 2 };
             parallel::for_each(&mut blocks, scans, |block| block.prepare_block(backing));
-            blocks.sort_unstable_by_key(|block| block.runs[0].start);
             must(backing.span.show(blocks.iter().map(|block| block.source(backing)).collect()));
         });
     }
@@ -283,7 +304,7 @@ impl PagedView {
         let leaves_tables = |it: &&HeldPages| it.is_shown && !it.is_block || self.is_spill();
         let vacated = victims.iter().filter(leaves_tables).flat_map(|it| &it.runs);
         self.vacated.extend(Vec::from_iter(vacated.map(|run| run.start / BLOCK_BYTES)));
-        withdraw(&self.backing, &mut victims);
+        withdraw(&self.backing, &mut victims, true);
         let shown = |is_block: bool| {
             let shown = victims.iter().filter(|it| it.is_shown && it.is_block == is_block);
             let mut runs: Runs = shown.flat_map(|batch| batch.runs.iter().cloned()).collect();
@@ -469,7 +490,7 @@ impl PagedView {
         }
         let blocks = sealed.iter().filter(|id| self.batches[id].is_block).count();
         self.usage.installed -= blocks as u64 * BLOCK_BYTES;
-        self.with_batches(sealed, |backing, batches| withdraw(backing, batches));
+        self.with_batches(sealed, |backing, batches| withdraw(backing, batches, false));
         in_doubt.is_empty()
     }
 
@@ -561,12 +582,14 @@ impl PagedView {
 }
 
 /// Takes the batches that are shown out of a spill, in which they have been sealed.
-fn withdraw(backing: &Backing, batches: &mut [HeldPages]) {
+fn withdraw(backing: &Backing, batches: &mut [HeldPages], are_evicted: bool) {
     let Some(pages) = backing.span.spill() else { return };
     let (mut blocks, pieces): (Vec<_>, Vec<_>) =
         batches.iter_mut().filter(|it| it.is_shown).partition(|it| it.is_block);
-    pieces.into_iter().for_each(|batch| batch.withdraw(backing, pages));
-    parallel::for_each(&mut blocks, COPIES_OF_THREAD, |block| block.withdraw(backing, pages));
+    pieces.into_iter().for_each(|batch| batch.withdraw(backing, pages, are_evicted));
+    parallel::for_each(&mut blocks, COPIES_OF_THREAD, |block| {
+        block.withdraw(backing, pages, are_evicted)
+    });
 }
 
 fn store_blocks(backing: &mut Backing, batches: &mut [HeldPages], is_writing: bool) {

@@ -34,6 +34,8 @@ use crate::{BLOCK_BYTES, Error, Result, background, mapping};
 const RECHECK: Duration = Duration::from_micros(500);
 /// Likewise while the node has gone, which may last a minute.
 const RECHECK_WHILE_AWAY: Duration = Duration::from_millis(2);
+/// Likewise while evictions wait for stores, whose answers will wake the pager anyway.
+const RECHECK_WHILE_STORING: Duration = Duration::from_millis(20);
 /// About the time of one read of a page from another node, and as long again.
 const BUSY_POLL: Duration = Duration::from_micros(600);
 /// How many batches of pieces are shown between two looks at the events.
@@ -345,6 +347,13 @@ impl Server {
             let goes_on = view.around.handle_answer(probe, &slots)
                 && self.policy.keeps_whole(id) == Some(true)
                 && !self.policy.is_over_room();
+            // A block that is read in pieces is not cached, and would cost every later sweep a dozen calls.
+            let is_swept = !view.backing.hints.random && self.policy.keeps_whole(id) == Some(true);
+            for (block, pair) in probe.blocks.clone().zip(slots.windows(2)) {
+                if is_swept && matches!(pair, [None, Some(_)]) {
+                    self.policy.handle_demand(id, &view.backing.block(block));
+                }
+            }
             for (block, slot) in probe.blocks.clone().zip(&mut slots) {
                 let offsets = view.backing.block(block);
                 if let Some(pinned) = *slot
@@ -359,6 +368,7 @@ impl Server {
                 self.probe(id, next);
             }
         }
+        self.take_actions();
         let slots = Vec::from_iter(slots.into_iter().flatten());
         if !slots.is_empty() {
             self.link.tell(&ToNode::UnpinUnused { slots });
@@ -464,17 +474,31 @@ impl Server {
             self.wake();
             self.allowance.update(&mut self.policy, &self.views);
         }
-        let can_show = |view: &PagedView| !view.ready.is_empty() && !view.is_held();
+        let can_show = |view: &PagedView| {
+            !view.is_held()
+                && view.ready.iter().any(|&it| !view.awaits_other_half(it, &self.policy))
+        };
         if has_more_to_show || self.views.values().any(can_show) {
             return Some(Duration::ZERO);
         }
-        (is_held_back
+        let awaits_time = is_held_back
             || is_in_doubt
             || has_unsettled_drops
-            || self.waiters.iter().any(Waiter::has_last_chance)
-            || !self.waiters.is_empty() && self.loads.is_empty()
-            || self.policy.is_over_room())
-        .then_some(if self.link.is_broken() { RECHECK_WHILE_AWAY } else { RECHECK })
+            || self.waiters.iter().any(Waiter::has_last_chance);
+        let awaits_room =
+            !self.waiters.is_empty() && self.loads.is_empty() || self.policy.is_over_room();
+        let awaits_stores = !awaits_time
+            && self
+                .backed_up
+                .iter()
+                .filter_map(|id| self.views.get(id))
+                .any(|it| it.backing.stores() > 0)
+            && self.waiters.iter().all(|waiter| self.backed_up.contains(&waiter.view));
+        (awaits_time || awaits_room).then_some(match (self.link.is_broken(), awaits_stores) {
+            (true, _) => RECHECK_WHILE_AWAY,
+            (false, true) => RECHECK_WHILE_STORING,
+            (false, false) => RECHECK,
+        })
     }
 
     /// Another library's fork handler may wait for a thread that waits here: for a view that is held,
@@ -560,19 +584,25 @@ impl Server {
     /// Lets the threads and pins go on whose bytes have come.
     fn wake(&mut self) {
         // All at once, so that helpers can share the work.
-        for (&id, view) in self.views.iter_mut().filter(|(_, view)| !view.ready.is_empty()) {
+        for (&id, view) in
+            self.views.iter_mut().filter(|(id, _)| self.waiters.iter().any(|it| it.view == **id))
+        {
             let waiters = self.waiters.iter().filter(|waiter| waiter.view == id);
             let pages = waiters.map(|waiter| view.backing.huge_pages_of(&waiter.bytes));
             let needed = pages.flat_map(|bytes| self.policy.page_sets_in(id, bytes));
-            view.show(
-                needed.map(|(_, batch)| batch).filter(|it| view.batches[it].is_block).collect(),
-            );
+            let mut needed = Vec::from_iter(needed.map(|(_, batch)| batch));
+            needed.retain(|it| view.batches[it].is_block);
+            view.recall(&needed);
+            needed.retain(|&it| !view.awaits_other_half(it, &self.policy));
+            view.show(needed);
         }
         for waiter in std::mem::take(&mut self.waiters) {
             let (needed, is_all) = self.needs_of(&waiter);
-            let view = self.view(waiter.view);
+            let view = self.views.get_mut(&waiter.view).expect("it is open");
             view.recall(&needed);
-            view.show(needed.clone());
+            let due =
+                needed.iter().copied().filter(|&it| !view.awaits_other_half(it, &self.policy));
+            view.show(due.collect());
             if view.is_held()
                 || !(is_all && needed.iter().all(|batch| view.batches[batch].is_shown))
             {
@@ -599,6 +629,7 @@ impl Server {
         for view in self.views.values_mut().filter(|view| !view.is_held()) {
             let (mut next, pieces): (Vec<_>, Vec<_>) =
                 view.ready.iter().partition(|it| view.batches[it].is_block);
+            next.retain(|&it| !view.awaits_other_half(it, &self.policy));
             next.extend(pieces.iter().take(SHOWN_AT_ONCE));
             has_more |= pieces.len() > SHOWN_AT_ONCE;
             view.show(next);
@@ -611,10 +642,11 @@ impl Server {
     fn load(&mut self) {
         let needs = |waiter| self.needs_of(waiter).0.into_iter().map(|batch| (waiter.view, batch));
         let urgent: Vec<_> = self.waiters.iter().flat_map(needs).collect();
-        let mut free_bytes =
-            self.allowance.free_bytes(&self.views).saturating_sub(self.loads.values().sum());
+        let mut gathered_bytes = self.loads.values().sum();
+        let mut free_bytes = self.allowance.free_bytes(&self.views).saturating_sub(gathered_bytes);
         let (mut deferred, is_backed_up) = (Vec::new(), self.allowance.is_backed_up(&self.views));
         let (mut ready_bytes, mut unready_bytes) = (self.allowance.ready_bytes(&self.views), 0);
+        let mut unmade = Vec::new();
         for nth in 0.. {
             let is_urgent = nth < urgent.len();
             let Some((id, batch)) = urgent.get(nth).copied().or_else(|| self.queue.pop_front())
@@ -630,7 +662,7 @@ impl Server {
             // Pieces come through a slot, which takes as much again.
             let slot_bytes = if it.is_block { 0 } else { it.bytes() };
             let is_busy = self.loads.len() >= self.allowance.most_calls
-                || self.loads.values().sum::<u64>() >= self.allowance.most_gathered_bytes;
+                || gathered_bytes >= self.allowance.most_gathered_bytes;
             let has_room = it.bytes() + if is_urgent { 0 } else { slot_bytes } <= free_bytes
                 && (is_urgent || !is_busy);
             // A writer waits for its stores. And the node would answer with old bytes if one of these failed.
@@ -657,12 +689,16 @@ impl Server {
             let is_lone_page = self.loads.is_empty() && it.bytes() == PAGE_BYTES;
             self.polls_until =
                 (is_lone_page && *parallel::PROCESSORS > 2).then(|| Instant::now() + BUSY_POLL);
-            match view.load(batch, !is_urgent) {
+            match view.load(batch, !is_urgent, &mut unmade) {
                 Ok(()) if view.batches[&batch].has_arrived() => {}
-                Ok(()) => drop(self.loads.insert(batch, slot_bytes)),
+                Ok(()) => {
+                    gathered_bytes += slot_bytes;
+                    self.loads.insert(batch, slot_bytes);
+                }
                 Err((runs, error)) => self.handle_failure((id, batch), &runs, Some(error)),
             }
         }
+        parallel::for_each(&mut unmade, 1, |page| page.make());
         deferred.into_iter().rev().for_each(|it| self.queue.push_front(it));
         if unready_bytes > std::mem::replace(&mut self.allowance.unready_bytes, unready_bytes) {
             self.allowance.update(&mut self.policy, &self.views);

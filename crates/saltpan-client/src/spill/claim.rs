@@ -96,8 +96,8 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
     let own_socket = std::env::var_os("SALTPAN_SOCKET").map(PathBuf::from);
     let is_on_stand_in = own_socket.is_some() && std::env::var_os("SALTPAN_NODE").is_some();
     // `saltpan exec` turned huge pages off, since they fill a small cap faster than its cache can
-    // shrink. From here on the cache shrinks first.
-    if is_on_stand_in && fixed_limit_bytes.is_none() {
+    // shrink. From here on the cache shrinks first, or the heap is too small to matter.
+    if is_on_stand_in && fixed_limit_bytes.is_none_or(|it| it as u64 <= pool.memory_bytes() / 32) {
         let _ = rustix::thread::disable_transparent_huge_pages(false);
     }
     let mut claim = lock(claim());

@@ -75,7 +75,7 @@ impl Span {
             Some(Inherited { address: start, .. }) => unsafe {
                 mapping::forbid(start..start + bytes).map(|()| Mapping::adopt(start..start + bytes))
             },
-            None if is_temporary || bytes < mapping::HUGE_PAGE => Mapping::reserve(bytes),
+            None if bytes < mapping::HUGE_PAGE => Mapping::reserve(bytes),
             None => Mapping::reserve_like(bytes, offset),
         };
         let mapping = mapping.and_then(|mapping| match &empty {

@@ -1,8 +1,8 @@
 //! The pages of a spill, which is one private anonymous mapping for life. See journal/one-mapping.md.
 //!
 //! The pager never replaces that mapping or changes its rights, so the kernel keeps the program's
-//! protections. Pages come by `UFFDIO_COPY`, and go by being moved to other addresses. So every
-//! `MADV_DONTNEED` or `MADV_FREE` that the kernel reports is the program's.
+//! protections. Pages come by `UFFDIO_COPY` or `UFFDIO_MOVE`, and go by being moved to other addresses.
+//! So every `MADV_DONTNEED` or `MADV_FREE` that the kernel reports is the program's.
 //!
 //! The report does not say which of the two it is, and its caller goes on as soon as it has been read.
 //! So where pages are installed, the page tables have the last word, once that call is over. Elsewhere
@@ -20,7 +20,7 @@ use saltpan_proto::PAGE_BYTES;
 
 use super::grace::GracePeriod;
 use super::userfault::{Userfault, ZEROS, across_mappings};
-use crate::mapping::{self, Mapping};
+use crate::mapping::{self, HUGE_PAGE, Mapping};
 use crate::{background, lock};
 
 const PAGE: usize = PAGE_BYTES as usize;
@@ -111,6 +111,32 @@ impl SpillPages {
         })
     }
 
+    /// Likewise for both halves of a huge page, at a third of the cost. Says whether it could get one.
+    ///
+    /// The page is a new one. A withdrawn page may still be in a pipe or a socket, so none is used again.
+    pub(crate) fn install_huge(&self, start: usize, halves: [Option<&[u8]>; 2]) -> Result<bool> {
+        let Some(page) = self.userfault.moves.then(Mapping::huge_page).flatten() else {
+            return Ok(false);
+        };
+        let to = mapping::pointer(page.addresses().start).cast();
+        // SAFETY: the page is writable, and nobody else's.
+        let out = unsafe { std::slice::from_raw_parts_mut(to, HUGE_PAGE) };
+        for (out, bytes) in out.chunks_mut(HUGE_PAGE / 2).zip(halves) {
+            bytes.inspect(|bytes| out.copy_from_slice(bytes));
+        }
+        let part = start..start + HUGE_PAGE;
+        // A fault or a withdrawal leaves an empty page table, for which the kernel would split the page.
+        self.free_tables(part.clone());
+        let in_step = self.userfault.pause_events();
+        let is_dropped = lock(&self.state).dropped.overlaps(&part);
+        let moved = if is_dropped { 0 } else { self.userfault.try_move(start, &page) };
+        lock(&self.state).installed.extend(Some(start..start + moved).filter(|_| moved > 0));
+        drop(in_step);
+        // SAFETY: as above.
+        self.install(start + moved..part.end, Some(&unsafe { page.bytes() }[moved..]))
+            .map(|()| true)
+    }
+
     /// Puts zeros in the place of the pages that the program has dropped from an installed part. The
     /// page tables tell which, since the kernel does not report those that a guard has replaced.
     pub(crate) fn refill(&self, part: Range<usize>) -> Result<()> {
@@ -157,27 +183,22 @@ impl SpillPages {
         Ok(true)
     }
 
-    /// Makes a sealed part trap again, and copies what it had to `out`.
-    pub(crate) fn withdraw(&self, part: Range<usize>, out: &mut [u8]) -> Result<()> {
-        assert_eq!(part.len(), out.len(), "the part fills the buffer");
+    /// Makes a sealed part trap again, and returns what it had: in order, and readable.
+    pub(crate) fn withdraw(&self, part: Range<usize>) -> Result<Vec<Mapping>> {
         match self.move_out(part.clone(), 0) {
             // The kernel moves one mapping at a time, and the program's protections split this one.
             Err(Errno::FAULT) if part.len() > PAGE => {
-                let (first, second) = out.split_at_mut(part.len() / PAGE / 2 * PAGE);
-                let middle = part.start + first.len();
-                self.withdraw(part.start..middle, first)?;
-                self.withdraw(middle..part.end, second)
+                let middle = part.start + part.len() / PAGE / 2 * PAGE;
+                let mut moved = self.withdraw(part.start..middle)?;
+                moved.extend(self.withdraw(middle..part.end)?);
+                Ok(moved)
             }
             moved => {
                 let moved = moved?;
-                // SAFETY: the moved pages are nobody else's, and are as long as `out`.
-                unsafe {
-                    mapping::make_readable(moved.addresses())?;
-                    let from = mapping::pointer(moved.addresses().start).cast();
-                    std::ptr::copy_nonoverlapping(from, out.as_mut_ptr(), out.len());
-                }
+                // SAFETY: the moved pages are nobody else's.
+                unsafe { mapping::make_readable(moved.addresses()) }?;
                 mapping::announce_unmapped(part);
-                Ok(())
+                Ok(vec![moved])
             }
         }
     }

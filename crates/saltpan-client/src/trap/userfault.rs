@@ -22,9 +22,11 @@ const FEATURE_EVENT_UNMAP: u64 = 1 << 6;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_WRITE_PROTECT: u64 = 1;
 const FEATURE_EXACT_ADDRESS: u64 = 1 << 11;
+const FEATURE_MOVE: u64 = 1 << 16;
 const MODE_MISSING: u64 = 1;
 const MODE_WRITE_PROTECT: u64 = 1 << 1;
 const COPY_DONT_WAKE: u64 = 1;
+const MOVE_DONT_WAKE: u64 = 1;
 const WRITE_PROTECT_ON: u64 = 1;
 const WRITE_PROTECT_DONT_WAKE: u64 = 1 << 1;
 const EVENT_PAGEFAULT: u8 = 0x12;
@@ -36,6 +38,7 @@ const IOCTL_REGISTER: libc::Ioctl = libc::_IOWR::<[u64; 4]>(API as u32, 0x00);
 const IOCTL_UNREGISTER: libc::Ioctl = libc::_IOR::<[u64; 2]>(API as u32, 0x01);
 const IOCTL_WAKE: libc::Ioctl = libc::_IOR::<[u64; 2]>(API as u32, 0x02);
 const IOCTL_COPY: libc::Ioctl = libc::_IOWR::<[u64; 5]>(API as u32, 0x03);
+const IOCTL_MOVE: libc::Ioctl = libc::_IOWR::<[u64; 5]>(API as u32, 0x05);
 const IOCTL_WRITE_PROTECT: libc::Ioctl = libc::_IOWR::<[u64; 3]>(API as u32, 0x06);
 const PAGE: usize = PAGE_BYTES as usize;
 
@@ -45,6 +48,8 @@ pub(super) struct Userfault {
     descriptor: PrivateFd,
     /// Whether the kernel can stop stores to pages that are present.
     pub(super) write_protects: bool,
+    /// Whether it can move pages in, as Linux 6.8 can.
+    pub(super) moves: bool,
     /// If it reports [`Change`]s: the listener has this from reading one until it has been recorded.
     recording: Option<RwLock<()>>,
 }
@@ -78,16 +83,20 @@ impl Userfault {
 
     /// Takes as many of the optional features as the kernel has.
     fn negotiate(descriptor: PrivateFd, events: u64) -> Result<Self> {
-        let userfault = Self { descriptor, write_protects: false, recording: None };
+        let userfault = Self { descriptor, write_protects: false, moves: false, recording: None };
         let ask = |optional: u64| {
             let mut api = [API, events | FEATURE_THREAD_ID | optional, 0];
-            userfault.control(IOCTL_API, &mut api).map(|()| api[1] & optional)
+            userfault.control(IOCTL_API, &mut api).map(|()| api[1] & (optional | FEATURE_MOVE))
         };
         let granted = ask(FEATURE_WRITE_PROTECT | FEATURE_EXACT_ADDRESS)
             .or_else(|_| ask(FEATURE_WRITE_PROTECT))
             .or_else(|_| ask(FEATURE_EXACT_ADDRESS))
             .or_else(|_| ask(0))?;
-        Ok(Self { write_protects: granted & FEATURE_WRITE_PROTECT != 0, ..userfault })
+        Ok(Self {
+            write_protects: granted & FEATURE_WRITE_PROTECT != 0,
+            moves: granted & FEATURE_MOVE != 0,
+            ..userfault
+        })
     }
 
     pub(super) fn descriptor(&self) -> &PrivateFd {
@@ -134,6 +143,15 @@ impl Userfault {
             Err(Errno::AGAIN) => Ok((words[4] as i64).max(0) as usize),
             copied => copied.map(|()| bytes.len()),
         }
+    }
+
+    /// Moves the pages of a private mapping to missing ones, and says how far it got. That is nowhere if
+    /// the program has changed their rights, or an event waits to be read. Wakes nobody.
+    pub(super) fn try_move(&self, start: usize, from: &Mapping) -> usize {
+        let from = from.addresses();
+        let mut words = [start as u64, from.start as u64, from.len() as u64, MOVE_DONT_WAKE, 0];
+        let _ = self.control(IOCTL_MOVE, &mut words);
+        (words[4] as i64).max(0) as usize
     }
 
     /// Sets whether stores to some pages fault. When this returns, that holds for all threads.

@@ -11,6 +11,7 @@ use crate::slots::{SlotReservation, UserMappings};
 
 pub(super) struct MappedSlots {
     user: Arc<UserMappings>,
+    most_mapped_bytes: u64,
     /// By slot: the block, and how many times the program has mapped it.
     slots_in_use: Mutex<HashMap<u32, (PinnedBlock, u64)>>,
     fetching: AtomicU32,
@@ -23,8 +24,13 @@ pub(super) struct PendingSlot<'a> {
 }
 
 impl MappedSlots {
-    pub fn new(user: Arc<UserMappings>) -> Self {
-        Self { user, slots_in_use: Mutex::default(), fetching: AtomicU32::new(0) }
+    pub fn new(user: Arc<UserMappings>, most_mapped_bytes: u64) -> Self {
+        Self {
+            user,
+            most_mapped_bytes,
+            slots_in_use: Mutex::default(),
+            fetching: AtomicU32::new(0),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -39,7 +45,7 @@ impl MappedSlots {
     pub fn reserve_slot(&self, limit: u32) -> Option<PendingSlot<'_>> {
         let slots_in_use = self.slots_in_use.lock();
         let room = (slots_in_use.len() as u32 + self.fetching() < limit)
-            .then(|| self.user.reserve_slot())??;
+            .then(|| self.user.reserve_slot(self.most_mapped_bytes))??;
         self.fetching.fetch_add(1, Ordering::Relaxed);
         Some(PendingSlot { mapped: self, _room: room })
     }

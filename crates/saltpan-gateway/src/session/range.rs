@@ -102,11 +102,11 @@ impl OpenRange {
     /// Where a block lies among those that programs will map beside it.
     pub fn position(&self, block: u64) -> Position {
         let Some(place) = self.place(block) else {
-            return Position { sequence: self.identity, block };
+            return Position { sequence: self.identity, block, will_stay: true };
         };
         let mut hasher = DefaultHasher::new();
         place.array.hash(&mut hasher);
-        Position { sequence: hasher.finish(), block: place.block }
+        Position { sequence: hasher.finish(), block: place.block, will_stay: true }
     }
 
     /// Whether these bytes of a slot are all that the array has at `place`.

@@ -68,7 +68,13 @@ impl Session {
         let cgroup = gateway.config.cgroup.as_deref();
         let in_cgroup = cgroup.is_some_and(|dir| governor::contains_process(dir, pid));
         let account = Arc::new(Account::of_connection(gateway.account.clone()));
+        let most_mapped_bytes = match (user.operator, in_cgroup) {
+            (true, _) => u64::MAX,
+            (false, true) => gateway.programs.slots.insider_room_bytes(),
+            (false, false) => gateway.programs.slots.untrusted_room_bytes(),
+        };
         let program = Program {
+            most_mapped_bytes,
             account: account.clone(),
             uid: user.uid,
             is_operator: user.operator,
@@ -86,7 +92,7 @@ impl Session {
             account,
             enrolment: OnceLock::new(),
             notices: OnceLock::new(),
-            mapped: MappedSlots::new(slots.clone()),
+            mapped: MappedSlots::new(slots.clone(), most_mapped_bytes),
             tickets: Tickets::default(),
             seat: Seat::default(),
             transactions: Transactions::new(share.clone()),
@@ -142,7 +148,9 @@ impl Session {
         self.wait_until_served().await?;
         let mut growth = None;
         if !slot.is_resident(bytes.clone()) {
-            let room = self.wait_for_slot(|| self.slots.reserve_slot()).await?;
+            let room = self
+                .wait_for_slot(|| self.slots.reserve_slot(self.program.most_mapped_bytes))
+                .await?;
             growth = Some(Growth { workspace: &self.workspace, _room: room });
             self.gateway.blocks.trim(self.user.uid, self.most_cached_bytes());
         }

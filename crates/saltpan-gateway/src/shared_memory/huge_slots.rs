@@ -35,8 +35,8 @@ impl HugeSlots {
 
     /// A slot, and its huge page unless it has small ones.
     pub fn take(&self, position: Option<Position>) -> Option<(Taken, Option<Arc<Once>>)> {
-        let State { map, pages, .. } = &mut *self.state.lock();
-        let taken = map.take(position)?;
+        let State { map, pages, most_idle } = &mut *self.state.lock();
+        let taken = map.take(position, *most_idle)?;
         if taken.is_alone {
             pages.entry(taken.slot / 2).or_insert_with(|| Arc::new(Once::new()));
         }
