@@ -65,6 +65,9 @@ pub enum Command {
         /// Attach it to this stand-in node, inside its memory cap
         #[arg(long, value_name = "K", value_parser = node_id)]
         node: Option<NodeId>,
+        /// For `saltpan run`: become one of its ranks, with this limit on open files
+        #[arg(long, hide = true)]
+        rank_files: Option<u64>,
         /// The program and its arguments
         #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
         command: Vec<OsString>,

@@ -49,8 +49,13 @@ fn run(Args { pool, command }: Args) -> Result<()> {
     match command {
         Command::Up(args) => standin::up(target.dir()?, &args),
         Command::Down => standin::down(target.dir()?),
-        Command::Exec { node: Some(node), command } => standin::exec(target.dir()?, node, &command),
-        Command::Exec { node: None, command } => preload::exec(&command, &target.environment()),
+        Command::Exec { node, rank_files, command } => {
+            rank_files.map(run::become_rank).transpose()?;
+            match node {
+                Some(node) => standin::exec(target.dir()?, node, &command),
+                None => preload::exec(&command, &target.environment()),
+            }
+        }
         Command::Run(args) => run::run(&target, args),
         Command::Flags { fortran, cflags, libs } => package::print_flags(fortran, cflags, libs),
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),

@@ -10,6 +10,7 @@ use saltpan_client::Pool;
 use saltpan_proto::NodeId;
 
 use super::RunArgs;
+use super::ranks::FILES_LIMIT;
 use crate::standin::StandIns;
 use crate::target::{self, Target};
 
@@ -107,6 +108,7 @@ impl Launch {
     pub fn rank_command(&self, site: &Site) -> Command {
         let mut command = Command::new(&self.program);
         crate::preload::set_environment(command.arg("exec"), &self.environment);
+        command.arg(format!("--rank-files={}", *FILES_LIMIT));
         if site.is_stand_in {
             command.args(["--node", &site.node.to_string()]);
         }

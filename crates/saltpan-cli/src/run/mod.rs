@@ -26,6 +26,7 @@ use saltpan_proto::team::MAX_RANKS;
 
 use self::agent::{Agent, Job};
 use self::launch::Launch;
+pub use self::ranks::become_rank;
 use crate::exit::JobFailed;
 use crate::target::Target;
 

@@ -21,11 +21,19 @@ const START_SLICE: Duration = Duration::from_millis(250);
 const OUTPUT_GRACE: Duration = Duration::from_secs(1);
 
 /// The launcher has two pipes for each rank, so it raises its limit. Ranks get the one that it had.
-static FILES_LIMIT: LazyLock<Rlimit> = LazyLock::new(|| {
+pub static FILES_LIMIT: LazyLock<u64> = LazyLock::new(|| {
     let limit = process::getrlimit(Resource::Nofile);
     let _ = process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    limit
+    limit.current.unwrap_or(u64::MAX)
 });
+
+/// What a rank does before it runs its program. If the launcher did it between `fork` and `exec`, each
+/// start would copy the mappings of two threads for every earlier rank.
+pub fn become_rank(files_limit: u64) -> io::Result<()> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    let limit = Rlimit { current: Some(files_limit), ..process::getrlimit(Resource::Nofile) };
+    Ok(process::setrlimit(Resource::Nofile, limit)?)
+}
 
 /// How a node's ranks stand.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -93,17 +101,11 @@ impl Ranks {
     }
 
     fn spawn(&mut self, output: &Arc<Output>) -> io::Result<()> {
-        let (files_limit, group, started) = (*FILES_LIMIT, self.group()?, Instant::now());
+        let (group, started) = (self.group()?, Instant::now());
         while started.elapsed() < START_SLICE
             && let Some((number, mut command)) = self.waiting.pop_front()
         {
             command.process_group(group).stdin(Stdio::null());
-            let prepare = move || {
-                process::set_parent_process_death_signal(Some(Signal::KILL))?;
-                Ok(process::setrlimit(Resource::Nofile, files_limit)?)
-            };
-            // SAFETY: it makes two system calls, and allocates nothing.
-            unsafe { command.pre_exec(prepare) };
             let relay = output.relay(&mut command)?;
             self.ranks.push(Rank { number, process: command.spawn()?, relay, exit: None });
         }
