@@ -346,7 +346,8 @@ impl Engine {
 
     /// Ids can be guessed, and only a transaction's own node knows whose it is. Silence proves
     /// nothing, since the asker may be its cause. A node that stays silent loses its lease, which
-    /// decides the transaction, and then anyone may ask.
+    /// decides the transaction, and then anyone may ask. The directory knows whose a batch is, so its
+    /// user can free its locks without waiting for a node that has died.
     async fn check_may_refuse(&self, user: &User, txn: TxnId) -> Result<()> {
         const ANSWER_WITHIN: Duration = Duration::from_secs(1);
         /// A dead or frozen node's transactions are decided within this.
@@ -366,6 +367,11 @@ impl Engine {
                 }
                 Some(Issued::To(_) | Issued::Ended) => return Ok(()),
                 Some(Issued::InAnotherLife) | None => {}
+            }
+            if let Answer::BatchUser(Some(uid)) = self.0.ask(Query::BatchUser { txn }).await?
+                && uid == user.uid
+            {
+                return Ok(());
             }
             if let Answer::Outcome(_) = self.0.ask(Query::Outcome { txn }).await? {
                 return Ok(());

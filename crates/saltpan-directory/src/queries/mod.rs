@@ -36,6 +36,9 @@ impl Directory {
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
+            Query::BatchUser { txn } => {
+                Answer::BatchUser(self.batches.get(*txn).map(|it| it.user.uid))
+            }
             Query::Map { array, version, bytes, tiles_from } => {
                 Answer::Map(self.map(*array, *version, bytes, *tiles_from)?)
             }

@@ -30,7 +30,9 @@ impl Directory {
             // These are asked at a version that a begin has given.
             (Query::Map { .. } | Query::Losses { .. } | Query::Series(_), _) => Version(0),
             // A begin follows a grant, and `Refuse` gives the word on an outcome.
-            (Query::Granted { .. } | Query::Outcome { .. }, _) => Version(0),
+            (Query::Granted { .. } | Query::Outcome { .. } | Query::BatchUser { .. }, _) => {
+                Version(0)
+            }
             (Query::Arrays(_) | Query::Snapshots { .. } | Query::Purged { .. }, _) => Version(0),
             // Nothing is deleted on the strength of these.
             (

@@ -71,7 +71,7 @@ impl Boards {
         Self { most_posts_of_user, boards: Mutex::default() }
     }
 
-    pub fn post(&self, request: PostRequest) -> Option<Vec<Post>> {
+    pub fn post(&self, request: PostRequest, peers: &Peers) -> Option<Vec<Post>> {
         let PostRequest { uid, board: name, from, post, fresh_ms } = request;
         let (mut all, now) = (self.boards.lock(), Instant::now());
         let (boards, is_posting) = (all.entry(uid).or_default(), post.is_some());
@@ -84,7 +84,9 @@ impl Boards {
         }
         let posts = || boards.get(&name).into_iter().flat_map(|board| &board.posts);
         let age_ms = |at: &Instant| (now - *at).as_millis() as u64;
-        let first = posts().find(|(_, (at, _))| age_ms(at) <= fresh_ms).map(|(&node, _)| node);
+        let first = posts()
+            .find(|&(&node, (at, _))| age_ms(at) <= fresh_ms && !peers.is_down(node))
+            .map(|(&node, _)| node);
         let copy = |(&node, (at, bytes)): (_, &(_, Bytes))| Post {
             node,
             age_ms: age_ms(at),

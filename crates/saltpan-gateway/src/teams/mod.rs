@@ -124,7 +124,7 @@ impl Teams {
                 find(to).iter().for_each(|it| it.note_restart());
                 Response::Alive
             }
-            Request::Post(request) => Response::Board(self.boards.post(request)),
+            Request::Post(request) => Response::Board(self.boards.post(request, &self.peers)),
         }
     }
 }

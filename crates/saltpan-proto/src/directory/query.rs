@@ -29,6 +29,8 @@ pub enum Query {
     Granted { txn: TxnId },
     /// What became of a transaction. *Pending* while it is undecided: asking changes nothing.
     Outcome { txn: TxnId },
+    /// The user who opened a batch, if there is such a batch.
+    BatchUser { txn: TxnId },
     /// The map of `bytes` at `version`, or as much of it as fits in a page. `Unavailable` if that
     /// version has been collected. To get the rest of a page's tiles, ask again for what it covers,
     /// with its [`MapPage::more_tiles`] as `tiles_from`, and [extend](MapPage::extend) it.
@@ -84,6 +86,7 @@ pub enum Answer {
     Begin(Vec<Result<Begun>>),
     Granted(Version),
     Outcome(Outcome),
+    BatchUser(Option<u32>),
     Map(MapPage),
     /// `None` for one that is not committed yet, or has been collected.
     Series(Vec<Option<Arc<Series>>>),

@@ -56,8 +56,8 @@ pub enum TeamCall {
     /// whose process has ended. Answers `Report`.
     Follow { team: TeamSpec, exited: Option<u32> },
     /// For a launcher: replaces this node's post on a board, if one is given. Answers `Board`. The
-    /// poster with the lowest node number that was heard within `fresh_ms` gets all the posts, and so
-    /// does a caller who posts nothing.
+    /// poster with the lowest node number that has a lease and was heard within `fresh_ms` gets all the
+    /// posts, and so does a caller who posts nothing.
     Post { board: String, post: Option<Bytes>, fresh_ms: u64 },
     /// For a launcher that takes a job over: breaks a team on those of these nodes that answer.
     /// Answers `Done`.
