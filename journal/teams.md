@@ -35,7 +35,9 @@ Only the chosen designs were built. The others were set aside by reasoning, and 
 - An agent at first started all its ranks between two posts. On a saturated machine a job of 1,024 ranks did not finish in 70 s; the likely cause is that this took over 5 s, and looked like a lost node. It now starts ranks for 250 ms at a time. Such a job then finished in 33 s, though with fewer rounds and at about half that load.
 - `srun` reports the worst status of its tasks, so it fails after a crash that the job survived. A launcher that has lost the pool cannot know how the job ended, and exiting with 0 could report a false success. Scripts ask `saltpan job --check`.
 
-## Figures
+## First figures
+
+[A later entry](teams-through-faults.md) has those of an idle machine, and what was changed for them.
 
 Four cores of a machine with a load of about 150 on 32 cores. No quiet run was made.
 
