@@ -1,7 +1,7 @@
 """How fast do a model's tiles import, beside one file that has the same values?
 
 Each import runs inside a stand-in's memory cap, on files that are in the page cache, through the
-command and through `import_files` with its defaults. Every value is checked.
+command and through `import_files`. Every value is checked.
 """
 
 import argparse
@@ -21,9 +21,10 @@ from standins import StandIns, running
 
 NAMES, LEVELS, NY, NX = ("temp", "salt"), 20, 540, 720
 IN_PYTHON = """
-import glob, sys, saltpan, saltpan.transfer
-files = sorted(glob.glob(sys.argv[1]))
-saltpan.transfer.import_files(saltpan.connect(), files, "run", along="time")
+import concurrent.futures, glob, sys, saltpan, saltpan.transfer
+files, count = sorted(glob.glob(sys.argv[1])), int(sys.argv[2])
+executor = concurrent.futures.ProcessPoolExecutor(count) if count > 1 else None
+saltpan.transfer.import_files(saltpan.connect(), files, "run", along="time", executor=executor)
 """
 
 
@@ -55,8 +56,7 @@ def create(path: Path, spans: dict[str, range], count: int, format: str) -> netC
 
 def write(
     folder: Path, days: int, days_in_a_file: int, rows: int, columns: int, format: str
-) -> int:
-    """Returns how many files there are."""
+) -> None:
     edges = (np.linspace(0, n, parts + 1, dtype=int) for n, parts in [(NY, rows), (NX, columns)])
     boxes = [*itertools.product(*([range(*it) for it in itertools.pairwise(at)] for at in edges))]
     for day in range(days):
@@ -71,7 +71,6 @@ def write(
                 file["time"][row] = day
                 for name, values in zip(NAMES, fields, strict=True):
                     file[name][row] = values[:, y.start : y.stop, x.start : x.stop]
-    return len(os.listdir(folder))
 
 
 def timed(stand_ins: StandIns, days: int, *command: object) -> str:
@@ -89,33 +88,36 @@ def timed(stand_ins: StandIns, days: int, *command: object) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--days", type=int, default=16, help="each has 62 MB")
-    parser.add_argument("--layouts", nargs="*", default=["1x1", "4x4", "12x16"], help="tiles a day")
+    parser.add_argument("--days", type=int, default=12, help="each has 62 MB")
+    layouts = ["whole", "1x1", "4x4", "12x16"]
+    parser.add_argument("--layouts", nargs="+", default=layouts, help="the tiles of each day")
     parser.add_argument("--format", choices=("classic", "netcdf4", "zlib"), default="netcdf4")
+    ways = ["command:4", "python:1"]
+    parser.add_argument("--ways", nargs="*", default=ways, help="each with its most processes")
     parser.add_argument("--memory", default="256MiB")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--set", default="compress=true")
+    parser.add_argument("--keep", type=Path, help="a folder that keeps the files for later runs")
     args = parser.parse_args()
     with running(8, "--set", args.set, memory=args.memory) as stand_ins:
-        for layout in ["one file", *args.layouts]:
-            (folder := stand_ins.dir.parent / "files").mkdir()
-            is_one = layout == "one file"
-            shape = (args.days, 1, 1) if is_one else (1, *map(int, layout.split("x")))
-            count = write(folder, args.days, *shape, args.format)
-            commands = {
-                "command": [
-                    "saltpan",
-                    "import",
-                    folder / "*",
-                    "run",
-                    *["--along=time"] * (not is_one),
-                ],
-                "Python": [sys.executable, "-c", IN_PYTHON, folder / "*"],
-            }
-            for interface, command in commands.items():
+        for layout in args.layouts:
+            folder = (args.keep or stand_ins.dir.parent) / f"{args.days}-{layout}-{args.format}"
+            if not folder.exists():
+                folder.mkdir(parents=True)
+                shape = (
+                    (args.days, 1, 1) if layout == "whole" else (1, *map(int, layout.split("x")))
+                )
+                write(folder, args.days, *shape, args.format)
+            for way in args.ways:
+                interface, _, count = way.partition(":")
+                command = [sys.executable, "-c", IN_PYTHON, folder / "*", count]
+                if interface == "command":
+                    command = ["saltpan", "import", folder / "*", "run", "--jobs", count]
+                    command += ["--along=time"] * (layout != "whole")
                 runs = [timed(stand_ins, args.days, *command) for _ in range(args.repeats)]
-                print(f"{layout}, {count} files, {interface}: {'; '.join(runs)}", flush=True)
-            shutil.rmtree(folder)
+                print(f"{len(os.listdir(folder))} files, {way}: {'; '.join(runs)}", flush=True)
+            if not args.keep:
+                shutil.rmtree(folder)
 
 
 if __name__ == "__main__":

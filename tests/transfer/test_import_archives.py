@@ -132,6 +132,30 @@ def test_two_grids_with_one_name_are_kept_apart(stand_ins, pool, tmp_path):
     ]
 
 
+def test_a_static_file_with_a_dummy_time_is_added_without_it(pool, tmp_path):
+    static = ocean(8)[["depth"]].assign_coords(time=("time", [0.0], DAYS))
+    with pytest.raises(ValueError, match="add it with `--append --drop time`"):
+        load(pool, tmp_path, ocean(8).drop_vars("depth"), static)
+    load(pool, tmp_path, ocean(8).drop_vars("depth"))
+    load(pool, tmp_path, static, append=True, drop="time")
+    xr.testing.assert_identical(stored(pool), ocean(8))
+
+
+def test_a_variable_with_other_steps_is_added_along_a_time_of_its_own(pool, tmp_path):
+    load(pool, tmp_path, steps(0, 2, "ssh"))
+    options = {"rename": {"time": "day", "time_bnds": "day_bnds"}, "along": "day", "append": True}
+    load(pool, tmp_path, steps(0, 3, "heat"), steps(3, 5, "heat"), **options)
+    load(pool, tmp_path, steps(5, 8, "heat"), **options)
+    run = stored(pool)
+    assert (run.sizes["time"], run.heat.dims, run.day.bounds) == (2, ("day",), "day_bnds")
+    np.testing.assert_array_equal(run.heat, ocean(8).heat)
+
+
+def test_a_month_that_is_missing_gets_a_warning(pool, tmp_path):
+    with pytest.warns(UserWarning, match=r"time jumps between .*0001.nc and .*0002.nc"):
+        load(pool, tmp_path, *(steps(day, day + 1) for day in (0, 1, 3, 4)))
+
+
 def test_one_dimension_cannot_have_two_lengths(pool, tmp_path):
     parts = xr.Dataset({"a": ("level", [1, 2])}), xr.Dataset({"b": ("level", [1, 2, 3])})
     with pytest.raises(ValueError, match=r"'level' has length 3, not 2.*--rename level=level_2"):
@@ -173,6 +197,13 @@ def test_a_scalar_time_becomes_a_dimension_with_its_bounds(pool, tmp_path):
         xr.testing.assert_identical(xr.load_dataset(tmp_path / name, decode_times=False), whole)
 
 
+def test_two_scalars_become_two_dimensions(pool, tmp_path):
+    whole = ocean()[["temp"]]
+    parts = [whole.isel(time=day, z=level) for level in (1, 0) for day in (2, 0, 3, 1)]
+    load(pool, tmp_path, *parts, along=["time", "z"])
+    xr.testing.assert_identical(stored(pool), whole)
+
+
 def members(count):
     return [ocean(seed=n)[["ssh", "time_bnds"]].drop_vars("lat") for n in range(count)]
 
@@ -208,6 +239,7 @@ def test_members_with_no_labels_come_in_the_order_given(pool, tmp_path):
 
 
 def test_members_that_each_lack_a_file_are_not_mixed(pool, tmp_path):
+    warnings.filterwarnings("ignore", ".*so it is new")
     for number, half in [(0, 0), (1, 0), (1, 1), (2, 1)]:
         part = members(3)[number].isel(time=[2 * half, 2 * half + 1])
         part.to_netcdf(tmp_path / f"run{number}_{2000 + half}.nc")
@@ -377,3 +409,9 @@ def test_a_wider_range_makes_no_stored_value_valid(pool, tmp_path, monkeypatch, 
     with pytest.raises(OSError if when == "before" else saltpan.Refused):
         load(pool, tmp_path, ranged(1, [0, 3], 0, 3, "f4", False), append=True)
     assert (pool.open("run/p").attrs["valid_max"], len(pool.open("run/p"))) == (1, 1)
+
+
+def test_packing_that_is_written_as_text_is_not_guessed_at(pool, tmp_path):
+    parts = [xr.Dataset({"u": ("time", [8], {"scale_factor": it})}) for it in ("0.5", "0.25")]
+    with pytest.raises(ValueError, match=r"scale_factor '0.25', not '0.5'.*make it a number"):
+        load(pool, tmp_path, *parts)

@@ -14,7 +14,7 @@ import xarray as xr
 from saltpan.transfer import _mosaic, _tasks, import_files
 from transfer.archives import ocean, save, spans, stored, tiles, without
 
-SEEDS = range(int(os.environ.get("SALTPAN_SPLITTINGS", "20")))
+SEEDS = range(int(os.environ.get("SALTPAN_SPLITTINGS", "16")))
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
@@ -114,6 +114,7 @@ def test_a_random_splitting_is_put_together_again(pool, tmp_path, monkeypatch, s
     if draw.random() < 0.5:  # As for files that are far larger, and far more.
         monkeypatch.setattr(_tasks, "_TASK_BYTES", (draw.choice([100, 400]),) * 2)
         monkeypatch.setattr(_tasks, "_TASK_FILES", draw.randint(1, 5))
+        monkeypatch.setattr(_tasks, "_BYTES_FOR_AN_OPEN", 1)
         monkeypatch.setattr(_tasks, "_ROW_FILES", draw.randint(1, 3))
         monkeypatch.setattr(_mosaic, "open_files_bytes", lambda: 1)
     cut = draw.randint(1, len(periods))

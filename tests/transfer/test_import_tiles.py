@@ -61,6 +61,21 @@ def test_a_lost_tile_is_not_taken_for_land(pool, tmp_path, model, in_its_place):
     xr.testing.assert_identical(stored(pool), expected)
 
 
+def test_a_tile_that_ends_early_is_named(pool, tmp_path):
+    parts = tiles(ocean(), "fms")
+    parts[2] = parts[2].isel(time=slice(3))
+    with pytest.raises(ValueError, match=r"0002.nc ends before the other tiles.*2000-01-04"):
+        import_files(pool, save(tmp_path, *parts), "run", along="time")
+
+
+def test_land_is_not_made_true(pool, tmp_path):
+    paths = save(tmp_path, *tiles(ocean().assign(wet=ocean().depth < 1e9), "fms", land=[0]))
+    with pytest.raises(ValueError, match="--attr wet:dtype=`"):
+        import_files(pool, paths, "run")
+    import_files(pool, paths, "run", attrs={"wet": {"dtype": None}})
+    np.testing.assert_array_equal(stored(pool).wet[2, 2:4], [np.nan, 1])
+
+
 def test_a_row_that_is_all_land_keeps_its_place(pool, tmp_path):
     with pytest.warns(UserWarning, match="a part of the coordinate 'y'"):
         import_files(pool, save(tmp_path, *tiles(ocean(), "fms", land=[0, 1])), "run")

@@ -260,3 +260,13 @@ def test_one_instant_in_two_zones_is_a_repeat(pool, tmp_path):
         xr.Dataset({"stamp": ("Time", [time])}).to_netcdf(tmp_path / f"{name}.nc")
     with pytest.raises(ValueError, match="repeats stamp"):
         import_files(pool, [tmp_path / "a.nc", tmp_path / "b.nc"], "run", along="Time")
+
+
+@pytest.mark.filterwarnings("ignore:variable 'u' has multiple fill values")
+def test_a_variable_with_two_marks_of_missing_values_can_be_written_again(pool, tmp_path):
+    marks = {"_FillValue": np.float32(1e20), "missing_value": np.float32(-999)}
+    xr.Dataset({"u": ("x", np.array([1, -999, 1e20], "f4"), marks)}).to_netcdf(tmp_path / "u.nc")
+    import_dataset(pool, tmp_path / "u.nc", "run")
+    write_dataset(stored(pool), "again", pool=pool)
+    np.testing.assert_array_equal(stored(pool, "again").u, [1, np.nan, np.nan])
+    assert dict(pool.open("again/u").attrs) == marks

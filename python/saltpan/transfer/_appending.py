@@ -42,7 +42,9 @@ def changed_paths(arrangement: Arrangement) -> list[str]:
 
 def _grown_dim(arrangement: Arrangement) -> str | None:
     lead, stored = arrangement.lead, arrangement.stored
-    return lead if lead and stored and arrangement.axes[lead].length > stored.sizes[lead] else None
+    if not (lead and stored and lead in stored.sizes):
+        return None
+    return lead if arrangement.axes[lead].length > stored.sizes[lead] else None
 
 
 class Append:
@@ -72,7 +74,7 @@ class Append:
         )
         self._widened: list[Variable] = []
         lead, name = arrangement.lead, arrangement.sources[0].source
-        is_beside = lead is not None and self.start < arrangement.sources[0].sizes[lead]
+        is_beside = lead is not None and self.start < arrangement.sources[0].sizes.get(lead, 0)
         self._compared = [
             each
             for each in stored.variables

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from saltpan._encoding import decode_attrs
-from saltpan.transfer._coding import Coding, same
+from saltpan.transfer._coding import CONVERTIBLE, Coding, same
 from saltpan.transfer._placing import Axis
 from saltpan.transfer._rules import Rules
 from saltpan.transfer._survey import Form, Summary
@@ -135,6 +135,9 @@ def _conflict(path: str, form: Form, model: Form) -> tuple[str, ...]:
         return (f"has the fields {ours.dtype}, not {theirs.dtype}",)
     if key := ours.conflict(theirs):
         problem = f"has {key} {ours.attrs.get(key)!r}, not {theirs.attrs.get(key)!r}"
+        if key in CONVERTIBLE and key != "_Unsigned" and ours.dtype.kind in "iuf":
+            remedy = "make it a number in each file, as `ncap2 -s` or `ncatted` can"
+            return f"{problem}, and readers disagree on a number that is written as text", remedy
         return problem, f"if only the attribute is wrong, pass `--attr {_flag(path, key, theirs)}`"
     return ()
 
@@ -150,14 +153,14 @@ def _varies_along(path: str, files: Sequence[Summary], axis: Axis) -> bool:
     """Whether a dimension is new to a variable's files, and is to be given to it.
 
     Data gets it. Of the coordinates, only scalars do: its own, other times if that is a time, and
-    any that differ between files with the same variables.
+    any that differ between files with the same variables and label no other dimension.
     """
     first, dim = files[0], axis.dim
     if axis.is_tiled or any(dim in each.sizes for each in files):
         return False
     if not (form := first.forms[path]).is_coordinate or path in first.labels[dim]:
         return True
-    if form.dims:
+    if form.dims or path in first.labels.get(path.rpartition("/")[2], ()):
         return False
     if form.coding.is_time and any(each.may_be_times for each in first.labels[dim].values()):
         return True

@@ -63,21 +63,40 @@ def _gap(
     holders = [number for numbers in arrangement.holders[path] for number in numbers]
     place = arrangement.show(cover.dims, position)
 
-    def is_there(number: int, *, anywhere_in_the_domain: bool = False) -> bool:
+    def is_there(number: int, *, is_tiled: bool | None = None) -> bool:
+        """Along all the dimensions, or else only along those of tiles, or only along the others."""
         axes = zip((arrangement.axes[dim] for dim in cover.dims), position, strict=True)
         return all(
-            (axis.is_tiled and anywhere_in_the_domain)
-            or any(run.start <= at < run.stop for run in axis.runs[number] or ())
+            any(run.start <= at < run.stop for run in axis.runs[number] or ())
             for axis, at in axes
+            if is_tiled in (None, axis.is_tiled)
         )
 
-    for number in (it for it in holders if it in counts):
-        if is_there(number, anywhere_in_the_domain=True):
-            return _missing_tiles(arrangement, number, counts[number], f", and none has {place}")
+    def starts(number: int) -> list[int]:
+        others = (axis for axis in arrangement.axes.values() if not axis.is_tiled)
+        return [run.start for axis in others for run in axis.runs[number] or ()]
+
+    tiles = [number for number in holders if number in counts]
+    for number in (it for it in tiles if is_there(it, is_tiled=False)):
+        for short in (it for it in tiles if is_there(it, is_tiled=True)):
+            if starts(short) == starts(number):
+                return ValueError(
+                    f"{sources[short].source} ends before the other tiles, so no file gives "
+                    f"{place}; copy it again, or if the model stopped there, {_ALLOW}"
+                )
+        return _missing_tiles(arrangement, number, counts[number], f", and none has {place}")
     problem = f"no file gives {path!r} at {place}"
-    for number in itertools.islice(filter(is_there, range(len(sources))), 1):
+    for file in (sources[n] for n in itertools.islice(filter(is_there, range(len(sources))), 1)):
+        lead = arrangement.lead
+        along = {name: form for name, form in file.forms.items() if lead in form.dims}
+        if along and all(form.is_coordinate for form in along.values()) and not file.is_stored:
+            flags = " ".join(f"--drop {name}" for name in along)
+            return ValueError(
+                f"{file.source} has a step of {lead} that no other file has, and no data along it, "
+                f"like a model's static file; leave it out, and add it with `--append {flags}`"
+            )
         problem = (
-            f"{sources[number].source} does not fit {sources[holders[0]].source}: {path!r} is in "
+            f"{file.source} does not fit {sources[holders[0]].source}: {path!r} is in "
             f"only one of them, and no other file gives it at {place}"
         )
     return ValueError(

@@ -137,6 +137,7 @@ class Join:
     def _plan(
         self, sources: Sequence[Summary], inputs: Sequence[Path | Dataset], mapper: MapFunction
     ) -> Plan:
+        _planning.warn_of_new_dims(sources, self.rules.along)
         arrangement = Arrangement(sources, self.rules)
         _planning.check(arrangement, inputs, self.reader, mapper)
         return _planning.plan(arrangement, inputs, self.reader, mapper)

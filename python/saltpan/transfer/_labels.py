@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import statistics
 import warnings
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -148,7 +149,7 @@ def has_an_order(label: Any) -> bool:
     return not isinstance(label, _Text) or (label.is_date and label.key == label.swapped_key)
 
 
-def warn_if_backwards(path: str, steps: Sequence[tuple[Any, str]], is_time: bool) -> None:
+def warn_of_order(path: str, steps: Sequence[tuple[Any, str]], is_time: bool) -> None:
     """Each step is a label and its file's name. What is no time may fall all the way."""
     falls = min(_falls(steps), _falls([(_swapped(at), of) for at, of in steps]), key=len)
     if falls and (is_time or len(falls) < len(steps) - 1):
@@ -157,6 +158,18 @@ def warn_if_backwards(path: str, steps: Sequence[tuple[Any, str]], is_time: bool
             "pattern puts out_10 before out_2, where `ls -v` does not",
             stacklevel=1,
         )
+    elif is_time and (jump := _jump(steps)):
+        warnings.warn(f"{path} jumps between {jump}; is a file missing?", stacklevel=1)
+
+
+def _jump(steps: Sequence[tuple[Any, str]]) -> str | None:
+    """Two files whose times are much further apart than any within a file, or than most others."""
+    if len(steps) < 3 or isinstance(steps[0][0], _Text):
+        return None
+    spans = [(b - a, earlier, later) for (a, earlier), (b, later) in pairwise(steps)]
+    within = (span for span, earlier, later in spans if earlier == later)
+    usual = max([statistics.median_low(span for span, _, _ in spans), *within])
+    return next((f"{a} and {b}" for span, a, b in spans if span > 1.75 * usual > 0), None)
 
 
 def _falls(steps: Sequence[tuple[Any, str]]) -> list[str]:

@@ -121,6 +121,9 @@ def _with_a_missing_value(variable: Variable, *, is_fixed: bool) -> Variable:
             f"{problem} its type has no missing value; add the files that give it, or pass "
             f"`--drop {path}`"
         )
+    if variable.attrs.get("dtype") == "bool":  # xarray would read what it masks as True.
+        remedy = f"pass `--attr {path}:dtype=` to keep it as integers"
+        raise ValueError(f"{problem} a boolean cannot be missing; {remedy}")
     if (mark := Coding.of(variable, Dataset([], {})).mark) is not None:
         return replace(variable, fill_value=mark)
     if is_fixed:

@@ -137,8 +137,8 @@ def repeat_error(later: str, step: str, earlier: str, detail: str = "") -> Value
     )
 
 
-def warn_if_backwards(sources: Sequence[Summary], axis: Axis) -> None:
-    """Of a stored dataset's steps, only the last counts."""
+def warn_of_order(sources: Sequence[Summary], axis: Axis) -> None:
+    """If labels go backwards, or times jump. Of a stored dataset's steps, only the last counts."""
     if not axis.label_paths:
         return
     steps: dict[int, tuple[Any, str]] = {}
@@ -155,7 +155,7 @@ def warn_if_backwards(sources: Sequence[Summary], axis: Axis) -> None:
     known = [(at, step) for at, step in sorted(steps.items()) if step[0] is not None]
     stored = sources[0].sizes.get(axis.dim, 0) if sources[0].is_stored else 0
     first = max(0, sum(at < stored for at, _ in known) - 1)
-    _labels.warn_if_backwards(axis.label_paths[0], [step for _, step in known[first:]], is_time)
+    _labels.warn_of_order(axis.label_paths[0], [step for _, step in known[first:]], is_time)
 
 
 def _size(source: Summary, dim: str) -> int | None:
@@ -174,7 +174,8 @@ def _lengths(sources: Sequence[Summary], dim: str) -> list[int | None]:
     """How many steps each source has. One that has only a scalar label has one."""
     lengths = [each.sizes.get(dim, 1 if each.labels[dim] else None) for each in sources]
     first = sources[0]
-    if first.is_stored and dim not in first.sizes:
+    is_theirs = any(dim in each.sizes for each in sources) and not first.labels[dim]
+    if first.is_stored and dim not in first.sizes and not is_theirs:
         raise ValueError(
             f"{first.source} has no variable with a dimension {dim!r}; to give it one, import its "
             f"files again with `--along {dim}`"
@@ -238,7 +239,7 @@ def _by_labels(
     found: dict[Any, Runs] = {None: None}
     for source, column in zip(sources, columns, strict=True):
         if source.is_stored:
-            runs.append((Run(0, len(known), 0),))
+            runs.append((Run(0, len(known), 0),) if stored else None)
             continue
         if column and (is_series or column not in found):
             own = []
@@ -379,7 +380,8 @@ def _beside_stored(
 ) -> Axis:
     """Files go after a stored dataset's end if they have its variables, and else lie along it."""
     shift, stored = 0, (lengths[0] or 0) * sources[0].is_stored
-    if sources[0].is_stored and places:
+    is_along = sources[0].is_stored and lengths[0] is not None
+    if is_along and places:
         own = _variables_along(sources[0], dim)
         if is_lead and any(not own.isdisjoint(sources[each].forms) for each in places):
             shift = stored
@@ -392,6 +394,6 @@ def _beside_stored(
     runs: list[Runs] = [None] * len(sources)
     for number, start in places.items():
         runs[number] = (Run(shift + start, shift + start + (lengths[number] or 0), 0),)
-    if sources[0].is_stored:
+    if is_along:
         runs[0] = (Run(0, stored, 0),)
     return Axis(dim, max(stored, shift + total), _interned(runs))

@@ -11,6 +11,7 @@ from saltpan.transfer._appending import Append, changed_paths
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._formats import Reader
 from saltpan.transfer._overlaps import MapFunction
+from saltpan.transfer._survey import Summary
 from saltpan.transfer._tasks import Task
 
 
@@ -43,9 +44,14 @@ def check(
     _fitting.warn_of_descriptions(sources, arrangement.holders)
     if not any(axis.is_tiled for axis in arrangement.axes.values()):
         sources[-1].tile.warn_if_a_tile(sources[-1].source)
-    for dim, axis in arrangement.axes.items():
-        _placing.warn_if_backwards(sources, axis)
-        if not (axis.label_paths or any(dim in each.sizes for each in sources)):
+    for axis in arrangement.axes.values():
+        _placing.warn_of_order(sources, axis)
+
+
+def warn_of_new_dims(sources: Sequence[Summary], along: Sequence[str]) -> None:
+    """Before any refusal, of which a misspelt dimension may be the cause."""
+    for dim in along:
+        if not any(dim in each.sizes or each.labels[dim] for each in sources):
             problem = f"no file has a dimension, a variable or an attribute {dim!r}"
             warnings.warn(f"{problem}, so it is new, and in the order given", stacklevel=1)
 

@@ -2,10 +2,12 @@
 
 import contextlib
 import math
+import mmap
 import os
 import random
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -30,7 +32,7 @@ def check(
     """Raises `NoSpace` if so many more bytes cannot fit. Where in doubt, it takes them to fit.
 
     `why` explains a figure that is more than the files' own. Each of the `samples` stands for an
-    equal share of the bytes. They are read only if the answer depends on compression.
+    equal share of the bytes. They are read only if the answer depends on the values.
     """
     room = None
     with contextlib.suppress(Error):
@@ -40,11 +42,15 @@ def check(
     if room is None:
         return
     needs = f"this import needs room for {format_bytes(added_bytes)}{why}"
+    shares = cache(lambda: [(_nonzero_share(it), _compressed_share(it)) for it in samples()])
     if room.quota_bytes is not None and added_bytes > (left := room.quota_bytes - room.own_bytes):
-        raise NoSpace(
-            f"{needs}, and {format_bytes(max(left, 0))} is left of your quota of "
-            f"{format_bytes(room.quota_bytes)}; delete something, import fewer files or variables, "
-            "or ask an operator to raise it with `saltpan quota`"
+        share, error = _mean([nonzero for nonzero, _ in shares()], 0)
+        charged = f", or about {format_bytes(round(added_bytes * share))} without its zeros"
+        _judge(
+            (added_bytes * share, added_bytes * error, max(left, 0)),
+            f"{needs}{charged * (share < 1)}, and {format_bytes(max(left, 0))} is left of your "
+            f"quota of {format_bytes(room.quota_bytes)}",
+            "ask an operator to raise it with `saltpan quota`",
         )
     if room.flash_bytes is None:
         return
@@ -53,18 +59,14 @@ def check(
     free_bytes = max(0, room.flash_bytes - min(room.held_bytes, round(room.kept_bytes * coding)))
     if added_bytes * coding <= free_bytes:
         return
-    share, error = _compressed_share(samples())
-    figures = (
-        f"{needs}, which is about {format_bytes(round(added_bytes * coding * share))} of flash "
-        f"once compressed and protected, and the pool has {format_bytes(free_bytes)} free"
+    share, error = _mean([compressed for _, compressed in shares()], _SAMPLE_ERROR)
+    flash_bytes = round(added_bytes * coding * share)
+    _judge(
+        (flash_bytes, added_bytes * coding * error, free_bytes),
+        f"{needs}, which is about {format_bytes(flash_bytes)} of flash once compressed and "
+        f"protected, and the pool has {format_bytes(free_bytes)} free",
+        "add nodes",
     )
-    if added_bytes * coding * (share - error) > free_bytes:
-        raise NoSpace(
-            f"{figures}; delete something, add nodes, or import fewer files or variables. The "
-            "figure is from a sample: `--no-room-check` tries anyway"
-        )
-    if added_bytes * coding * (share + error) > free_bytes:
-        warnings.warn(f"{figures}, so it may not fit", stacklevel=1)
 
 
 def check_variables(pool: Pool, variables: Sequence[Variable]) -> None:
@@ -100,17 +102,30 @@ def _least_coding_factor(domains: int) -> float:
     return 15 / 12 if domains >= _WIDE_DOMAINS else (data_shards + 2) / data_shards
 
 
-def _compressed_share(samples: Iterable[NDArray[Any]]) -> tuple[float, float]:
-    """What compression leaves, and by how much the samples may be wrong about that."""
-    shares = []
-    for each in samples:
-        row_bytes = each.itemsize * math.prod(each.shape[-1:])
-        shares.append(
-            _native.compressed_bytes(each.tobytes(), each.itemsize, row_bytes) / each.nbytes
-        )
-    if not shares:
-        return 1, 1
+def _judge(sizes: tuple[float, float, int], figures: str, remedy: str) -> None:
+    needed_bytes, error_bytes, free_bytes = sizes
+    if needed_bytes - error_bytes > free_bytes:
+        doubt = ". The figure is from a sample: `--no-room-check` tries anyway" * (error_bytes > 0)
+        raise NoSpace(f"{figures}; delete something, import less, or {remedy}{doubt}")
+    if needed_bytes + error_bytes > free_bytes:
+        warnings.warn(f"{figures}, so it may not fit", stacklevel=1)
+
+
+def _nonzero_share(values: NDArray[Any]) -> float:
+    """The pool stores no pages of zeros, and charges for none."""
+    raw = values.tobytes()
+    pages = [raw[at : at + mmap.PAGESIZE] for at in range(0, len(raw), mmap.PAGESIZE)]
+    return 1 - pages.count(bytes(mmap.PAGESIZE)) / len(pages)
+
+
+def _compressed_share(values: NDArray[Any]) -> float:
+    row_bytes = values.itemsize * math.prod(values.shape[-1:])
+    return _native.compressed_bytes(values.tobytes(), values.itemsize, row_bytes) / values.nbytes
+
+
+def _mean(shares: Sequence[float], least_error: float) -> tuple[float, float]:
+    """Also by how much the samples may be wrong about it."""
     mean = sum(shares) / len(shares)
     # There is one from each stretch, so only the differences between neighbours are chance.
     spread = math.sqrt(sum(np.diff(shares) ** 2) / 2) / len(shares)
-    return mean, max(2 * spread, mean * _SAMPLE_ERROR)
+    return mean, max(2 * spread, mean * least_error)

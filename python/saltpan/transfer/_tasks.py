@@ -29,6 +29,8 @@ _ROW_FILES = 256
 """A row of narrow tiles stays in one task up to this many."""
 _NARROW_BYTES = 256 << 10
 _TASK_WRITES = 4096
+_BYTES_FOR_AN_OPEN = 4 << 20
+"""Each part of a task opens all its files again, which pays only if it copies so much of each."""
 
 
 class Write(NamedTuple):
@@ -164,8 +166,7 @@ def _neighbours(
 def _parts(task: Task, variables: dict[str, Variable], task_bytes: int) -> Iterator[Task]:
     """Large files are shared by several tasks, so that more processes can work on them."""
     total = sum(write_bytes(each, variables[each.path]) for each in task.writes)
-    # Each part opens all the files again, which only pays if it has much to copy.
-    most = max(task_bytes, min(len(task.files) << 22, 4 * _TASK_BYTES[1]))
+    most = max(task_bytes, min(len(task.files) * _BYTES_FOR_AN_OPEN, 4 * _TASK_BYTES[1]))
     if total <= 2 * most and len(task.writes) <= _TASK_WRITES:
         yield task
         return

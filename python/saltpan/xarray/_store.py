@@ -594,7 +594,12 @@ def _spelled_out(variable: xr.Variable, name: str) -> xr.Variable:
 def _corner(variable: xr.Variable) -> xr.Variable:
     """A variable of the same type, attributes and encoding, with no values to speak of."""
     values = np.zeros((0,) * variable.ndim, variable.dtype)
-    return xr.Variable(variable.dims, values, variable.attrs, variable.encoding)
+    corner = xr.Variable(variable.dims, values, variable.attrs, variable.encoding)
+    fill, missing = (corner.encoding.get(key) for key in ("_FillValue", "missing_value"))
+    # xarray reads both marks as missing, and refuses to write them unless they are equal.
+    if fill is not None and missing is not None and not _coding._same(fill, missing):
+        corner.attrs["missing_value"] = corner.encoding.pop("missing_value")
+    return corner
 
 
 def _without_objects(variable: xr.Variable, name: str) -> xr.Variable:
