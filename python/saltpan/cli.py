@@ -16,16 +16,14 @@ import warnings
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, InvalidStateError, ProcessPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import Any, NoReturn
 
 import saltpan
 from saltpan import housekeeping
 from saltpan._crew import NoLeader
-from saltpan._memory import process_limit_bytes
 from saltpan.account import format_bytes
 
-_FILES_FOR_A_PROCESS, _MANY_FILES = 4, 512
-_PROCESS_BYTES = 64 << 20
 _OF_ANY_IMPORT = ("drop", "revision", "room_check", "jobs", "progress")
 _OF_A_JOIN = (
     *("along", "append", "stack", "recode", "lossy"),
@@ -301,18 +299,10 @@ def _follow_parent() -> None:
         threading.Thread(target=watch, daemon=True).start()
 
 
-def _useful_processes(files: Sequence[str]) -> int:
-    """As many as have work, and fit in memory with the files that each keeps open."""
-    from saltpan.transfer._mosaic import open_files_bytes
-
-    size_bytes = sum(map(os.path.getsize, filter(os.path.isfile, files[:_MANY_FILES])))
-    useful = max(len(files) // _FILES_FOR_A_PROCESS, size_bytes // _PROCESS_BYTES)
-    each_bytes = _PROCESS_BYTES + open_files_bytes() * (len(files) > _MANY_FILES)
-    return min(useful, process_limit_bytes() // each_bytes)
-
-
 def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
+    from saltpan.transfer._formats import Reader
+    from saltpan.transfer._sizing import useful_processes
 
     files = [each for pattern in args.files for each in _matching(pattern)]
     options = {flag: getattr(args, flag) for flag in _OF_ANY_IMPORT}
@@ -325,8 +315,9 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     joining["from_name"] = _once_each("--from-name", args.from_name)
     if len(files) > 1 or any(joining.values()) or args.start is not None:
         options |= joining | {"start": args.start, "helper": args.helper}
+        useful = useful_processes([*map(Path, files)], Reader(args.drop), args.along)
         with contextlib.ExitStack() as stack:
-            if (count := min(args.jobs, _useful_processes(files))) > 1:
+            if (count := min(args.jobs, useful)) > 1:
                 options |= {
                     "executor": stack.enter_context(_processes(count)),
                     "jobs": 2,

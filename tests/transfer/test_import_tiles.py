@@ -8,7 +8,15 @@ import pytest
 import xarray as xr
 
 from saltpan.pool import STAGING_PREFIX
-from saltpan.transfer import _joining, export_dataset, import_dataset, import_files
+from saltpan.transfer import (
+    _formats,
+    _joining,
+    _mosaic,
+    _sizing,
+    export_dataset,
+    import_dataset,
+    import_files,
+)
 from standins import COMMAND
 from transfer.archives import ocean, save, spans, stored, tiles, without
 
@@ -207,6 +215,15 @@ def test_the_files_of_one_tile_make_a_dataset_of_that_tile(pool, tmp_path):
     xr.testing.assert_equal(stored(pool), ocean().isel(y=slice(3, 6), x=slice(3, 8)))
     with pytest.warns(UserWarning, match="only one tile"):
         import_dataset(pool, paths[0], "one")
+
+
+def test_a_small_node_gets_fewer_processes_for_rows_of_tiles(tmp_path, monkeypatch):
+    """An open netCDF-4 file takes a megabyte, and four processes with a row each would thrash."""
+    for module in (_mosaic, _sizing):
+        monkeypatch.setattr(module, "process_limit_bytes", lambda: 256 << 20)
+    for format, count in {"NETCDF4": 2, "NETCDF3_64BIT": 4}.items():
+        paths = save(tmp_path, tiles(ocean(), "fms")[0], format=format) * 100
+        assert _sizing.useful_processes(paths, _formats.Reader(), ["time"]) == count
 
 
 def test_an_import_of_tiles_that_was_killed_is_finished_by_another_node(

@@ -29,6 +29,12 @@ def open_files_bytes() -> int:
     return max(32 << 20, process_limit_bytes() // 32)
 
 
+def open_bytes(path: Path, dataset: Dataset) -> int:
+    """About how much one file takes of that."""
+    own_bytes, variable_bytes = _HDF5_BYTES if _kinds.is_hdf5(path) else _CLASSIC_BYTES
+    return own_bytes + variable_bytes * len(dataset.variables)
+
+
 class _Source:
     """An open file, or the stored dataset."""
 
@@ -36,9 +42,7 @@ class _Source:
         self.name, self._dataset = name, dataset
         self.variables = {each.path: each for each in dataset.variables}
         self._codings: dict[str, Coding] = {}
-        is_hdf5 = isinstance(name, Path) and _kinds.is_hdf5(name)
-        own_bytes, variable_bytes = _HDF5_BYTES if is_hdf5 else _CLASSIC_BYTES
-        self.memory_bytes = own_bytes + variable_bytes * len(self.variables)
+        self.memory_bytes = open_bytes(name, dataset) if isinstance(name, Path) else 0
 
     def coding(self, path: str) -> Coding:
         if path not in self._codings:

@@ -96,7 +96,7 @@ def cut(arrangement: Arrangement, layout: Dataset) -> list[Task]:
         if (own := [variables[path] for path in cover.paths if path in variables])
     ]
     places, sizes = _measure(arrangement, covers)
-    task_bytes = int(np.clip(sum(sizes.values()) / _TASKS, *_TASK_BYTES))
+    task_bytes = _task_bytes(sum(sizes.values()))
     tasks: list[Task] = []
     groups, numbers = np.full(len(arrangement.sources), -1, np.int32), dict[int, int]()
     for files in _neighbours(places, sizes, task_bytes):
@@ -122,6 +122,15 @@ def cut(arrangement: Arrangement, layout: Dataset) -> list[Task]:
 def write_bytes(write: Write, variable: Variable) -> int:
     """The size of its box."""
     return math.prod(shape_of(write.box)) * variable.dtype.itemsize
+
+
+def most_files(total_bytes: int, file_bytes: int, *, has_rows: bool) -> int:
+    """About how many files of one size a task may have."""
+    return _ROW_FILES if has_rows else min(_TASK_FILES, _task_bytes(total_bytes) // file_bytes)
+
+
+def _task_bytes(total_bytes: int) -> int:
+    return int(np.clip(total_bytes / _TASKS, *_TASK_BYTES))
 
 
 def _measure(
