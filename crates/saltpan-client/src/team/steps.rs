@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use saltpan_proto::codec;
-use saltpan_proto::team::{Announcement, Break, Note, Op, Progress, Verdict};
+use saltpan_proto::team::{ABSENCE_LIMIT, Announcement, Break, Note, Op, Progress, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::channel::Channel;
@@ -189,14 +189,26 @@ impl Steps {
         }
     }
 
+    /// Ends a loop whose step was aborted, so that others may follow. Only a team of one with no
+    /// launcher can. It keeps no progress from then on, since no program would make the same loops again.
+    pub fn drop_loop(&mut self, channel: &Channel) -> bool {
+        let may_go_on = channel.is_alone() && matches!(self.position, Position::Abandoned(_));
+        if may_go_on {
+            (self.keeping, self.fence, self.position) = (Keeping::Nowhere, None, Position::Outside);
+            (self.progress.loops, self.progress.steps) = (self.loops, 0);
+            exit::set_uncommitted(None);
+        }
+        may_go_on
+    }
+
     fn advance(&mut self, channel: &mut Channel, finishes: bool) -> Result<()> {
         let vote = codec::encode(&self.vote(finishes)?);
         exit::flush_output();
         let votes = channel.exchange(Op::Gather, &vote)?;
         let (pool, must_leave) =
             (channel.pool()?, channel.is_draining && self.keeping.has_launcher());
-        // A seat does not outlive its node's process, so waiting for the node would gain nothing.
-        let wait = channel.session().map(|_| Duration::ZERO);
+        // A seat is lost with a node that stays away for longer.
+        let wait = channel.seat().map(|_| ABSENCE_LIMIT);
         let decide = || {
             let votes = Result::<Vec<_>>::from_iter(votes.values().map(|it| codec::decode(it)))?;
             let usual = crate::limit_restart_wait(wait);
