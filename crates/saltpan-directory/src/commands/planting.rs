@@ -4,7 +4,7 @@ use saltpan_proto::{ArrayId, Error, GroupInfo, Result};
 
 use crate::Directory;
 use crate::arrays::Array;
-use crate::footprint::{weight_of_purged, weight_of_snapshot};
+use crate::footprint::weight_with_purged;
 
 impl Directory {
     /// Builds the tree of a directory that has none. `groups` come parents first. Each of `arrays` is
@@ -29,11 +29,13 @@ impl Directory {
     pub fn recount(&mut self) {
         self.arrays.recount();
         self.catalog.snapshot_bytes = 0;
-        let charges = Vec::from_iter(self.catalog.snapshots.values().map(|snapshot| {
-            let purged = self.purged.get(&snapshot.name).into_iter().flatten();
-            let names_bytes: u64 = purged.map(|name| weight_of_purged(name)).sum();
-            (snapshot.owner, weight_of_snapshot(snapshot) + names_bytes)
-        }));
+        let named = self.catalog.snapshots.values().map(|it| (&**it, self.purged.get(&it.name)));
+        let unfinished = self.catalog.unfinished.iter().map(|it| (&it.snapshot, Some(&it.purged)));
+        let discarded = self.catalog.discarded.iter().map(|it| (&it.snapshot, None));
+        let charges =
+            Vec::from_iter(named.chain(unfinished).chain(discarded).map(|(snapshot, purged)| {
+                (snapshot.owner, weight_with_purged(snapshot, purged.into_iter().flatten()))
+            }));
         charges.into_iter().for_each(|(owner, bytes)| self.recharge_snapshot(owner, 0, bytes));
     }
 

@@ -36,6 +36,9 @@ impl Directory {
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
+            Query::BatchUser { txn } => {
+                Answer::BatchUser(self.batches.get(*txn).map(|it| it.user.uid))
+            }
             Query::Map { array, version, bytes, tiles_from } => {
                 Answer::Map(self.map(*array, *version, bytes, *tiles_from)?)
             }
@@ -63,7 +66,14 @@ impl Directory {
             Query::Verdicts { node, shards } => Answer::Verdicts(
                 shards.iter().map(|&key| self.verdicts().verdict(*node, key)).collect(),
             ),
-            Query::Membership => Answer::Membership(self.membership().clone()),
+            &Query::MembershipChanges { node, incarnation, since }
+                if self.nodes.is_alive(node, incarnation) =>
+            {
+                Answer::MembershipChanges(self.nodes.changes_since(since))
+            }
+            Query::Membership | Query::MembershipChanges { .. } => {
+                Answer::Membership(self.membership().clone())
+            }
             Query::Locks { from } => Answer::Locks(self.lock_page(*from)),
             Query::Losses { array, version, index, cursor } => {
                 Answer::Losses(self.check_losses((*array, *version), index, *cursor)?)
