@@ -10,6 +10,7 @@ use saltpan_client::Pool;
 use saltpan_proto::NodeId;
 
 use super::RunArgs;
+use super::ranks::FILES_LIMIT;
 use crate::standin::StandIns;
 use crate::target::{self, Target};
 
@@ -58,13 +59,15 @@ impl Launch {
                     true => Some(node) == number("SALTPAN_NODE"),
                     false => node % tasks == task,
                 };
-                let own = pool.nodes.iter().filter(|node| is_own(node.id.0));
+                let own =
+                    pool.nodes.iter().filter(|node| node.runs_programs() && is_own(node.id.0));
                 let own = own.map(|it| Site {
                     node: it.id,
                     socket: it.socket.clone(),
                     is_stand_in: true,
                 });
-                (own.collect(), if is_attached { tasks as usize } else { pool.running().count() })
+                let running = || pool.running().filter(|node| node.runs_programs()).count();
+                (own.collect(), if is_attached { tasks as usize } else { running() })
             }
             _ => {
                 let pool = Pool::connect()?;
@@ -107,6 +110,7 @@ impl Launch {
     pub fn rank_command(&self, site: &Site) -> Command {
         let mut command = Command::new(&self.program);
         crate::preload::set_environment(command.arg("exec"), &self.environment);
+        command.arg(format!("--rank-files={}", *FILES_LIMIT));
         if site.is_stand_in {
             command.args(["--node", &site.node.to_string()]);
         }
