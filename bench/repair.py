@@ -76,8 +76,9 @@ def measure(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
     def command(*words: object) -> None:
         cluster.run(0, *words).check_returncode()
 
-    def sent_bytes(report: Any) -> np.ndarray:
-        return np.array([node.get("data_sent_bytes", 0) for node in report["nodes"][:counted]])
+    def growth(name: str) -> np.ndarray:
+        pairs = zip(before["nodes"][:counted], after["nodes"])
+        return np.array([late.get(name, 0) - early.get(name, 0) for early, late in pairs])
 
     def cpu_s() -> float:
         stats = (Path(f"/proc/{it['pid']}/stat").read_text() for it in before["nodes"][:counted])
@@ -116,14 +117,14 @@ def measure(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
         finally:
             is_done.set()
         seconds = time.monotonic() - started
-    sent = sent_bytes(after) - sent_bytes(before)
+    sent = growth("data_sent_bytes")
     result |= {
         "beside": beside and beside.result(),
         "held_mib": held_bytes >> 20,
         "seconds": round(seconds, 2),
         "sent_per_byte": round(sent.sum() / held_bytes, 2),
-        "slow_peers_found": sum(node.get("slow_peers_found", 0) for node in after["nodes"]),
-        "echo_mib": sum(node.get("echo_sent_bytes", 0) for node in after["nodes"]) >> 20,
+        "slow_peers_found": int(growth("slow_peers_found").sum()),
+        "echo_mib": int(growth("echo_sent_bytes").sum()) >> 20,
         "cpu_s": round(cpu_s() - cpu_before, 2),
     }
     if args.link:

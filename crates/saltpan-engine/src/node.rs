@@ -37,7 +37,6 @@ use crate::shards::flash_shares::FlashShares;
 use crate::shards::inbox::Inbox;
 use crate::shards::index_cache::IndexCache;
 use crate::shards::partial_puts::PartialPuts;
-use crate::shards::rebuild::STRIPS_AT_ONCE;
 use crate::shards::referrals::Referrals;
 use crate::shards::series_cache::SeriesCache;
 use crate::shards::small_waits::SmallWaits;
@@ -51,6 +50,8 @@ use crate::waiting::Waiting;
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
 /// within the promised ten seconds.
 pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
+/// How many strips of lost shards all tasks read at once. The others queue here, and not at the node's port.
+const STRIPS_AT_ONCE: usize = 4;
 
 pub(crate) struct Node {
     pub config: Config,

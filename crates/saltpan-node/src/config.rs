@@ -78,9 +78,7 @@ pub struct Config {
     /// The most data shards in a Reed–Solomon stripe. With 1, everything is kept as three copies.
     pub data_shards: Option<u8>,
     /// Whether stripes of full width are cut 12+3, where fifteen failure domains can take them.
-    // Off by default: a stripe takes 15 puts for 8, and its repair reads twice as much. It takes 6% less
-    // flash, and survives three losses. Choose it where power events are the worry. See
-    // journal/wide-stripes.md.
+    /// By default they are, unless `data_shards` is set.
     pub wide_stripes: Option<bool>,
     /// Whether to compress data that shrinks, on flash and in a crowded cache.
     pub compress: Option<bool>,

@@ -1,6 +1,7 @@
 //! Running the tasks that the leader hands out, a few at a time so that jobs keep their share.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,6 +17,8 @@ use crate::node::Node;
 use crate::shards::Protection;
 
 const AT_ONCE: u32 = 2;
+/// With more, the wire stays busy while some tasks publish their results. See journal/repair-rates.md.
+const IDLE_AT_ONCE: u32 = 2 * AT_ONCE;
 /// Moving a small extent is all waiting, so while those come, many are asked for.
 const SMALL_AT_ONCE: u32 = 32;
 const SMALL_BYTES: u64 = 64 << 10;
@@ -45,12 +48,16 @@ fn is_small(task: &Task) -> bool {
     extents.iter().all(|it| it.len <= SMALL_BYTES)
 }
 
+fn large_at_once(node: &Node) -> u32 {
+    if node.lease.is_pool_idle.load(Ordering::Relaxed) { IDLE_AT_ONCE } else { AT_ONCE }
+}
+
 impl TaskRunner {
     pub fn new(node: Arc<Node>) -> Self {
         Self {
             node,
             state: Arc::default(),
-            large_turns: Arc::new(Semaphore::new(AT_ONCE as usize)),
+            large_turns: Arc::new(Semaphore::new(IDLE_AT_ONCE as usize)),
         }
     }
 
@@ -60,7 +67,7 @@ impl TaskRunner {
             return 0;
         }
         let state = self.state.lock();
-        let at_once = if state.last_were_small { SMALL_AT_ONCE } else { AT_ONCE };
+        let at_once = if state.last_were_small { SMALL_AT_ONCE } else { large_at_once(&self.node) };
         at_once.saturating_sub(state.running)
     }
 
@@ -83,7 +90,9 @@ impl TaskRunner {
             let (node, state) = (self.node.clone(), self.state.clone());
             self.node.host.spawn(async move {
                 let _turn = match &turns {
-                    Some(turns) => turns.acquire().await.ok(),
+                    Some(turns) => {
+                        turns.acquire_many(IDLE_AT_ONCE / large_at_once(&node)).await.ok()
+                    }
                     None => None,
                 };
                 if let Err(error) = run_patiently(&node, task, &state).await {

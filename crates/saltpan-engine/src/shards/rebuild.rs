@@ -14,8 +14,6 @@ use crate::node::Node;
 
 /// A strip is this part of a full shard.
 const STRIPS_PER_SHARD: u64 = 8;
-/// How many strips all of a node's tasks read at once. The others queue here, and not at its port.
-pub(crate) const STRIPS_AT_ONCE: usize = 4;
 
 /// The shards at the `wanted` positions, and their room in the outbox. One attempt.
 pub(super) async fn rebuild(
