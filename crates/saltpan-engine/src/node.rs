@@ -193,13 +193,17 @@ impl Node {
         shard: Bytes,
         durability: Durability,
     ) -> Result<(), StoreError> {
-        match self.store.put(key, shard.clone(), durability).await {
-            // The disk may be shared, and so be full before the store is.
-            Err(StoreError::Full) if self.cache.clear() => {
-                self.store.put(key, shard, durability).await
-            }
-            stored => stored,
+        // Without a clone, the shard's memory is free once it is written, before its sync.
+        let again = (self.cache.bytes() > 0).then(|| shard.clone());
+        let stored = self.store.put(key, shard, durability).await;
+        // The disk may be shared, and so be full before the store is.
+        if stored == Err(StoreError::Full)
+            && self.cache.clear()
+            && let Some(shard) = again
+        {
+            return self.store.put(key, shard, durability).await;
         }
+        stored
     }
 
     /// Frees a shard on this node's flash.

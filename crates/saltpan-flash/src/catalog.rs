@@ -112,14 +112,15 @@ impl Catalog {
         self.used_counter.set(self.used_bytes);
     }
 
-    /// Takes a slot and warm pages, if any slab has both.
+    /// Takes a slot and warm pages, if any slab has both. Puts that come together share a sync only
+    /// within a slab, so one that has a flush to come is preferred.
     pub fn reserve(&mut self, set: SlabSet, pages: u32) -> Option<Room> {
-        let room = self.slabs_of(set).filter(|(_, slab)| slab.table.has_room()).find_map(
-            |(id, slab)| {
-                let pages = slab.warm.take(pages, pages)?;
-                Some(Room { id: SlotId { slab: id, slot: slab.table.reserve() }, pages })
-            },
-        )?;
+        let take = |(id, slab): (SlabId, &mut Slab)| {
+            let pages = slab.table.has_room().then(|| slab.warm.take(pages, pages))??;
+            Some(Room { id: SlotId { slab: id, slot: slab.table.reserve() }, pages })
+        };
+        let shared = self.slabs_of(set).filter(|(_, slab)| slab.has_flush_to_come()).find_map(take);
+        let room = shared.or_else(|| self.slabs_of(set).find_map(take))?;
         self.place(set.drive, pages);
         Some(room)
     }

@@ -55,6 +55,7 @@ async fn run(shared: Arc<Shared>, id: SlabId) {
     while let Some(mut flush) = next_flush(&shared, id) {
         let result = perform(&*shared.drive(id.set.drive).disk, &mut flush).await;
         let result = result.inspect_err(|error| shared.note_error(id.set.drive, error));
+        shared.host.metrics().counter("flash_syncs").add(flush.work.wants_sync.into());
         finish(&shared, id, &flush, &result);
         for waiter in flush.work.waiters {
             let _ = waiter.send(result.clone());

@@ -101,6 +101,8 @@ pub struct Slab {
     /// What the next flush will write.
     pub work: FlushWork,
     pub is_flushing: bool,
+    /// Bulk shards on their way to the file.
+    pub writes_under_way: usize,
     /// Whether the file's name is known to be durable.
     pub is_linked: bool,
     pub failed_flushes: u64,
@@ -119,10 +121,15 @@ impl Slab {
             inherited: FreeList::default(),
             work: FlushWork::default(),
             is_flushing: false,
+            writes_under_way: 0,
             is_linked: false,
             failed_flushes: 0,
             is_lost: false,
         }
+    }
+
+    pub fn has_flush_to_come(&self) -> bool {
+        self.writes_under_way > 0 || self.is_flushing
     }
 }
 

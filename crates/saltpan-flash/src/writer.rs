@@ -118,7 +118,10 @@ async fn write(
         (slab.file.clone(), slab.failed_flushes)
     };
     if id.set.class == Class::Bulk {
-        file.write_at(record.offset(), std::mem::take(&mut parts)).await?;
+        shared.catalog.lock().slab(id).writes_under_way += 1;
+        let written = file.write_at(record.offset(), std::mem::take(&mut parts)).await;
+        shared.catalog.lock().slab(id).writes_under_way -= 1;
+        written?;
     }
     let flushed = {
         let mut catalog = shared.catalog.lock();

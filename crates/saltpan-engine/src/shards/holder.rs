@@ -41,8 +41,10 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
     let reply = match request {
         Request::Offer { bytes, payer } => offer(node, bytes, payer).await?,
         Request::Put { key, synced, credit, payer } => {
-            let _room = credit.and_then(|credit| node.inbox.redeem(credit));
-            put(node, key, body, synced, payer).await?
+            // The room is free once the shard is written, so that more can come while it waits for its sync.
+            let mut room = credit.and_then(|credit| node.inbox.redeem(credit));
+            let _late = room.take_if(|_| std::env::var_os("LATE").is_some()); // TRIAL
+            put(node, key, counted(body, room), synced, payer).await?
         }
         Request::OfferPart => grant_credit(node, PART_BYTES).await?,
         Request::PutPart { key, len, offset, credit } => {
@@ -206,16 +208,20 @@ async fn read(node: &Node, parts: Vec<ShardPart>) -> Result<Message, Failure> {
     };
     node.count("shards_served_bytes", bytes.len() as u64);
     let reply = Reply::Parts(reads.into_iter().map(|read| read.map(drop)).collect());
-    Ok(Message::with_body(&reply, Bytes::from_owner(Served { bytes, _room: room })))
+    Ok(Message::with_body(&reply, counted(bytes, room)))
 }
 
-/// Counts against the serving budget until the network has sent it.
-struct Served {
+/// The same bytes, which keep their room in a budget until the disk or the network has taken them.
+fn counted(bytes: Bytes, room: Option<Reservation>) -> Bytes {
+    Bytes::from_owner(Counted { bytes, _room: room })
+}
+
+struct Counted {
     bytes: Bytes,
     _room: Option<Reservation>,
 }
 
-impl AsRef<[u8]> for Served {
+impl AsRef<[u8]> for Counted {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }

@@ -236,3 +236,18 @@ fn a_shard_takes_as_much_flash_as_the_directory_reckons() {
         }
     });
 }
+
+#[test]
+fn a_large_shards_memory_is_free_before_its_sync_but_it_is_not_acknowledged() {
+    on_rig(async |rig| {
+        rig.disk.set_latency_ms(10..11);
+        let shard = contents(0, MIB);
+        let mut put = std::pin::pin!(rig.store.put(key(0), shard.clone(), Durability::Synced));
+        while !shard.is_unique() {
+            assert!(futures::poll!(&mut put).is_pending());
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        assert!(futures::poll!(&mut put).is_pending() && !rig.store.contains(&key(0)));
+        assert_eq!((put.await, check(&rig.store, 0, MIB).await), (Ok(()), Ok(())));
+    });
+}
