@@ -28,6 +28,9 @@ pub struct Link {
     /// Keyed by whether the caller is a user.
     by_kind: Shares<bool>,
     calls: Mutex<Calls>,
+    /// Each call holds a clone. Every call looks at this and `is_closed` on all the peer's links, so they take no lock.
+    load: Arc<()>,
+    is_closed: AtomicBool,
     heard: AtomicBool,
     closed: CancellationToken,
 }
@@ -45,6 +48,7 @@ struct Call {
     into: Option<Arc<dyn Destination>>,
     /// Kept until it is answered, also if its caller has gone.
     _permits: [Permit; 2],
+    _load: Arc<()>,
 }
 
 /// The head of a notice, which counts the whole notice as queued until it is dropped.
@@ -75,6 +79,8 @@ impl Link {
             notice_bytes: Arc::default(),
             by_caller: Shares::new(CALLS_PER_CALLER as u64),
             by_kind: Shares::new((MAX_CALLS - CALLS_PER_CALLER) as u64),
+            load: Arc::default(),
+            is_closed: AtomicBool::new(false),
             calls: Mutex::default(),
             heard: AtomicBool::new(false),
             closed: shared.stopped.child_token(),
@@ -96,7 +102,7 @@ impl Link {
         message: Message,
         into: Option<Arc<dyn Destination>>,
     ) -> Result<Message, Unreachable> {
-        let caller = Caller::of_this_task();
+        let (caller, load) = (Caller::of_this_task(), self.load.clone());
         let permits = [
             self.by_caller.take(caller, 1).await.ok_or(Unreachable::NotSent)?,
             self.by_kind.take(caller != Caller::Pool, 1).await.ok_or(Unreachable::NotSent)?,
@@ -110,7 +116,7 @@ impl Link {
             }
             calls.next_id += 1;
             let id = calls.next_id;
-            calls.waiting.insert(id, Call { answer, into, _permits: permits });
+            calls.waiting.insert(id, Call { answer, into, _permits: permits, _load: load });
             place.send(Frame { kind: Kind::Request(service), id, message });
         }
         answered.await.unwrap_or(Err(Unreachable::Lost))
@@ -134,6 +140,7 @@ impl Link {
     /// Hangs up, and fails every call.
     pub fn close(&self) {
         let mut calls = self.calls.lock();
+        self.is_closed.store(true, Ordering::Relaxed);
         self.closed.cancel();
         self.by_caller.close();
         self.by_kind.close();
@@ -144,12 +151,12 @@ impl Link {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.closed.is_cancelled()
+        self.is_closed.load(Ordering::Relaxed)
     }
 
     /// How many are under way, or waiting for their turn.
     pub fn calls(&self) -> usize {
-        self.by_caller.demand(|_| true)
+        Arc::strong_count(&self.load) - 1
     }
 
     /// Whether the peer has shown life on this link since the last time that this was asked.

@@ -10,6 +10,7 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use saltpan_runtime::{Buffer, Destination, Lane, Message};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -133,8 +134,7 @@ impl Reader {
             let batch = &mut staging[..due_bytes.min(STAGING_BYTES)];
             let mut received = 0;
             while received < batch.len() {
-                self.expect(due_bytes - received)?;
-                match self.socket.read(&mut batch[received..]).await? {
+                match self.receive(&mut batch[received..], due_bytes - received).await? {
                     0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                     count => received += count,
                 }
@@ -145,6 +145,15 @@ impl Reader {
             progress();
         }
         self.expect(0)
+    }
+
+    /// Reads some of the `due_bytes` that are sure to come. The kernel hears of those only before a wait.
+    async fn receive(&mut self, out: &mut [u8], due_bytes: usize) -> io::Result<usize> {
+        if let Some(read) = self.socket.read(out).now_or_never() {
+            return read;
+        }
+        self.expect(due_bytes)?;
+        self.socket.read(out).await
     }
 
     /// Tells the kernel not to wake this task for a small part of the bytes that are sure to come.

@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use saltpan_proto::{BLOCK_BYTES, NodeId, ShardName};
 use saltpan_runtime::Destination;
@@ -148,8 +147,9 @@ impl ReadQueue {
         Route { reads: Some(self), ..Route::direct(self.urgency) }
     }
 
-    /// Runs `fetch` to its end.
-    pub async fn run<T>(&self, node: &Node, fetch: impl Future<Output = T>) -> T {
+    /// Runs `fetch` to its end. The caller pins it, since each call that takes a future by value holds
+    /// another copy of its several KiB.
+    pub async fn run<T>(&self, node: &Node, fetch: impl Future<Output = T> + Unpin) -> T {
         self.run_shared(node, None, fetch).await.expect("only a shared read is referred")
     }
 
@@ -159,14 +159,14 @@ impl ReadQueue {
         &self,
         node: &Node,
         block: Option<u128>,
-        fetch: impl Future<Output = T>,
+        mut fetch: impl Future<Output = T> + Unpin,
     ) -> Result<T, NodeId> {
-        let (mut fetch, mut sent) = (pin!(fetch), FuturesUnordered::new());
+        let mut sent = FuturesUnordered::new();
         // Only the first holder's referral is followed: two holders' could lead in a circle.
         let (mut has_first, mut is_first_served, mut turned_away) = (false, false, Vec::new());
         poll_fn(|context| {
             loop {
-                if let Poll::Ready(fetched) = fetch.as_mut().poll(context) {
+                if let Poll::Ready(fetched) = fetch.poll_unpin(context) {
                     return Poll::Ready(Ok(fetched));
                 }
                 for mut request in
