@@ -3,10 +3,13 @@
 import json
 import re
 import shutil
+import subprocess
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from standins import MIB, StandIns, noise, running, wait_until
 
@@ -97,3 +100,22 @@ def test_a_list_of_drives_that_makes_no_sense_is_refused_and_loses_nothing():
         set_dir(nodes, 0, [first])
         nodes.up()
         check(nodes, 0)
+
+
+@pytest.fixture
+def read_only_drive(tmp_path: Path) -> Iterator[Path]:
+    mount = ["mount", "-t", "tmpfs", "-o", "ro", "tmpfs", str(tmp_path)]
+    if subprocess.run(mount, capture_output=True).returncode != 0:
+        pytest.skip("this user may not mount a file system here")
+    yield tmp_path
+    subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+def test_a_node_starts_without_a_drive_that_has_failed(read_only_drive):
+    with running(3) as nodes:
+        nodes.stop(0)
+        set_dir(nodes, 0, [drives_of(nodes, 0)[0], read_only_drive / "saltpan"])
+        nodes.up()
+        fill(nodes, 0)
+        check(nodes, 0)
+        assert nodes.counters("flash_drives_failed") == [1, 0, 0]
