@@ -42,8 +42,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
         Request::Offer { bytes, payer } => offer(node, bytes, payer).await?,
         Request::Put { key, synced, credit, payer } => {
             // The room is free once the shard is written, so that more can come while it waits for its sync.
-            let mut room = credit.and_then(|credit| node.inbox.redeem(credit));
-            let _late = room.take_if(|_| std::env::var_os("LATE").is_some()); // TRIAL
+            let room = credit.and_then(|credit| node.inbox.redeem(credit));
             put(node, key, counted(body, room), synced, payer).await?
         }
         Request::OfferPart => grant_credit(node, PART_BYTES).await?,
