@@ -9,7 +9,7 @@ parity protects a second time what the pool protects already.
 | One store for each drive, behind a front | A key that is put again may land on another drive. The front would need the store's whole logic for second copies again. |
 | Drives behind the `Disk` trait, with each slab's file on one of them | The store fills its lowest slab first, so all writes would go to one drive at a time, and through one queue. |
 | Stripe each shard over the drives | One drive's loss would damage every shard, and each put would sync them all. |
-| **One store and one index, whose slabs each name a drive** | Chosen. Each drive has its own queues, growth and reclaimer. |
+| **One store and one index, whose slabs each name a drive** | Chosen. Each drive has its own queues and background tasks, so one that hangs holds up no other. |
 
 Nothing on flash says which drive a slab is on, so the format is unchanged, and drives can be added, dropped and reordered. A shard that is missing at a start is found by the audit that every join makes.
 
@@ -19,7 +19,7 @@ The store already knew how to treat a slab whose file was deleted: write nothing
 Judging shards one by one, as a single drive does, would leave most of a dead drive counting as copies until the scrub reached them, which takes days.
 
 One error is not a failure. It makes the drive the last choice for puts, and starts probes, each a write, a sync and a read. The drive fails when they have failed for the 3 s that a shard's errors get too.
-A full drive passes. The last drive never fails as a whole, so a node with one drive behaves as before.
+A probe that hangs for a minute fails it too, or its shards would count as copies for ever. A full drive passes. The last drive never fails as a whole, so a node with one drive behaves as before.
 
 Tables on a failed drive are not read again until it passes a probe. A drive that reads but cannot sync would otherwise have its emptied slabs adopted, copied out and lost again without end.
 
@@ -30,6 +30,6 @@ By fill alone, a drive that was just added would take every put until it had cau
 ## Not done
 
 - **No machine with several drives was at hand.** That the rate adds up is shown only on simulated disks, in `crates/saltpan-flash/tests/store/drives.rs`.
-- A slow or hung drive makes its whole node count as slow. That is safe, but wastes the other drives.
+- A slow drive makes its whole node count as slow. That is safe, but wastes the other drives.
 - The directory learns a node's capacity only when it joins. After a failure, writers go by the fill that each acknowledgement reports.
 - The replica of the directory is on the first drive only.

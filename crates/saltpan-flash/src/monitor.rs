@@ -18,16 +18,18 @@ use crate::{recover, rewriter};
 
 const TICK: Duration = Duration::from_millis(500);
 const SLABS_AT_ONCE: usize = 4;
+/// A drive that takes this long for a probe has failed. Until then, its whole node counts as slow.
+const HUNG_AFTER: Duration = Duration::from_secs(60);
 const PROBE_FILE: &str = "probe";
 /// Large enough to show a disk whose bandwidth is what has gone.
 const PROBE_BYTES: usize = 1 << 20;
 
-pub async fn watch_files(shared: Weak<Shared>) {
+pub async fn watch_files(shared: Weak<Shared>, drive: DriveId) {
     loop {
         tokio::time::sleep(TICK).await;
         let Some(shared) = shared.upgrade() else { return };
         let files: Vec<_> = (shared.catalog.lock().slabs.iter())
-            .filter(|(_, slab)| !slab.is_lost)
+            .filter(|(id, slab)| id.set.drive == drive && !slab.is_lost)
             .map(|(&id, slab)| (id, slab.file.clone()))
             .collect();
         let watch = |(id, file)| watch_file(&shared, id, file);
@@ -57,16 +59,16 @@ async fn watch_file(shared: &Shared, id: SlabId, file: Arc<dyn File>) {
     }
 }
 
-pub async fn retry_failures(shared: Weak<Shared>) {
+pub async fn retry_failures(shared: Weak<Shared>, drive: DriveId) {
     let mut tries_all = false;
     for number in 0.. {
         if !tries_all {
             tokio::time::sleep(TICK).await;
         }
         let Some(shared) = shared.upgrade() else { return };
-        let round = Round { now: shared.host.now(), number, tries_all };
+        let round = Round { now: shared.host.now(), drive, number, tries_all };
         tries_all = recover::retry(&shared, round).await | recheck_suspects(&shared, round).await;
-        close_lost_slabs(&shared).await;
+        close_lost_slabs(&shared, drive).await;
     }
 }
 
@@ -81,7 +83,7 @@ async fn recheck_suspects(shared: &Arc<Shared>, round: Round) -> bool {
             }
         }
         // A deleted file takes up flash for as long as it is open.
-        close_lost_slabs(shared).await;
+        close_lost_slabs(shared, round.drive).await;
     }
     has_cleared
 }
@@ -97,8 +99,9 @@ async fn recheck(shared: &Arc<Shared>, id: SlotId) -> Result<()> {
     }
 }
 
-async fn close_lost_slabs(shared: &Shared) {
+async fn close_lost_slabs(shared: &Shared, drive: DriveId) {
     let emptied: Vec<_> = (shared.catalog.lock().slabs.iter())
+        .filter(|(id, _)| id.set.drive == drive)
         .filter(|(_, slab)| slab.is_lost && slab.table.is_unused() && !slab.is_flushing)
         .map(|(&id, _)| id)
         .collect();
@@ -122,8 +125,16 @@ pub async fn watch_drive(shared: Weak<Shared>, id: DriveId) {
         if is_working && drive.queue.latency() < SLOW_FLASH_LATENCY {
             continue;
         }
-        let passed = matches!(probe(drive).await, Ok(()) | Err(StoreError::Full));
+        let started = shared.host.now();
+        let probed = match shared.drives.len() {
+            1 => Ok(probe(drive).await),
+            _ => tokio::time::timeout(HUNG_AFTER, probe(drive)).await,
+        };
+        let passed = matches!(probed, Ok(Ok(()) | Err(StoreError::Full)));
         let (mut catalog, now) = (shared.catalog.lock(), shared.host.now());
+        if !passed {
+            catalog.drives.handle_error(id, started);
+        }
         match catalog.drives.handle_probe(id, passed, now) {
             Some(Health::Failed) => {
                 tracing::error!(drive.name, "a drive has failed; its shards will be replaced");

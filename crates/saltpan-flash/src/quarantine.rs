@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use saltpan_runtime::Counter;
 
-use crate::slab::SlotId;
+use crate::drives::DriveId;
+use crate::slab::{SlabId, SlotId};
 
 const MIN_RETRY_PAUSE: Duration = Duration::from_millis(400);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(30);
@@ -32,10 +33,11 @@ impl Backoff {
     }
 }
 
-/// One round of trying again.
+/// One round of trying again, on one drive.
 #[derive(Clone, Copy)]
 pub struct Round {
     pub now: Duration,
+    pub drive: DriveId,
     pub number: usize,
     /// The last round had a success, so the trouble may be over.
     pub tries_all: bool,
@@ -43,9 +45,15 @@ pub struct Round {
 
 impl Round {
     /// What to try: all that is due, and one more in turn, so that a recovery is seen at once.
-    pub fn choose<K: Copy>(self, failing: &mut BTreeMap<K, Backoff>) -> Vec<K> {
+    pub fn choose<K: Copy>(
+        self,
+        failing: &mut BTreeMap<K, Backoff>,
+        slab: fn(K) -> SlabId,
+    ) -> Vec<K> {
+        let failing =
+            Vec::from_iter(failing.iter_mut().filter(|it| slab(*it.0).set.drive == self.drive));
         let extra = self.number % failing.len().max(1);
-        let chosen = failing.iter_mut().enumerate().filter_map(|(at, (&key, backoff))| {
+        let chosen = failing.into_iter().enumerate().filter_map(|(at, (&key, backoff))| {
             backoff.take_turn(self.now, self.tries_all || at == extra).then_some(key)
         });
         chosen.collect()
@@ -104,6 +112,6 @@ impl Quarantine {
 
     /// The suspects that should be read again now.
     pub fn take_due(&mut self, round: Round) -> Vec<SlotId> {
-        round.choose(&mut self.suspects)
+        round.choose(&mut self.suspects, |id| id.slab)
     }
 }

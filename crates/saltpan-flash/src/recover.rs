@@ -67,7 +67,7 @@ pub async fn recover(shared: &Arc<Shared>) -> Result<()> {
 
 /// Tries again what start-up, or an earlier call, had to leave. Returns whether a slab could be read.
 pub async fn retry(shared: &Arc<Shared>, round: Round) -> bool {
-    let (due, mut has_read) = (round.choose(&mut shared.catalog.lock().unread), false);
+    let (due, mut has_read) = (round.choose(&mut shared.catalog.lock().unread, |id| id), false);
     for id in due {
         // It may be readable, but its shards must not count before the drive has passed a probe.
         if shared.catalog.lock().drives.health(id.set.drive) == Health::Failed {
@@ -82,7 +82,7 @@ pub async fn retry(shared: &Arc<Shared>, round: Round) -> bool {
     }
     let unread = shared.catalog.lock().unread.len();
     shared.host.metrics().counter(UNREADABLE_FILES).set(unread as u64);
-    let twins = round.choose(&mut shared.catalog.lock().twins);
+    let twins = round.choose(&mut shared.catalog.lock().twins, |id| id.slab);
     drop_twins(shared, twins).await;
     has_read
 }

@@ -55,11 +55,13 @@ impl ShardStore {
         let drives = drives.into_iter().map(start).collect();
         let shared = Arc::new(Shared { host, drives, config, catalog });
         recover::recover(&shared).await?;
-        let (host, weak) = (&shared.host, || Arc::downgrade(&shared));
-        shared.drive_ids().for_each(|drive| host.spawn(reclaimer::run(weak(), drive)));
-        host.spawn(monitor::watch_files(weak()));
-        host.spawn(monitor::retry_failures(weak()));
-        shared.drive_ids().for_each(|drive| host.spawn(monitor::watch_drive(weak(), drive)));
+        // Each drive has tasks of its own, so that one which hangs holds up no other.
+        for drive in shared.drive_ids() {
+            shared.host.spawn(reclaimer::run(Arc::downgrade(&shared), drive));
+            shared.host.spawn(monitor::watch_files(Arc::downgrade(&shared), drive));
+            shared.host.spawn(monitor::retry_failures(Arc::downgrade(&shared), drive));
+            shared.host.spawn(monitor::watch_drive(Arc::downgrade(&shared), drive));
+        }
         Ok(Self(shared))
     }
 

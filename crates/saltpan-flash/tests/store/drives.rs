@@ -178,3 +178,19 @@ fn when_every_drive_fails_no_put_is_acknowledged_and_nothing_is_deleted() {
         assert_eq!(drives.restart_with(&[0, 1, 2]).await.counted(SHARDS).await.len(), 36);
     });
 }
+
+#[test]
+fn a_drive_that_hangs_is_given_up_and_holds_up_no_other() {
+    on_three_drives(async |drives| {
+        drives.disks[1].set_hung(true);
+        let _ = tokio::time::timeout(Duration::from_secs(70), drives.put_at_once(100..112)).await;
+        assert_eq!((drives.failed(), drives.store.take_damaged().len()), (1, 12));
+        assert!(drives.store.latency() < Duration::from_millis(100));
+        drives.disks[0].files().iter().for_each(|(name, _)| drives.disks[0].delete(name));
+        sleep(Duration::from_secs(5)).await;
+        drives.put_at_once(200..212).await;
+        let drives = drives.restart_with(&[0, 2]).await;
+        assert_eq!(drives.counted(SHARDS).await.len(), 24);
+        assert_eq!(drives.counted(200..212).await.len(), 12);
+    });
+}
