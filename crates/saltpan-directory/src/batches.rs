@@ -136,6 +136,12 @@ impl Batches {
         self.by_id.values().flat_map(|batch| &batch.staging).any(|it| it.target == array)
     }
 
+    /// Whether a batch may have split an array's entries along its outline.
+    pub fn has_split(&self, array: ArrayId) -> bool {
+        let ending = self.by_id.values().filter(|batch| !batch.outlines.is_empty());
+        ending.flat_map(|batch| &batch.staging).any(|it| it.target == array)
+    }
+
     pub fn is_unfinished(&self, id: TxnId) -> bool {
         self.get(id).is_some_and(|batch| batch.phase != Phase::Open)
     }

@@ -36,6 +36,8 @@ pub(crate) const PIECE_STEPS: u64 = 20;
 pub(crate) const RETIRE_STEPS: u64 = 20;
 /// To check a tile and index it, or to cut one out of another, for each axis of the array.
 pub(crate) const TILE_STEPS: u64 = 40;
+/// To decode one tile of a mosaic, and to count its bytes or compare it with another.
+pub(crate) const MEMBER_STEPS: u64 = 4;
 /// To check a series and index it, besides its extents and holders.
 pub(crate) const SERIES_STEPS: u64 = 64;
 /// To look a name up, and to check or change what it stands for.
@@ -116,6 +118,14 @@ pub fn first_allowance(command: &Command) -> u64 {
             // A run may lie over tiles, and each write looks for those.
             let searches = 64 * tiles + 16 * commit.writes.len() as u64;
             record(pieces, &commit.series) + searches * TILE_STEPS
+        }
+        Command::JointLock(joint) => {
+            (joint.requesters.len() + 1) as u64 * (joint.ranges.len() as u64 + 8) * RANGE_STEPS
+        }
+        Command::JointCommit(joint) => {
+            // As if no two of its tiles lay side by side.
+            let tiles = joint.writes.iter().map(|write| write.tiles.len() + 8).sum::<usize>();
+            record(0, &joint.series) + (tiles + joint.txns.len()) as u64 * 16 * TILE_STEPS
         }
         Command::Remap(remap) => record(remap.pieces.len() + 1024, &remap.series),
         // These take no budget. They touch as many arrays as their user's quota allows.

@@ -11,7 +11,7 @@ use crate::batches::Batches;
 use crate::budget::{LOCKING, PUBLISHING, StepBudget};
 use crate::catalog::Catalog;
 use crate::commands::outliner::Outliner;
-use crate::locks::Locks;
+use crate::locks::{Locks, Ticket};
 use crate::nodes::Nodes;
 use crate::outcomes::{Attempt, Outcomes};
 use crate::rules::losses::Losses;
@@ -32,6 +32,7 @@ pub struct Directory {
     pub(crate) arrays: Arrays,
     pub(crate) series: SeriesTable,
     pub(crate) locks: Locks,
+    pub(crate) last_ticket: Ticket,
     pub(crate) batches: Batches,
     pub(crate) outcomes: Outcomes,
     /// For each array, the last transaction that could not stage a record because of its overlay.
@@ -154,6 +155,7 @@ impl Directory {
             arrays: self.arrays.clone(),
             series: self.series.frozen(),
             locks: self.locks.frozen(),
+            last_ticket: self.last_ticket,
             batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
             merge_waiters: self.merge_waiters.clone(),
@@ -193,6 +195,7 @@ impl Directory {
             command,
             Command::Commit(_)
                 | Command::LockAndCommit { .. }
+                | Command::JointCommit(_)
                 | Command::Stage(_)
                 | Command::Publish { .. }
                 | Command::CommitRevised { .. }
@@ -259,6 +262,8 @@ impl Directory {
             Command::LockAndCommit { request, rows, commit } => {
                 self.lock_and_commit(request, rows, commit, budget)
             }
+            Command::JointLock(joint) => Ok(self.lock_jointly(joint, budget)),
+            Command::JointCommit(joint) => Ok(self.commit_jointly(joint, budget)),
             Command::OpenBatch { txn, user, owner } => self.open_batch(txn, user, owner),
             Command::Stage(stage) => self.decide_stage(stage, budget),
             Command::Publish { txn } => {
@@ -307,6 +312,7 @@ impl Directory {
             Maintenance::DeleteAbandoned { stage } => self.delete_abandoned(stage),
             Maintenance::FreeDeleted => self.go_on_freeing(),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
+            Maintenance::JoinTiles { array } => self.join_tiles(array),
             Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
             Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }

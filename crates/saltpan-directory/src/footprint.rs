@@ -9,6 +9,7 @@ use saltpan_proto::{GroupInfo, Piece, Series, SnapshotInfo, Source};
 pub(crate) const ENTRY_BYTES: u64 = 160;
 /// A tile takes about as much memory as this many runs, with its entries in the index.
 pub(crate) const ENTRIES_PER_TILE: usize = 3;
+const MOSAIC_BYTES: usize = 96;
 const SERIES_BYTES: u64 = 448;
 /// A row of a series' table, its part of a snapshot, and the count that it gets once parts of the series are overwritten.
 const EXTENT_BYTES: u64 = 30;
@@ -19,6 +20,11 @@ const ARRAY_IN_SNAPSHOT_BYTES: u64 = 576;
 const PURGED_NAME_BYTES: u64 = 128;
 /// While a Raft snapshot is made, a name or attributes are in the directory, its frozen copy and the encoding.
 const COPIES_OF_TEXT: u64 = 3;
+
+/// How many entries a mosaic's table counts as, given its size. A Raft snapshot has a copy of it.
+pub(crate) fn entries_of_table(bytes: usize) -> usize {
+    (MOSAIC_BYTES + 2 * bytes).div_ceil(ENTRY_BYTES as usize)
+}
 
 pub(crate) fn weight_of_series(series: &Series) -> u64 {
     let holders: usize = series.sets().iter().map(|set| set.holders.len()).sum();

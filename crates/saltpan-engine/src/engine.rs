@@ -391,9 +391,9 @@ impl Engine {
         /// A waiter rides out a restart of the directory, not its end.
         const WITHIN: Duration = Duration::from_secs(30);
         check_ranges([&Declared { array, intent: Intent::Read(index.clone()) }].into_iter())?;
-        let _place = self.0.waiting.enter(user.uid)?;
         let query = Query::Changed { user: user.clone(), array, index, since };
         loop {
+            let _place = self.0.waiting.enter(user.uid).await;
             // A voter that lags may not have heard of the array yet.
             let at_least = since.max(self.0.pins.newest_known());
             match self.0.control.watch(query.clone(), at_least, WITHIN).await {
@@ -430,9 +430,9 @@ impl Engine {
     /// Whether any byte of a range has been written, if only with a zero. It may say yes wrongly.
     pub async fn is_written(&self, user: &User, array: ArrayId, index: Index) -> Result<bool> {
         check_ranges([&Declared { array, intent: Intent::Read(index.clone()) }].into_iter())?;
-        let _place = self.0.waiting.enter(user.uid)?;
         let query = Query::Written { user: user.clone(), array, index };
         loop {
+            let _place = self.0.waiting.enter(user.uid).await;
             match self.0.ask(query.clone()).await? {
                 Answer::Written(is_written) => return Ok(is_written),
                 Answer::Publishing => tokio::time::sleep(LOOK_EVERY).await,

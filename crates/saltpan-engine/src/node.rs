@@ -49,6 +49,11 @@ use crate::waiting::Waiting;
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
 /// within the promised ten seconds.
 pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
+/// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
+pub(crate) const UNTIL_STOPPED: Duration = Duration::from_secs(60);
+
+/// A user and their groups, a batch, each range's array and intent, and whether each intent reads and writes.
+type CohortKey = (u32, Vec<u32>, Option<TxnId>, Vec<(ArrayId, u8)>, Vec<[bool; 2]>);
 
 pub(crate) struct Node {
     pub config: Config,
@@ -65,6 +70,8 @@ pub(crate) struct Node {
     pub begins: BeginQueue,
     /// The small ranges that may share extents, by user, array and batch.
     pub pack_groups: Registry<(u32, ArrayId, Option<TxnId>)>,
+    /// The transactions that may share log entries.
+    pub cohorts: Registry<CohortKey>,
     pub waiting: Waiting,
     pub recent_arrays: RecentArrays,
     pub maps: Mutex<MapCache>,
@@ -133,6 +140,7 @@ impl Node {
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
             pack_groups: Registry::new(),
+            cohorts: Registry::new(),
             open_writes: OpenWrites::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),

@@ -1,7 +1,5 @@
-//! Bounds the calls that may wait without end, for locks or for a change. Each keeps a question open
-//! at a voter.
+//! Bounds the questions that are kept open at a voter, by calls that wait for locks or for a change.
 
-use saltpan_proto::{Error, Result};
 use saltpan_runtime::{Permit, Shares};
 
 /// Several for each core of the largest node.
@@ -16,12 +14,9 @@ impl Default for Waiting {
 }
 
 impl Waiting {
-    /// A place for one of a user's calls, until it is dropped.
-    pub fn enter(&self, uid: u32) -> Result<Permit> {
-        self.0.try_take(uid, 1).ok_or_else(|| {
-            Error::Unavailable(format!(
-                "user {uid} has {MAX_WAITING_PER_USER} calls on this node that wait for locks or changes; let some of them end first"
-            ))
-        })
+    /// A place for one question, until it is dropped. A voter holds none for over a second, so a user's
+    /// calls take turns if they are too many, and none waits for another to end.
+    pub async fn enter(&self, uid: u32) -> Option<Permit> {
+        self.0.take(uid, 1).await
     }
 }

@@ -33,6 +33,16 @@ impl Tile {
     pub fn corners(&self) -> [u64; 2] {
         self.corners
     }
+
+    /// All of it but where its source starts.
+    pub fn shape(&self) -> [u64; 5] {
+        [self.span.start, self.span.end, self.corners[0], self.corners[1], self.source_corner]
+    }
+
+    /// The reverse of [`Self::shape`].
+    pub fn of_shape([start, end, first, last, source_corner]: [u64; 5], source: Source) -> Self {
+        Self { span: start..end, corners: [first, last], source_corner, source }
+    }
 }
 
 /// The lengths of an array's axes after the first, innermost first. The innermost counts bytes, and
@@ -74,7 +84,8 @@ impl Grid {
         position.zip(&self.0).rev().fold(0, |offset, (at, length)| offset * length + at)
     }
 
-    fn corners(&self, bounds: &[Range<u64>]) -> [u64; 2] {
+    /// The [corners](Tile::corners) of a box.
+    pub fn corners(&self, bounds: &[Range<u64>]) -> [u64; 2] {
         let first = self.offset_in_row(bounds.iter().map(|stretch| stretch.start));
         [first, self.offset_in_row(bounds.iter().map(|stretch| stretch.end - 1))]
     }

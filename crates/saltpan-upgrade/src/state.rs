@@ -4,6 +4,7 @@
 //! was pass through, a field that is gone is ignored, and a field that is new must be set here.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result};
 use saltpan_directory::Directory;
@@ -19,6 +20,13 @@ struct Metadata<'a> {
     attrs: &'a str,
     dims: &'a Option<Vec<String>>,
     storage: &'a str,
+}
+
+#[derive(Default, Serialize)]
+struct Unjoined {
+    pass: Range<u64>,
+    starts: Range<u64>,
+    count: usize,
 }
 
 pub(crate) fn convert(old: &[u8], pool: PoolId) -> Result<(Directory, Catalog)> {
@@ -67,6 +75,12 @@ fn convert_array(array: &mut Record, catalog: &Catalog) -> Result<()> {
     };
     array.set("metadata", &metadata)?;
     array.set("is_group", &false)?;
+    for layer in ["map", "overlay"] {
+        array.edit(layer, |map| {
+            map.edit("retired", |it| it.set("entries_in_tables", &0))?;
+            map.edit("live", |it| it.set("unjoined", &Unjoined::default()))
+        })?;
+    }
     array.set("last_overwrite", &array.get::<Version>("last_write")?)?;
     let mut snapshots: BTreeMap<Version, u32> = array.get("snapshots")?;
     snapshots.retain(|&version, _| !catalog.released.contains(&(id, version)));

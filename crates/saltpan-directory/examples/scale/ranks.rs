@@ -1,4 +1,8 @@
 //! Steps of a model with 128 ranks on each of 512 nodes, and ten variables.
+//!
+//! The arguments after `--ranks` are the steps, as for bench/ranks.py, and how many ranks share a log
+//! entry. A node's ranks are dealt to its entries in turn, so with fewer than 128 no two tiles of an
+//! entry lie side by side.
 
 use std::time::Duration;
 
@@ -50,14 +54,25 @@ impl Bench {
                 let command = codec::decode(&entry).expect("it decodes");
                 match self.directory.apply_within(version, command, allowance).0 {
                     Ok(Applied::OverBudget) => allowance = next_allowance(allowance),
-                    Ok(Applied::Busy) => {}
+                    Ok(Applied::Busy) => self.finish_batches(),
                     Ok(Applied::Granted(_) | Applied::Begun(_) | Applied::Committed(_)) => break,
+                    Ok(Applied::GrantedJointly { granted, .. }) if granted.iter().all(|&it| it) => {
+                        break;
+                    }
                     other => panic!("{other:?}"),
                 }
             }
         }
         let entries = self.directory.version().0 - first;
         print!("{what} {:.2?} in {entries} entries; ", thread_time() - start);
+    }
+
+    fn finish_batches(&mut self) {
+        while self.directory.users_with_unfinished_batches().next().is_some() {
+            let command = Command::Maintenance(Maintenance::FinishBatches { uid: 0 });
+            let (version, allowance) = (self.directory.version(), first_allowance(&command));
+            drop(self.directory.apply_within(Version(version.0 + 1), command, allowance));
+        }
     }
 
     fn new_pack(&mut self, placed_by: TxnId) -> Series {
@@ -72,74 +87,89 @@ impl Bench {
         }])
     }
 
-    fn record_of(
+    /// The two entries of some ranks of one node.
+    fn entries_of(
         &mut self,
-        txn: TxnId,
-        index: &Index,
-        series: Vec<Series>,
-        offset: u64,
-    ) -> Command {
-        let write = |(array, series): (ArrayId, &Series)| {
-            let (spec, source) = (spec_of(array), Source::Series { id: series.id, offset });
-            let (grid, range) =
-                (Grid::of(&spec), index.resolve(&spec.shape, 1).expect("it fits").0);
-            let mut write =
-                ArrayWrite { array, appended_rows: None, pieces: vec![], tiles: vec![] };
-            write.push_tile(&grid, grid.tile_of(&range, source).expect("it has no steps"));
-            write
-        };
-        let writes = variables().zip(&series).map(write).collect();
-        let incarnations =
-            series[0].sets()[0].nodes().map(|it| (it, self.incarnation(it))).collect();
-        Command::Commit(Commit {
-            txn,
+        ranks: &[u64],
+        (on_tiles, batch): (bool, Option<TxnId>),
+        packs: &[Series],
+    ) -> (Command, Command) {
+        let node = NodeId((ranks[0] / RANKS_PER_NODE) as u32);
+        let txns = Vec::from_iter(ranks.iter().map(|_| self.txn_on(node)));
+        let requesters = txns.iter().zip(ranks).map(|(&txn, &rank)| {
+            let intents = vec![Intent::Write(index_of(rank, on_tiles))];
+            Requester { txn, owner: LockOwner { pid: 1, thread: rank }, intents }
+        });
+        let (requesters, ranges) = (requesters.collect(), variables().map(|it| (it, 0)).collect());
+        let writes = variables().zip(packs).map(|(array, pack)| {
+            let (spec, grid) = (spec_of(array), Grid::of(&spec_of(array)));
+            let tiles = ranks.iter().map(|&rank| {
+                let range = index_of(rank, on_tiles).resolve(&spec.shape, 1).expect("it fits").0;
+                let source =
+                    Source::Series { id: pack.id, offset: rank % RANKS_PER_NODE * PIECE_BYTES };
+                grid.tile_of(&range, source).expect("it has no steps")
+            });
+            JointWrite { array, tiles: (0..).zip(tiles).collect() }
+        });
+        let commit = JointCommit {
+            txns,
             user: operator(),
-            writes,
-            series,
-            incarnations,
+            batch,
+            writes: writes.collect(),
+            series: packs.to_vec(),
+            incarnations: packs[0].sets()[0].nodes().map(|it| (it, self.incarnation(it))).collect(),
             lengths: vec![],
-        })
+        };
+        let lock = JointLock { user: operator(), batch, ranges, requesters };
+        (Command::JointLock(lock), Command::JointCommit(commit))
     }
 
-    fn step(&mut self, on_tiles: bool) {
-        let (mut locks, mut commits) = (Vec::new(), Vec::new());
-        let mut packs = Vec::new();
-        for rank in 0..RANKS {
-            let txn = self.txn_on(NodeId((rank / RANKS_PER_NODE) as u32));
-            let (index, owner) = (index_of(rank, on_tiles), LockOwner { pid: 1, thread: rank });
-            let declare = |array| Declared { array, intent: Intent::Write(index.clone()) };
-            let (user, ranges) = (operator(), variables().map(declare).collect());
-            let request = LockRequest {
-                txn,
-                user,
-                owner,
-                ranges,
-                batch: None,
-                may_wait: true,
-                despite_drain: false,
-            };
-            locks.push(Command::Lock(request));
-            let offset = rank % RANKS_PER_NODE * PIECE_BYTES;
-            if offset == 0 {
-                let job = |array: ArrayId| TxnId {
-                    sequence: TxnId::FIRST_PACK + txn.sequence + array.0,
-                    ..txn
-                };
-                packs = variables().map(|array| self.new_pack(job(array))).collect();
-            }
-            commits.push(self.record_of(txn, &index, packs.clone(), offset));
+    fn step(&mut self, letter: char, ranks_per_entry: u64) {
+        let batch = letter.is_uppercase().then(|| self.txn());
+        if let Some(txn) = batch {
+            let owner = LockOwner { pid: 1, thread: RANKS };
+            self.apply(Command::OpenBatch { txn, user: operator(), owner });
         }
-        print!("{}: ", if on_tiles { "tiles" } else { "slabs" });
+        let (mut locks, mut commits) = (Vec::new(), Vec::new());
+        for node in (0..NODES).map(NodeId) {
+            let packs = Vec::from_iter(variables().map(|_| {
+                let txn = self.txn_on(node);
+                self.new_pack(TxnId { sequence: TxnId::FIRST_PACK + txn.sequence, ..txn })
+            }));
+            let (first, entries) =
+                (u64::from(node.0) * RANKS_PER_NODE, RANKS_PER_NODE / ranks_per_entry);
+            for start in first..first + entries {
+                let ranks =
+                    Vec::from_iter((start..first + RANKS_PER_NODE).step_by(entries as usize));
+                let kind = (letter.eq_ignore_ascii_case(&'t'), batch);
+                let (lock, commit) = self.entries_of(&ranks, kind, &packs);
+                locks.push(lock);
+                commits.push(commit);
+            }
+        }
+        print!("{letter}: ");
         self.log_all("locks", locks);
         self.log_all("commits", commits);
+        if let Some(txn) = batch {
+            self.log_all("publishing", vec![Command::Publish { txn }]);
+        }
         let start = thread_time();
         self.collect_all();
-        println!("collection {:.2?}", thread_time() - start);
+        print!("collection {:.2?}; ", thread_time() - start);
+        let start = thread_time();
+        for array in variables().flat_map(|array| [array; 64]) {
+            self.apply(Command::Maintenance(Maintenance::JoinTiles { array }));
+        }
+        let field_kib = self.directory.footprint_bytes() / 1024 / variables().count() as u64;
+        println!("joining {:.2?}; {field_kib} KiB for each field", thread_time() - start);
     }
 }
 
 pub fn run() {
+    let mut args = std::env::args().skip_while(|arg| arg != "--ranks").skip(1);
+    let steps = args.next().unwrap_or("ttsstTST".into());
+    let ranks_per_entry = args.next().map_or(RANKS_PER_NODE, |it| it.parse().expect("a number"));
     let mut bench = Bench::new(false);
     variables().for_each(|array| bench.create(array, spec_of(array)));
-    [true, true, false, false, true].into_iter().for_each(|on_tiles| bench.step(on_tiles));
+    steps.chars().for_each(|letter| bench.step(letter, ranks_per_entry));
 }

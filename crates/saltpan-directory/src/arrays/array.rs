@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use saltpan_proto::directory::ArrayWrite;
-use saltpan_proto::{Access, ArrayId, ArraySpec, Grid, Piece, Source, Tile, User, Version};
+use saltpan_proto::{Access, ArrayId, ArraySpec, Grid, Source, Tile, User, Version};
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
 use super::map::VersionedMap;
 use super::metadata::Metadata;
+use super::mosaic::Mosaics;
 use super::tiles::TileSegment;
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
@@ -164,14 +165,17 @@ impl Array {
 
     /// Adds writes without holes to the overlay, where that has nothing. They lie over `hidden_bytes`
     /// of the map. If that is too few, the array counts as larger until they are merged.
-    pub fn put_on_top(&mut self, edit: &mut Edit, writes: &[ArrayWrite], hidden_bytes: u64) {
+    pub fn put_on_top(
+        &mut self,
+        edit: &mut Edit,
+        writes: &[ArrayWrite],
+        mosaics: &Mosaics,
+        hidden_bytes: u64,
+    ) {
         let version = edit.version;
         self.overlaid_bytes += hidden_bytes;
         for write in writes {
-            Piece::joined(write.pieces.clone())
-                .iter()
-                .for_each(|it| self.overlay.put(edit, it, version));
-            write.tiles.iter().for_each(|tile| self.overlay.put_tile(edit, tile, version));
+            self.overlay.put_write(edit, (write, 0), (mosaics, self.id));
         }
         (self.last_write, self.last_overwrite) = (version, version);
         self.map.note_all_changed(version);
@@ -220,14 +224,15 @@ impl Array {
             let runs = runs.into_iter().flatten().map(|it| TileSegment::of_run(above.grid(), &it));
             let tiles = above.tiles_under(cutter, &unlimited).into_iter().map(|it| it.0.clone());
             let entries = Vec::from_iter(runs.chain(tiles));
-            budget.try_spend(8 * TILE_STEPS * entries.len() as u64);
+            budget
+                .try_spend(entries.iter().map(|it| 8 * TILE_STEPS + 2 * it.steps_to_open()).sum());
             // Out before in, so that a series is charged to one map at a time.
             self.overlay.unmap(edit, cutter, &unlimited);
-            for TileSegment { mut tile, written, .. } in entries {
+            for TileSegment { mut tile, written, mosaic, .. } in entries {
                 tile.source = self.source_in_map(tile.source);
-                match self.map.live.grid().as_run(&tile) {
+                match self.map.live.grid().as_run(&tile).filter(|_| mosaic.is_none()) {
                     Some(run) => self.map.put(edit, &run, written),
-                    None => self.map.put_tile(edit, &tile, written),
+                    None => self.map.put_tile(edit, (&tile, mosaic), written),
                 }
             }
         }
@@ -235,6 +240,11 @@ impl Array {
         self.overlaid_bytes = self.overlaid_bytes.min(self.overlay.live.bytes());
         self.map.note_all_changed(edit.version);
         self.open_epoch(edit.version);
+    }
+
+    /// See [`LiveMap::join_tiles`](super::LiveMap::join_tiles). Readers see each epoch as of its start.
+    pub fn join_tiles(&mut self) {
+        self.map.live.join_tiles(|versions| self.epochs.range(versions).next().is_some());
     }
 
     /// What stood for a hole in an upper layer is a hole again.

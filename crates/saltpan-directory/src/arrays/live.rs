@@ -7,6 +7,7 @@ use std::ops::Range;
 use saltpan_proto::{Grid, Piece, Source, Tile, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::joining::Unjoined;
 use super::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES, within};
 use super::tiles::{self, LiveTiles, TileSegment};
 use crate::budget::{RETIRE_STEPS, StepBudget, TILE_STEPS};
@@ -62,6 +63,7 @@ pub(crate) struct LiveMap {
     bytes: u64,
     windows: BTreeMap<u64, Fragmentation>,
     fragmented: BTreeSet<u64>,
+    pub(super) unjoined: Unjoined,
 }
 
 impl Serialize for LiveMap {
@@ -92,7 +94,12 @@ impl LiveMap {
     }
 
     pub fn entries(&self) -> usize {
-        self.segments.len() + ENTRIES_PER_TILE * self.tiles.all.len()
+        self.segments.len() + self.tiles.entries
+    }
+
+    /// Counts each member of a mosaic.
+    pub fn tile_count(&self) -> usize {
+        self.tiles.count
     }
 
     pub fn bytes(&self) -> u64 {
@@ -127,6 +134,33 @@ impl LiveMap {
         }
         let run = Piece { bytes: bytes.clone(), source: Source::Hole };
         self.tiles_under(&self.grid.tile_of_run(&run), budget)
+    }
+
+    /// Likewise, with a part for each member of a mosaic.
+    pub fn members_within(
+        &self,
+        bytes: &Range<u64>,
+        budget: &StepBudget,
+    ) -> Vec<(&TileSegment, Tile)> {
+        let entries = self.tiles_within(bytes, budget).into_iter();
+        let entries = entries.take_while(|(it, _)| budget.try_spend(it.steps_to_open()));
+        let parts = entries.flat_map(|(entry, part)| {
+            entry.members_in(&self.grid, part).into_iter().map(move |(_, part)| (entry, part))
+        });
+        parts.collect()
+    }
+
+    /// How many members of mosaics a tile cuts, up to `most`.
+    pub fn count_cut_members(&self, tile: &Tile, most: usize, budget: &StepBudget) -> usize {
+        if self.tiles.count == self.tiles.all.len() || self.tiles.same_as(tile).is_some() {
+            return 0;
+        }
+        let (grid, under) = (&self.grid, self.tiles_under(tile, budget));
+        let cut = under.iter().filter(|(it, part)| grid.len(part) < it.len);
+        let cut = cut.take_while(|(it, _)| budget.try_spend(it.steps_to_open()));
+        let members = cut.filter_map(|(it, part)| Some(it.mosaic.as_ref()?.meeting(grid, part)));
+        let is_cut = |whole: &Tile, part: &Tile| whole != part && grid.len(part) < grid.len(whole);
+        members.flatten().filter(|(it, part)| is_cut(&it.tile, part)).take(most).count()
     }
 
     /// The whole segments that share a byte with `tile`, each with how many. Where many lie between two
@@ -195,8 +229,18 @@ impl LiveMap {
         if let Some(run) = segment.as_run() {
             return self.insert(run);
         }
-        self.count(segment.tile.span.start, segment.len, segment.weight(), segment.born);
-        self.tiles.insert(&self.grid, segment);
+        self.unjoined.note(segment.tile.span.start);
+        self.replace(&[], segment);
+    }
+
+    /// Puts a tile in the place of those that have its bytes.
+    pub(super) fn replace(&mut self, old: &[TileSegment], new: TileSegment) {
+        self.count(new.tile.span.start, new.len, new.weight(), new.born);
+        for it in old {
+            self.tiles.remove(&self.grid, it.key());
+            self.uncount(it.tile.span.start, it.len, it.weight());
+        }
+        self.tiles.insert(&self.grid, new);
     }
 
     fn count(&mut self, start: u64, len: u64, weight: u64, born: Version) {
@@ -312,23 +356,27 @@ impl LiveMap {
     ) -> TileSegment {
         let parts = cutter.and_then(|cutter| self.grid.split(&whole.tile, cutter));
         let (inside, rest) = parts.unwrap_or((whole.tile.clone(), Vec::new()));
-        let steps_per_part = TILE_STEPS * self.grid.lengths().len() as u64;
+        let steps_per_part = TILE_STEPS * self.grid.lengths().len() as u64 + whole.steps_to_open();
         budget.try_spend(self.steps_to_retire(&whole) + steps_per_part * rest.len() as u64);
         match whole.as_run() {
             Some(run) => drop(self.segments.remove(run.key())),
             None => self.tiles.remove(&self.grid, whole.key()),
         }
-        let TileSegment { len, born, written, .. } = whole;
+        let is_split = !rest.is_empty();
         for part in rest {
-            self.insert_tile(TileSegment::new(&self.grid, part, born, written));
+            self.insert_tile(whole.part(&self.grid, part));
         }
-        self.uncount(whole.tile.span.start, len, whole.weight());
-        TileSegment::new(&self.grid, inside, born, written)
+        self.uncount(whole.tile.span.start, whole.len, whole.weight());
+        if is_split { whole.part(&self.grid, inside) } else { whole }
     }
 
     fn steps_to_retire(&self, entry: &TileSegment) -> u64 {
         let axes = self.grid.lengths().len() as u64;
-        if entry.as_run().is_some() { RETIRE_STEPS } else { TILE_STEPS * axes }
+        if entry.as_run().is_some() {
+            RETIRE_STEPS
+        } else {
+            TILE_STEPS * axes + entry.steps_to_open()
+        }
     }
 
     /// Takes exactly `bytes` out of the segments. What is left of a segment stays as old as it was.
@@ -409,7 +457,7 @@ impl LiveMap {
 
     /// Whether these bytes have no hole, and are in few enough runs for one compaction to join them.
     pub fn can_be_one_run(&self, bytes: &Range<u64>, budget: &StepBudget) -> bool {
-        let tiles = self.tiles_within(bytes, budget);
+        let tiles = self.members_within(bytes, budget);
         let runs_of = |(_, it): &(_, Tile)| self.grid.len(it) / length(&self.grid.bounds(it)[0]);
         budget.try_spend(tiles.len() as u64 * TILE_STEPS * self.grid.lengths().len() as u64)
             && tiles.iter().map(runs_of).sum::<u64>() <= MAX_MERGED_RUNS
@@ -423,10 +471,10 @@ impl LiveMap {
         let window = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
         let starting = tiles::near(&self.tiles.all, &window, window.start);
         let starting = starting.take_while(|_| budget.try_spend(2)).flatten();
-        let small = starting.filter(|it| it.weight() > 0);
+        let small = starting.filter(|it| it.tile.span.start >= window.start && it.weight() > 0);
         let small = small.take(MAX_COMPACTED_SEGMENTS).map(|it| it.tile.span.clone());
         let mut span = intersection(&small.reduce(|a, b| hull(&a, &b))?, &window);
-        let tiles = self.tiles_within(&span, budget);
+        let tiles = self.members_within(&span, budget);
         budget.spend(tiles.len() as u64 * TILE_STEPS * self.grid.lengths().len() as u64).ok()?;
         let run_bytes = |(_, part): &(_, Tile)| length(&self.grid.bounds(part)[0]);
         let most_bytes = MAX_MERGED_RUNS * tiles.iter().map(run_bytes).min()?;

@@ -2,21 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rangemap::RangeMap;
-use saltpan_proto::{Grid, Piece, Result, Selection, Source, Tile, Version};
+use saltpan_proto::directory::ArrayWrite;
+use saltpan_proto::{ArrayId, Grid, Piece, Result, Selection, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::changes::ChangeLog;
 use super::edit::Edit;
 use super::live::LiveMap;
+use super::mosaic::{Member, Mosaic, Mosaics};
 use super::retired::Retired;
 use super::segment::Segment;
 use super::tiles::{self, TileSegment};
 use crate::budget::{PIECE_STEPS, RETIRE_STEPS, StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, HOLE_BYTES};
 use crate::index::spans::length;
-use crate::series::{Reference, SeriesTable};
+use crate::series::SeriesTable;
 
 /// The most pieces in a page.
 pub(crate) const PAGE_PIECES: usize = 1024;
@@ -96,7 +99,8 @@ impl VersionedMap {
 
     /// Retires everything, at no cost for now.
     pub fn clear(&mut self, version: Version) {
-        self.retired.insert_in_bulk(self.live.take_all(), version);
+        let entries = self.live.entries();
+        self.retired.insert_in_bulk(self.live.take_all(), entries, version);
         (self.zeroed, self.last_death) = (RangeMap::new(), version);
         self.changes.forget(version);
     }
@@ -124,7 +128,8 @@ impl VersionedMap {
             return;
         } else if found > BULK_SEGMENTS {
             let segments = self.live.cut_in_bulk(bytes);
-            self.retired.insert_in_bulk((segments, Default::default()), edit.version);
+            let entries = segments.len();
+            self.retired.insert_in_bulk((segments, Default::default()), entries, edit.version);
             self.last_death = edit.version;
         }
         self.retire(edit, bytes);
@@ -138,18 +143,38 @@ impl VersionedMap {
         }
     }
 
-    /// [`Self::put`], for a tile of more than one run. All under it must have been unmapped.
-    pub fn put_tile(&mut self, edit: &mut Edit, tile: &Tile, written: Version) {
+    /// [`Self::put`], for a tile of more than one run, or for a mosaic after its shape. All under it
+    /// must have been unmapped.
+    pub fn put_tile(
+        &mut self,
+        edit: &mut Edit,
+        (tile, mosaic): (&Tile, Option<Arc<Mosaic>>),
+        written: Version,
+    ) {
         self.note_changed(edit.version, &tile.span);
-        match tile.source {
-            Source::Hole => self.note_zeroed(tile.span.clone(), edit.version),
-            Source::Series { .. } => {
-                let segment =
-                    TileSegment::new(self.live.grid(), tile.clone(), edit.version, written);
-                self.series_bytes +=
-                    edit.refer(&Reference::tile(self.live.grid(), tile), &tile.span);
-                self.live.insert_tile(segment);
-            }
+        if tile.source == Source::Hole && mosaic.is_none() {
+            return self.note_zeroed(tile.span.clone(), edit.version);
+        }
+        let grid = self.live.grid();
+        let segment = TileSegment::new(grid, tile.clone(), edit.version, written).with(mosaic);
+        segment.visit_references(grid, |it, span| self.series_bytes += edit.refer(it, span));
+        self.live.insert_tile(segment);
+    }
+
+    /// Maps a write in place, or one that is appended at `base`. Its `mosaics` are those for `target`.
+    pub fn put_write(
+        &mut self,
+        edit: &mut Edit,
+        (write, base): (&ArrayWrite, u64),
+        (mosaics, target): (&Mosaics, ArrayId),
+    ) {
+        for Piece { bytes, source } in Piece::joined(write.pieces.clone()) {
+            let piece = Piece { bytes: base + bytes.start..base + bytes.end, source };
+            self.put(edit, &piece, edit.version);
+        }
+        for tile in &write.tiles {
+            let mosaic = mosaics.get(&(target, tile.span.start)).cloned();
+            self.put_tile(edit, (tile, mosaic), edit.version);
         }
     }
 
@@ -165,15 +190,17 @@ impl VersionedMap {
     }
 
     /// Retires any one tile, and returns it.
-    pub fn pop_tile(&mut self, edit: &mut Edit, budget: &StepBudget) -> Option<Tile> {
+    pub fn pop_tile(&mut self, edit: &mut Edit, budget: &StepBudget) -> Option<TileSegment> {
         let segment = self.live.pop_tile(budget)?;
         self.retire_tile(edit, segment.clone());
-        Some(segment.tile)
+        Some(segment)
     }
 
     fn retire_tile(&mut self, edit: &mut Edit, segment: TileSegment) {
-        let series = segment.tile.source.series();
-        let uncharged = series.map_or(0, |id| edit.retire(id, segment.len));
+        let mut uncharged = 0;
+        segment.visit_references(self.live.grid(), |it, _| {
+            uncharged += edit.retire(it.series, it.len);
+        });
         self.note_retired(uncharged, edit.version);
         self.retired.insert_tile(segment, edit, self.live.grid());
     }
@@ -205,7 +232,7 @@ impl VersionedMap {
         let written = old.clone().map(|(whole, _)| whole.written).max().unwrap_or_default();
         if old.map(|(_, part)| grid.len(part)).sum::<u64>() == grid.len(tile) {
             self.unmap(edit, tile, &budget);
-            self.put_tile(edit, tile, written);
+            self.put_tile(edit, (tile, None), written);
         }
     }
 
@@ -301,7 +328,11 @@ impl VersionedMap {
             Some(whole) => self.live.tiles_under(&whole, budget),
             None => self.live.tiles_within(&span, budget),
         };
-        tiles.iter().any(|(it, part)| it.written > since && selection.touches(part.span.clone()))
+        let newer = tiles.into_iter().filter(|(it, _)| it.written > since);
+        let newer = newer.take_while(|(it, _)| budget.try_spend(it.steps_to_open()));
+        newer.flat_map(|(it, part)| it.members_in(grid, part)).any(|(it, part)| {
+            it.written.is_none_or(|written| written > since) && selection.touches(part.span)
+        })
     }
 
     /// The tiles that start at `from` or later, and that a kept version may have within `bytes`. If
@@ -318,23 +349,32 @@ impl VersionedMap {
             for class in tiles::near(tiles, bytes, from) {
                 for (looked_at, it) in class.enumerate() {
                     let span = &it.tile.span;
-                    if looked_at == PAGE_TILES {
+                    if looked_at >= PAGE_TILES && span.start >= from {
                         next = next.min(span.start + 1);
                     }
+                    let last_start = it.mosaic.as_ref().map_or(span.start, |it| it.last_start);
                     if span.start >= next {
                         break;
-                    } else if it.is_seen_by(version) && span.end > bytes.start {
-                        found.push(&it.tile);
+                    } else if it.is_seen_by(version) && span.end > bytes.start && last_start >= from
+                    {
+                        found.extend(it.members().map(|it| it.tile).filter(
+                            |Tile { span, .. }| {
+                                (from..next.min(bytes.end)).contains(&span.start)
+                                    && span.end > bytes.start
+                            },
+                        ));
+                    }
+                    if found.len() > 2 * PAGE_TILES {
+                        keep_first_tiles(&mut found, &mut next);
                     }
                 }
             }
         }
-        found.sort_unstable_by_key(|tile| tile.span.start);
-        next = found.get(PAGE_TILES).map_or(next, |beyond| next.min(beyond.span.start));
+        keep_first_tiles(&mut found, &mut next);
         if next >= bytes.start.saturating_add(LEAST_TILED_PAGE_BYTES) {
             bytes.end = bytes.end.min(next);
         }
-        let found = found.into_iter().take_while(|tile| tile.span.start < next).cloned();
+        let found = found.into_iter().take_while(|tile| tile.span.start < next);
         (found.collect(), Some(next).filter(|&next| next < bytes.end))
     }
 
@@ -344,20 +384,24 @@ impl VersionedMap {
         version: Version,
         bytes: Range<u64>,
         budget: &'a StepBudget,
-    ) -> impl Iterator<Item = &'a Tile> {
+    ) -> impl Iterator<Item = Tile> {
         let retired = (version < self.last_death).then(|| self.retired.tiles(version));
         let all = retired.into_iter().flatten().chain([self.live.tiles()]);
         let near = all.flat_map(move |tiles| tiles::near(tiles, &bytes, 0).flatten());
-        near.take_while(|_| budget.try_spend(4))
+        near.take_while(|it| budget.try_spend(4 * it.count() as u64))
             .filter(move |it| it.is_seen_by(version))
-            .map(|it| &it.tile)
+            .flat_map(|it| it.members().map(|it| it.tile))
     }
 
     /// Whether a page of `bytes` would look through more than so many tiles.
     pub fn has_more_tiles(&self, version: Version, bytes: &Range<u64>, most: usize) -> bool {
         let retired = (version < self.last_death).then(|| self.retired.tiles(version));
         let all = retired.into_iter().flatten().chain([self.live.tiles()]);
-        all.flat_map(|tiles| tiles::near(tiles, bytes, 0).flatten()).nth(most).is_some()
+        let (mut near, mut count) = (all.flat_map(|it| tiles::near(it, bytes, 0).flatten()), 0);
+        near.any(|it| {
+            count += it.count();
+            count > most
+        })
     }
 
     /// The parts of a version's tiles that `cutter` has too. Too few if the budget runs out.
@@ -371,7 +415,7 @@ impl VersionedMap {
         version: Version,
         cutter: &Tile,
         budget: &StepBudget,
-    ) -> Vec<(&Tile, Tile)> {
+    ) -> Vec<(Tile, Tile)> {
         let (grid, span) = (self.live.grid(), &cutter.span);
         let bounds = grid.bounds(cutter);
         let retired = (version < self.last_death).then(|| self.retired.tiles(version));
@@ -381,7 +425,12 @@ impl VersionedMap {
             .filter(|it| grid.may_meet(it.tile.corners(), &bounds) && budget.try_spend(TILE_STEPS))
             .filter_map(|it| Some((it, grid.restrict(&it.tile, &bounds, span)?)));
         let all = self.live.tiles_under(cutter, budget).into_iter().chain(retired);
-        all.filter(|(it, _)| it.is_seen_by(version)).map(|(it, part)| (&it.tile, part)).collect()
+        let seen = all.filter(|(it, _)| it.is_seen_by(version));
+        // To pass a member is far cheaper than to give it.
+        let seen = seen.take_while(|(it, _)| budget.try_spend(it.steps_to_open() / 8));
+        let members = seen.flat_map(|(it, part)| it.members_in(grid, part));
+        let members = members.take_while(|_| budget.try_spend(8));
+        members.map(|(Member { tile, .. }, part)| (tile, part)).collect()
     }
 
     /// The start of `bytes`, which is not empty, at a version that is kept: how far the answer
@@ -423,12 +472,17 @@ impl VersionedMap {
     }
 }
 
+/// Sorts tiles, and keeps as many as a page takes. Moves `next` down to the first that is left out.
+fn keep_first_tiles(found: &mut Vec<Tile>, next: &mut u64) {
+    found.sort_unstable_by_key(|tile| tile.span.start);
+    *next = found.get(PAGE_TILES).map_or(*next, |beyond| beyond.span.start.min(*next));
+    found.truncate(PAGE_TILES);
+}
+
 #[cfg(test)]
 mod tests {
-    use saltpan_proto::{ArrayId, SeriesId};
-
     use itertools::iproduct;
-    use saltpan_proto::{ArraySpec, Axis, Index};
+    use saltpan_proto::{ArraySpec, Axis, Index, SeriesId};
 
     use super::*;
 
@@ -453,7 +507,7 @@ mod tests {
             Form::Tile => {
                 let index = Index(vec![Axis::range(0, 2), Axis::range(0, 4)]);
                 let tile = grid.tile_of(&index.resolve(&[1000, 16], 1).unwrap().0, source);
-                return map.put_tile(&mut edit, &tile.unwrap(), Version(version));
+                return map.put_tile(&mut edit, (&tile.unwrap(), None), Version(version));
             }
         };
         for at in 0..count {

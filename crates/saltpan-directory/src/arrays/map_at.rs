@@ -64,8 +64,7 @@ impl MapAt<'_> {
             (budget.try_spend(8 * pieces.len() as u64) && covers == range.span).then_some(())?;
             pieces.retain(|piece| selection.touches(piece.bytes.clone()));
             runs[layer] = pieces;
-            tiles[layer]
-                .extend(map.tiles_meeting(from, range, budget).iter().map(|it| it.0.clone()));
+            tiles[layer].extend(map.tiles_meeting(from, range, budget).into_iter().map(|it| it.0));
         }
         let page = self.assemble(range.span.clone(), (runs, tiles), false, as_of);
         (!budget.is_spent()).then_some(MapPage { is_boxed: true, ..page })

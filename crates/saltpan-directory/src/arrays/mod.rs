@@ -6,10 +6,12 @@ mod checks;
 mod copies;
 mod edit;
 mod holds;
+mod joining;
 mod live;
 mod map;
 mod map_at;
 mod metadata;
+mod mosaic;
 mod retired;
 mod segment;
 mod tiles;
@@ -31,6 +33,7 @@ pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
 pub(crate) use self::map::{PAGE_PIECES, VersionedMap};
 pub(crate) use self::map_at::MapAt;
 pub(crate) use self::metadata::Metadata;
+pub(crate) use self::mosaic::{Member, Mosaic, Mosaics, adjoining};
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
 pub(crate) use self::tiles::TileSegment;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
@@ -50,6 +53,8 @@ pub(crate) struct Arrays {
     with_garbage: OrdSet<ArrayId>,
     fragmented: OrdSet<ArrayId>,
     overlaid: OrdSet<ArrayId>,
+    /// Those with tiles that may be joined into mosaics.
+    unjoined: OrdSet<ArrayId>,
     pub usage: Usage,
     pub holds: Holds,
     /// No version up to this one is collected, since a silent node may be reading any of them.
@@ -178,6 +183,8 @@ impl Arrays {
         set_member(&mut self.with_old_versions, id, array.has_old_versions());
         set_member(&mut self.with_garbage, id, array.next_death().is_some());
         set_member(&mut self.overlaid, id, array.has_overlay());
+        let is_unjoined = array.map.live.has_tiles_to_join() && array.target.is_none();
+        set_member(&mut self.unjoined, id, is_unjoined);
         let is_fragmented = array.map.live.fragmented_from(0).next().is_some();
         set_member(
             &mut self.fragmented,
@@ -220,6 +227,15 @@ impl Arrays {
 
     pub fn has_overlay(&self, id: ArrayId) -> bool {
         self.overlaid.contains(&id)
+    }
+
+    pub fn has_tiles_to_join(&self, id: ArrayId) -> bool {
+        self.unjoined.contains(&id)
+    }
+
+    /// Those that have, from `first` on.
+    pub fn unjoined_from(&self, first: ArrayId) -> impl Iterator<Item = &Array> {
+        self.unjoined.range(first..).filter_map(|&id| self.get(id))
     }
 
     /// Those that have an overlay.

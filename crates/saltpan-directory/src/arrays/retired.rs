@@ -56,6 +56,37 @@ impl Keyed for Dead {
     }
 }
 
+/// A retired entry of either kind.
+#[derive(Clone, Copy)]
+enum Entry<'a> {
+    Run(&'a Dead),
+    Tile(&'a TileSegment),
+}
+
+impl Entry<'_> {
+    fn visit_references(self, grid: &Grid, mut visit: impl FnMut(&Reference)) {
+        match self {
+            Self::Run(dead) => visit(&dead.segment().reference()),
+            Self::Tile(tile) => tile.visit_references(grid, |it, _| visit(it)),
+        }
+    }
+
+    fn memory_bytes(self) -> u64 {
+        match self {
+            Self::Run(_) => ENTRY_BYTES,
+            Self::Tile(tile) => tile.entries() as u64 * ENTRY_BYTES,
+        }
+    }
+
+    /// To look at it in a collection.
+    fn steps(self) -> u64 {
+        match self {
+            Self::Run(_) => RETIRE_STEPS,
+            Self::Tile(tile) => ENTRIES_PER_TILE as u64 * RETIRE_STEPS + tile.steps_to_open(),
+        }
+    }
+}
+
 /// Segments that only pins keep.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Parked {
@@ -80,6 +111,8 @@ pub(crate) struct Retired {
     segments: Leaves<Dead>,
     /// No tile has the key of a segment: their first bytes would be the same byte of one version.
     tiles: Leaves<TileSegment>,
+    /// What the tables of the mosaics among those count as.
+    entries_in_tables: usize,
     /// Those that the horizon has not passed, in order of death.
     recent: VecDeque<(Version, Key)>,
     /// The others, by the first and last pin that see them. They are not looked at again until one
@@ -89,17 +122,19 @@ pub(crate) struct Retired {
 
 impl Retired {
     pub fn entries(&self) -> usize {
-        self.segments.len() + ENTRIES_PER_TILE * self.tiles.len() + self.entries_in_bulks
+        let of_tiles = ENTRIES_PER_TILE * self.tiles.len() + self.entries_in_tables;
+        self.segments.len() + of_tiles + self.entries_in_bulks
     }
 
     /// Takes no longer for many segments than for few.
     pub fn insert_in_bulk(
         &mut self,
         (segments, tiles): (Leaves<Segment>, Leaves<TileSegment>),
+        entries: usize,
         died: Version,
     ) {
-        if segments.len() + tiles.len() > 0 {
-            self.entries_in_bulks += segments.len() + ENTRIES_PER_TILE * tiles.len();
+        if entries > 0 {
+            self.entries_in_bulks += entries;
             self.bulks.push_back(Bulk { died, segments, tiles });
         }
     }
@@ -115,7 +150,24 @@ impl Retired {
             return self.insert(run, edit, grid);
         }
         self.note_death(segment.key(), edit, grid);
+        self.entries_in_tables += segment.entries() - ENTRIES_PER_TILE;
         self.tiles.insert(TileSegment { died: Some(edit.version), ..segment });
+    }
+
+    /// Frees a segment or a tile. Says how many steps its series took.
+    fn free(&mut self, key: Key, grid: &Grid, series: &mut SeriesTable, now: Version) -> u64 {
+        if let Some(dead) = self.segments.remove(key) {
+            return series.release(&dead.segment().reference(), now);
+        }
+        self.free_tile(key, grid, series, now)
+    }
+
+    fn free_tile(&mut self, key: Key, grid: &Grid, series: &mut SeriesTable, now: Version) -> u64 {
+        let Some(tile) = self.tiles.remove(key) else { return 0 };
+        self.entries_in_tables -= tile.entries() - ENTRIES_PER_TILE;
+        let mut steps = 0;
+        tile.visit_references(grid, |it, _| steps += series.release(it, now));
+        steps
     }
 
     /// Makes way for a segment or tile that dies now.
@@ -138,20 +190,19 @@ impl Retired {
             self.segments.remove(key);
         }
         if let Some(dead) = self.tiles.get(key).filter(|it| it.died == Some(it.born)) {
-            steps += ENTRIES_PER_TILE as u64 * RETIRE_STEPS;
-            steps += series.release(&Reference::tile(grid, &dead.tile), now);
-            self.tiles.remove(key);
+            steps += Entry::Tile(dead).steps();
+            steps += self.free_tile(key, grid, series, now);
         }
         steps
     }
 
-    /// The bytes of a segment or a tile, the versions that have it, and how many entries it counts as.
-    fn get<'a>(&'a self, key: Key, grid: &'a Grid) -> Option<(Reference<'a>, Range<Version>, u64)> {
+    /// A segment or a tile, and the versions that have it.
+    fn get(&self, key: Key) -> Option<(Entry<'_>, Range<Version>)> {
         if let Some(dead) = self.segments.get(key) {
-            return Some((dead.segment().reference(), dead.born..dead.died, 1));
+            return Some((Entry::Run(dead), dead.born..dead.died));
         }
-        let TileSegment { tile, born, died, .. } = self.tiles.get(key)?;
-        Some((Reference::tile(grid, tile), *born..(*died)?, ENTRIES_PER_TILE as u64))
+        let tile = self.tiles.get(key)?;
+        Some((Entry::Tile(tile), tile.born..tile.died?))
     }
 
     pub fn recent_entries(&self) -> usize {
@@ -244,29 +295,27 @@ impl Retired {
                     continue;
                 }
             }
-            let Some((reference, versions, entries)) = self.get(key, grid) else { continue };
+            let Some((entry, versions)) = self.get(key) else { continue };
             // It may have been parked in an unseen one's stead. Its own turn is still to come.
             if versions.end > horizon {
                 continue;
             }
-            budget.try_spend(entries * RETIRE_STEPS);
+            budget.try_spend(entry.steps());
             if was_in_bulk {
-                no_longer_live += series.retire(reference.series, reference.len, horizon);
+                entry.visit_references(grid, |it| {
+                    no_longer_live += series.retire(it.series, it.len, horizon);
+                });
             }
             let mut seeing = pins.range(versions);
             if let Some(&first) = seeing.next() {
-                let (last, cost) =
-                    (*seeing.next_back().unwrap_or(&first), cost_of(&reference, series));
+                let last = *seeing.next_back().unwrap_or(&first);
+                let mut cost = Cost { memory_bytes: entry.memory_bytes(), ..Cost::default() };
+                entry.visit_references(grid, |it| cost = cost + cost_of(it, series));
                 let parked = self.parked.entry((first, last)).or_default();
                 parked.keys.push(key);
-                parked.cost = parked.cost
-                    + cost
-                    + Cost { memory_bytes: entries * ENTRY_BYTES, ..Cost::default() };
+                parked.cost = parked.cost + cost;
             } else {
-                budget.try_spend(series.release(&reference, horizon));
-                if self.segments.remove(key).is_none() {
-                    self.tiles.remove(key);
-                }
+                budget.try_spend(self.free(key, grid, series, horizon));
             }
         }
         budget.try_spend(4 * self.parked.len() as u64);
@@ -303,8 +352,9 @@ impl Retired {
             let (born, died) = life(tile.born);
             let dead = TileSegment { born, died: Some(died), ..tile };
             let key = dead.key();
+            self.entries_in_bulks -= dead.entries();
+            self.entries_in_tables += dead.entries() - ENTRIES_PER_TILE;
             self.tiles.insert(dead);
-            self.entries_in_bulks -= ENTRIES_PER_TILE;
             key
         };
         if bulk.segments.len() + bulk.tiles.len() == 0 {

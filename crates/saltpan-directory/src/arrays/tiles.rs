@@ -1,49 +1,152 @@
 //! The entries of a map that are tiles. They share no byte with each other or with a run of the same
 //! version, but their spans interleave, so they are kept apart from the runs.
 
+use std::iter::once;
 use std::ops::Range;
+use std::sync::Arc;
 
+use itertools::{Either, Itertools};
 use saltpan_proto::{Grid, SeriesId, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
+use super::mosaic::{Member, Mosaic};
 use super::segment::{Segment, weight};
-use crate::budget::StepBudget;
+use crate::budget::{MEMBER_STEPS, StepBudget};
+use crate::footprint::ENTRIES_PER_TILE;
 use crate::index::leaves::{Keyed, Leaves};
 use crate::index::regions::RegionIndex;
-use crate::index::spans::{earliest_start, length, size_class};
+use crate::index::spans::{earliest_start, hull, length, size_class};
+use crate::series::Reference;
 
 const FIRST_SEARCH_STEPS: u64 = 128;
 
 /// Size class (see [`crate::index::spans`]), start and birth.
 pub(super) type Key = (u8, u64, Version);
+/// Mosaics have size classes of their own, from this on.
+const MOSAIC_CLASSES: u8 = 64;
+/// The members of a mosaic count as fragments if they are smaller than this on average.
+const SMALL_MEMBER_BYTES: u64 = 8 << 10;
 
-/// A tile that lies in one series. The fields are as in a [`Segment`].
+/// A tile that lies in one series, or a mosaic of such. The fields are as in a [`Segment`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TileSegment {
+    /// For a mosaic this is only the shape, and its source means nothing.
     pub tile: Tile,
     pub len: u64,
     pub born: Version,
+    /// For a mosaic, no member was written later.
     pub written: Version,
     /// The first version that no longer has it, once it has been retired by itself.
     pub died: Option<Version>,
+    pub mosaic: Option<Arc<Mosaic>>,
 }
 
 impl Keyed for TileSegment {
     type Key = Key;
 
     fn key(&self) -> Key {
-        (size_class(&self.tile.span), self.tile.span.start, self.born)
+        let first_class = if self.mosaic.is_some() { MOSAIC_CLASSES } else { 0 };
+        (first_class + size_class(&self.tile.span), self.tile.span.start, self.born)
     }
 }
 
 impl TileSegment {
     pub fn new(grid: &Grid, tile: Tile, born: Version, written: Version) -> Self {
-        Self { len: grid.len(&tile), tile, born, written, died: None }
+        Self { len: grid.len(&tile), tile, born, written, died: None, mosaic: None }
     }
 
     pub fn of_run(grid: &Grid, run: &Segment) -> Self {
         let Segment { len, born, written, .. } = *run;
-        Self { tile: grid.tile_of_run(&run.piece()), len, born, written, died: None }
+        Self { tile: grid.tile_of_run(&run.piece()), len, born, written, died: None, mosaic: None }
+    }
+
+    /// The entry for `members` that have just the bytes of `shape`.
+    pub(super) fn of_members(
+        grid: &Grid,
+        shape: Tile,
+        members: &[Member],
+        born: Version,
+        written: Version,
+    ) -> Self {
+        debug_assert_eq!(
+            members.iter().map(|it| grid.len(&it.tile)).sum::<u64>(),
+            grid.len(&shape)
+        );
+        match members {
+            [only] => Self::new(grid, only.tile.clone(), born, only.written.unwrap_or(written)),
+            _ => Self::new(grid, shape, born, written).with(Some(Mosaic::new(members).into())),
+        }
+    }
+
+    /// Makes it the shape of a mosaic, if one is given.
+    pub fn with(mut self, mosaic: Option<Arc<Mosaic>>) -> Self {
+        if mosaic.is_some() {
+            (self.tile.source, self.mosaic) = (Source::Hole, mosaic);
+        }
+        self
+    }
+
+    /// The entry for a part of its tile, which is as old.
+    pub(super) fn part(&self, grid: &Grid, part: Tile) -> Self {
+        let Some(mosaic) = &self.mosaic else {
+            return Self::new(grid, part, self.born, self.written);
+        };
+        let members = mosaic.meeting(grid, &part).map(|(it, tile)| Member { tile, ..it });
+        let members = Vec::from_iter(members);
+        Self::of_members(grid, part, &members, self.born, self.written)
+    }
+
+    /// How many tiles it stands for.
+    pub fn count(&self) -> usize {
+        self.mosaic.as_ref().map_or(1, |it| it.count)
+    }
+
+    /// Those tiles.
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        match &self.mosaic {
+            Some(mosaic) => Either::Left(mosaic.members()),
+            None => Either::Right(once(Member { tile: self.tile.clone(), written: None })),
+        }
+    }
+
+    /// Those that have some of a `part` of its tile, each with what it has.
+    pub fn members_in(&self, grid: &Grid, part: Tile) -> Vec<(Member, Tile)> {
+        match &self.mosaic {
+            Some(mosaic) => mosaic.meeting(grid, &part).collect(),
+            None => self.members().zip([part]).collect(),
+        }
+    }
+
+    /// What it costs to go through its members, if it is a mosaic.
+    pub fn steps_to_open(&self) -> u64 {
+        self.mosaic.as_ref().map_or(0, |it| MEMBER_STEPS * it.count as u64)
+    }
+
+    /// Its memory, in entries of a map.
+    pub fn entries(&self) -> usize {
+        ENTRIES_PER_TILE + self.mosaic.as_ref().map_or(0, |it| it.entries())
+    }
+
+    /// Goes through the bytes of series that it refers to, each with a span of the array that holds
+    /// them. Members that follow each other in a series come as one.
+    pub fn visit_references(&self, grid: &Grid, mut visit: impl FnMut(&Reference, &Range<u64>)) {
+        let mut run: Option<(Reference, Range<u64>)> = None;
+        for Member { tile, .. } in self.members() {
+            let next = Reference::tile(grid, &tile);
+            let Reference { series, offsets: Range { start, end }, len, .. } = next;
+            match &mut run {
+                _ if len < end - start => visit(&next, &tile.span),
+                Some((run, span)) if (run.series, run.offsets.end) == (series, start) => {
+                    (run.offsets.end, run.len, *span) =
+                        (end, run.len + len, hull(span, &tile.span));
+                }
+                _ => {
+                    let last = run.replace((Reference::run(series, start, len), tile.span.clone()));
+                    last.iter().for_each(|(run, span)| visit(run, span));
+                }
+            }
+        }
+        run.iter().for_each(|(run, span)| visit(run, span));
     }
 
     pub fn as_run(&self) -> Option<Segment> {
@@ -52,18 +155,17 @@ impl TileSegment {
             Source::Hole => (SeriesId::ZEROS, 0),
         };
         let (&Self { len, born, written, .. }, start) = (self, self.tile.span.start);
-        (length(&self.tile.span) == len).then_some(Segment {
-            start,
-            series,
-            offset,
-            len,
-            born,
-            written,
-        })
+        let is_run = length(&self.tile.span) == len && self.mosaic.is_none();
+        is_run.then_some(Segment { start, series, offset, len, born, written })
     }
 
+    /// Compaction would rid a mosaic of its members if they are small, and else of its series.
     pub(super) fn weight(&self) -> u64 {
-        weight(&self.tile.span, self.len, self.born, self.written)
+        let pieces = self.mosaic.as_ref().map_or(1, |it| {
+            let has_small = self.len < SMALL_MEMBER_BYTES * it.count as u64;
+            if has_small { it.count as u64 } else { it.series.len() as u64 }
+        });
+        pieces * weight(&self.tile.span, self.len / pieces, self.born, self.written)
     }
 
     pub fn is_seen_by(&self, version: Version) -> bool {
@@ -71,18 +173,41 @@ impl TileSegment {
     }
 }
 
+/// For each size class, the tiles that start from where `first` says and before `end`, by start.
+fn by_class<F: Fn(u8) -> u64>(
+    tiles: &Leaves<TileSegment>,
+    first: F,
+    end: u64,
+) -> impl Iterator<Item = impl Iterator<Item = &TileSegment>> {
+    let class_from = |class| tiles.from((class, 0, Version(0))).next().map(|it| it.key().0);
+    std::iter::successors(class_from(0), move |class| class_from(class + 1)).map(move |class| {
+        let from = tiles.from((class, first(class), Version(0)));
+        from.take_while(move |it| it.key() < (class, end, Version(0)))
+    })
+}
+
 /// For each size class, the tiles that start at `from` or later and may reach into `bytes`, by start.
+/// Mosaics may start earlier, since their members may not.
 pub(super) fn near<'a>(
     tiles: &'a Leaves<TileSegment>,
     bytes: &Range<u64>,
     from: u64,
 ) -> impl Iterator<Item = impl Iterator<Item = &'a TileSegment> + use<'a>> + use<'a> {
     let Range { start, end } = *bytes;
-    let class_from = |class| tiles.from((class, 0, Version(0))).next().map(|it| it.key().0);
-    std::iter::successors(class_from(0), move |class| class_from(class + 1)).map(move |class| {
-        let first = (class, earliest_start(class, start).max(from), Version(0));
-        tiles.from(first).take_while(move |it| it.key() < (class, end, Version(0)))
-    })
+    let first = move |class: u8| match class.checked_sub(MOSAIC_CLASSES) {
+        Some(class) => earliest_start(class, start),
+        None => earliest_start(class, start).max(from),
+    };
+    by_class(tiles, first, end)
+}
+
+/// The tiles that start within `bytes`, by start.
+pub(super) fn starting_in(
+    tiles: &Leaves<TileSegment>,
+    bytes: Range<u64>,
+) -> impl Iterator<Item = &TileSegment> {
+    let classes = by_class(tiles, move |_| bytes.start, bytes.end);
+    classes.kmerge_by(|a, b| a.tile.span.start < b.tile.span.start)
 }
 
 /// See [`Tile::corners`].
@@ -112,12 +237,19 @@ pub(super) struct LiveTiles {
     /// By the three innermost axes. See [`Self::index_boxes`].
     #[serde(skip)]
     boxes: RegionIndex<Corners, 3>,
+    /// The sums of [`TileSegment::count`] and of [`TileSegment::entries`].
+    #[serde(skip)]
+    pub count: usize,
+    #[serde(skip)]
+    pub entries: usize,
 }
 
 impl LiveTiles {
     /// Builds what a snapshot leaves out.
     pub fn index_boxes(&mut self, grid: &Grid) {
-        for TileSegment { tile, .. } in self.all.iter() {
+        for segment @ TileSegment { tile, .. } in self.all.iter() {
+            self.count += segment.count();
+            self.entries += segment.entries();
             self.boxes.insert(grid.bounds(tile).into_iter(), tile.corners());
         }
     }
@@ -134,11 +266,16 @@ impl LiveTiles {
             self.boxes.insert(grid.bounds(&segment.tile).into_iter(), corners);
         }
         self.by_box.insert(InBox { place: (corners, segment.tile.span.end), key: segment.key() });
+        self.count += segment.count();
+        self.entries += segment.entries();
         self.all.insert(segment);
     }
 
     pub fn remove(&mut self, grid: &Grid, key: Key) {
-        let Some(TileSegment { tile, .. }) = self.all.remove(key) else { return };
+        let Some(segment) = self.all.remove(key) else { return };
+        self.count -= segment.count();
+        self.entries -= segment.entries();
+        let tile = segment.tile;
         self.by_box.remove((tile.corners(), tile.span.end));
         if self.of_box(tile.corners(), 0).next().is_none() {
             self.boxes.remove(grid.bounds(&tile).into_iter(), tile.corners());
@@ -163,7 +300,10 @@ impl LiveTiles {
         let boxes = self.boxes.candidates(bounds.iter().cloned(), budget);
         let boxes = boxes.filter(|&it| grid.may_meet(it, &bounds) && budget.try_spend(8));
         let firsts = boxes.filter_map(|it| self.of_box(it, span.start).next());
-        firsts.filter(|key| key.1 < span.end && key.0 > size_class(span)).take(most).count()
+        firsts
+            .filter(|key| key.1 < span.end && key.0 % MOSAIC_CLASSES > size_class(span))
+            .take(most)
+            .count()
     }
 
     /// Those that share a byte with `tile`, each with the part that it shares. Too few if the budget

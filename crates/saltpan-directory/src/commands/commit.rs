@@ -6,11 +6,11 @@ use saltpan_proto::directory::{ArrayWrite, Commit, SeenLength};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     ArrayId, Committed, Error, Grid, Piece, Result, Selection, Series, SeriesId, Source, Tile,
-    TxnId, Version,
+    TxnId, User, Version,
 };
 
 use crate::Directory;
-use crate::arrays::{Array, Edit, LiveMap, TileSegment};
+use crate::arrays::{Array, Edit, LiveMap, Mosaics, TileSegment};
 use crate::batches::SEVERAL_LENGTHS;
 use crate::budget::{PIECE_STEPS, StepBudget, TILE_STEPS, steps_to_list};
 use crate::commands::overlays::Layers;
@@ -18,6 +18,20 @@ use crate::outcomes::Attempt;
 use crate::rules::protection::{NewSeries, packer_of};
 use crate::rules::writes::by_array;
 use crate::series::malformed;
+
+/// Whom a record is for.
+pub(crate) struct Writers<'a> {
+    /// Ascending. The record names only the first.
+    pub txns: &'a [TxnId],
+    /// The record has only their shapes.
+    pub mosaics: Mosaics,
+}
+
+impl<'a> Writers<'a> {
+    pub fn alone(txn: &'a TxnId) -> Self {
+        Self { txns: std::slice::from_ref(txn), mosaics: Mosaics::new() }
+    }
+}
 
 impl Directory {
     pub(crate) fn commit(&mut self, commit: Commit, budget: &StepBudget) -> Result<Attempt> {
@@ -28,8 +42,20 @@ impl Directory {
             return Err(malformed("it is a part of a batch"));
         }
         budget.spend(steps_to_list(&commit.series))?;
-        let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
+        let mut new = self.protection().check_new_series(&[commit.txn], &commit.series)?;
         self.check_record(&commit, &mut new, budget)?;
+        let txn = commit.txn;
+        self.publish_record(commit, new, &Writers::alone(&txn), budget)
+    }
+
+    /// Maps a record whose writes have been checked, if there is room and its series are safe.
+    pub(crate) fn publish_record(
+        &mut self,
+        commit: Commit,
+        new: NewSeries,
+        Writers { txns, mosaics }: &Writers,
+        budget: &StepBudget,
+    ) -> Result<Attempt> {
         if commit.writes.iter().any(|write| !write.is_empty()) {
             self.check_lengths(&commit.lengths)?;
         }
@@ -41,10 +67,10 @@ impl Directory {
             }
             checked => budget.check().and(checked)?,
         }
-        if let Some(attempt) = self.find_unfit_series(&commit, &new) {
+        if let Some(attempt) = self.find_unfit_series(&commit, txns, &new) {
             return Ok(attempt);
         }
-        let overlaid = match self.choose_layers(&commit, budget)? {
+        let overlaid = match self.choose_layers(&commit, txns, budget)? {
             Layers::Overlaid(arrays) => arrays,
             Layers::AfterMerge(attempt) => return Ok(attempt),
         };
@@ -62,9 +88,10 @@ impl Directory {
         self.unmap(&cuts);
         let ids = self.list(commit.series, &new);
         for (id, writes) in by_array(on_top.into_iter()) {
-            self.write_overlay(id, &writes, overlaid[&id]);
+            self.write_overlay(id, &writes, mosaics, overlaid[&id]);
         }
-        let appended_at = in_maps.into_iter().filter_map(|write| self.write(write)).collect();
+        let appended_at =
+            in_maps.into_iter().filter_map(|write| self.write(write, mosaics)).collect();
         ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
         appends.for_each(|write| self.locks.mark_stale(write.array));
@@ -75,8 +102,13 @@ impl Directory {
     ///
     /// A pack's other bytes count as dead until their own records come, which may be never. So close
     /// to a quota each transaction brings its own extents, and is judged by those alone.
-    pub(crate) fn find_unfit_series(&self, commit: &Commit, new: &NewSeries) -> Option<Attempt> {
-        let Commit { txn, user, series, incarnations, .. } = commit;
+    pub(crate) fn find_unfit_series(
+        &self,
+        commit: &Commit,
+        txns: &[TxnId],
+        new: &NewSeries,
+    ) -> Option<Attempt> {
+        let Commit { user, series, incarnations, .. } = commit;
         let packs = || {
             series.iter().filter(|it| packer_of(it).is_some() && self.series.get(it.id).is_none())
         };
@@ -85,7 +117,7 @@ impl Directory {
         if bytes > 0 && payers.any(|uid| self.shares().check_quota(uid, 0, bytes).is_err()) {
             return Some(Attempt::Stale(Vec::new()));
         }
-        self.protection().unprotected(*txn, series, new, incarnations)
+        self.protection().unprotected(txns, series, new, incarnations)
     }
 
     /// Checks a record's writes against its user's rights, its locks and its `new` series.
@@ -123,6 +155,14 @@ impl Directory {
         Ok(())
     }
 
+    /// An array to which a user may commit now.
+    pub(crate) fn writable(&self, id: ArrayId, user: &User) -> Result<&Array> {
+        let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;
+        self.arrays.check_may_write(array, user)?;
+        self.check_not_overdrawn(array)?;
+        self.shares().check_may_overwrite(user, array).map(|()| array)
+    }
+
     fn check_writes(
         &self,
         commit: &Commit,
@@ -131,10 +171,7 @@ impl Directory {
         new: &mut NewSeries,
         budget: &StepBudget,
     ) -> Result<()> {
-        let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
-        self.arrays.check_may_write(array, &commit.user)?;
-        self.check_not_overdrawn(array)?;
-        self.shares().check_may_overwrite(&commit.user, array)?;
+        let array = self.writable(array, &commit.user)?;
         let (mut appended_rows, mut in_place) = (0u64, Vec::new());
         for write in writes {
             budget.spend(PIECE_STEPS + array.steps_to_open(&commit.user))?;
@@ -177,9 +214,7 @@ impl Directory {
         let grid = array.map.live.grid();
         let held = self.locks.held_at(txn, (array.id, &array.spec), tile.span.start, budget);
         budget.spend(TILE_STEPS)?;
-        let locked = held.and_then(|held| grid.tile_of(held, Source::Hole));
-        let inside = locked.and_then(|it| grid.restrict(tile, &grid.bounds(&it), &it.span));
-        if inside.is_some_and(|inside| grid.len(&inside) == grid.len(tile)) {
+        if held.is_some_and(|held| lies_within(grid, tile, held)) {
             return Ok(());
         }
         Err(not_locked(&self.arrays.name(array.id), &tile.span))
@@ -228,17 +263,14 @@ impl Directory {
     }
 
     /// Maps one write that has been checked, and [unmapped](Self::unmap). Returns its first row if it is an append.
-    pub(crate) fn write(&mut self, write: &ArrayWrite) -> Option<u64> {
+    pub(crate) fn write(&mut self, write: &ArrayWrite, mosaics: &Mosaics) -> Option<u64> {
         let (version, mut first_row) = (self.version, None);
         let mut edit = Edit::new(write.array, self.version, &mut self.series);
         self.arrays.update(write.array, |array| {
             first_row = write.appended_rows.map(|_| array.spec.rows());
             let base = first_row.map_or(0, |_| array.spec.bytes());
-            for Piece { bytes, source } in Piece::joined(write.pieces.clone()) {
-                let piece = Piece { bytes: base + bytes.start..base + bytes.end, source };
-                array.map.put(&mut edit, &piece, version);
-            }
-            write.tiles.iter().for_each(|tile| array.map.put_tile(&mut edit, tile, version));
+            let target = array.target.unwrap_or(array.id);
+            array.map.put_write(&mut edit, (write, base), (mosaics, target));
             if let Some(rows @ 1..) = write.appended_rows {
                 array.spec.shape[0] += rows;
                 array.last_append = version;
@@ -252,6 +284,15 @@ impl Directory {
         });
         first_row
     }
+}
+
+/// Whether a range has no steps, and every byte of a tile.
+pub(crate) fn lies_within(grid: &Grid, tile: &Tile, range: &Selection) -> bool {
+    grid.tile_of(range, Source::Hole).is_some_and(|whole| {
+        let inside = || grid.restrict(tile, &grid.bounds(&whole), &whole.span);
+        (&whole.span, whole.corners()) == (&tile.span, tile.corners())
+            || inside().is_some_and(|inside| grid.len(&inside) == grid.len(tile))
+    })
 }
 
 /// Checks that `tiles` share no byte with each other or with `runs`, which are disjoint.

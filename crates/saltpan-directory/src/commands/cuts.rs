@@ -187,6 +187,20 @@ impl Directory {
         (done, stop.unwrap_or(Split::Done { steps_to_unmap: steps }))
     }
 
+    /// Joining would undo the splits that a batch or a merge has made, and counts on.
+    pub(crate) fn may_join_tiles(&self, array: &Array) -> bool {
+        array.target.is_none()
+            && !array.has_overlay()
+            && !array.is_being_published()
+            && !self.batches.has_split(array.id)
+    }
+
+    pub(crate) fn join_tiles(&mut self, id: ArrayId) {
+        if self.arrays.get(id).is_some_and(|array| self.may_join_tiles(array)) {
+            self.arrays.update(id, Array::join_tiles);
+        }
+    }
+
     /// Retires all that lies under some writes, which must follow in the same command.
     pub(crate) fn unmap(&mut self, cuts: &Cuts) {
         for cut in cuts {

@@ -1,7 +1,7 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
 use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest};
-use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, check_ranges};
+use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, Version, check_ranges};
 
 use crate::Directory;
 use crate::arrays::{Array, LiveMap};
@@ -75,7 +75,7 @@ impl Directory {
 
     /// An update pins the entries that compaction would free, so at its end it is too late to wait for
     /// room. A writer that fragments an array faster than it is compacted waits at its begin instead.
-    fn needs_compaction_first(&self, asked: &LockRequest) -> bool {
+    pub(super) fn needs_compaction_first(&self, asked: &LockRequest) -> bool {
         let updates = asked
             .ranges
             .iter()
@@ -124,7 +124,7 @@ impl Directory {
                 Ok((request, None)) if is_momentary => {
                     self.locks.momentary = Some(Request { granted: Some(self.version), ..request });
                 }
-                Ok((request, blocker)) => self.locks.place(request, blocker, self.version),
+                Ok((request, blocker)) => self.add_request(request, blocker),
                 Err(_) if budget.wants_more() => return Ok(Applied::OverBudget),
                 Err(error) => {
                     self.refuse(txn, error.clone());
@@ -135,20 +135,43 @@ impl Directory {
         Ok(self.locks.get(txn).and_then(|it| it.granted).map_or(Applied::Queued, Applied::Granted))
     }
 
+    /// One entry may make many requests, so tickets may run ahead of versions.
+    pub(super) fn next_ticket(&self) -> Ticket {
+        self.version.max(Version(self.last_ticket.0 + 1))
+    }
+
+    pub(super) fn add_request(&mut self, request: Request, blocker: Option<Ticket>) {
+        self.last_ticket = request.ticket;
+        self.locks.place(request, blocker, self.version);
+    }
+
     fn admit(&self, asked: LockRequest, budget: &StepBudget) -> Result<Placement> {
+        self.check_may_lock(&asked)?;
+        let claims = self.claims(&asked, budget)?;
+        let request = Request::new(self.next_ticket(), asked, claims);
+        let blocker = self.find_place(&request, budget)?;
+        Ok((request, blocker))
+    }
+
+    pub(super) fn check_may_lock(&self, asked: &LockRequest) -> Result<()> {
         let node = asked.txn.node;
         if self.membership().turns_writer_away(node, || asked.despite_drain) {
             return Err(Error::Unavailable(format!(
                 "node {node} is being drained and takes no new writes; use another node"
             )));
         }
-        asked.batch.map(|batch| self.batches.open_for(batch, &asked.user)).transpose()?;
-        let claims = self.claims(&asked, budget)?;
-        let request = Request::new(self.version, asked, claims);
-        self.check_room_for(&request)?;
-        self.check_deadlock(&request, budget)?;
-        let blocker = self.locks.find_blocker(&request, budget)?;
-        Ok((request, blocker))
+        asked.batch.map_or(Ok(()), |batch| self.batches.open_for(batch, &asked.user).map(drop))
+    }
+
+    /// The request that a new one must wait for, if any.
+    pub(super) fn find_place(
+        &self,
+        request: &Request,
+        budget: &StepBudget,
+    ) -> Result<Option<Ticket>> {
+        self.check_room_for(request)?;
+        self.check_deadlock(request, budget)?;
+        self.locks.find_blocker(request, budget)
     }
 
     fn check_room_for(&self, request: &Request) -> Result<()> {
@@ -179,7 +202,7 @@ impl Directory {
 
     /// Checks every range at the newest version, and resolves those that take a lock. A part's `read`
     /// ranges are left to its begin, which has them at the batch's version.
-    fn claims(&self, asked: &LockRequest, budget: &StepBudget) -> Result<Vec<Claim>> {
+    pub(super) fn claims(&self, asked: &LockRequest, budget: &StepBudget) -> Result<Vec<Claim>> {
         check_ranges(asked.ranges.iter())?;
         let mut claims: Vec<Claim> = Vec::new();
         for range in &asked.ranges {

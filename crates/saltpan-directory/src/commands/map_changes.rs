@@ -10,7 +10,7 @@ use saltpan_proto::share::Limit;
 use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User, Version};
 
 use crate::Directory;
-use crate::arrays::Array;
+use crate::arrays::{Array, Mosaics};
 use crate::budget::{MERGE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
 use crate::footprint::weight_of;
 use crate::rules::permissions::check_builder;
@@ -100,7 +100,7 @@ impl Directory {
                 in_place(target.id, pieces.filter(|it| it.source != Source::Hole).collect());
             let tiles = map.all_tiles(epoch.from, bytes.clone(), budget);
             let tiles = tiles.take_while(|_| budget.try_spend(TILE_STEPS));
-            tiles.flat_map(|it| grid.clip(it, bytes)).for_each(|it| write.push_tile(grid, it));
+            tiles.flat_map(|it| grid.clip(&it, bytes)).for_each(|it| write.push_tile(grid, it));
             write.pieces.sort_unstable_by_key(|piece| piece.bytes.start);
             write
         });
@@ -146,7 +146,7 @@ impl Directory {
             // It is too late to fail, so the count has a bound of its own.
             let bound = StepBudget::of_steps(MERGE_STEPS);
             let hidden = under_writes(&target.map.live, &[&on_top], &bound);
-            self.write_overlay(on_top.array, &[&on_top], hidden.bytes);
+            self.write_overlay(on_top.array, &[&on_top], &Mosaics::new(), hidden.bytes);
         }
         Ok(())
     }
@@ -167,7 +167,7 @@ impl Directory {
             cuts.ok_or_else(|| Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))?;
         self.check_deferred(user)?;
         self.unmap(&cuts);
-        writes.iter().for_each(|write| _ = self.write(write));
+        writes.iter().for_each(|write| _ = self.write(write, &Mosaics::new()));
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::{ArrayId, Grid, Piece, Result, SeriesId, Source, Tile, TxnId};
 
 use crate::Directory;
-use crate::arrays::{Array, Edit, Split};
+use crate::arrays::{Array, Edit, Mosaics, Split};
 use crate::budget::{MERGE_STEPS, PUBLISHING, StepBudget};
 use crate::commands::cuts::LayerOf;
 use crate::index::spans::length;
@@ -28,6 +28,7 @@ const MANY_CUTS: usize = 16;
 const MAX_WRITE_ENTRIES: u64 = 256;
 /// One log entry may have to move them all.
 const MAX_OVERLAY_ENTRIES: usize = 48 << 10;
+const MAX_OVERLAY_TILES: usize = 256 << 10;
 
 /// Where a commit's writes go.
 pub(crate) enum Layers {
@@ -46,10 +47,15 @@ enum Layer {
 }
 
 impl Directory {
-    pub(crate) fn choose_layers(&mut self, commit: &Commit, budget: &StepBudget) -> Result<Layers> {
+    pub(crate) fn choose_layers(
+        &mut self,
+        commit: &Commit,
+        txns: &[TxnId],
+        budget: &StepBudget,
+    ) -> Result<Layers> {
         let (mut overlaid, mut has_tried_merge) = (BTreeMap::new(), false);
         for (id, writes) in by_array(commit.writes.iter().filter(|it| it.appended_rows.is_none())) {
-            match self.choose_layer(commit.txn, self.arrays.existing(id)?, &writes, budget)? {
+            match self.choose_layer(txns, self.arrays.existing(id)?, &writes, budget)? {
                 Layer::Overlay(hidden_bytes) => drop(overlaid.insert(id, hidden_bytes)),
                 Layer::MergedMap if !has_tried_merge => match self.merge_overlay(id) {
                     Attempt::Crowded => has_tried_merge = true,
@@ -63,7 +69,7 @@ impl Directory {
 
     fn choose_layer(
         &self,
-        txn: TxnId,
+        txns: &[TxnId],
         array: &Array,
         writes: &[&ArrayWrite],
         budget: &StepBudget,
@@ -75,7 +81,7 @@ impl Directory {
         let runs = writes.iter().flat_map(|write| &write.pieces).cloned();
         if array.has_overlay() && is_large {
             // The others would start a new overlay before it came again.
-            let is_futile = self.has_other_writers(txn, array, budget);
+            let is_futile = self.has_other_writers(txns, array, budget);
             return Ok(if is_futile { Layer::Map } else { Layer::MergedMap });
         } else if !array.has_overlay() && (is_large || tiles.len() + below.tiles().len() == 0) {
             return Ok(Layer::Map);
@@ -89,10 +95,14 @@ impl Directory {
             (true, below.grid().len(&boxes[0]))
         } else {
             let under = Vec::from_iter(boxes.iter().map(|it| below.under(it, budget)));
-            let cuts: usize = under.iter().map(|it| it.cut).sum();
-            (cuts >= MANY_CUTS * boxes.len().max(1), under.iter().map(|it| it.bytes).sum())
+            let many = MANY_CUTS * boxes.len().max(1);
+            let mut cuts: usize = under.iter().map(|it| it.cut).sum();
+            for it in &boxes {
+                cuts += below.count_cut_members(it, many.saturating_sub(cuts), budget);
+            }
+            (cuts >= many, under.iter().map(|it| it.bytes).sum())
         };
-        let overlays = is_crossing && self.may_overlay(txn, array, budget);
+        let overlays = is_crossing && self.may_overlay(txns, array, budget);
         budget.check()?;
         Ok(if cuts_overlay || (is_crossing && !overlays && array.has_overlay()) {
             Layer::MergedMap
@@ -105,27 +115,35 @@ impl Directory {
 
     /// The last writer of a sweep may not, so that the next sweep reads a single layer. Nor may one that
     /// might replace lost bytes, since those would go on being reported.
-    fn may_overlay(&self, txn: TxnId, array: &Array, budget: &StepBudget) -> bool {
+    fn may_overlay(&self, txns: &[TxnId], array: &Array, budget: &StepBudget) -> bool {
         let is_waiting = |&txn| self.outcomes.state(txn) == TxnState::Undecided;
         array.overlay.live.entries() < MAX_OVERLAY_ENTRIES
+            && array.overlay.live.tile_count() < MAX_OVERLAY_TILES
             && !self.series.health().unreadable.contains_key(&array.id)
-            && self.has_other_writers(txn, array, budget)
+            && self.has_other_writers(txns, array, budget)
             && !self.batches.stages_for(array.id)
             && !self.merge_waiters.get(&array.id).is_some_and(is_waiting)
     }
 
-    fn has_other_writers(&self, txn: TxnId, array: &Array, budget: &StepBudget) -> bool {
+    fn has_other_writers(&self, txns: &[TxnId], array: &Array, budget: &StepBudget) -> bool {
         let others = self.locks.all().take_while(|_| budget.try_spend(1));
-        let mut others = others.filter(|it| it.granted.is_some() && it.asked.txn != txn);
-        others.any(|it| it.claims.iter().any(|claim| claim.array == array.id))
+        let mut others =
+            others.filter(|it| it.granted.is_some() && txns.binary_search(&it.asked.txn).is_err());
+        others.any(|it| it.claims.iter().any(|claim| claim.is_on(array.id)))
     }
 
     /// Maps writes that have been checked in their array's overlay, of which they must touch nothing.
-    pub(crate) fn write_overlay(&mut self, id: ArrayId, writes: &[&ArrayWrite], hidden_bytes: u64) {
+    pub(crate) fn write_overlay(
+        &mut self,
+        id: ArrayId,
+        writes: &[&ArrayWrite],
+        mosaics: &Mosaics,
+        hidden_bytes: u64,
+    ) {
         let mut edit = Edit::new(id, self.version, &mut self.series);
         self.arrays.update(id, |array| {
             let writes = writes.iter().map(|write| holes_on_top(write, array));
-            array.put_on_top(&mut edit, &Vec::from_iter(writes), hidden_bytes);
+            array.put_on_top(&mut edit, &Vec::from_iter(writes), mosaics, hidden_bytes);
         });
     }
 

@@ -11,21 +11,31 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use saltpan_proto::directory::{Applied, Revised};
-use saltpan_proto::{ArrayId, Committed, Error, Piece, Reason, Result, Tile, TxnId, User};
+use saltpan_proto::{ArrayId, Committed, Error, Grid, Piece, Reason, Result, Tile, TxnId, User};
 
 use crate::Directory;
-use crate::arrays::{Array, Edit, Split};
+use crate::arrays::{Array, Edit, Mosaic, Split, TileSegment};
 use crate::batches::{Outline, Phase, Staging};
 use crate::budget::{PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
 use crate::commands::revisions::Checked;
 use crate::outcomes::Attempt;
 use crate::rules::writes::{outline, steps_to_outline};
-use crate::series::Reference;
+use crate::series::{Reference, SeriesTable};
 
 /// To take a piece out of a staging array, and to collect it there later.
 const MOVE_STEPS: u64 = PIECE_STEPS + 2 * RETIRE_STEPS;
 /// An outline that takes no more than this is made at once, whatever is left of the budget.
 const SMALL_OUTLINE_STEPS: u64 = 64 << 10;
+
+/// About what it costs to count the bytes of series that an entry refers to.
+fn steps_to_count(entry: &TileSegment, grid: &Grid, series: &SeriesTable) -> u64 {
+    let of_mosaic = |it: &Mosaic| {
+        it.series.iter().map(|&id| series.steps_to_count(&Reference::run(id, 0, u64::MAX))).sum()
+    };
+    let steps = entry.mosaic.as_deref().map(of_mosaic);
+    steps.unwrap_or_else(|| series.steps_to_count(&Reference::tile(grid, &entry.tile)))
+        + 3 * entry.steps_to_open()
+}
 
 impl Directory {
     /// The users who have batches that only [`Maintenance::FinishBatches`] will get on with.
@@ -188,11 +198,11 @@ impl Directory {
         for staging in stagings.iter().filter(|_| revision.has_edits()) {
             let staged = &self.arrays.existing(staging.id)?.map.live;
             let (target, grid) = (&self.arrays.existing(staging.target)?.map.live, staged.grid());
-            let runs = staged.within(0..u64::MAX).map(|it| grid.tile_of_run(&it.piece()));
-            for tile in runs.chain(staged.tiles().iter().map(|it| it.tile.clone())) {
-                let under = (!staging.appends).then(|| target.under(&tile, budget));
+            let runs = staged.within(0..u64::MAX).map(|it| TileSegment::of_run(grid, &it));
+            for entry in runs.chain(staged.tiles().iter().cloned()) {
+                let under = (!staging.appends).then(|| target.under(&entry.tile, budget));
                 let replaced = under.map_or(0, |it| it.covered + it.cut) as u64;
-                let counting = self.series.steps_to_count(&Reference::tile(grid, &tile));
+                let counting = steps_to_count(&entry, grid, &self.series);
                 budget.spend(MOVE_STEPS + 4 * TILE_STEPS + counting + replaced * RETIRE_STEPS)?;
             }
         }
@@ -364,17 +374,21 @@ impl Directory {
             while (tiles.is_empty() || !budget.is_spent())
                 && let Some(tile) = array.map.pop_tile(&mut edit, budget)
             {
-                let reference = Reference::tile(array.map.live.grid(), &tile);
-                budget.try_spend(4 * TILE_STEPS + edit.series.steps_to_count(&reference));
+                let counting = steps_to_count(&tile, array.map.live.grid(), edit.series);
+                budget.try_spend(4 * TILE_STEPS + counting);
                 tiles.push(tile);
             }
         });
-        self.forget_gone_uses(staging, tiles.iter().map(|it| it.source));
+        let lent = tiles.iter().filter(|_| staging.is_lent);
+        self.forget_gone_uses(
+            staging,
+            lent.flat_map(TileSegment::members).map(|it| it.tile.source),
+        );
         let mut edit = Edit::new(staging.target, self.version, &mut self.series);
         self.arrays.update(staging.target, |array| {
-            for mut tile in tiles {
+            for TileSegment { mut tile, mosaic, .. } in tiles {
                 tile.source = array.source_in_map(tile.source);
-                array.map.put_tile(&mut edit, &tile, version);
+                array.map.put_tile(&mut edit, (&tile, mosaic.map(Mosaic::written_anew)), version);
             }
         });
         self.arrays.get(staging.id).is_none_or(|staged| staged.map.live.tiles().len() == 0)

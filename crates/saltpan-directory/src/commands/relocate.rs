@@ -78,7 +78,7 @@ impl Directory {
             return Ok(Attempt::Busy);
         }
         let read_at = array.last_shown_by(read_at);
-        let mut new = self.protection().check_new_series(txn, &series)?;
+        let mut new = self.protection().check_new_series(&[txn], &series)?;
         new.check_pieces(&pieces, array.spec.bytes(), array)?;
         new.check_tiles(&tiles, array, budget)?;
         array.map.charge_for_remap(&pieces, budget)?;
@@ -87,7 +87,8 @@ impl Directory {
         if read_at >= self.version {
             return Err(malformed("it read a version that does not exist"));
         }
-        if let Some(unprotected) = self.protection().unprotected(txn, &series, &new, &incarnations)
+        if let Some(unprotected) =
+            self.protection().unprotected(&[txn], &series, &new, &incarnations)
         {
             return Ok(unprotected);
         }

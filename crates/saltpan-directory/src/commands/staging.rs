@@ -7,9 +7,10 @@ use saltpan_proto::directory::{Applied, ArrayWrite, Commit, LockOwner, NodeState
 use saltpan_proto::{Access, ArrayId, Error, Reason, Result, Source, TxnId, User, Version};
 
 use crate::Directory;
-use crate::arrays::Array;
+use crate::arrays::{Array, Mosaics};
 use crate::batches::{Batch, Staging};
 use crate::budget::{StepBudget, TILE_STEPS, steps_to_list};
+use crate::commands::commit::Writers;
 use crate::commands::overlays::{entries_on_top, holes_on_top};
 use crate::footprint::{weight_of, weight_of_array};
 use crate::outcomes::{Attempt, TxnState};
@@ -84,7 +85,7 @@ impl Directory {
     }
 
     fn stage_record(&mut self, stage: Stage, budget: &StepBudget) -> Result<Attempt> {
-        let Stage { commit, batch: id, number, continues_append } = stage;
+        let Stage { ref commit, batch: id, number, .. } = stage;
         let is_part = id != commit.txn;
         let records = self.batches.get(id).map_or(0, |batch| batch.records);
         if is_part {
@@ -94,25 +95,39 @@ impl Directory {
         } else if number > records {
             return Err(malformed("an earlier record of its transaction is missing"));
         }
-        // A range that was only locked needs no staging array.
-        let changes =
-            || commit.writes.iter().filter(|it| it.appended_rows.is_some() || !it.is_empty());
-        if let Some(array) = changes().map(|it| it.array).find(|&id| self.arrays.has_overlay(id)) {
-            match self.merge_to_stage(commit.txn, array) {
-                Attempt::Crowded => {}
-                attempt => return Ok(attempt),
-            }
+        if let Some(attempt) = self.merge_before_staging(commit) {
+            return Ok(attempt);
         }
         budget.spend(steps_to_list(&commit.series))?;
-        let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
-        self.allow_own_series(&commit, &mut new);
-        self.check_record(&commit, &mut new, budget)?;
-        let writes = changes().map(|write| self.redirect(id, write, budget));
+        let txn = commit.txn;
+        let mut new = self.protection().check_new_series(&[txn], &commit.series)?;
+        self.allow_own_series(commit, &mut new);
+        self.check_record(commit, &mut new, budget)?;
+        self.stage_checked(stage, new, &Writers::alone(&txn), budget)
+    }
+
+    /// What to answer if a record must wait for an overlay to be merged.
+    pub(crate) fn merge_before_staging(&mut self, commit: &Commit) -> Option<Attempt> {
+        let array = changes(commit).map(|it| it.array).find(|&id| self.arrays.has_overlay(id))?;
+        Some(self.merge_to_stage(commit.txn, array)).filter(|it| !matches!(it, Attempt::Crowded))
+    }
+
+    /// Stages a record whose writes have been checked, if there is room and its series are safe.
+    pub(crate) fn stage_checked(
+        &mut self,
+        stage: Stage,
+        new: NewSeries,
+        Writers { txns, mosaics }: &Writers,
+        budget: &StepBudget,
+    ) -> Result<Attempt> {
+        let Stage { commit, batch: id, continues_append, .. } = stage;
+        let writes = changes(&commit).map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;
-        let claims =
-            is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
+        let parts = txns.iter().filter(|&&txn| txn != id);
+        let parts = parts.map(|&txn| Ok((txn, self.locks.claims_to_stage(txn, id, budget)?)));
+        let parts = parts.collect::<Result<Vec<_>>>()?;
         let memory_bytes = self.check_stagings(id, &commit, &writes)?;
-        if let Some(attempt) = self.find_unfit_series(&commit, &new) {
+        if let Some(attempt) = self.find_unfit_series(&commit, txns, &new) {
             return Ok(attempt);
         }
         // Their entries may be split from here on, even if the record is not staged.
@@ -137,12 +152,15 @@ impl Directory {
             lengths.into_iter().for_each(|seen| batch.depend_on(seen));
         }
         let ids = self.list(series, &new);
-        let appended_at = self.write_staged(id, &user, writes, continues_append);
+        let appended_at = self.write_staged(id, &user, (writes, mosaics), continues_append);
         ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
-        let Some((claims, batch)) = claims.zip(self.batches.get(id)) else {
+        let Some(owner) = self.batches.get(id).map(|it| it.owner).filter(|_| !parts.is_empty())
+        else {
             return Ok(Attempt::Staged);
         };
-        self.locks.hand_to_batch(txn, (id, batch.owner), claims);
+        for (txn, claims) in parts {
+            self.locks.hand_to_batch(txn, (id, owner), claims);
+        }
         Ok(Attempt::Published(appended_at))
     }
 
@@ -248,7 +266,7 @@ impl Directory {
         &mut self,
         id: TxnId,
         user: &User,
-        writes: Vec<StagedWrite>,
+        (writes, mosaics): (Vec<StagedWrite>, &Mosaics),
         continues_append: bool,
     ) -> Vec<u64> {
         let (mut appended_at, mut growth, mut replaced_bytes) = (Vec::new(), BTreeMap::new(), 0);
@@ -275,7 +293,7 @@ impl Directory {
                 self.arrays
                     .update(*staging, |it| it.spec.shape[0] = it.spec.rows().saturating_sub(rows));
             }
-            appended_at.extend(self.write(write));
+            appended_at.extend(self.write(write, mosaics));
             *growth.entry(*staging).or_insert(0) +=
                 staged.added_bytes - i128::from(staged.replaced_bytes);
         }
@@ -290,6 +308,11 @@ impl Directory {
         }
         appended_at
     }
+}
+
+/// A range that was only locked needs no staging array.
+fn changes(commit: &Commit) -> impl Iterator<Item = &ArrayWrite> {
+    commit.writes.iter().filter(|it| it.appended_rows.is_some() || !it.is_empty())
 }
 
 /// An empty staging array, which the batch's user pays for.

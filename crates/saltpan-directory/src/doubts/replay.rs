@@ -77,6 +77,9 @@ impl Replay {
         }
         let (directory, own) = (&mut self.directory, transaction_of(&command));
         let mut transactions = BTreeSet::from_iter(directory.batches.being_published().chain(own));
+        if let Command::JointCommit(joint) = &command {
+            transactions.extend(&joint.txns);
+        }
         transactions.retain(|&txn| directory.outcomes.state(txn) != TxnState::Committed);
         let (other, tree) = (other_in(directory, &command), directory.arrays.tree.clone());
         directory.arrays.touched = Some(BTreeSet::new());
@@ -258,6 +261,7 @@ fn transaction_of(command: &Command) -> Option<TxnId> {
         Command::Commit(commit)
         | Command::LockAndCommit { commit, .. }
         | Command::CommitRevised { commit, .. } => Some(commit.txn),
+        Command::JointCommit(joint) => joint.txns.first().copied(),
         Command::Stage(stage) => Some(stage.commit.txn),
         Command::Catalog { txn, .. }
         | Command::Publish { txn }

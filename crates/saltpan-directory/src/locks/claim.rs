@@ -2,6 +2,7 @@
 
 use std::iter::once;
 use std::ops::Range;
+use std::sync::Arc;
 
 use saltpan_proto::{
     ArrayId, ArraySpec, Axis, Error, Grid, Index, MAX_WRITE_RUNS, Result, Selection, Source,
@@ -52,10 +53,15 @@ fn extended_gcd(a: i64, b: i64) -> (i64, i64) {
     last
 }
 
+/// Arrays that had one shape when they were locked, ascending.
+pub(crate) type Bundle = Arc<[ArrayId]>;
+
 /// Bytes of an array that a transaction holds or waits for. Never empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub array: ArrayId,
+    /// Present if it has the same bytes of several arrays, of which `array` is the first.
+    pub(super) bundle: Option<Bundle>,
     pub selection: Selection,
     /// Two ranges share a byte if they meet on every axis, which is far quicker to find out than
     /// by walking their runs.
@@ -82,7 +88,20 @@ impl Claim {
             let (first, count, step) = wanted.resolve(axis, length)?;
             axes.push(Positions { first, last: first + (count - 1) * step, step });
         }
-        Ok(Some(Self { array, selection, axes }))
+        Ok(Some(Self { array, bundle: None, selection, axes }))
+    }
+
+    /// Extends it to a bundle that starts with its array.
+    pub fn on(self, bundle: &Bundle) -> Self {
+        Self { bundle: (bundle.len() > 1).then(|| bundle.clone()), ..self }
+    }
+
+    pub fn arrays(&self) -> &[ArrayId] {
+        self.bundle.as_deref().unwrap_or(std::slice::from_ref(&self.array))
+    }
+
+    pub fn is_on(&self, array: ArrayId) -> bool {
+        self.arrays().binary_search(&array).is_ok()
     }
 
     /// The spans under which it is indexed.
@@ -100,17 +119,18 @@ impl Claim {
                 .all(|(a, b)| budget.try_spend(STRIDED_AXIS_STEPS) && a.meets(*b))
     }
 
-    /// Whether it plainly has every byte of `other`, which is of the same array. May say no wrongly.
+    /// Whether it plainly has every byte of `other`, with which it shares an array. May say no wrongly.
     pub(super) fn covers(&self, other: &Self) -> bool {
         let covers = |(a, b): (&Positions, &Positions)| {
             a == b || (a.step == 1 && a.first <= b.first && b.last <= a.last)
         };
         self.axes.iter().zip(&other.axes).all(covers)
+            && other.arrays().iter().all(|&it| self.is_on(it))
     }
 
     /// About its share of a voter's memory, with its entries in the index.
     pub(super) fn weight_bytes(&self) -> u64 {
-        256 + 40 * self.axes.len() as u64
+        256 + 40 * self.axes.len() as u64 + 16 * (self.arrays().len() as u64 - 1)
     }
 }
 

@@ -27,7 +27,7 @@ impl Locks {
     ) -> impl Iterator<Item = &'a Request> {
         let claims = request.claims.iter().take_while(|_| !budget.is_spent());
         claims.flat_map(move |claim| {
-            let near = index.candidates(claim.array, claim.keys(), budget);
+            let near = index.candidates(claim.arrays(), claim.keys(), budget);
             near.filter(move |&(ticket, _)| wanted(ticket)).filter_map(move |(ticket, place)| {
                 let other = self.requests.get(&ticket).filter(|it| !it.is_staged_for(request))?;
                 other.claims.get(place as usize)?.overlaps(claim, budget).then_some(&**other)
@@ -45,7 +45,7 @@ impl Locks {
 
     /// Whether anyone holds a lock on a byte of `claim`. Says yes if the budget runs out.
     pub fn is_held(&self, claim: &Claim, budget: &StepBudget) -> bool {
-        let mut near = self.held.candidates(claim.array, claim.keys(), budget);
+        let mut near = self.held.candidates(claim.arrays(), claim.keys(), budget);
         near.any(|(ticket, place)| {
             let other = self.by_ticket(ticket).and_then(|it| it.claims.get(place as usize));
             other.is_some_and(|other| other.overlaps(claim, budget))
@@ -157,7 +157,7 @@ impl Locks {
 
     /// Whether one claim that has passed to `batch` covers this one. Says no if the budget runs out.
     pub fn is_held_by_batch(&self, claim: &Claim, batch: TxnId, budget: &StepBudget) -> bool {
-        self.held.candidates(claim.array, claim.keys(), budget).any(|(ticket, place)| {
+        self.held.candidates(claim.arrays(), claim.keys(), budget).any(|(ticket, place)| {
             let staged = self.by_ticket(ticket).filter(|it| it.is_staged && it.asked.txn == batch);
             staged.and_then(|it| it.claims.get(place as usize)).is_some_and(|it| it.covers(claim))
         })
@@ -190,12 +190,12 @@ impl Locks {
     ) -> Option<&Selection> {
         let request = self.get(txn).filter(|request| request.granted.is_some())?;
         let has_it = |place: u32| {
-            let claim = request.claims.get(place as usize).filter(|claim| claim.array == array)?;
+            let claim = request.claims.get(place as usize).filter(|claim| claim.is_on(array))?;
             Some(&claim.selection).filter(|selection| selection.touches(offset..offset + 1))
         };
         // Most transactions have few ranges, however many others hold locks nearby.
         (0..16).find_map(has_it).or_else(|| {
-            let near = self.held.candidates(array, keys_of_byte(spec, offset), budget);
+            let near = self.held.candidates(&[array], keys_of_byte(spec, offset), budget);
             near.filter(|&(ticket, _)| ticket == request.ticket).find_map(|(_, at)| has_it(at))
         })
     }

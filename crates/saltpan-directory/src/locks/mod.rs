@@ -16,12 +16,12 @@ use saltpan_proto::directory::{LockOwner, LockRequest};
 use saltpan_proto::{ArrayId, Incarnation, NodeId, TxnId, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
-pub(crate) use self::claim::Claim;
+pub(crate) use self::claim::{Bundle, Claim};
 use self::index::ClaimIndex;
 pub(crate) use self::index::first_overlap;
 use crate::index::sets::set_member;
 
-/// A request's place in the queue: the version that logged it.
+/// A request's place in the queue. It is no less than the version that logged it.
 pub(crate) type Ticket = Version;
 /// A thread of a node. A node's requests all go when its incarnation ends.
 type Owner = (NodeId, u64);
@@ -175,6 +175,14 @@ impl Locks {
     pub fn get(&self, txn: TxnId) -> Option<&Request> {
         let momentary = self.momentary.as_ref().filter(|request| request.asked.txn == txn);
         momentary.or_else(|| self.by_ticket(*self.lookup.tickets.get(&txn)?))
+    }
+
+    /// Ascending arrays as one bundle, or each by itself if some are in too many already.
+    pub fn bundle(&self, arrays: Bundle) -> Vec<Bundle> {
+        match self.held.has_room_for(&arrays) {
+            true => vec![arrays],
+            false => arrays.iter().map(|&array| [array].into()).collect(),
+        }
     }
 
     pub fn by_ticket(&self, ticket: Ticket) -> Option<&Request> {

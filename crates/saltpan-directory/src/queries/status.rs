@@ -64,17 +64,20 @@ impl Directory {
     pub(crate) fn lock_page(&self, (ticket, place): LockCursor) -> LockPage {
         let mut claims = self.locks.all_from(ticket).flat_map(|request| {
             let first = if request.ticket == ticket { place } else { 0 };
-            let claims = request.claims.iter().skip(first as usize);
+            let claims = request.claims.iter();
+            let claims = claims.flat_map(|it| it.arrays().iter().map(move |&array| (array, it)));
+            let claims = claims.skip(first as usize);
             (first..u32::MAX).zip(claims).map(move |(place, claim)| (request, place, claim))
         });
-        let locks = claims.by_ref().take(MAX_LISTED).map(|(request, _, claim)| LockStatus {
-            txn: request.asked.txn,
-            uid: request.asked.user.uid,
-            pid: request.asked.owner.pid,
-            array: self.arrays.name(claim.array),
-            bytes: claim.selection.span(),
-            held: request.granted.is_some(),
-        });
+        let locks =
+            claims.by_ref().take(MAX_LISTED).map(|(request, _, (array, claim))| LockStatus {
+                txn: request.asked.txn,
+                uid: request.asked.user.uid,
+                pid: request.asked.owner.pid,
+                array: self.arrays.name(array),
+                bytes: claim.selection.span(),
+                held: request.granted.is_some(),
+            });
         let locks = locks.collect();
         LockPage { locks, next: claims.next().map(|(request, place, _)| (request.ticket, place)) }
     }

@@ -83,7 +83,7 @@ impl Bloat<'_> {
         let runs = live.within(window.clone()).take_while(|_| budget.try_spend(4));
         let runs = runs
             .map(|it| (Some(it.series), it.len, it.born, it.written, it.len >= WINDOW_BYTES / 4));
-        let tiles = live.tiles_within(window, budget).into_iter();
+        let tiles = live.members_within(window, budget).into_iter();
         let tiles = tiles.take_while(|_| budget.try_spend(TILE_STEPS)).map(|(it, part)| {
             (part.source.series(), live.grid().len(&part), it.born, it.written, false)
         });

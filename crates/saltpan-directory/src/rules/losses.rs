@@ -287,7 +287,7 @@ impl<'a> Losses<'a> {
             for tile in map.all_tiles(version, span.clone(), budget) {
                 let is_damaged = |id| self.series.health().damaged.contains(&id);
                 if tile.source.series().is_some_and(is_damaged) && budget.try_spend(TILE_STEPS) {
-                    let tile = grid.clip(tile, span);
+                    let tile = grid.clip(&tile, span);
                     let lost =
                         tile.iter().flat_map(|it| self.unreadable_in_tile(grid, it, &reachable));
                     tiles.extend(lost.take_while(|_| budget.try_spend(8)));

@@ -50,7 +50,8 @@ impl NewSeries {
         Ok(())
     }
 
-    fn check_source(&mut self, source: Source, len: u64, array: &Array) -> Result<()> {
+    /// Checks that `len` bytes from `source` on lie inside a new series.
+    pub fn check_source(&mut self, source: Source, len: u64, array: &Array) -> Result<()> {
         if let Source::Series { id, offset } = source {
             let end = offset.saturating_add(len);
             match self.0.get_mut(&id) {
@@ -94,16 +95,18 @@ pub(crate) fn packer_of(series: &Series) -> Option<TxnId> {
 }
 
 impl Protection<'_> {
-    pub fn check_new_series(self, txn: TxnId, all: &[Series]) -> Result<NewSeries> {
+    /// The `txns` ascend, and are of one incarnation.
+    pub fn check_new_series(self, txns: &[TxnId], all: &[Series]) -> Result<NewSeries> {
         let mut new = BTreeMap::new();
         for series in all {
             check_shape(series)?;
             // A shard that anyone else placed may have been called garbage already.
             let is_beside =
-                |job: &TxnId| (job.node, job.incarnation) == (txn.node, txn.incarnation);
+                |job: &TxnId| (job.node, job.incarnation) == (txns[0].node, txns[0].incarnation);
             let packer = packer_of(series).filter(is_beside);
             let mut holders = series.sets().iter().flat_map(|set| &set.holders).flatten();
-            if holders.any(|holder| holder.placed_by != packer.unwrap_or(txn)) {
+            let placers = if packer.is_some() { packer.as_slice() } else { txns };
+            if holders.any(|holder| placers.binary_search(&holder.placed_by).is_err()) {
                 return Err(malformed("a shard was placed by another transaction"));
             }
             let is_repeated = new.insert(series.id, (series.bytes(), true, 0)).is_some();
@@ -141,7 +144,7 @@ impl Protection<'_> {
     /// they only need more holders, as when the pool has grown since they were placed, or a pack is unusable.
     pub fn unprotected(
         self,
-        txn: TxnId,
+        txns: &[TxnId],
         all: &[Series],
         new: &NewSeries,
         incarnations: &[(NodeId, Incarnation)],
@@ -149,7 +152,7 @@ impl Protection<'_> {
         let descriptor = |id: ExtentId| {
             all.iter().find(|series| series.id == id.series())?.descriptor(id.number())
         };
-        if let Some(missing) = self.find_missing(txn, descriptor) {
+        if let Some(missing) = txns.iter().find_map(|&txn| self.find_missing(txn, descriptor)) {
             return Some(missing);
         }
         let stale =

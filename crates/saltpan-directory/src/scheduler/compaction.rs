@@ -286,7 +286,7 @@ fn first_tiled_span(
         tiles.filter(|it| it.source.series() == Some(extent.0) && budget.try_spend(TILE_STEPS));
     tiles.find_map(|tile| {
         let tile =
-            grid.clip_in_source(tile, part_of(extent, tile.source, grid.source_len(tile)))?;
+            grid.clip_in_source(&tile, part_of(extent, tile.source, grid.source_len(&tile)))?;
         let len = grid.source_len(&tile);
         let readable = first_gap(
             0..len,

@@ -156,7 +156,7 @@ impl Dispatcher {
             Target::Move(id) => self.repair.due(directory, &self.recutting, id).is_some(),
             Target::Defragment(id, number) => {
                 let may_wait = |it: &Array| {
-                    let (tiles, entries) = (it.map.live.tiles().len(), it.map.live.entries());
+                    let (tiles, entries) = (it.map.live.tile_count(), it.map.live.entries());
                     tiles >= MANY_TILES.max(entries / 4)
                         && it.map.live.bytes() >= tiles as u64 * LEAST_RANK_TILE_BYTES
                         && it.last_write > self.version_aged(now, QUIET_OF_MANY_TILES)

@@ -7,6 +7,7 @@ mod compaction;
 mod dispatcher;
 mod holds;
 mod homing;
+mod joining;
 mod lapses;
 mod leases;
 mod orphans;
@@ -28,6 +29,7 @@ use saltpan_proto::{ArrayId, NodeId, Version};
 pub use self::absences::Absences;
 use self::dispatcher::Dispatcher;
 use self::holds::Holds;
+use self::joining::Joining;
 use self::lapses::Lapses;
 use self::leases::{Leases, Probed};
 use self::orphans::Orphans;
@@ -71,6 +73,7 @@ pub struct Scheduler {
     leases: Leases,
     lapses: Lapses,
     holds: Holds,
+    joining: Joining,
     orphans: Orphans,
     overtaking: Overtaking,
     dispatcher: Dispatcher,
@@ -96,6 +99,7 @@ impl Scheduler {
             leases,
             lapses: Lapses::default(),
             holds: Holds::default(),
+            joining: Joining::default(),
             orphans: Orphans::default(),
             overtaking: Overtaking::default(),
             dispatcher: Dispatcher::new(directory),
@@ -221,6 +225,7 @@ impl Scheduler {
         self.awaits_reports = directory.arrays.awaits_horizon();
         maintenance.extend(self.collection(clock, directory));
         maintenance.extend(self.due_merges(clock, directory));
+        maintenance.extend(self.joining.poll(clock, directory));
         if clock >= self.last_staging_scan + SCAN_STAGING_EVERY {
             self.last_staging_scan = clock;
             let stages = directory.find_abandoned(&mut self.staging_cursor);

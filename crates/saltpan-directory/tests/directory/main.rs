@@ -7,6 +7,7 @@ mod commits;
 mod costs;
 mod doubts;
 mod groups;
+mod joint;
 mod lapses;
 mod leader;
 mod leases;

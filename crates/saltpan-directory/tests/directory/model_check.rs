@@ -35,6 +35,8 @@ struct Protocol {
     nodes: u32,
     /// Two parts write a byte each. Otherwise one transaction writes both.
     is_batch: bool,
+    /// Two transactions write a byte each, in one joint commit.
+    is_joint: bool,
     has_reader: bool,
     repairs: u8,
     flaw: Option<Flaw>,
@@ -61,6 +63,8 @@ struct World {
     jobs: Vec<Job>,
     /// What decides whether the writes appear: the batch, or the one writer.
     decider: TxnId,
+    /// The other transaction of a joint commit.
+    partner: Option<TxnId>,
     /// The first answer that anybody was given about it.
     told: Option<Outcome>,
     pin: Option<(Version, Vec<ExtentId>)>,
@@ -73,6 +77,7 @@ enum Step {
     Send(usize),
     Publish,
     Abort,
+    AbortPartner,
     Read,
     Unpin,
     Collect,
@@ -170,6 +175,16 @@ fn unplaced(series: SeriesId, count: u64) -> Vec<Extent> {
     (0..count).map(extent).collect()
 }
 
+/// The record of two bytes as that of two transactions, of which `partner` writes the second.
+fn jointly(commit: Commit, partner: TxnId) -> JointCommit {
+    let Commit { txn, user, writes, series, incarnations, lengths } = commit;
+    let (both, grid) = (&writes[0].pieces[0], Grid::of(&spec("a", &[BYTES])));
+    let bytes = both.bytes.clone().filter_map(|at| both.clip(&(at..at + 1)));
+    let tiles = (0..).zip(bytes.map(|it| grid.tile_of_run(&it))).collect();
+    let (txns, writes) = (vec![txn, partner], vec![JointWrite { array: ARRAY, tiles }]);
+    JointCommit { txns, user, batch: None, writes, series, incarnations, lengths }
+}
+
 impl Protocol {
     fn record(&self, world: &mut World, job: &Job, series: SeriesId) -> Option<Commit> {
         let Job { txn, bytes, .. } = job.clone();
@@ -187,7 +202,10 @@ impl Protocol {
             commit.incarnations = world.pool.incarnations();
         }
         let is_repair = matches!(command, Command::Relocate { .. });
-        let is_stale = matches!(world.pool.apply(command), Ok(Applied::StaleHolders(_)));
+        if let (Some(partner), Command::Commit(commit)) = (world.partner, &command) {
+            command = Command::JointCommit(jointly(commit.clone(), partner));
+        }
+        let is_stale = matches!(world.pool.apply(command), Ok(Applied::StaleHolders(_) | Applied::SendAlone));
         if is_repair || !is_stale {
             world.pool.close(world.jobs[at].txn);
             world.jobs[at].is_over = true;
@@ -226,6 +244,7 @@ impl Protocol {
             Step::Send(at) => self.send(world, at)?,
             Step::Publish => drop(world.pool.apply(Command::Publish { txn: world.decider })),
             Step::Abort => world.pool.close(world.decider),
+            Step::AbortPartner => world.pool.close(world.partner?),
             Step::Read => (world.pin, world.has_read) = (Some((version, world.newest())), true),
             Step::Unpin => world.pin = None,
             Step::Collect => {
@@ -281,7 +300,7 @@ impl Model for Protocol {
         let (decider, told, pin) = (first.txn, None, None);
         let has_read = !self.has_reader;
         let mut world =
-            World { pool, disks, dead, losses: 0, repairs: 0, jobs, decider, told, pin, has_read };
+            World { pool, disks, dead, losses: 0, repairs: 0, jobs, decider, partner: None, told, pin, has_read };
         let commit = self.record(&mut world, &first, OLD).expect("every node is up");
         world.pool.must(Command::Commit(commit));
         if self.is_batch {
@@ -291,7 +310,8 @@ impl Model for Protocol {
                 world.jobs.push(job(txn, byte..byte + 1));
             }
         } else {
-            world.decider = world.pool.lock(1, &[update(ARRAY, 1..3)]);
+            world.decider = world.pool.lock(1, &[update(ARRAY, 1..3 - u64::from(self.is_joint))]);
+            world.partner = self.is_joint.then(|| world.pool.lock(1, &[update(ARRAY, 2..3)]));
             world.jobs.push(job(world.decider, 1..3));
         }
         vec![world]
@@ -312,6 +332,7 @@ impl Model for Protocol {
                 is_open && self.is_batch && world.jobs[..writers].iter().all(is_staged),
             ),
             (Step::Abort, is_open),
+            (Step::AbortPartner, world.partner.is_some_and(|it| world.outcome(it).is_none())),
             (Step::Read, !world.has_read),
             (Step::Unpin, world.pin.is_some()),
             (Step::Collect, !is_open),
@@ -351,7 +372,8 @@ impl Model for Protocol {
             Property::always("whole, and visible just if committed", |_, it: &World| {
                 let is_new = it.outcome(it.decider) == Some(Outcome::Committed);
                 let written = it.newest().into_iter().map(|id| id.series() != OLD);
-                written.eq([false, is_new, is_new])
+                let other = it.outcome(it.partner.unwrap_or(it.decider));
+                written.eq([false, is_new, other == Some(Outcome::Committed)])
             }),
             Property::always("an outcome is final", |_, it: &World| {
                 it.told == it.outcome(it.decider)
@@ -405,7 +427,8 @@ impl Hash for World {
             .hash(hasher);
         (shards(&self.listed()), self.newest(), self.pool.status().map_entries).hash(hasher);
         (&self.dead, self.losses, self.repairs, self.has_read).hash(hasher);
-        let outcomes = [self.told, self.outcome(self.decider)].map(|it| it.map(|it| it as u8));
+        let of_partner = self.partner.and_then(|it| self.outcome(it));
+        let outcomes = [self.told, self.outcome(self.decider), of_partner].map(|it| it.map(|it| it as u8));
         (self.pin.as_ref().map(|(_, seen)| seen), outcomes).hash(hasher);
     }
 }
@@ -430,7 +453,7 @@ fn check(protocol: Protocol) {
 }
 
 const SMALL: Protocol =
-    Protocol { nodes: 4, is_batch: false, has_reader: false, repairs: 0, flaw: None };
+    Protocol { nodes: 4, is_batch: false, is_joint: false, has_reader: false, repairs: 0, flaw: None };
 
 #[test]
 fn every_order_of_a_commit_keeps_the_promises() {
@@ -444,10 +467,15 @@ fn every_order_of_a_batch_keeps_the_promises() {
 }
 
 #[test]
+fn every_order_of_a_joint_commit_keeps_the_promises() {
+    check(Protocol { is_joint: true, ..SMALL });
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn so_does_every_order_of_all_of_it_on_five_nodes() {
     for is_batch in [false, true] {
-        check(Protocol { nodes: 5, is_batch, has_reader: true, repairs: 2, flaw: None });
+        check(Protocol { nodes: 5, is_batch, has_reader: true, repairs: 2, ..SMALL });
     }
 }
 

@@ -13,7 +13,7 @@ use crate::pool::*;
 const SHAPE: [u64; 3] = [4, 5, 6];
 const BYTES: u64 = 120;
 
-type Places = Vec<Option<(SeriesId, u64)>>;
+pub type Places = Vec<Option<(SeriesId, u64)>>;
 
 pub fn write_tile(
     pool: &mut Pool,
@@ -66,7 +66,7 @@ pub fn read(pool: &Pool, array: ArrayId, version: Version, bytes: Range<u64>) ->
 }
 
 /// Notes where each byte of a page lies, in `places` that start at `first`.
-fn paint(page: MapPage, first: u64, places: &mut Places) {
+pub fn paint(page: MapPage, first: u64, places: &mut Places) {
     let runs = page.tiles.iter().flat_map(|tile| page.grid.runs(tile)).chain(page.pieces);
     for Piece { bytes: run, source } in runs.filter_map(|run| run.clip(&page.covers)) {
         let Source::Series { id, offset } = source else { continue };

@@ -18,6 +18,7 @@ use saltpan_proto::{
 use saltpan_runtime::{Caller, Counter};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::cohort::Peer;
 use super::deferred_lock::{DeferredLock, await_grant};
 use super::open_extent::OpenExtent;
 use super::packing::{Member, Packed};
@@ -25,7 +26,7 @@ use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
 use crate::calls::{Backoff, unexpected};
 use crate::membership::{Job, LowWatermark, Pinned, refresh_membership};
-use crate::node::{DIRECTORY_TIMEOUT, Node};
+use crate::node::{DIRECTORY_TIMEOUT, Node, UNTIL_STOPPED};
 use crate::shards::incarnations_of;
 
 /// The end of the time allowed is kept for getting the directory's last word.
@@ -34,8 +35,6 @@ const LAST_WORD: Duration = Duration::from_millis(700);
 const ABORT_WITHIN: Duration = Duration::from_secs(5);
 /// The pause before a record for which the directory had no room is sent again.
 pub(super) const CROWDED_PAUSE: Duration = Duration::from_millis(400);
-/// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
-const UNTIL_STOPPED: Duration = Duration::from_secs(60);
 const LOOK_AT_LEASE_EVERY: Duration = Duration::from_millis(20);
 
 pub(super) async fn commit(
@@ -63,6 +62,7 @@ pub(super) async fn commit(
         sent: Sent::Whole,
         is_costly: false,
         packed: Packed::default(),
+        peer: txn.peer.lock().take(),
         revised,
     };
     let stop_at = deadline - LAST_WORD.min(within / 2);
@@ -118,6 +118,8 @@ struct Held<'a> {
     /// The directory has found its one record too costly, so it is staged in small ones.
     is_costly: bool,
     packed: Packed,
+    /// Only its first record is offered for a joint one.
+    peer: Option<Peer>,
     /// Goes with the last record.
     revised: Option<Box<Revised>>,
 }
@@ -316,6 +318,12 @@ async fn protect_and_publish(
             }
             (command, _) => command,
         };
+        if let Command::Commit(commit) | Command::Stage(Stage { commit, .. }) = &command
+            && let Some(peer) = held.peer.take().filter(|_| held.sent == Sent::Whole)
+            && let Some(committed) = peer.commit(commit, &txn.opened).await
+        {
+            return Ok(committed);
+        }
         match txn.node.control.submit(command, UNTIL_STOPPED).await {
             Ok(Ok(Applied::Committed(committed))) if staged_records > 0 => {
                 return with_own_appends(txn, committed);

@@ -24,10 +24,10 @@ pub(super) struct DeferredLock {
 
 /// Waits a little for a lock that the commit found taken.
 pub(super) async fn await_grant(node: &Node, txn: TxnId, uid: u32) -> Result<()> {
-    let _place = node.waiting.enter(uid)?;
     let ask =
         || node.control.watch(Query::Granted { txn }, node.pins.newest_known(), 2 * MAX_QUEUED);
     let granted = async {
+        let _place = node.waiting.enter(uid).await;
         while ask().await? == Answer::Pending {}
         Ok(())
     };

@@ -261,6 +261,7 @@ impl SavedTxn {
                 job: None,
                 inherited_job: None,
                 deferred_lock: None,
+                peer: None.into(),
             };
             Unclaimed { name: (name.0, position), uid: user.uid, pid, txn }
         };

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{DrainMode, Pin};
+use super::{DrainMode, JointCommit, JointLock, Pin};
 use crate::{
     ArrayId, Axis, CatalogChange, Committed, Declared, Extent, Grid, Incarnation, Index, NodeId,
     Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version,
@@ -88,6 +88,10 @@ pub enum Command {
     /// These nodes will be back: for this long, their shards are made anew only for extents that have no
     /// loss to spare. With 0 their hold ends, and a pool that is starting no longer awaits them.
     Hold { nodes: Vec<NodeId>, for_s: u32, user: User },
+    /// Takes the locks of those transactions that need not wait for them.
+    JointLock(JointLock),
+    /// Commits many transactions, or stages many parts.
+    JointCommit(JointCommit),
 }
 
 /// The revision that comes with a commit.
@@ -145,6 +149,8 @@ pub enum Maintenance {
     AwaitMembers { lost: Vec<NodeId> },
     /// These nodes have been heard from, or awaited for long enough.
     StopAwaiting { nodes: Vec<NodeId> },
+    /// Keeps some of an array's tiles that lie side by side as one entry of its map.
+    JoinTiles { array: ArrayId },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.
@@ -301,4 +307,13 @@ pub enum Applied {
     /// The owner is over a limit, perhaps only for garbage or for a silent node. The transaction is still
     /// undecided: send it again after a collection, or give up with this error.
     AwaitsCollection(crate::Error),
+    /// Says for each requester whether it has got its locks at this version. If they read nothing, it
+    /// comes with the first one's ranges.
+    GrantedJointly {
+        version: Version,
+        granted: Vec<bool>,
+        first_begun: Option<super::Begun>,
+    },
+    /// A joint command has served nobody. Each transaction must send its own.
+    SendAlone,
 }

@@ -5,6 +5,7 @@
 
 mod command;
 mod heartbeat;
+mod joint;
 mod membership;
 mod query;
 mod rings;
@@ -18,6 +19,7 @@ pub use heartbeat::{
     Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, ProgramNeeds, REBOOT_GRACE,
     RESTART_GRACE, Rewrite, SLOW_FLASH_LATENCY, Task, heartbeat_interval, least_heartbeat_interval,
 };
+pub use joint::{JointCommit, JointLock, JointWrite, MAX_JOINT_TXNS, Requester};
 pub use membership::{DrainMode, Member, Membership, NodeState};
 pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, Query, SeriesVerdict,

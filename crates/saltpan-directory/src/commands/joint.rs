@@ -1,0 +1,258 @@
+//! The locks of a node's ranks in one log entry, and their commits in another.
+//!
+//! Each transaction keeps its own locks and its own outcome. What they have in common is checked once,
+//! and their tiles go into the map as [mosaics](crate::arrays::Mosaic).
+//!
+//! Nothing here refuses or queues a transaction. One that is not served sends its own command, so
+//! every error, wait and repeat is dealt with where it is for a transaction that comes alone.
+
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use saltpan_proto::directory::{
+    Applied, ArrayWrite, BeginQuery, Commit, JointCommit, JointLock, JointWrite, LockRequest,
+    MAX_JOINT_TXNS, Requester, Stage,
+};
+use saltpan_proto::planted::Bug;
+use saltpan_proto::{ArraySpec, Declared, Intent, Piece, Result, TxnId};
+
+use crate::Directory;
+use crate::arrays::{Array, Member, Mosaic, Mosaics, adjoining};
+use crate::budget::{MEMBER_STEPS, RANGE_STEPS, StepBudget, steps_to_list};
+use crate::commands::commit::{Writers, check_disjoint, lies_within};
+use crate::locks::{Bundle, Claim, Request};
+use crate::outcomes::{Attempt, TxnState};
+use crate::rules::protection::NewSeries;
+use crate::series::malformed;
+
+/// Arrays of one shape for which each requester has the same intent.
+struct Alike {
+    place: usize,
+    spec: ArraySpec,
+    arrays: Bundle,
+}
+
+impl Directory {
+    /// Grants those requests that can be granted at once.
+    pub(crate) fn lock_jointly(&mut self, joint: JointLock, budget: &StepBudget) -> Applied {
+        let Some((first, alike)) = self.check_first(&joint, budget) else {
+            return Applied::SendAlone;
+        };
+        let kinds = Vec::from_iter(joint.requesters[0].intents.iter().map(discriminant));
+        let asked = LockRequest { ranges: Vec::new(), ..first.clone() };
+        let grant = |Requester { txn, owner, intents }| {
+            let asked = LockRequest { txn, owner, ..asked.clone() };
+            intents.iter().map(discriminant).eq(kinds.iter().copied())
+                && txn.node == first.txn.node
+                && self.grant_at_once(asked, &intents, &alike, budget).unwrap_or(false)
+        };
+        let granted = joint.requesters.into_iter().map(grant).collect();
+        let LockRequest { user, ranges, batch, .. } = first;
+        let only_writes = !ranges.iter().any(|it| it.intent.reads());
+        let ranges = ranges.into_iter().map(|range| (range, None)).collect();
+        let query = BeginQuery { user, ranges, at: Some(self.version), batch, reader: None };
+        let first_begun = only_writes.then(|| self.begin_all(&[query]).pop()?.ok()).flatten();
+        Applied::GrantedJointly { version: self.version, granted, first_begun }
+    }
+
+    /// The first request in full, if it passes the checks that are the same for all.
+    fn check_first(
+        &self,
+        joint: &JointLock,
+        budget: &StepBudget,
+    ) -> Option<(LockRequest, Vec<Alike>)> {
+        let JointLock { user, batch, ranges, requesters } = joint;
+        let &Requester { txn, owner, ref intents } =
+            requesters.first().filter(|_| requesters.len() <= MAX_JOINT_TXNS)?;
+        let declare = |&(array, place): &(_, u8)| {
+            Some(Declared { array, intent: intents.get(usize::from(place))?.clone() })
+        };
+        let first = LockRequest {
+            txn,
+            user: user.clone(),
+            owner,
+            ranges: ranges.iter().map(declare).collect::<Option<_>>()?,
+            batch: *batch,
+            may_wait: true,
+            despite_drain: false,
+        };
+        self.check_may_lock(&first).and_then(|()| self.claims(&first, budget)).ok()?;
+        let locked = first.ranges.iter().filter(|it| it.intent.locks()).map(|it| it.array);
+        if locked.sorted().tuple_windows().any(|(a, b)| a == b)
+            || self.needs_compaction_first(&first)
+        {
+            return None;
+        }
+        let mut by_shape = BTreeMap::<_, Vec<&Array>>::new();
+        // A part's `read` ranges are left to its begin.
+        for (range, &(_, place)) in first.ranges.iter().zip(ranges) {
+            if batch.is_none() || range.intent.writes() {
+                let array = self.arrays.get(range.array)?;
+                let key = (usize::from(place), &array.spec.shape, array.spec.item_bytes);
+                by_shape.entry(key).or_default().push(array);
+            }
+        }
+        let alike = by_shape.into_iter().flat_map(|((place, ..), arrays)| {
+            let bundles = self.locks.bundle(arrays.iter().map(|it| it.id).sorted().collect());
+            let spec = &arrays[0].spec;
+            bundles.into_iter().map(move |arrays| Alike { place, spec: spec.clone(), arrays })
+        });
+        let alike = alike.collect();
+        Some((first, alike))
+    }
+
+    fn grant_at_once(
+        &mut self,
+        asked: LockRequest,
+        intents: &[Intent],
+        alike: &[Alike],
+        budget: &StepBudget,
+    ) -> Result<bool> {
+        if !self.is_plainly_open(asked.txn) || self.locks.get(asked.txn).is_some() {
+            return Ok(false);
+        }
+        let mut claims = Vec::with_capacity(1);
+        for Alike { place, spec, arrays } in alike {
+            budget.spend(RANGE_STEPS)?;
+            match &intents[*place] {
+                Intent::Append(_) => return Ok(false),
+                Intent::Read(index) => drop(index.resolve(&spec.shape, spec.item_bytes)?),
+                Intent::Write(index) | Intent::Update(index) => {
+                    claims.extend(Claim::resolve(arrays[0], spec, index)?.map(|it| it.on(arrays)));
+                }
+            }
+        }
+        let request = Request::new(self.next_ticket(), asked, claims);
+        let is_free = self.find_place(&request, budget)?.is_none();
+        if is_free {
+            self.add_request(request, None);
+        }
+        Ok(is_free)
+    }
+
+    /// Whether a transaction is undecided, and neither is a batch nor has staged records of its own.
+    fn is_plainly_open(&self, txn: TxnId) -> bool {
+        self.outcomes.state(txn) == TxnState::Undecided && self.batches.get(txn).is_none()
+    }
+
+    /// Commits or stages all the transactions, or none.
+    pub(crate) fn commit_jointly(&mut self, joint: JointCommit, budget: &StepBudget) -> Applied {
+        let txns = joint.txns.clone();
+        match self.attempt_jointly(joint, budget) {
+            Ok(Attempt::Published(_)) => {
+                let decide = |&txn| self.decide(txn, |_| Ok(Attempt::Published(Vec::new())));
+                txns.iter().map(decide).fold(Applied::SendAlone, |last, it| it.unwrap_or(last))
+            }
+            Ok(Attempt::Busy) => Applied::Busy,
+            Err(_) if budget.wants_more() => Applied::OverBudget,
+            _ => Applied::SendAlone,
+        }
+    }
+
+    fn attempt_jointly(&mut self, joint: JointCommit, budget: &StepBudget) -> Result<Attempt> {
+        let JointCommit { txns, user, batch, writes, series, incarnations, lengths } = joint;
+        let in_order = |a: &TxnId, b: &TxnId| a < b && *b == TxnId { sequence: b.sequence, ..*a };
+        if !(1..=MAX_JOINT_TXNS).contains(&txns.len())
+            || !txns.is_sorted_by(in_order)
+            || !writes.is_sorted_by(|a, b| a.array < b.array)
+        {
+            return Err(malformed("its transactions or arrays are out of order"));
+        }
+        let request_of = |&txn| {
+            let is_own = |it: &&Request| it.asked.batch == batch && it.asked.user.uid == user.uid;
+            let held = self.locks.get(txn).filter(|it| it.granted.is_some()).filter(is_own);
+            held.filter(|_| self.is_plainly_open(txn))
+        };
+        let requests = txns.iter().map(request_of).collect::<Option<Vec<_>>>();
+        let requests = requests.ok_or_else(|| malformed("a transaction holds no locks"))?;
+        batch.map(|id| self.batches.open_for(id, &user)).transpose()?;
+        let mut arrays = writes.iter().filter_map(|write| self.arrays.get(write.array));
+        if batch.is_none() && arrays.any(Array::is_being_published) {
+            return Ok(Attempt::Busy);
+        }
+
+        budget.spend(steps_to_list(&series) + RANGE_STEPS * txns.len() as u64)?;
+        let mut new = self.protection().check_new_series(&txns, &series)?;
+        let mut commit =
+            Commit { txn: txns[0], user, writes: Vec::new(), series, incarnations, lengths };
+        let mut mosaics = Mosaics::new();
+        for write in &writes {
+            let array = self.writable(write.array, &commit.user)?;
+            budget.spend(array.steps_to_open(&commit.user))?;
+            check_members(array, write, &requests, &mut new, budget)?;
+            commit.writes.push(as_one_write(array, write, &mut mosaics, budget)?);
+        }
+        let writers = Writers { txns: &txns, mosaics };
+        let Some(batch) = batch else { return self.publish_record(commit, new, &writers, budget) };
+        if let Some(attempt) = self.merge_before_staging(&commit) {
+            return Ok(attempt);
+        }
+        let stage = Stage { commit, batch, number: 0, continues_append: false };
+        self.stage_checked(stage, new, &writers, budget)
+    }
+}
+
+/// Checks each tile against its array, the `new` series, and its own transaction's lock.
+fn check_members(
+    array: &Array,
+    write: &JointWrite,
+    requests: &[&Request],
+    new: &mut NewSeries,
+    budget: &StepBudget,
+) -> Result<()> {
+    let (grid, bytes) = (array.map.live.grid(), array.spec.bytes());
+    budget.spend(4 * MEMBER_STEPS * write.tiles.len() as u64)?;
+    for (place, tile) in &write.tiles {
+        if !grid.is_valid(tile, bytes) {
+            return Err(malformed("a tile is out of shape or out of bounds"));
+        }
+        new.check_source(tile.source, grid.source_len(tile), array)?;
+        let claims = requests.get(usize::from(*place)).map_or(&[][..], |it| &it.claims);
+        budget.spend(claims.len() as u64)?;
+        let claim = claims.iter().find(|it| it.is_on(array.id));
+        if !claim.is_some_and(|it| lies_within(grid, tile, &it.selection))
+            && !Bug::NoFencing.is_planted()
+        {
+            return Err(malformed("a tile lies outside its transaction's lock"));
+        }
+    }
+    Ok(())
+}
+
+/// The write that one transaction would make of all these tiles, with the shape of each mosaic as a tile.
+fn as_one_write(
+    array: &Array,
+    joint: &JointWrite,
+    mosaics: &mut Mosaics,
+    budget: &StepBudget,
+) -> Result<ArrayWrite> {
+    let grid = array.map.live.grid();
+    let (mut pieces, mut tiles, mut stored) = (Vec::new(), Vec::new(), Vec::new());
+    for (_, tile) in &joint.tiles {
+        match grid.as_run(tile) {
+            Some(run) => pieces.push(run),
+            None if tile.source.series().is_none_or(|id| id.is_virtual()) => {
+                tiles.push(tile.clone())
+            }
+            None => stored.push(Member { tile: tile.clone(), written: None }),
+        }
+    }
+    if !pieces.is_sorted_by(|a, b| a.bytes.end <= b.bytes.start) {
+        return Err(malformed("its pieces are out of order"));
+    }
+    for joined in adjoining(grid, stored.iter().map(|it| (&it.tile, 1)), |_| true) {
+        let (members, mut shape) = (&stored[joined.places], joined.shape);
+        if members.len() > 1 {
+            // The checks that follow ask only whether it is a hole.
+            shape.source = members[0].tile.source;
+            mosaics.insert((array.id, shape.span.start), Arc::new(Mosaic::new(members)));
+        }
+        tiles.push(shape);
+    }
+    let pieces = Piece::joined(pieces);
+    array.map.charge_for(&pieces, true, budget)?;
+    check_disjoint(grid, pieces.iter().map(|it| it.bytes.clone()), tiles.iter(), budget)?;
+    Ok(ArrayWrite { array: array.id, appended_rows: None, pieces, tiles })
+}

@@ -1,0 +1,221 @@
+//! Logs the locks of a node's ranks as one entry, and their commits as another.
+//!
+//! A *cohort* is those of a user's transactions on this node that declare the same arrays in the same
+//! way, in one batch or in none. While it has many, one joint command of each kind is under way for it,
+//! and those that come meanwhile make the next. Nothing waits for a timer or for another rank.
+//!
+//! A transaction that a joint command has not served sends its own. That is safe even if the joint one
+//! lands later, or has landed unheard, since the directory grants and decides each transaction once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::join_all;
+use saltpan_consensus::on_behalf_of;
+use saltpan_proto::directory::{
+    Applied, Begun, Command, Commit, JointCommit, JointLock, JointWrite, LockOwner, MAX_JOINT_TXNS,
+    Requester,
+};
+use saltpan_proto::{
+    ArrayId, Committed, Declared, Grid, Intent, Opened, Result, Tile, TxnId, User, Version,
+};
+use saltpan_runtime::Gathering;
+use tokio::sync::oneshot;
+
+use crate::node::{Node, UNTIL_STOPPED};
+
+/// A transaction with more ranges is no rank's part of a step.
+const MAX_RANGES: usize = 64;
+/// The most runs and tiles in a joint commit. If none lie side by side, it takes about 30 ms to apply.
+const MAX_JOINT_ENTRIES: usize = 2048;
+
+struct Cohort {
+    node: Arc<Node>,
+    user: User,
+    batch: Option<TxnId>,
+    ranges: Vec<(ArrayId, u8)>,
+    /// Each of its transactions has a reference.
+    size: Arc<()>,
+    locks: Gathering<(), Requester, Result<Grant>>,
+    commits: Gathering<(), Record, Committed>,
+}
+
+/// The version of a joint grant, and the ranges of any one of its requesters.
+type Grant = (Version, Option<Arc<Begun>>);
+
+/// A record without its writes, and those as tiles.
+type Record = (Commit, Vec<(ArrayId, Tile)>);
+
+/// A transaction's place in its cohort.
+pub(super) struct Peer {
+    cohort: Arc<Cohort>,
+    intents: Vec<Intent>,
+    _counted: Arc<()>,
+}
+
+impl Peer {
+    /// `None` for a transaction that no joint command could serve.
+    pub fn join(
+        node: &Arc<Node>,
+        (user, batch): (&User, Option<TxnId>),
+        declared: &[Declared],
+    ) -> Option<Self> {
+        let appends = |it: &Declared| matches!(it.intent, Intent::Append(_));
+        if declared.len() > MAX_RANGES || declared.iter().any(appends) {
+            return None;
+        }
+        let mut intents = Vec::new();
+        let ranges = Vec::from_iter(declared.iter().map(|Declared { array, intent }| {
+            let place = intents.iter().position(|it| it == intent).unwrap_or_else(|| {
+                intents.push(intent.clone());
+                intents.len() - 1
+            });
+            (*array, place as u8)
+        }));
+        let kinds = intents.iter().map(|it| [it.reads(), it.writes()]).collect();
+        let key = (user.uid, user.gids.clone(), batch, ranges.clone(), kinds);
+        let cohort = node.cohorts.get_or_insert(key, || Cohort {
+            node: node.clone(),
+            user: user.clone(),
+            batch,
+            ranges,
+            size: Arc::default(),
+            locks: Gathering::default(),
+            commits: Gathering::default(),
+        });
+        Some(Self { _counted: cohort.size.clone(), cohort, intents })
+    }
+
+    fn is_among_many(&self) -> bool {
+        Arc::strong_count(&self.cohort.size) > self.cohort.node.config.least_packed_ranges
+    }
+
+    /// The version at which it has got its locks, and its ranges if it reads none. `None` if it must ask alone.
+    pub async fn lock(
+        &self,
+        txn: TxnId,
+        owner: LockOwner,
+    ) -> Result<Option<(Version, Option<Begun>)>> {
+        if !self.is_among_many() {
+            return Ok(None);
+        }
+        let (cohort, (responder, grant)) = (&self.cohort, oneshot::channel());
+        let requester = Requester { txn, owner, intents: self.intents.clone() };
+        if cohort.locks.push((), (requester, responder)) {
+            cohort.node.host.spawn(on_behalf_of(cohort.user.uid, cohort.clone().send_locks()));
+        }
+        let grant = grant.await.ok().transpose()?;
+        Ok(grant.map(|(version, other)| (version, other.and_then(|it| self.own_ranges(&it)))))
+    }
+
+    /// What the directory would have said of its ranges, given what it said of another's.
+    fn own_ranges(&self, other: &Begun) -> Option<Begun> {
+        let mut own = other.clone();
+        for (opened, &(_, place)) in own.ranges.iter_mut().zip(&self.cohort.ranges) {
+            let Intent::Write(index) = &self.intents[usize::from(place)] else { return None };
+            let spec = &opened.array.spec;
+            (opened.selection, opened.shape) = index.resolve(&spec.shape, spec.item_bytes).ok()?;
+        }
+        Some(own)
+    }
+
+    /// Commits or stages the record of a transaction with these `ranges`. `None` if it must be sent alone.
+    pub async fn commit(&self, commit: &Commit, ranges: &[Opened]) -> Option<Committed> {
+        if !self.is_among_many() || weight_of(commit) > MAX_JOINT_ENTRIES / 4 {
+            return None;
+        }
+        let mut tiles = Vec::new();
+        for write in &commit.writes {
+            let grid = Grid::of(&ranges.iter().find(|it| it.array.id == write.array)?.array.spec);
+            let runs = write.pieces.iter().map(|it| grid.tile_of_run(it));
+            tiles.extend(runs.chain(write.tiles.iter().cloned()).map(|it| (write.array, it)));
+        }
+        let (cohort, (responder, committed)) = (&self.cohort, oneshot::channel());
+        if cohort.commits.push((), ((commit.clone(), tiles), responder)) {
+            cohort.node.host.spawn(on_behalf_of(cohort.user.uid, cohort.clone().send_commits()));
+        }
+        committed.await.ok()
+    }
+}
+
+impl Cohort {
+    async fn send_locks(self: Arc<Self>) {
+        while let Some(group) = self.locks.next_group((), MAX_JOINT_TXNS, |_| 1) {
+            let (requesters, responders): (_, Vec<_>) = group.into_iter().unzip();
+            let (user, batch, ranges) = (self.user.clone(), self.batch, self.ranges.clone());
+            let joint = JointLock { user, batch, ranges, requesters };
+            match self.node.submit(Command::JointLock(joint)).await {
+                Ok(Applied::GrantedJointly { version, granted, first_begun }) => {
+                    let grant = (version, first_begun.map(Arc::new));
+                    for (responder, _) in responders.into_iter().zip(granted).filter(|it| it.1) {
+                        self.node.count("locks_joint", 1);
+                        drop(responder.send(Ok(grant.clone())));
+                    }
+                }
+                Ok(_) => {}
+                // Those that came meanwhile have watched the same silence.
+                Err(silence) => {
+                    let later = self.locks.take_all(()).into_iter().map(|(_, it)| it);
+                    let all = responders.into_iter().chain(later);
+                    all.for_each(|it| drop(it.send(Err(silence.clone()))));
+                }
+            }
+        }
+    }
+
+    async fn send_commits(self: Arc<Self>) {
+        let weigh = |(it, _): &Record| weight_of(it).max(MAX_JOINT_ENTRIES / MAX_JOINT_TXNS);
+        while let Some(group) = self.commits.next_group((), MAX_JOINT_ENTRIES, weigh) {
+            let (records, mut responders): (_, Vec<_>) = group.into_iter().unzip();
+            let command = Command::JointCommit(self.join_records(records));
+            let answer = tokio::select! {
+                biased;
+                answer = self.node.control.submit(command, UNTIL_STOPPED) => answer,
+                _ = join_all(responders.iter_mut().map(oneshot::Sender::closed)) => continue,
+            };
+            if let Ok(Ok(Applied::Committed(committed))) = answer {
+                self.node.count("commits_joint", responders.len() as u64);
+                responders.into_iter().for_each(|it| drop(it.send(committed.clone())));
+            }
+        }
+    }
+
+    fn join_records(&self, mut records: Vec<Record>) -> JointCommit {
+        records.sort_unstable_by_key(|(commit, _)| commit.txn);
+        let (mut txns, mut lengths) = (Vec::new(), Vec::new());
+        let (mut series, mut incarnations) = (BTreeMap::new(), BTreeSet::new());
+        let mut writes = BTreeMap::<_, Vec<_>>::new();
+        for ((commit, tiles), place) in records.into_iter().zip(0..) {
+            txns.push(commit.txn);
+            series.extend(commit.series.into_iter().map(|it| (it.id, it)));
+            incarnations.extend(commit.incarnations);
+            for seen in commit.lengths {
+                lengths.extend((!lengths.contains(&seen)).then_some(seen));
+            }
+            // An array that was only locked is named too, since its deletion refuses the commit.
+            commit.writes.iter().for_each(|write| _ = writes.entry(write.array).or_default());
+            for (array, tile) in tiles {
+                writes.entry(array).or_default().push((place, tile));
+            }
+        }
+        let writes = writes.into_iter().map(|(array, mut tiles)| {
+            tiles.sort_unstable_by_key(|(_, tile): &(_, Tile)| tile.span.start);
+            JointWrite { array, tiles }
+        });
+        JointCommit {
+            txns,
+            user: self.user.clone(),
+            batch: self.batch,
+            writes: writes.collect(),
+            series: series.into_values().collect(),
+            incarnations: incarnations.into_iter().collect(),
+            lengths,
+        }
+    }
+}
+
+/// About what a record takes to log and apply, in runs and tiles.
+fn weight_of(commit: &Commit) -> usize {
+    let entries = commit.writes.iter().map(|write| write.pieces.len() + write.tiles.len());
+    entries.chain(commit.series.iter().map(|it| it.count() as usize / 8)).sum()
+}
