@@ -161,6 +161,23 @@ def test_only_the_updates_of_a_part_see_earlier_parts(record, intent, sees_sibli
     assert (record.broken() == set()) == (sees_sibling == (intent == "update"))
 
 
+@pytest.mark.parametrize(
+    ("tile", "at", "later_s", "broken"),
+    [
+        (B, 1, 0, set()),
+        (A, 1, 0, {"Serialized"}),
+        (BYTES, 1, 0, {"Serialized"}),
+        (B, 3, 0, {"Visible"}),
+        (B, 1, 0.6, {"Visible"}),
+    ],
+)
+def test_commits_share_a_version_only_as_ranks_that_end_together(record, tile, at, later_s, broken):
+    record.write(A, at=1, made=3)
+    record.now += later_s - 1
+    record.write(tile, at=at, made=3)
+    assert record.broken() == broken
+
+
 def test_a_staged_part_keeps_its_locks(record):
     with record.batch(at=1, made=7) as batch:
         record.write(A, at=1, made=3, batch=batch)

@@ -31,6 +31,11 @@ impl<K: Ord, Q, A> Gathering<K, Q, A> {
         was_idle
     }
 
+    /// How many requests a key has.
+    pub fn len(&self, key: K) -> usize {
+        self.0.lock().get(&key).map_or(0, VecDeque::len)
+    }
+
     /// All of a key's requests. Its task goes on.
     pub fn take_all(&self, key: K) -> VecDeque<Waiter<Q, A>> {
         self.0.lock().get_mut(&key).map(std::mem::take).unwrap_or_default()

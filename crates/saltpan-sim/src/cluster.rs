@@ -23,8 +23,10 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 16] = [
+const COUNTERS: [&str; 18] = [
     "command_groups",
+    "commits_joint",
+    "locks_joint",
     "commits_topped_up",
     "commits_unpacked",
     "packs_placed",

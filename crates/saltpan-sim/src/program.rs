@@ -1,5 +1,6 @@
 //! The programs on a node, which act out scripts and record every call.
 
+mod steps;
 pub mod survivors;
 
 use std::ops::Range;
@@ -38,7 +39,9 @@ enum Role {
 
 pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
     let _ = cluster.arrays.subscribe().wait_for(Option::is_some).await;
-    if cluster.scenario.has_sweeps && node.number < SLABS {
+    if cluster.scenario.has_steps && node.number < SLABS {
+        node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).take_steps());
+    } else if cluster.scenario.has_sweeps && node.number < SLABS {
         let ranks =
             if cluster.scenario.has_ranks { (0..RANKS).map(Some).collect() } else { vec![None] };
         for rank in ranks {
@@ -113,22 +116,24 @@ impl Program {
     async fn sweep(self, rank: Option<usize>) {
         let rows = Array::Field.geometry().0 / SLABS;
         let slab = Slice::of(self.node.number * rows..(self.node.number + 1) * rows);
-        loop {
-            let now_ms = self.cluster.world.now().as_millis() as u64;
-            sleep(Duration::from_millis(SWEEP_EVERY_MS - now_ms % SWEEP_EVERY_MS)).await;
-            if self.cluster.is_winding_down() {
-                return;
-            }
+        while self.await_sweep().await {
             let script = match rank.map(|rank| Slice::of(2 * rank..2 * rank + 2)) {
                 Some(columns) => {
                     let tile =
                         Tile { array: Array::Field, purpose: Purpose::Write, rows: slab, columns };
-                    Script::of_rank(tile, &self.rng)
+                    Script::of_rank(vec![tile], &self.rng)
                 }
                 None => Script::sweep(slab, &self.rng),
             };
             let _ = self.perform(script).await;
         }
+    }
+
+    /// False if there is none to come.
+    async fn await_sweep(&self) -> bool {
+        let now_ms = self.cluster.world.now().as_millis() as u64;
+        sleep(Duration::from_millis(SWEEP_EVERY_MS - now_ms % SWEEP_EVERY_MS)).await;
+        !self.cluster.is_winding_down()
     }
 
     /// Names a snapshot of its own, reads it much later, and lets it go.

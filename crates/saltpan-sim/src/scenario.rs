@@ -32,6 +32,8 @@ pub const FIRST_REBOOT_SEED: u64 = 4_000_000;
 pub const FIRST_SLOW_NODE_SEED: u64 = 70_000_000;
 /// A million seeds from this one have many ranks on each node, whose commits share extents.
 pub const FIRST_RANK_SEED: u64 = 6_000_000;
+/// On those of them from this one on, the ranks also write two arrays, write in batches, and change shape.
+pub const FIRST_STEP_SEED: u64 = 6_500_000;
 /// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
 /// as much on. The others keep their programs.
 pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;
@@ -67,6 +69,8 @@ pub struct Scenario {
     pub has_sweeps: bool,
     /// Whether several ranks write each node's part of a sweep, as tiles.
     pub has_ranks: bool,
+    /// Whether their steps are of many kinds, and their tiles are joined into mosaics in between.
+    pub has_steps: bool,
     /// Whether nodes move between failure domains, and whole domains lose their shards.
     pub changes_domains: bool,
     /// Whether some commits carry a revision.
@@ -110,6 +114,7 @@ impl Scenario {
             has_batches: seed >= FIRST_BATCH_SEED,
             has_sweeps: false,
             has_ranks: seed / 1_000_000 == FIRST_RANK_SEED / 1_000_000,
+            has_steps: (FIRST_STEP_SEED..FIRST_RANK_SEED + 1_000_000).contains(&seed),
             changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,

@@ -92,10 +92,15 @@ impl Script {
         Self::ended_anyhow(vec![Tile::of_rows(Array::Field, Purpose::Write, rows)], actions, rng)
     }
 
-    /// Writes a tile without a pause, so as to end together with the node's other ranks.
-    pub fn of_rank(tile: Tile, rng: &SeededRng) -> Self {
-        let write = if rng.percent(85) { Action::WriteAll(0) } else { Action::WriteParts(0) };
-        Self::ended_anyhow(vec![tile], vec![(Duration::ZERO, write)], rng)
+    /// Writes its tiles without a pause, so as to end together with the node's other ranks.
+    pub fn of_rank(tiles: Vec<Tile>, rng: &SeededRng) -> Self {
+        let action = |(range, tile): (usize, &Tile)| match tile.purpose {
+            Purpose::Read => Action::ReadAll(range),
+            _ if rng.percent(85) => Action::WriteAll(range),
+            _ => Action::WriteParts(range),
+        };
+        let actions = tiles.iter().enumerate().map(|it| (Duration::ZERO, action(it))).collect();
+        Self::ended_anyhow(tiles, actions, rng)
     }
 
     fn ended_anyhow(tiles: Vec<Tile>, actions: Vec<(Duration, Action)>, rng: &SeededRng) -> Self {

@@ -8,7 +8,7 @@ use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
     FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_RANK_SEED,
     FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED,
-    FIRST_SURVIVOR_SEED, Promise, Summary, run, run_all, run_with,
+    FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, Promise, Summary, run, run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -171,6 +171,14 @@ fn every_promise_holds_when_a_nodes_ranks_commit_together() {
     let summary = run_all((FIRST_RANK_SEED..).take(12), threads(), run);
     assert_all_pass(&summary);
     let paths = ["nodes: command_groups", "nodes: commits_unpacked", "nodes: packs_placed"];
+    assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 3]);
+}
+
+#[test]
+fn every_promise_holds_when_ranks_take_steps_of_every_kind() {
+    let summary = run_all((FIRST_STEP_SEED..).take(10), threads(), run);
+    assert_all_pass(&summary);
+    let paths = ["nodes: locks_joint", "nodes: commits_joint", "nodes: commits_unpacked"];
     assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 3]);
 }
 

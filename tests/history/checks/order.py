@@ -24,12 +24,31 @@ class _Newest:
         return self._best[count - 1][1:] if count else (0, None)
 
 
+def _may_share_a_version(one: Transaction, other: Transaction) -> bool:
+    """Only ranks of one node do, which declare alike and lock different bytes.
+
+    `check_real_time` also holds each to having begun before that version, so that neither saw the
+    other's writes, and to having made its end call before anybody knew of it.
+    """
+
+    def declared(txn: Transaction) -> list[tuple[str, str]]:
+        return [(intent, tile.array) for intent, tile in txn.ranges]
+
+    return (
+        (one.node, one.batch, declared(one)) == (other.node, other.batch, declared(other))
+        and bool(one.locks)
+        and all(intent != "append" for intent, _ in one.ranges)
+        and not any(a.overlaps(b) for a in one.locks for b in other.locks)
+    )
+
+
 def check_real_time(history: History) -> Iterator[Violation]:
     commits = [txn for txn in history.transactions if txn.writer and txn.result == "ok"]
     begun = [txn for txn in history.transactions if txn.begun]
     versions = [0, *sorted(txn.committed_version for txn in commits)]
-    for version, following in itertools.pairwise(versions):
-        if version == following:
+    commits.sort(key=lambda txn: txn.committed_version)
+    for version, sharing in itertools.groupby(commits, lambda txn: txn.committed_version):
+        if not all(itertools.starmap(_may_share_a_version, itertools.combinations(sharing, 2))):
             yield Violation("Serialized", f"two commits made version {version}")
 
     # A commit is known to have happened once its end call returns, or a begin has seen it.

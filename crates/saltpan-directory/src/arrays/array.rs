@@ -213,21 +213,20 @@ impl Array {
     }
 
     /// Retires what lies under a box of the overlay's outline, while the budget lasts. Once that is
-    /// done, moves the box's entries down into the map. Readers see the same bytes throughout.
+    /// done, moves the box's entries down into the map, likewise. Readers see the same bytes throughout.
     pub fn merge(&mut self, edit: &mut Edit, cutter: &Tile, budget: &StepBudget) {
         let before = self.map.live.bytes();
         let is_clear = self.map.unmap(edit, cutter, budget);
         self.overlaid_bytes = self.overlaid_bytes.saturating_sub(before - self.map.live.bytes());
         if is_clear {
-            let (above, unlimited) = (&self.overlay.live, StepBudget::unlimited());
-            let runs = above.grid().as_run(cutter).map(|run| above.within(run.bytes));
-            let runs = runs.into_iter().flatten().map(|it| TileSegment::of_run(above.grid(), &it));
-            let tiles = above.tiles_under(cutter, &unlimited).into_iter().map(|it| it.0.clone());
-            let entries = Vec::from_iter(runs.chain(tiles));
-            budget
-                .try_spend(entries.iter().map(|it| 8 * TILE_STEPS + 2 * it.steps_to_open()).sum());
+            let mut has_steps = true;
+            let entries = self.overlay.live.entries_of(cutter).take_while(|it| {
+                let steps = 12 * TILE_STEPS + 2 * it.steps_to_open();
+                std::mem::replace(&mut has_steps, budget.try_spend(steps))
+            });
+            let (entries, unlimited) = (Vec::from_iter(entries), StepBudget::unlimited());
             // Out before in, so that a series is charged to one map at a time.
-            self.overlay.unmap(edit, cutter, &unlimited);
+            entries.iter().for_each(|it| _ = self.overlay.unmap(edit, &it.tile, &unlimited));
             for TileSegment { mut tile, written, mosaic, .. } in entries {
                 tile.source = self.source_in_map(tile.source);
                 match self.map.live.grid().as_run(&tile).filter(|_| mosaic.is_none()) {
@@ -236,6 +235,7 @@ impl Array {
                 }
             }
         }
+        self.map.take_over_charges(self.overlay.shed_charges());
         // Compaction may have turned some of those bytes into a hole meanwhile.
         self.overlaid_bytes = self.overlaid_bytes.min(self.overlay.live.bytes());
         self.map.note_all_changed(edit.version);

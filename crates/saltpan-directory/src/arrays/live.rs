@@ -97,6 +97,17 @@ impl LiveMap {
         self.segments.len() + self.tiles.entries
     }
 
+    pub fn tiles_by_start(&self) -> impl Iterator<Item = &TileSegment> {
+        tiles::starting_in(&self.tiles.all, 0..u64::MAX)
+    }
+
+    /// The entries that make up a box of its outline.
+    pub fn entries_of(&self, cutter: &Tile) -> impl Iterator<Item = TileSegment> {
+        let runs = self.grid.as_run(cutter).map(|run| self.within(run.bytes));
+        let runs = runs.into_iter().flatten().map(|it| TileSegment::of_run(&self.grid, &it));
+        runs.chain(self.tiles.starting_within(&self.grid, cutter).cloned())
+    }
+
     /// Counts each member of a mosaic.
     pub fn tile_count(&self) -> usize {
         self.tiles.count
@@ -300,6 +311,12 @@ impl LiveMap {
         }
         budget.try_spend(search_steps + work.used() + u64::from(work.is_spent()));
         split
+    }
+
+    /// What it costs to unmap these cutters, if each has just the bytes of one entry.
+    pub fn steps_to_replace_whole(&self, cutters: &[Tile], budget: &StepBudget) -> Option<u64> {
+        let same = cutters.iter().map(|it| self.tiles.same_as(it).filter(|_| budget.try_spend(8)));
+        same.map(|it| Some(TILE_STEPS + self.steps_to_retire(it?))).sum()
     }
 
     /// About how many entries it adds to split along these cutters, each of which is counted as if it were

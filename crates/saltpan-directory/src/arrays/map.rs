@@ -57,6 +57,17 @@ impl VersionedMap {
         entries * ENTRY_BYTES + self.series_bytes
     }
 
+    /// Once all its entries have been moved to another map, gives up what it is still charged for their
+    /// series. That is those that were never out of both maps at once.
+    pub fn shed_charges(&mut self) -> u64 {
+        let is_empty = self.live.entries() == 0 && !self.retired.has_bulks();
+        if is_empty { std::mem::take(&mut self.series_bytes) } else { 0 }
+    }
+
+    pub fn take_over_charges(&mut self, series_bytes: u64) {
+        self.series_bytes += series_bytes;
+    }
+
     /// The memory of the record of where holes were written.
     pub fn holes_memory_bytes(&self) -> u64 {
         self.zeroed.len() as u64 * HOLE_BYTES

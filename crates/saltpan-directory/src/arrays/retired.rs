@@ -126,6 +126,10 @@ impl Retired {
         self.segments.len() + of_tiles + self.entries_in_bulks
     }
 
+    pub fn has_bulks(&self) -> bool {
+        !self.bulks.is_empty()
+    }
+
     /// Takes no longer for many segments than for few.
     pub fn insert_in_bulk(
         &mut self,

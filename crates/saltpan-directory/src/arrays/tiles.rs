@@ -19,6 +19,7 @@ use crate::index::spans::{earliest_start, hull, length, size_class};
 use crate::series::Reference;
 
 const FIRST_SEARCH_STEPS: u64 = 128;
+const MOST_SEARCH_STEPS: u64 = 64 << 10;
 
 /// Size class (see [`crate::index::spans`]), start and birth.
 pub(super) type Key = (u8, u64, Version);
@@ -322,6 +323,21 @@ impl LiveTiles {
         near.take_while(|_| budget.try_spend(steps))
             .filter_map(|it| Some((it, grid.restrict(&it.tile, &bounds, &tile.span)?)))
             .collect()
+    }
+
+    /// Those whose first bytes are `tile`'s.
+    pub fn starting_within(&self, grid: &Grid, tile: &Tile) -> impl Iterator<Item = &TileSegment> {
+        let (bounds, span) = (grid.bounds(tile), tile.span.clone());
+        let trial = StepBudget::of_steps(MOST_SEARCH_STEPS);
+        let few = self.near_both(grid, &grid.tight_bounds(tile), &span, &trial);
+        // The caller may want only the first of many.
+        let near = match trial.is_spent() {
+            true => Either::Left(starting_in(&self.all, span.clone())),
+            false => Either::Right(few.into_iter()),
+        };
+        near.filter(move |it| {
+            span.contains(&it.tile.span.start) && grid.may_meet([it.tile.span.start; 2], &bounds)
+        })
     }
 
     /// Those whose box and span both meet the ones given. It searches by span and by box in turn, with

@@ -5,6 +5,7 @@
 //! it may stop at any point, for lack of steps or of memory, and go on later or never. What is left to
 //! do at the commit is to retire whole entries, which takes no memory and a known time.
 
+use itertools::Itertools;
 use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::{ArrayId, Result, Tile, TxnId, User};
 
@@ -28,6 +29,13 @@ pub(crate) type Cuts = Vec<Cut>;
 /// Picks an array's map or its overlay.
 pub(crate) type LayerOf = fn(&mut Array) -> &mut VersionedMap;
 
+/// A cut goes through all of a mosaic. In this order each halves one, where in theirs each would take a
+/// little off its end.
+fn halving_order(cutters: Vec<Tile>) -> Vec<Tile> {
+    let numbered = cutters.into_iter().enumerate();
+    numbered.sorted_by_key(|(number, _)| number.reverse_bits()).map(|(_, it)| it).collect()
+}
+
 impl Directory {
     /// Splits what these writes would cut, and pays for [unmapping](Self::unmap) what they cover. `None`
     /// if the directory has no memory for that. If the budget runs out, the next attempt has less to do.
@@ -47,7 +55,10 @@ impl Directory {
             }
             budget.spend(steps_to_outline(live.grid(), tiles.len()))?;
             let runs = writes.iter().flat_map(|write| &write.pieces).cloned();
-            let cutters = outline(live.grid(), runs, tiles);
+            let mut cutters = outline(live.grid(), runs, tiles);
+            if live.tile_count() > live.tiles().len() {
+                cutters = halving_order(cutters);
+            }
             let Some(steps) = self.split_along_all(id, &cutters, user.operator, budget)? else {
                 return Ok(None);
             };
@@ -150,6 +161,10 @@ impl Directory {
         budget: &StepBudget,
     ) -> (usize, Split) {
         let Some(array) = self.arrays.get(id) else { return (0, Split::OutOfRoom) };
+        // As when ranks write their tiles again. To work the room out would take longer than all else.
+        if let Some(steps_to_unmap) = array.map.live.steps_to_replace_whole(cutters, budget) {
+            return (cutters.len(), Split::Done { steps_to_unmap });
+        }
         let owner = array.access.owner;
         let level = self.level_to_cut(array);
         let room = self.shares().room_to_split_up_to(level, owner, is_operator);

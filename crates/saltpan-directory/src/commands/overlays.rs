@@ -14,7 +14,7 @@ use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::{ArrayId, Grid, Piece, Result, SeriesId, Source, Tile, TxnId};
 
 use crate::Directory;
-use crate::arrays::{Array, Edit, Mosaics, Split};
+use crate::arrays::{Array, Edit, Mosaics, Split, adjoining};
 use crate::budget::{MERGE_STEPS, PUBLISHING, StepBudget};
 use crate::commands::cuts::LayerOf;
 use crate::index::spans::length;
@@ -26,9 +26,8 @@ use crate::rules::writes::{by_array, outline};
 const MANY_CUTS: usize = 16;
 /// A write of more runs and tiles than this is no rank's share of a sweep, and is not looked into.
 const MAX_WRITE_ENTRIES: u64 = 256;
-/// One log entry may have to move them all.
-const MAX_OVERLAY_ENTRIES: usize = 48 << 10;
-const MAX_OVERLAY_TILES: usize = 256 << 10;
+/// Each entry of a merge goes through them all. This is over 65,536 tiles.
+const MAX_OVERLAY_ENTRIES: usize = 224 << 10;
 
 /// Where a commit's writes go.
 pub(crate) enum Layers {
@@ -95,12 +94,12 @@ impl Directory {
             (true, below.grid().len(&boxes[0]))
         } else {
             let under = Vec::from_iter(boxes.iter().map(|it| below.under(it, budget)));
-            let many = MANY_CUTS * boxes.len().max(1);
-            let mut cuts: usize = under.iter().map(|it| it.cut).sum();
-            for it in &boxes {
-                cuts += below.count_cut_members(it, many.saturating_sub(cuts), budget);
-            }
-            (cuts >= many, under.iter().map(|it| it.bytes).sum())
+            let cuts: usize = under.iter().map(|it| it.cut).sum();
+            // To look into mosaics is costly, and a job's boxes are all alike.
+            let cuts_members = |it| below.count_cut_members(it, MANY_CUTS, budget) == MANY_CUTS;
+            let is_crossing =
+                cuts >= MANY_CUTS * boxes.len().max(1) || boxes.first().is_some_and(cuts_members);
+            (is_crossing, under.iter().map(|it| it.bytes).sum())
         };
         let overlays = is_crossing && self.may_overlay(txns, array, budget);
         budget.check()?;
@@ -118,7 +117,6 @@ impl Directory {
     fn may_overlay(&self, txns: &[TxnId], array: &Array, budget: &StepBudget) -> bool {
         let is_waiting = |&txn| self.outcomes.state(txn) == TxnState::Undecided;
         array.overlay.live.entries() < MAX_OVERLAY_ENTRIES
-            && array.overlay.live.tile_count() < MAX_OVERLAY_TILES
             && !self.series.health().unreadable.contains_key(&array.id)
             && self.has_other_writers(txns, array, budget)
             && !self.batches.stages_for(array.id)
@@ -161,7 +159,10 @@ impl Directory {
         let owner = array.access.owner;
         let (above, budget) = (&array.overlay.live, StepBudget::new(MERGE_STEPS, PUBLISHING));
         let runs = above.within(0..u64::MAX).map(|segment| segment.piece());
-        let tiles = above.tiles().iter().map(|it| it.tile.clone()).collect();
+        // This is far quicker than the outline, and leaves it little to do.
+        let tiles =
+            adjoining(above.grid(), above.tiles_by_start().map(|it| (&it.tile, 0)), |_| true);
+        let tiles = tiles.into_iter().map(|it| it.shape).collect();
         let all = outline(above.grid(), runs, tiles);
         for (done, cutter) in all.iter().enumerate() {
             let has_room = self.shares().has_room_to_merge(owner);

@@ -37,7 +37,8 @@ impl Ranks {
         });
         let ranges = self.arrays.iter().map(|&array| (array, 0)).collect();
         let (batch, requesters) = (self.batch, requesters.collect());
-        match pool.must(Command::JointLock(JointLock { user: user(1), batch, ranges, requesters })) {
+        match pool.must(Command::JointLock(JointLock { user: user(1), batch, ranges, requesters }))
+        {
             Applied::GrantedJointly { granted, .. } => granted,
             _ => vec![false; self.ranks.len()],
         }
@@ -47,14 +48,26 @@ impl Ranks {
     fn record(&self, pool: &mut Pool, per_series: usize) -> JointCommit {
         let (mut series, mut writes) = (Vec::new(), Vec::new());
         for &array in &self.arrays {
-            let spec = pool.begin(array, Index(vec![Axis::range(0, 0)]), None).unwrap().ranges.remove(0).array.spec;
+            let spec = pool
+                .begin(array, Index(vec![Axis::range(0, 0)]), None)
+                .expect("it is valid")
+                .ranges
+                .remove(0)
+                .array
+                .spec;
             let mut tiles = Vec::new();
             for some in self.ranks.chunks(per_series) {
-                let ranges = Vec::from_iter(some.iter().map(|it| it.1.resolve(&spec.shape, 1).unwrap().0));
-                let extent = pool.extent(some[0].0, ranges.iter().map(Selection::len).sum(), 1, &[0, 1, 2]);
+                let ranges = Vec::from_iter(
+                    some.iter().map(|it| it.1.resolve(&spec.shape, 1).expect("it is valid").0),
+                );
+                let extent =
+                    pool.extent(some[0].0, ranges.iter().map(Selection::len).sum(), 1, &[0, 1, 2]);
                 let mut source = Source::Series { id: extent.id.series(), offset: 0 };
                 for range in ranges {
-                    tiles.push((tiles.len() as u8, Grid::of(&spec).tile_of(&range, source).unwrap()));
+                    tiles.push((
+                        tiles.len() as u8,
+                        Grid::of(&spec).tile_of(&range, source).expect("it is valid"),
+                    ));
                     source = source.advanced_by(range.len());
                 }
                 series.push(series_of(&extent));
@@ -62,8 +75,17 @@ impl Ranks {
             tiles.sort_by_key(|(_, tile)| tile.span.start);
             writes.push(JointWrite { array, tiles });
         }
-        let (txns, incarnations) = (self.ranks.iter().map(|it| it.0).collect(), pool.incarnations());
-        JointCommit { txns, user: user(1), batch: self.batch, writes, series, incarnations, lengths: vec![] }
+        let (txns, incarnations) =
+            (self.ranks.iter().map(|it| it.0).collect(), pool.incarnations());
+        JointCommit {
+            txns,
+            user: user(1),
+            batch: self.batch,
+            writes,
+            series,
+            incarnations,
+            lengths: vec![],
+        }
     }
 
     fn write(&self, pool: &mut Pool, per_series: usize) -> JointCommit {
@@ -83,7 +105,9 @@ fn note_written(places: &mut Places, grid: &Grid, write: &JointWrite) -> Vec<u64
     let mut all = Vec::new();
     for Piece { bytes, source } in write.tiles.iter().flat_map(|(_, tile)| grid.runs(tile)) {
         let Source::Series { id, offset } = source else { panic!() };
-        (offset..).zip(bytes.clone()).for_each(|(offset, at)| places[at as usize] = Some((id, offset)));
+        (offset..)
+            .zip(bytes.clone())
+            .for_each(|(offset, at)| places[at as usize] = Some((id, offset)));
         all.extend(bytes);
     }
     all
@@ -94,7 +118,7 @@ fn join(pool: &mut Pool, array: ArrayId) {
 }
 
 fn outcome(pool: &Pool, txn: TxnId) -> Answer {
-    pool.directory.query(&Query::Outcome { txn }).unwrap()
+    pool.directory.query(&Query::Outcome { txn }).expect("it is known")
 }
 
 const SHAPE: [u64; 3] = [3, 12, 16];
@@ -225,9 +249,15 @@ fn each_rank_of_a_joint_lock_holds_just_its_own_bytes_of_every_array() {
 
     let rivals = arrays.map(|array| [0, 1, 3].map(|x| pool.lock(1, &write(array, x))));
     let held = |pool: &Pool| rivals.map(|some| some.map(|txn| pool.holds(txn)));
-    assert_eq!(held(&pool), [[false, false, true], [false, false, true], [false, false, true], [true; 3]]);
+    assert_eq!(
+        held(&pool),
+        [[false, false, true], [false, false, true], [false, false, true], [true; 3]]
+    );
     pool.close(ranks.ranks[0].0);
-    assert_eq!(held(&pool), [[true, false, true], [true, false, true], [true, false, true], [true; 3]]);
+    assert_eq!(
+        held(&pool),
+        [[true, false, true], [true, false, true], [true, false, true], [true; 3]]
+    );
     pool.restore();
 }
 
@@ -236,7 +266,8 @@ fn bundles_that_share_an_array_exclude_each_other_however_many_they_are() {
     let mut pool = Pool::new(3);
     let arrays = Vec::from_iter((0..9).map(|n| pool.create(spec(&format!("a{n}"), &[2, 2, 32]))));
     for (x, &other) in (0..).zip(&arrays[1..]) {
-        let ranks = Ranks::new(&mut pool, &[arrays[0], other], None, (0..=x).map(|x| cell(0, x, 2)));
+        let ranks =
+            Ranks::new(&mut pool, &[arrays[0], other], None, (0..=x).map(|x| cell(0, x, 2)));
         assert!(ranks.lock(&mut pool).into_iter().eq((0..=x).map(|it| it == x)));
         pool.restore();
     }
@@ -250,7 +281,9 @@ fn a_joint_commit_that_cannot_serve_every_rank_changes_nothing_and_refuses_nobod
         |pool, _| pool.expire(2),
         |_, record| record.writes[0].tiles[1].0 = 0,
         |_, record| record.writes[0].tiles[1] = record.writes[0].tiles[0].clone(),
-        |_, record| record.writes[0].tiles[3].1.source = record.writes[0].tiles[3].1.source.advanced_by(1),
+        |_, record| {
+            record.writes[0].tiles[3].1.source = record.writes[0].tiles[3].1.source.advanced_by(1)
+        },
         |_, record| record.user = user(2),
         |pool, record| record.batch = Some(pool.open_batch(1)),
         |pool, record| {
@@ -296,7 +329,7 @@ fn write_field(pool: &mut Pool, entries: usize) -> ArrayId {
         let ranks = Ranks::new(pool, &[array], None, cells);
         ranks.lock(pool);
         let mut whole = ranks.record(pool, 128);
-        let mut pack = whole.series[0].descriptor(0).unwrap();
+        let mut pack = whole.series[0].descriptor(0).expect("it has one");
         let job = TxnId { sequence: TxnId::FIRST_PACK + node as u64, ..whole.txns[0] };
         pack.holders.iter_mut().flatten().for_each(|holder| holder.placed_by = job);
         whole.series = vec![series_of(&pack)];
@@ -317,7 +350,9 @@ fn a_finished_field_of_32_768_tiles_takes_about_ten_bytes_for_each_and_a_point_g
         let mut pool = Pool::new(3);
         let array = write_field(&mut pool, entries);
         let point = Index(vec![Axis::At(5), Axis::At(1000), Axis::At(3000)]);
-        let page_of = |pool: &Pool| pool.begin(array, point.clone(), None).unwrap().first_pages.remove(0).unwrap();
+        let page_of = |pool: &Pool| {
+            pool.begin(array, point.clone(), None).unwrap().first_pages.remove(0).unwrap()
+        };
         let before = page_of(&pool).tiles;
         let mut leader = Leader::new(pool);
         leader.run_ms(10_000);
@@ -336,7 +371,11 @@ fn mosaics_whose_members_interleave_come_whole_in_few_answers() {
     let (array, mut places) = (pool.create(spec("a", &shape)), vec![None; bytes as usize]);
     for x in 0..48 {
         let column = Ranks::new(&mut pool, &[array], None, (0..128).map(|y| cell(y, x, 2)));
-        note_written(&mut places, &Grid::of(&spec("a", &shape)), &column.write(&mut pool, 50).writes[0]);
+        note_written(
+            &mut places,
+            &Grid::of(&spec("a", &shape)),
+            &column.write(&mut pool, 50).writes[0],
+        );
     }
     assert!(pool.status().map_entries <= 48 * 6);
     let (mut tiles_from, mut found, mut answers) = (None, vec![None; bytes as usize], 0);
@@ -361,7 +400,8 @@ fn only_the_lost_members_of_a_mosaic_are_loud() {
     record.series[2] = series_of(&extent);
     pool.must(Command::JointCommit(record));
     (3..6).for_each(|node| pool.expire(node));
-    let is_readable = |pool: &Pool| [0, 1, 2, 3].map(|x| pool.begin(array, cell(0, x, 2), None).is_ok());
+    let is_readable =
+        |pool: &Pool| [0, 1, 2, 3].map(|x| pool.begin(array, cell(0, x, 2), None).is_ok());
     assert_eq!((is_readable(&pool), pool.status().lost_bytes), ([true, true, false, true], 16));
     let txn = pool.lock(0, &[Declared { array, intent: Intent::Write(cell(0, 2, 2)) }]);
     let again = Ranks { ranks: vec![(txn, cell(0, 2, 2))], ..ranks }.record(&mut pool, 1);

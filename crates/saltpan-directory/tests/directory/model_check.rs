@@ -205,7 +205,8 @@ impl Protocol {
         if let (Some(partner), Command::Commit(commit)) = (world.partner, &command) {
             command = Command::JointCommit(jointly(commit.clone(), partner));
         }
-        let is_stale = matches!(world.pool.apply(command), Ok(Applied::StaleHolders(_) | Applied::SendAlone));
+        let is_stale =
+            matches!(world.pool.apply(command), Ok(Applied::StaleHolders(_) | Applied::SendAlone));
         if is_repair || !is_stale {
             world.pool.close(world.jobs[at].txn);
             world.jobs[at].is_over = true;
@@ -299,8 +300,19 @@ impl Model for Protocol {
         let (disks, dead, jobs) = Default::default();
         let (decider, told, pin) = (first.txn, None, None);
         let has_read = !self.has_reader;
-        let mut world =
-            World { pool, disks, dead, losses: 0, repairs: 0, jobs, decider, partner: None, told, pin, has_read };
+        let mut world = World {
+            pool,
+            disks,
+            dead,
+            losses: 0,
+            repairs: 0,
+            jobs,
+            decider,
+            partner: None,
+            told,
+            pin,
+            has_read,
+        };
         let commit = self.record(&mut world, &first, OLD).expect("every node is up");
         world.pool.must(Command::Commit(commit));
         if self.is_batch {
@@ -428,7 +440,8 @@ impl Hash for World {
         (shards(&self.listed()), self.newest(), self.pool.status().map_entries).hash(hasher);
         (&self.dead, self.losses, self.repairs, self.has_read).hash(hasher);
         let of_partner = self.partner.and_then(|it| self.outcome(it));
-        let outcomes = [self.told, self.outcome(self.decider), of_partner].map(|it| it.map(|it| it as u8));
+        let outcomes =
+            [self.told, self.outcome(self.decider), of_partner].map(|it| it.map(|it| it as u8));
         (self.pin.as_ref().map(|(_, seen)| seen), outcomes).hash(hasher);
     }
 }
@@ -452,8 +465,14 @@ fn check(protocol: Protocol) {
     checker.assert_properties();
 }
 
-const SMALL: Protocol =
-    Protocol { nodes: 4, is_batch: false, is_joint: false, has_reader: false, repairs: 0, flaw: None };
+const SMALL: Protocol = Protocol {
+    nodes: 4,
+    is_batch: false,
+    is_joint: false,
+    has_reader: false,
+    repairs: 0,
+    flaw: None,
+};
 
 #[test]
 fn every_order_of_a_commit_keeps_the_promises() {

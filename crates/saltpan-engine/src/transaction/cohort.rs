@@ -2,7 +2,8 @@
 //!
 //! A *cohort* is those of a user's transactions on this node that declare the same arrays in the same
 //! way, in one batch or in none. While it has many, one joint command of each kind is under way for it,
-//! and those that come meanwhile make the next. Nothing waits for a timer or for another rank.
+//! and those that come meanwhile make the next. A commit also waits a moment for the other ranks,
+//! since tiles that come together are cheaper for the directory.
 //!
 //! A transaction that a joint command has not served sends its own. That is safe even if the joint one
 //! lands later, or has landed unheard, since the directory grants and decides each transaction once.
@@ -21,13 +22,17 @@ use saltpan_proto::{
 };
 use saltpan_runtime::Gathering;
 use tokio::sync::oneshot;
+use tokio::time::sleep;
 
+use super::linger::{LOOK_SOON, Linger};
 use crate::node::{Node, UNTIL_STOPPED};
 
 /// A transaction with more ranges is no rank's part of a step.
 const MAX_RANGES: usize = 64;
 /// The most runs and tiles in a joint commit. If none lie side by side, it takes about 30 ms to apply.
 const MAX_JOINT_ENTRIES: usize = 2048;
+/// Commits linger only in a cohort of this many times the least size.
+const MORE_PEERS_TO_LINGER: usize = 4;
 
 struct Cohort {
     node: Arc<Node>,
@@ -36,6 +41,8 @@ struct Cohort {
     ranges: Vec<(ArrayId, u8)>,
     /// Each of its transactions has a reference.
     size: Arc<()>,
+    /// Likewise each that has its locks, and has yet to make its record.
+    open: Arc<()>,
     locks: Gathering<(), Requester, Result<Grant>>,
     commits: Gathering<(), Record, Committed>,
 }
@@ -51,6 +58,7 @@ pub(super) struct Peer {
     cohort: Arc<Cohort>,
     intents: Vec<Intent>,
     _counted: Arc<()>,
+    open: Option<Arc<()>>,
 }
 
 impl Peer {
@@ -80,10 +88,16 @@ impl Peer {
             batch,
             ranges,
             size: Arc::default(),
+            open: Arc::default(),
             locks: Gathering::default(),
             commits: Gathering::default(),
         });
-        Some(Self { _counted: cohort.size.clone(), cohort, intents })
+        Some(Self { _counted: cohort.size.clone(), cohort, intents, open: None })
+    }
+
+    /// It has its locks.
+    pub fn opened(self) -> Self {
+        Self { open: Some(self.cohort.open.clone()), ..self }
     }
 
     fn is_among_many(&self) -> bool {
@@ -120,7 +134,7 @@ impl Peer {
     }
 
     /// Commits or stages the record of a transaction with these `ranges`. `None` if it must be sent alone.
-    pub async fn commit(&self, commit: &Commit, ranges: &[Opened]) -> Option<Committed> {
+    pub async fn commit(mut self, commit: &Commit, ranges: &[Opened]) -> Option<Committed> {
         if !self.is_among_many() || weight_of(commit) > MAX_JOINT_ENTRIES / 4 {
             return None;
         }
@@ -131,7 +145,9 @@ impl Peer {
             tiles.extend(runs.chain(write.tiles.iter().cloned()).map(|it| (write.array, it)));
         }
         let (cohort, (responder, committed)) = (&self.cohort, oneshot::channel());
-        if cohort.commits.push((), ((commit.clone(), tiles), responder)) {
+        let is_first = cohort.commits.push((), ((commit.clone(), tiles), responder));
+        self.open.take();
+        if is_first {
             cohort.node.host.spawn(on_behalf_of(cohort.user.uid, cohort.clone().send_commits()));
         }
         committed.await.ok()
@@ -165,7 +181,9 @@ impl Cohort {
 
     async fn send_commits(self: Arc<Self>) {
         let weigh = |(it, _): &Record| weight_of(it).max(MAX_JOINT_ENTRIES / MAX_JOINT_TXNS);
-        while let Some(group) = self.commits.next_group((), MAX_JOINT_ENTRIES, weigh) {
+        loop {
+            self.linger().await;
+            let Some(group) = self.commits.next_group((), MAX_JOINT_ENTRIES, weigh) else { return };
             let (records, mut responders): (_, Vec<_>) = group.into_iter().unzip();
             let command = Command::JointCommit(self.join_records(records));
             let answer = tokio::select! {
@@ -177,6 +195,24 @@ impl Cohort {
                 self.node.count("commits_joint", responders.len() as u64);
                 responders.into_iter().for_each(|it| drop(it.send(committed.clone())));
             }
+        }
+    }
+
+    /// Waits while the other ranks of a large cohort keep coming.
+    async fn linger(&self) {
+        let least = MORE_PEERS_TO_LINGER * self.node.config.least_packed_ranges;
+        let (mut linger, mut last) = (Linger::start(), 0);
+        while let arrived @ 1..MAX_JOINT_TXNS = self.commits.len(())
+            && Arc::strong_count(&self.size) > least
+            && Arc::strong_count(&self.open) > 1
+        {
+            if std::mem::replace(&mut last, arrived) < arrived {
+                linger.note_arrival();
+            }
+            if linger.is_over(arrived) {
+                return;
+            }
+            sleep(LOOK_SOON).await;
         }
     }
 

@@ -300,7 +300,10 @@ async fn protect_and_publish(
         let vouched = match &command {
             Command::Commit(commit)
             | Command::CommitRevised { commit, .. }
-            | Command::Stage(Stage { commit, .. }) => commit.incarnations.clone(),
+            | Command::Stage(Stage { commit, .. }) => {
+                held.packed.note_named(&commit.series);
+                commit.incarnations.clone()
+            }
             _ => Vec::new(),
         };
         let is_first_in_doubt = held.low_watermark.is_none();
@@ -336,7 +339,9 @@ async fn protect_and_publish(
             Ok(Ok(Applied::StaleHolders(_) | Applied::MissingShards(_)))
                 if !held.packed.is_empty() =>
             {
-                unpack(txn, held).await?;
+                txn.node.count("commits_unpacked", 1);
+                held.packed.replace().await;
+                txn.outgoing.landed().await?;
                 unsent.clear();
             }
             Ok(Ok(Applied::StaleHolders(stale))) if stale.is_empty() => {
@@ -374,15 +379,10 @@ async fn protect_and_publish(
     }
 }
 
-/// The extents of the ranges that may share packs.
-fn packable(txn: &Transaction) -> Vec<(&Member, Arc<OpenExtent>)> {
-    let mut all = Vec::new();
-    for range in &txn.ranges {
-        if let Some(member) = range.write_set.packing.get() {
-            all.extend(range.write_set.extents().into_iter().map(|extent| (member, extent)));
-        }
-    }
-    all
+/// The ranges that may share packs, each with its extents.
+fn packable(txn: &Transaction) -> Vec<(&Member, Vec<Arc<OpenExtent>>)> {
+    let write_sets = txn.ranges.iter().map(|range| &range.write_set);
+    write_sets.filter_map(|it| Some((it.packing.get()?, it.extents()))).collect()
 }
 
 /// Protects by themselves the extents that are in packs. Says whether there were any.
@@ -521,7 +521,7 @@ fn with_own_appends(txn: &Transaction, committed: Committed) -> Result<Committed
 
 fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let extents = txn.ranges.iter().flat_map(|range| range.write_set.extents());
-    let extents = extents.map(|extent| extent.home().0.clone());
+    let extents = extents.map(|extent| extent.home().0);
     let extents: BTreeMap<_, _> = extents.map(|extent| (extent.id(), extent)).collect();
     let placed: Option<Vec<_>> = extents.values().map(|extent| extent.placed()).collect();
     let placed = placed.ok_or_else(|| Error::Refused("a write was cut short".into()))?;

@@ -11,6 +11,7 @@ use saltpan_proto::{BLOCK_BYTES, Opened, Source, Tile};
 use super::edges::Edges;
 use super::open_extent::{ExtentIds, OpenExtent};
 use super::outgoing::Outgoing;
+use super::packing::Member;
 use crate::budget::Reservation;
 use crate::shards::{Compressor, Protection};
 
@@ -68,8 +69,9 @@ impl EdgeCopier {
         self.edges.lock().gathered_bytes() >= most_bytes / 2
     }
 
-    /// The caller must have no extent open, since this waits for room as it does.
-    pub async fn send(&self, outgoing: &Arc<Outgoing>) {
+    /// The caller must have no extent open, since this waits for room as it does. But it may have
+    /// one that a `holder` holds for a pack, and then the edges are held too.
+    pub async fn send(&self, outgoing: &Arc<Outgoing>, holder: Option<&Member>) {
         let (gathered, _room) = (self.edges.lock().take(), self.room.lock().take());
         let Some(gathered) = gathered else { return };
         // Each block of a reader takes a little of a dozen edges, which must not cost a frame each.
@@ -78,21 +80,26 @@ impl EdgeCopier {
             let mut extents = Vec::new();
             while !rest.is_empty() {
                 let len = rest.len() as u64;
-                let extent = outgoing
-                    .add(OpenExtent::open(
-                        outgoing,
-                        ids,
-                        self.protection,
-                        compressor.clone(),
-                        (len, len),
-                    ))
-                    .await;
+                let held = holder.and_then(|it| it.open_held(outgoing, compressor.clone(), len));
+                let is_held = held.is_some();
+                let open = async {
+                    match held {
+                        Some(held) => held,
+                        None => {
+                            let (compressor, most) = (compressor.clone(), (len, len));
+                            OpenExtent::open(outgoing, ids, self.protection, compressor, most).await
+                        }
+                    }
+                };
+                let extent = outgoing.add(open).await;
                 // Nobody would take these back if they were stranded.
                 if outgoing.failure().is_some() {
                     return;
                 }
                 let taken = extent.append(rest);
-                extent.seal();
+                if !is_held {
+                    extent.seal();
+                }
                 let Some(taken) = taken else { return };
                 rest = &rest[taken.end as usize..];
                 outgoing.node.count("edge_bytes_copied", taken.end);

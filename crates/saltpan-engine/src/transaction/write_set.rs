@@ -156,8 +156,10 @@ impl WriteSet {
             self.streams.lock().await
         };
         let is_block = |bytes: &[u8]| bytes.len() as u64 == BLOCK_BYTES && !is_worth_a_hole(bytes);
+        // What is held is compressed with its pack.
+        let compresses = node.config.compress && !self.packing.get().is_some_and(Member::may_hold);
         let block = match runs {
-            &[(offset, bytes)] if node.config.compress && is_block(bytes) => Some((offset, bytes)),
+            &[(offset, bytes)] if compresses && is_block(bytes) => Some((offset, bytes)),
             _ => None,
         };
         // Blocks queue in their order, and are compressed side by side meanwhile if there is room.
@@ -175,8 +177,11 @@ impl WriteSet {
             self.islands.lock().handle_write(offset..offset + bytes.len() as u64);
         }
         if let Some(edges) = self.edges.as_ref().filter(|edges| edges.after_write(outgoing, runs)) {
-            stream.seal();
-            edges.send(outgoing).await;
+            let holder = self.packing.get().filter(|member| member.is_holding());
+            if holder.is_none() {
+                stream.seal();
+            }
+            edges.send(outgoing, holder).await;
         }
         Ok(kept)
     }
@@ -283,7 +288,7 @@ impl WriteSet {
         let for_strips = stream.is_for_strips;
         stream.open = None;
         if let Some(edges) = self.edges.as_ref().filter(|edges| !for_strips && edges.has_enough()) {
-            edges.send(outgoing).await;
+            edges.send(outgoing, None).await;
         }
         let compressor = if for_strips { self.compressor.off() } else { self.compressor.clone() };
         let most = (self.likely_rest(next), stream.most_stored_bytes());

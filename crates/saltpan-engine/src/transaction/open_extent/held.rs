@@ -1,4 +1,4 @@
-//! A small extent that is held in memory, and then copied into a pack.
+//! An extent that is held in memory, and then copied into a pack.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ impl OpenExtent {
         protection: Protection,
         compressor: Compressor,
         (bytes, room): (u64, Reservation),
-        hold: super::Hold,
+        hold: Reservation,
     ) -> Arc<Self> {
         let limits =
             Limits { stored_bytes: bytes, plain_bytes: bytes, compress_from_bytes: u64::MAX };
@@ -46,16 +46,32 @@ impl OpenExtent {
         was_held
     }
 
-    /// Empty once its end call no longer waits for a pack.
-    pub fn bytes_to_pack(&self) -> Bytes {
+    /// Whether its bytes are in memory, and wait for its end call or its commit.
+    pub fn is_held(&self) -> bool {
+        matches!(*self.stage.lock(), Stage::Filling(..) | Stage::Packing(..))
+    }
+
+    /// Its size, if it is held and takes no more bytes.
+    pub fn len_to_pack(&self) -> Option<u64> {
         match &*self.stage.lock() {
-            Stage::Packing(stored, _) => stored.bytes.clone(),
-            _ => Bytes::new(),
+            Stage::Filling(buffer, _) if buffer.is_full() => Some(buffer.len() as u64),
+            Stage::Packing(stored, _) => Some(stored.len),
+            _ => None,
         }
     }
 
+    /// Likewise, its bytes.
+    pub fn bytes_to_pack(&self) -> Option<Bytes> {
+        let encoded = match &*self.stage.lock() {
+            Stage::Filling(buffer, _) if buffer.is_full() => buffer.read(0..buffer.len() as u64),
+            Stage::Packing(stored, _) => stored.read(0..stored.len),
+            _ => return None,
+        };
+        encoded.into_bytes()
+    }
+
     pub fn note_packed(&self, pack: Arc<Self>, offset: u64) {
-        let _ = self.pack.set((pack, offset));
+        self.packs.lock().push((pack, offset));
     }
 
     /// After a failed end call, only a view needs it. Most are dropped at once, and to send them all
@@ -74,8 +90,8 @@ impl OpenExtent {
     }
 
     /// The extent that has its bytes for the directory, which is its pack or itself, and where they start there.
-    pub fn home(self: &Arc<Self>) -> (&Arc<Self>, u64) {
+    pub fn home(self: &Arc<Self>) -> (Arc<Self>, u64) {
         let is_packed = matches!(*self.stage.lock(), Stage::Packing(..) | Stage::Packed);
-        self.pack.get().filter(|_| is_packed).map_or((self, 0), |(pack, offset)| (pack, *offset))
+        self.packs.lock().last().filter(|_| is_packed).cloned().unwrap_or((self.clone(), 0))
     }
 }

@@ -10,8 +10,8 @@ mod stranding;
 mod top_up;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use saltpan_proto::{Error, Extent, ExtentId, NodeId, Result, Series};
@@ -38,15 +38,9 @@ pub(super) struct OpenExtent {
     /// Its last top-up could not read it.
     is_lost: AtomicBool,
     /// Present while it is filling, and is held for a pack. Locked after `stage`.
-    hold: Mutex<Option<Hold>>,
-    /// The pack that has a copy of it, and where that starts.
-    pack: OnceLock<(Arc<OpenExtent>, u64)>,
-}
-
-/// What counts an extent among those that are held.
-pub(super) struct Hold {
-    pub _room: Reservation,
-    pub _counted: Arc<()>,
+    hold: Mutex<Option<Reservation>>,
+    /// The packs that have a copy of it, the latest last, each with where that starts.
+    packs: Mutex<Vec<(Arc<OpenExtent>, u64)>>,
 }
 
 enum Stage {
@@ -127,7 +121,7 @@ impl OpenExtent {
             discards: Discards::default(),
             is_lost: false.into(),
             hold: Mutex::default(),
-            pack: OnceLock::new(),
+            packs: Mutex::default(),
         })
     }
 
@@ -160,13 +154,13 @@ impl OpenExtent {
 
     /// Reads some of it back, from wherever it is by now.
     pub async fn read(&self, bytes: Range<u64>, route: &Route<'_>) -> Result<Encoded, FetchError> {
-        match (self.read_own(bytes.clone(), route).await, self.pack.get()) {
-            // Also if it has been sent off since: a record that named the pack may have landed unheard.
-            (Err(_), Some((pack, offset))) => {
-                Box::pin(pack.read_own(offset + bytes.start..offset + bytes.end, route)).await
-            }
-            (read, _) => read,
+        let mut read = self.read_own(bytes.clone(), route).await;
+        // Also if it has been sent off since: a record that named a pack may have landed unheard.
+        let mut packs = if read.is_err() { self.packs.lock().clone() } else { Vec::new() };
+        while let (Err(_), Some((pack, offset))) = (&read, packs.pop()) {
+            read = Box::pin(pack.read_own(offset + bytes.start..offset + bytes.end, route)).await;
         }
+        read
     }
 
     async fn read_own(&self, bytes: Range<u64>, route: &Route<'_>) -> Result<Encoded, FetchError> {
