@@ -13,17 +13,24 @@ import sys
 import threading
 import time
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, InvalidStateError, ProcessPoolExecutor
+from functools import partial
 from typing import Any, NoReturn
 
 import saltpan
 from saltpan import housekeeping
+from saltpan._crew import NoLeader
 from saltpan._memory import process_limit_bytes
 from saltpan.account import format_bytes
 
-_FILES_FOR_A_PROCESS = 4
+_FILES_FOR_A_PROCESS, _MANY_FILES = 4, 512
 _PROCESS_BYTES = 64 << 20
+_OF_ANY_IMPORT = ("drop", "revision", "room_check", "jobs", "progress")
+_OF_A_JOIN = (
+    *("along", "append", "stack", "recode", "lossy"),
+    *("overlap", "allow_repeats", "allow_gaps"),
+)
 
 
 class _StoreOnce(argparse.Action):
@@ -61,20 +68,32 @@ def _parser() -> argparse.ArgumentParser:
         "files",
         metavar="FILE",
         nargs="+",
-        help="a netCDF file, a Zarr store's directory, a quoted pattern, or @LIST with one a line",
+        help="a netCDF file, a Zarr store's directory or zip, an Icechunk repository, a quoted "
+        "pattern, or @LIST with one a line",
     )
     load.add_argument("name", metavar="NAME", help="each variable becomes the array NAME/variable")
     load.add_argument(
-        "--along", metavar="DIM", help="join the files, in order, along this dimension"
+        "--along",
+        metavar="DIM",
+        action="append",
+        default=[],
+        help="join the files along this dimension, which may be new; repeat it for several",
     )
+    for flag, form, text in [
+        ("--from-name", "DIM=PATTERN", "find each file's place along DIM in its path, by a regex"),
+        ("--rename", "OLD=NEW", "give a variable or a dimension of the files another name"),
+    ]:
+        load.add_argument(flag, metavar=form, type=_pair, action="append", default=[], help=text)
+    load.add_argument("--revision", help="an Icechunk branch, tag or snapshot, if not main")
     # `import_files`, `export_dataset` and `restore_backup` say what each of these switches gains,
     # why it is off and when to use it, and name its journal entry.
-    load.add_argument("--append", action="store_true", help="add them to the end of NAME")
+    load.add_argument("--append", action="store_true", help="add their steps and variables to NAME")
     load.add_argument(
         "--start", type=int, metavar="STEP", help="with --append, the length that NAME must have"
     )
     for flag, text in {
         "--drop": "leave this variable out",
+        "--stack": "give this variable the dimensions of --along, to keep each file's",
         "--recode": "with --append, rewrite this stored variable in a type that holds both",
         "--lossy": "let this variable's values be rounded, or become missing",
     }.items():
@@ -88,6 +107,16 @@ def _parser() -> argparse.ArgumentParser:
         help="read this attribute in place of the files' own; with no value, take it away",
     )
     load.add_argument("--allow-repeats", action="store_true", help="take a time more than once")
+    load.add_argument("--allow-gaps", action="store_true", help="what no file gives is missing")
+    load.add_argument(
+        "--overlap", choices=("first", "last"), help="which file counts where two give one step"
+    )
+    load.add_argument(
+        "--no-room-check",
+        dest="room_check",
+        action="store_false",
+        help="start even if it seems not to fit",
+    )
     load.add_argument(
         "--helper",
         action=argparse.BooleanOptionalAction,
@@ -103,6 +132,29 @@ def _parser() -> argparse.ArgumentParser:
     save.add_argument(
         "--split", metavar="DIM=STEPS", type=_split, help="a numbered file for each so many steps"
     )
+    save.add_argument("--format", choices=("netcdf4", "classic", "zarr"), help="in place of that")
+    save.add_argument(
+        "--variables",
+        metavar="A,B",
+        type=lambda text: text.split(","),
+        action="extend",
+        help="only these, with their coordinates",
+    )
+    save.add_argument(
+        "--range",
+        metavar="DIM=START:STOP[:STEP]",
+        type=partial(_by_dimension, _slice, "time=0:12"),
+        action="extend",
+        help="only these positions, from 0 and without STOP; give several with commas",
+    )
+    save.add_argument(
+        "--chunks",
+        metavar="DIM=LENGTH",
+        type=partial(_by_dimension, int, "time=1,depth=10"),
+        action="extend",
+        help="a chunk's lengths, with commas; it is whole along other dimensions",
+    )
+    save.add_argument("--compress", metavar="LEVEL", type=int, help="from 0, for none, to 9")
     save.add_argument("--overwrite", action="store_true", help="replace FILE if it exists")
     cut = commands.add_parser("truncate", description="Keep only the first rows, or steps.")
     cut.add_argument("name", metavar="NAME", help="an array, or with --along a dataset")
@@ -112,6 +164,16 @@ def _parser() -> argparse.ArgumentParser:
     backup.add_argument("name", metavar="NAME", help="the arrays under this name; / for all")
     backup.add_argument("dir", metavar="DIR", help="a new folder")
     backup.add_argument("--snapshot", help="copy this named snapshot, not the newest version")
+    backup.add_argument(
+        "--since", metavar="DIR", help="share this earlier backup's files of unchanged arrays"
+    )
+    for command in (save, backup):
+        command.add_argument("--jobs", type=int, help="how many threads; by default one a core")
+        command.add_argument(
+            "--helper",
+            action=argparse.BooleanOptionalAction,
+            help="only work for the same command elsewhere; under srun, all tasks but the first",
+        )
     restore = commands.add_parser("restore", description="Bring arrays back, all at once.")
     restore.add_argument("name", metavar="NAME", nargs="?", default="/", help="only those under it")
     source = restore.add_mutually_exclusive_group(required=True)
@@ -126,7 +188,7 @@ def _parser() -> argparse.ArgumentParser:
     )
     for command in commands.choices.values():
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
-    for command in (load, save, backup, restore):
+    for command in (load, restore):
         command.add_argument("--jobs", type=int, default=4, help="how many parts to copy at once")
     for command in (load, save):
         command.add_argument(
@@ -145,10 +207,44 @@ def _split(text: str) -> tuple[str, int]:
     return dim, int(steps)
 
 
+def _pair(text: str) -> tuple[str, str]:
+    name, _, value = text.partition("=")
+    if not (name and value):
+        raise argparse.ArgumentTypeError(f"expected a name, `=` and a value, not {text!r}")
+    return name, value
+
+
+def _by_dimension(parse: Callable[[str], Any], example: str, text: str) -> list[tuple[str, Any]]:
+    with contextlib.suppress(TypeError, ValueError):
+        return [(dim, parse(value)) for dim, value in (it.rsplit("=", 1) for it in text.split(","))]
+    raise argparse.ArgumentTypeError(f"expected something like {example}, not {text!r}")
+
+
+def _slice(text: str) -> slice:
+    if ":" not in text:
+        return slice(int(text), int(text) + 1 or None)
+    return slice(*(int(each) if each else None for each in text.split(":")))
+
+
+def _once_each(flag: str, pairs: list[tuple[str, Any]] | None) -> dict[str, Any] | None:
+    if pairs and len(dict(pairs)) < len(pairs):
+        raise ValueError(f"`{flag}` names a dimension twice; leave one out")
+    return dict(pairs) if pairs else None
+
+
+def _lead_or_help(run: Callable[..., list[str]], helper: bool | None) -> list[str] | None:
+    """None if it has helped. A task of `srun` that meets no leader has work of its own."""
+    if helper or (helper is None and os.environ.get("SLURM_PROCID", "0") != "0"):
+        with contextlib.suppress(*([] if helper else [NoLeader])):
+            run(helper=True)
+            return None
+    return run()
+
+
 def _attr(text: str) -> tuple[str, str, Any]:
     target, equals, value = text.partition("=")
-    variable, _, name = target.rpartition(":")
-    if not (variable and name and equals):
+    variable, colon, name = target.rpartition(":")
+    if not (colon and name and equals):
         raise argparse.ArgumentTypeError(f"expected something like temp:units=K, not {text!r}")
     for number in (int, float) if name != "units" else ():
         with contextlib.suppress(ValueError):
@@ -205,21 +301,32 @@ def _follow_parent() -> None:
         threading.Thread(target=watch, daemon=True).start()
 
 
+def _useful_processes(files: Sequence[str]) -> int:
+    """As many as have work, and fit in memory with the files that each keeps open."""
+    from saltpan.transfer._mosaic import open_files_bytes
+
+    size_bytes = sum(map(os.path.getsize, filter(os.path.isfile, files[:_MANY_FILES])))
+    useful = max(len(files) // _FILES_FOR_A_PROCESS, size_bytes // _PROCESS_BYTES)
+    each_bytes = _PROCESS_BYTES + open_files_bytes() * (len(files) > _MANY_FILES)
+    return min(useful, process_limit_bytes() // each_bytes)
+
+
 def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
     files = [each for pattern in args.files for each in _matching(pattern)]
-    options = {flag: getattr(args, flag) for flag in ("drop", "jobs", "progress")}
+    options = {flag: getattr(args, flag) for flag in _OF_ANY_IMPORT}
+    options["rename"] = _once_each("--rename", args.rename)
     options["attrs"] = {variable: {} for variable, _, _ in args.attr}
     for variable, name, value in args.attr:
         if options["attrs"][variable].setdefault(name, value) != value:
             raise ValueError(f"`--attr` gives {variable}:{name} two values; leave one out")
-    if args.along:
-        flags = ("along", "append", "start", "recode", "lossy", "allow_repeats", "helper")
-        options |= {flag: getattr(args, flag) for flag in flags}
-        most = min(len(files) // _FILES_FOR_A_PROCESS, process_limit_bytes() // _PROCESS_BYTES)
+    joining = {flag: getattr(args, flag) for flag in _OF_A_JOIN}
+    joining["from_name"] = _once_each("--from-name", args.from_name)
+    if len(files) > 1 or any(joining.values()) or args.start is not None:
+        options |= joining | {"start": args.start, "helper": args.helper}
         with contextlib.ExitStack() as stack:
-            if (count := min(args.jobs, most)) > 1:
+            if (count := min(args.jobs, _useful_processes(files))) > 1:
                 options |= {
                     "executor": stack.enter_context(_processes(count)),
                     "jobs": 2,
@@ -229,8 +336,6 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
                 signal.signal(ending, signal.SIG_IGN)
         if args.helper:
             return "helped"
-    elif len(files) > 1 or args.append or args.start is not None:
-        raise ValueError("say which dimension to join along, such as `--along time`")
     else:
         names = transfer.import_dataset(pool, files[0], args.name, **options)
     size = ""
@@ -242,9 +347,22 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
 def _export(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
-    flags = ("snapshot", "split", "overwrite", "jobs", "progress")
+    flags = (
+        "snapshot",
+        "format",
+        "variables",
+        "compress",
+        "split",
+        "overwrite",
+        "jobs",
+        "progress",
+    )
     options = {flag: getattr(args, flag) for flag in flags}
-    names = transfer.export_dataset(pool, args.name, args.file, **options)
+    options["ranges"] = _once_each("--range", args.range)
+    options["chunks"] = _once_each("--chunks", args.chunks)
+    run = partial(transfer.export_dataset, pool, args.name, args.file, **options)
+    if (names := _lead_or_help(run, args.helper)) is None:
+        return "helped"
     return f"exported {_count(names)} to {'files numbered after ' * bool(args.split)}{args.file}"
 
 
@@ -254,7 +372,10 @@ def _truncate(pool: saltpan.Pool, args: argparse.Namespace) -> str:
 
 
 def _backup(pool: saltpan.Pool, args: argparse.Namespace) -> str:
-    names = housekeeping.back_up(pool, args.name, args.dir, snapshot=args.snapshot, jobs=args.jobs)
+    options = {flag: getattr(args, flag) for flag in ("snapshot", "since", "jobs")}
+    run = partial(housekeeping.back_up, pool, args.name, args.dir, **options)
+    if (names := _lead_or_help(run, args.helper)) is None:
+        return "helped"
     return f"backed up {_count(names)} to {args.dir}"
 
 
@@ -285,6 +406,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     # A shell's unset variable must not stand for everything, or for the default.
     for key in (key for key, value in vars(args).items() if value == ""):
         parser.error(f"the {key!r} of this {args.command} is empty; is a variable unset?")
+    if args.command == "import" and len({*args.along}) < len(args.along):
+        parser.error("one dimension is given twice to --along")
     # A scheduler ends a job with SIGTERM. Clean up as for Ctrl-C.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # After an error, Zarr abandons its other reads, and asyncio would report each one.

@@ -191,8 +191,13 @@ impl Link {
 
     /// Whether the node has gone, and so lately that it may be restarting.
     pub(crate) fn is_awaited(&self) -> bool {
-        let wait = restart_wait::of_thread(self.peer.restart_wait);
-        self.broken.get().is_some_and(|(_, since)| since.elapsed() < wait)
+        self.absence().is_some_and(|it| !it.wait_left().is_zero())
+    }
+
+    /// When the node went, if it has.
+    pub(crate) fn absence(&self) -> Option<restart_wait::Absence> {
+        let wait = self.peer.restart_wait;
+        self.broken.get().map(|&(_, since)| restart_wait::Absence { since, wait })
     }
 
     /// Has something renewed in the background if the node goes and returns while that still exists.
@@ -349,8 +354,8 @@ impl Link {
         self.memory.report_views(&|want| self.ask_for_room(want), want, outside_workspace);
     }
 
-    fn ask_for_room(&self, Want { least, flowing, most }: Want) {
-        self.tell(&ToNode::Want { least, flowing, most });
+    fn ask_for_room(&self, Want { least, flowing, most, own }: Want) {
+        self.tell(&ToNode::Want { least, flowing, most, own });
     }
 
     fn set_caller_reads(&self, caller_reads: bool) {
@@ -418,8 +423,14 @@ impl Link {
                         answered(reply);
                     }
                 }
-                Ok(Some(ToProgram::Allowance { slots, own_slots, streaming, unsent_bytes })) => {
-                    self.memory.limit_own_slots(own_slots);
+                Ok(Some(ToProgram::Allowance {
+                    slots,
+                    own_slots,
+                    ready_slots,
+                    streaming,
+                    unsent_bytes,
+                })) => {
+                    self.memory.limit_own_slots(own_slots, ready_slots);
                     self.memory.most_unsent_bytes.store(unsent_bytes, Ordering::Relaxed);
                     self.memory.handle_allowance(&|want| self.ask_for_room(want), slots, streaming)
                 }
