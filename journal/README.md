@@ -298,6 +298,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR31](bug-DIR31-too-few-lookups.md) | On a busy machine a node can miss its share of the promised lookups (open) |
 | [DIR32](bug-DIR32-release-for-a-very-long-split.md) | A silent node's versions were given up for a split that was far too long |
 | [DIR33](bug-DIR33-release-for-a-staged-write.md) | A copy in very many pieces gets a release in vain (open, as a part of K20) |
+| [DIR40](bug-DIR40-parts-pass-one-by-one.md) | A transaction that waits for a batch holds up each of its parts for twice as long as the last |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |

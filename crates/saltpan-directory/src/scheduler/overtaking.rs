@@ -121,7 +121,9 @@ impl Overtaking {
     /// How many rounds of being passed a waiter has seen the end of.
     fn rounds(&self, locks: &Locks, waiter: &Request) -> u32 {
         self.passed.get(&waiter.asked.txn).map_or(0, |passed| {
-            let ended = passed.blocker.is_some_and(|txn| locks.get(txn).is_none());
+            let ended = passed
+                .blocker
+                .is_some_and(|txn| locks.get(txn).or(locks.first_of_batch(txn)).is_none());
             passed.rounds + u32::from(ended)
         })
     }
@@ -135,6 +137,8 @@ impl Overtaking {
     }
 }
 
+/// A part's locks pass to its batch, so it is the batch that holds them.
 fn blocker(locks: &Locks, waiter: &Request, budget: &StepBudget) -> Option<TxnId> {
-    locks.holders_blocking(waiter, budget).next().map(|holder| holder.asked.txn)
+    let holder = &locks.holders_blocking(waiter, budget).next()?.asked;
+    Some(holder.batch.unwrap_or(holder.txn))
 }

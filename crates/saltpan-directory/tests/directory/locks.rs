@@ -181,3 +181,21 @@ fn hazard_12_overtaking_does_not_starve_the_waiter() {
     );
     assert!(leader.pool.holds(stranger));
 }
+
+/// DIR40: each part was a round of its own, so the twentieth would have waited for days.
+#[test]
+fn the_parts_of_a_batch_pass_one_who_waits_for_it_in_one_round() {
+    let (mut pool, array) = bytes_pool();
+    let batch = pool.open_batch(0);
+    pool.stage(batch, array, 0, 1, 1);
+    let stranger = pool.lock(1, &[update(array, 0..100)]);
+    let mut leader = Leader::new(pool);
+    for byte in 1..=20 {
+        let part = leader.pool.lock_part(batch, 0, &[update(array, byte..byte + 1)]);
+        leader.run_ms(1500);
+        assert!(leader.pool.holds(part) && !leader.pool.holds(stranger), "part {byte}");
+        leader.pool.close(part);
+    }
+    leader.pool.must(Command::Publish { txn: batch });
+    assert!(leader.pool.holds(stranger));
+}

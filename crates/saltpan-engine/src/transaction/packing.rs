@@ -262,12 +262,12 @@ impl Group {
     fn seal_those_in_the_way(&self, state: &mut State) {
         let outbox = &self.node.outbox;
         let is_wanted = outbox.is_wanted_by_others(Payer::of(&self.user));
-        let is_contended = outbox.is_contended();
+        let (is_contended, now) = (outbox.is_contended(), Instant::now());
         state.all.retain(|held| {
-            let is_late = held.since.elapsed() > HOLD_DESPITE_OWN_WRITERS
+            let is_late = now > held.since + HOLD_DESPITE_OWN_WRITERS
                 && matches!(*held.place.borrow(), Place::Waiting);
             let extent = held.extent.upgrade();
-            if (is_wanted && held.since.elapsed() >= LOOK_EVERY) || (is_contended && is_late) {
+            if (is_wanted && now >= held.since + LOOK_EVERY) || (is_contended && is_late) {
                 extent.iter().for_each(OpenExtent::seal);
             }
             let is_held = extent.is_some_and(|it| it.is_held());
