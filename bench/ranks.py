@@ -4,7 +4,8 @@
 
 In --steps, t is a step on tiles and s one on slabs; T and S write them as the parts of a batch.
 A rank's piece of a variable has 64 * side * side bytes. Meanwhile another user commits 4 KiB 20
-times a second; that user has an id of its own only if root runs this. The last line is JSON.
+times a second; that user has an id of its own only if root runs this. Its extents count
+towards the mean, unless there are --idle-nodes. The last line is JSON.
 """
 
 import argparse
@@ -34,7 +35,7 @@ BYSTANDER = """
 Figures = dict[str, Any]
 
 
-def cost_between(before: Figures, after: Figures) -> Figures:
+def cost_between(before: Figures, after: Figures, rank_nodes: int) -> Figures:
     """What a phase has cost, from the pool's status before and after it."""
 
     def gains(counter: str) -> list[int]:
@@ -44,13 +45,14 @@ def cost_between(before: Figures, after: Figures) -> Figures:
     return {
         "leader_cpu_s": round(max(gains("directory_cpu_us")) / 1e6, 2),
         "nodes_cpu_s": round(sum(gains("cpu_us")) / 1e6, 2),
+        "directory_kib": sum(user["directory_bytes"] for user in after["users"].values()) >> 10,
         "versions": after["version"] - before["version"],
-        "extents": sum(gains("extents_placed")),
+        "extents": sum(gains("extents_placed")[:rank_nodes]),
         "mib": sum(gains("extents_plain_bytes")) // MIB,
     }
 
 
-def run_phases(stand_ins: StandIns, command: list[object]) -> list[Figures]:
+def run_phases(stand_ins: StandIns, command: list[object], nodes: int) -> list[Figures]:
     phases, before = [], stand_ins.status()
     words = [str(word) for word in command]
     with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
@@ -58,7 +60,7 @@ def run_phases(stand_ins: StandIns, command: list[object]) -> list[Figures]:
         assert job.stdout
         for line in job.stdout:
             after = stand_ins.status()
-            phases.append(json.loads(line) | cost_between(before, after))
+            phases.append(json.loads(line) | cost_between(before, after, nodes))
             print(*(f"{name}={value}" for name, value in phases[-1].items() if value), flush=True)
             before = after
             print(file=job.stdin, flush=True)
@@ -87,6 +89,7 @@ def main() -> int:
     parser.add_argument("--steps", default="ttst")
     parser.add_argument("--side", type=int, default=16)
     parser.add_argument("--nodes", type=int, default=16)
+    parser.add_argument("--idle-nodes", type=int, default=0, help="more, which run no ranks")
     parser.add_argument("--threads", type=int, default=128, help="for each node")
     parser.add_argument("--memory", default="2GiB", help="for each node")
     parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
@@ -94,16 +97,18 @@ def main() -> int:
     settings = [word for setting in args.set for word in ("--set", setting)]
     with (
         tempfile.TemporaryDirectory() as scratch,
-        running(args.nodes, *settings, memory=args.memory) as stand_ins,
+        running(args.nodes + args.idle_nodes, *settings, memory=args.memory) as stand_ins,
     ):
         program, flags = f"{scratch}/ranks", stand_ins.command("flags").stdout.split()
         source = Path(__file__).with_suffix(".c")
         subprocess.run(["cc", "-O3", "-pthread", source, *flags, "-o", program], check=True)
         stand_ins.wait_for_health()
-        bystander = stand_ins.start(args.nodes - 1, BYSTANDER, uid=None if os.getuid() else NOBODY)
+        last_node = args.nodes + args.idle_nodes - 1
+        bystander = stand_ins.start(last_node, BYSTANDER, uid=None if os.getuid() else NOBODY)
         bystander.hear()
         job = [args.nodes, args.threads, *args.grid.split("x"), args.variables, args.side]
-        summary = summarize(run_phases(stand_ins, [program, stand_ins.dir, *job, args.steps]))
+        command = [program, stand_ins.dir, *job, args.steps]
+        summary = summarize(run_phases(stand_ins, command, args.nodes))
         bystander.tell()
         print(json.dumps(summary | {"bystander_ms": json.loads(bystander.finish())}))
     return int(any(summary[name] for name in FAULTS))

@@ -9,24 +9,27 @@ pub(crate) type Reservation = OwnedSemaphorePermit;
 
 pub(crate) struct ByteSemaphore {
     free: Arc<Semaphore>,
-    total_bytes: u32,
+    total_bytes: u64,
 }
 
 impl ByteSemaphore {
-    pub fn new(bytes: u64) -> Self {
-        let total_bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
+    pub fn new(total_bytes: u64) -> Self {
         let free = Arc::new(Semaphore::new(total_bytes as usize));
         Self { free, total_bytes }
     }
 
     /// Waits for `bytes`. A request for more than there is takes all of it, so it runs alone.
     pub async fn reserve(&self, bytes: u64) -> Reservation {
-        let bytes = bytes.min(self.total_bytes.into()) as u32;
+        let bytes = u32::try_from(bytes.min(self.total_bytes)).unwrap_or(u32::MAX);
         self.free.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed")
     }
 
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
     pub fn reserved_bytes(&self) -> u64 {
-        u64::from(self.total_bytes) - self.free.available_permits() as u64
+        self.total_bytes - self.free.available_permits() as u64
     }
 
     /// Takes `bytes` if they are free now.

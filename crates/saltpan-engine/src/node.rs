@@ -159,7 +159,8 @@ impl Node {
             written_by: Mutex::default(),
             refusals: Refusals::default(),
             damage_found: Notify::new(),
-            outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards)),
+            outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards))
+                .with_ranks_room(config.ranks_room_bytes()),
             throughput: Throughput::new(),
             stranded: Stranded::new(config.outbox_bytes()),
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),

@@ -22,13 +22,24 @@ pub(crate) struct Outbox {
     room: ByteSemaphore,
     /// A little more, so that a small write need not queue behind large ones or behind repair.
     small_room: ByteSemaphore,
-    /// The part of `room` that extents may have which wait for their end calls.
+    /// For a rank on every core. Nobody waits for it, and only as much is used as end calls could send.
+    ranks_room: ByteSemaphore,
+    /// Count the extents that wait for their end calls: all of them, and those that have part of `room`.
     held: ByteSemaphore,
+    held_in_room: ByteSemaphore,
+    /// Counts the large extents that are being filled in `room`, up to half of it.
+    filling: ByteSemaphore,
     /// Only one extent of each user waits for the budget itself. So a user with a thousand writers
     /// delays another user by one extent, not by a thousand.
     waiting: Shares<Payer>,
     small_placings: Shares<Payer>,
     pace: watch::Sender<Pace>,
+}
+
+/// What counts an extent among those that wait for their end calls.
+pub(crate) struct Hold {
+    _in_all: Reservation,
+    _in_room: Option<Reservation>,
 }
 
 /// The congestion window of large extents.
@@ -74,11 +85,19 @@ impl Outbox {
         Self {
             room: ByteSemaphore::new(bytes),
             small_room: ByteSemaphore::new(bytes / 32),
+            ranks_room: ByteSemaphore::new(0),
             held: ByteSemaphore::new(bytes / 2),
+            held_in_room: ByteSemaphore::new(bytes / 2),
+            filling: ByteSemaphore::new(bytes / 2),
             waiting: Shares::new(1),
             small_placings,
             pace: watch::Sender::new(pace),
         }
+    }
+
+    pub fn with_ranks_room(self, bytes: u64) -> Self {
+        let held = ByteSemaphore::new(self.held_in_room.total_bytes() + bytes);
+        Self { ranks_room: ByteSemaphore::new(bytes), held, ..self }
     }
 
     pub async fn reserve(&self, payer: Payer, bytes: u64) -> Reservation {
@@ -91,8 +110,7 @@ impl Outbox {
         let in_turn = async {
             let _first = self.waiting.take(payer, 1).await;
             if !is_small {
-                let has_room = |pace: &Pace| pace.in_flight_bytes() < pace.window_bytes;
-                let _ = self.pace.subscribe().wait_for(has_room).await;
+                self.await_window().await;
             }
             self.room.reserve(bytes).await
         };
@@ -103,14 +121,41 @@ impl Outbox {
         }
     }
 
-    /// Room for an extent that will wait for its end call, and its count among such, unless those
+    async fn await_window(&self) {
+        let has_room = |pace: &Pace| pace.in_flight_bytes() < pace.window_bytes;
+        let _ = self.pace.subscribe().wait_for(has_room).await;
+    }
+
+    /// Counts a large extent as being filled, until the result is dropped. `None` if too many are.
+    pub fn count_filling(&self, bytes: u64) -> Option<Reservation> {
+        self.filling.try_reserve(bytes)
+    }
+
+    fn try_ranks_room(&self, bytes: u64, most_bytes: u64) -> Option<Reservation> {
+        self.ranks_room
+            .try_reserve(bytes)
+            .filter(|_| self.ranks_room.reserved_bytes() <= most_bytes)
+    }
+
+    /// Some of the room for ranks, unless more than `most_bytes` of that would be in use.
+    pub async fn reserve_for_rank(&self, bytes: u64, most_bytes: u64) -> Option<Reservation> {
+        self.try_ranks_room(bytes, most_bytes).map(drop)?;
+        self.await_window().await;
+        self.try_ranks_room(bytes, most_bytes)
+    }
+
+    /// Room for an extent that will wait for its end call, and its counts among such, unless those
     /// would exceed `most_held_bytes` or it would have to wait.
-    pub fn try_hold(&self, bytes: u64, most_held_bytes: u64) -> Option<[Reservation; 2]> {
-        let held = self
+    pub fn try_hold(&self, bytes: u64, most_held_bytes: u64) -> Option<(Reservation, Hold)> {
+        let _in_all = self
             .held
             .try_reserve(bytes)
             .filter(|_| self.held.reserved_bytes() <= most_held_bytes)?;
-        Some([self.room.try_reserve(bytes)?, held])
+        if let Some(room) = self.ranks_room.try_reserve(bytes) {
+            return Some((room, Hold { _in_all, _in_room: None }));
+        }
+        let _in_room = Some(self.held_in_room.try_reserve(bytes)?);
+        Some((self.room.try_reserve(bytes)?, Hold { _in_all, _in_room }))
     }
 
     /// Waits until an extent of this size may go to its holders. Keep the result until it is there.

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use saltpan_codec::Grain;
 use saltpan_proto::{BLOCK_BYTES, Opened, Source, Tile};
@@ -80,7 +81,8 @@ impl EdgeCopier {
             let mut extents = Vec::new();
             while !rest.is_empty() {
                 let len = rest.len() as u64;
-                let held = holder.and_then(|it| it.open_held(outgoing, compressor.clone(), len));
+                let held = holder.map(|it| it.open_held(outgoing, compressor.clone(), len));
+                let held = OptionFuture::from(held).await.flatten();
                 let is_held = held.is_some();
                 let open = async {
                     match held {

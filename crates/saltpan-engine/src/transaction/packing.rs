@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{BLOCK_BYTES, Opened, Series, TxnId, User};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::linger::{LOOK_SOON, Linger};
 use super::open_extent::{ExtentIds, OpenExtent};
@@ -29,6 +29,8 @@ use crate::shards::{Compressor, Protection, planned_extent_bytes};
 
 /// An extent that has been held this long, and is in no pack, gives its room up to its own user's writers too.
 const HOLD_DESPITE_OWN_WRITERS: Duration = Duration::from_secs(5);
+/// A store that finds no room to hold its extent waits this long for the packs that are on their way.
+const WAIT_FOR_PACKS: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// End calls may have to send all that is held, and they have a deadline that stores have not. So a node
 /// holds only this fraction of what its end calls can send.
@@ -161,13 +163,21 @@ impl Member {
     }
 
     /// An extent of `bytes` that is held for a pack, if the range has enough peers and the node has room.
-    pub fn open_held(
+    pub async fn open_held(
         &self,
         txn: &Arc<WriteState>,
         compressor: Compressor,
         bytes: u64,
     ) -> Option<Arc<OpenExtent>> {
-        let extent = self.try_open(txn, compressor, bytes).inspect(|extent| {
+        let (try_open, give_up) =
+            (|| self.try_open(txn, compressor.clone(), bytes), Instant::now() + WAIT_FOR_PACKS);
+        let mut extent = try_open();
+        // A pack that lands may show that the node can send more than was thought.
+        while extent.is_none() && self.group.has_pack_coming() && Instant::now() < give_up {
+            sleep(8 * LOOK_SOON).await;
+            extent = try_open();
+        }
+        let extent = extent.inspect(|extent| {
             let (extent, place) = (Arc::downgrade(extent), watch::Sender::new(Place::Waiting));
             let held =
                 Held { extent, start: self.start, most_bytes: bytes, since: Instant::now(), place };
@@ -195,7 +205,7 @@ impl Member {
         }
         let most_held_bytes =
             LEAST_HELD_BYTES.max(node.throughput.most_unsent_bytes.get() / HELD_DIVISOR);
-        let [room, hold] =
+        let (room, hold) =
             node.outbox.try_hold(protection.bytes_in_flight(bytes), most_held_bytes)?;
         Some(OpenExtent::held(txn, *protection, compressor, (bytes, room), hold))
     }
@@ -215,6 +225,19 @@ impl Group {
         }
         state.all.push(held.clone());
         state.add_waiting(held);
+    }
+
+    /// Whether a pack is on its way, or a full one is being written.
+    fn has_pack_coming(&self) -> bool {
+        let state = self.state.lock();
+        let is_recent = |held: &Arc<Held>| held.since.elapsed() < WAIT_FOR_PACKS / 4;
+        Arc::strong_count(&self.sending) > 1
+            || (state.waiting_bytes > self.pack_bytes() && state.all.last().is_some_and(is_recent))
+    }
+
+    /// The rest of a full extent is for the index of its frames.
+    fn pack_bytes(&self) -> u64 {
+        planned_extent_bytes(&self.node, self.protection) / 64 * 63
     }
 
     /// Waits until an extent whose end call has come is in a usable pack, or will be in none.
@@ -243,8 +266,7 @@ impl Group {
             let mut state = self.state.lock();
             if Instant::now() >= next_look {
                 next_look = Instant::now() + LOOK_EVERY;
-                // The rest is for the index of its frames.
-                pack_bytes = planned_extent_bytes(&self.node, self.protection) / 64 * 63;
+                pack_bytes = self.pack_bytes();
                 self.seal_those_in_the_way(&mut state);
                 if state.all.is_empty() {
                     return *state = State::default();

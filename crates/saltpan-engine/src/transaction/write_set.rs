@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
@@ -296,7 +297,8 @@ impl WriteSet {
             // Only a range's first extent is held, so that one which is written over and over sends the rest.
             let member =
                 self.packing.get().filter(|_| self.taken_bytes.load(Ordering::Relaxed) == 0);
-            match member.and_then(|it| it.open_held(outgoing, compressor.clone(), self.len)) {
+            let held = member.map(|it| it.open_held(outgoing, compressor.clone(), self.len));
+            match OptionFuture::from(held).await.flatten() {
                 Some(held) => held,
                 None => {
                     OpenExtent::open(outgoing, &stream.ids, self.protection, compressor, most).await

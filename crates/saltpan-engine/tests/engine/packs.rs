@@ -124,3 +124,52 @@ fn begins_wait_for_as_long_as_the_directory_answers() {
         assert!(started.elapsed() > Duration::from_secs(10));
     });
 }
+
+#[test]
+fn any_number_of_begins_may_wait_for_a_lock_on_one_node() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world, 3, |it| it).await;
+        create(&nodes[1].engine, 3001).await;
+        let lock = |bytes| begin_as(user(), &nodes[1].engine, Intent::Write, bytes);
+        let holder = lock(0..3000).await.unwrap();
+        let release = async {
+            sleep(Duration::from_secs(12)).await;
+            // Those that wait must not keep the holder from what it has to do first.
+            drop(lock(3000..3001).await.unwrap());
+            holder.abort().await;
+        };
+        let (begun, ()) = futures::join!(join_all((0..3000).map(|at| lock(at..at + 1))), release);
+        assert_eq!(begun.into_iter().find_map(Result::err), None);
+    });
+}
+
+#[test]
+fn ranks_that_end_long_after_their_pack_was_freed_make_another() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world, NODES, |it| it).await;
+        create(&nodes[0].engine, RANKS * BYTES).await;
+        let mut txns = write_all(&nodes[0].engine, RANKS).await;
+        txns.pop().unwrap().commit(WITHIN).await.unwrap();
+        sleep(Duration::from_secs(120)).await;
+        assert!(total(&nodes, "compacted_bytes") > 0);
+        let before = total(&nodes, "extents_placed");
+        try_join_all(txns.iter().map(|txn| txn.commit(WITHIN))).await.unwrap();
+        assert_eq!(total(&nodes, "extents_placed") - before, 1);
+        nodes[6..].iter().for_each(|node| node.host.kill());
+        check(&nodes[1].engine, &txns, |_| true).await;
+    });
+}
+
+#[test]
+fn a_pack_whose_ranks_all_abort_is_deleted() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world, NODES, |it| it).await;
+        create(&nodes[0].engine, RANKS * BYTES).await;
+        let txns = write_all(&nodes[0].engine, RANKS).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(total(&nodes, "packs_placed"), 1);
+        drop(txns);
+        sleep(Duration::from_secs(600)).await;
+        assert_eq!(nodes.iter().flat_map(|node| node.store.keys()).count(), 0);
+    });
+}

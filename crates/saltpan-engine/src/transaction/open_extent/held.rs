@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use super::{ExtentIds, OpenExtent, Stage};
 use crate::budget::Reservation;
+use crate::outbox::Hold;
 use crate::shards::{Compressor, ExtentBuffer, Limits, Protection};
 use crate::transaction::write_state::WriteState;
 
@@ -21,7 +22,7 @@ impl OpenExtent {
         protection: Protection,
         compressor: Compressor,
         (bytes, room): (u64, Reservation),
-        hold: Reservation,
+        hold: Hold,
     ) -> Arc<Self> {
         let limits =
             Limits { stored_bytes: bytes, plain_bytes: bytes, compress_from_bytes: u64::MAX };

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use saltpan_proto::{Error, Extent, ExtentId, NodeId, Result, Series};
 
@@ -20,7 +21,9 @@ use self::filling::seal_when_idle;
 use self::stranding::reserve;
 use super::write_state::WriteState;
 use crate::budget::Reservation;
+use crate::config::RANK_EXTENT_BYTES;
 use crate::node::Node;
+use crate::outbox::Hold;
 use crate::shards::{
     Compressor, Discards, Encoded, ExtentBuffer, FetchError, Limits, Location, Placed, Protection,
     Route, Stored, fetch, peer, planned_extent_bytes,
@@ -38,7 +41,7 @@ pub(super) struct OpenExtent {
     /// Its last top-up could not read it.
     is_lost: AtomicBool,
     /// Present while it is filling, and is held for a pack. Locked after `stage`.
-    hold: Mutex<Option<Reservation>>,
+    hold: Mutex<Option<Hold>>,
     /// The packs that have a copy of it, the latest last, each with where that starts.
     packs: Mutex<Vec<(Arc<OpenExtent>, u64)>>,
 }
@@ -87,13 +90,25 @@ impl OpenExtent {
         let planned = planned_extent_bytes(node, protection);
         let capacity = planned.min(most_bytes).min(most_stored_bytes);
         let bytes = protection.bytes_in_flight(capacity);
-        let room = node.timed("outbox_wait_us", reserve(txn, bytes)).await;
+        let counted = (capacity >= RANK_EXTENT_BYTES / 2).then(|| node.outbox.count_filling(bytes));
+        let among_ranks = match counted {
+            Some(None) => reserve_for_rank(txn, protection, capacity.min(RANK_EXTENT_BYTES)).await,
+            _ => None,
+        };
+        let is_in_the_way = among_ranks.is_none();
+        let (capacity, room) = match among_ranks {
+            Some(reserved) => reserved,
+            None => (capacity, node.timed("outbox_wait_us", reserve(txn, bytes)).await),
+        };
         let compress_from_bytes = node.config.compress_from_bytes();
         let limits =
             Limits { stored_bytes: capacity, plain_bytes: most_bytes, compress_from_bytes };
         let stage = Stage::Filling(ExtentBuffer::new(limits, compressor), room);
         let extent = Self::new(ids.next(node), protection, txn, stage);
-        node.host.spawn(seal_when_idle(Arc::downgrade(&extent), capacity, planned));
+        if is_in_the_way {
+            let watch = seal_when_idle(Arc::downgrade(&extent), capacity, planned);
+            node.host.spawn(watch.map(|()| drop(counted)));
+        }
         extent
     }
 
@@ -175,6 +190,19 @@ impl OpenExtent {
         };
         fetch(&self.txn.node, &location, bytes, route).await
     }
+}
+
+/// With a rank on every core, the outbox has a few MiB for each. A large node has more room for them.
+async fn reserve_for_rank(
+    txn: &WriteState,
+    protection: Protection,
+    capacity: u64,
+) -> Option<(u64, Reservation)> {
+    let Node { outbox, roster, stranded, throughput, .. } = &*txn.node;
+    let bytes = protection.bytes_in_flight(capacity);
+    let room = outbox.reserve_for_rank(bytes, throughput.most_unsent_bytes.get()).await?;
+    let has_flash = !roster.is_short_of_flash() && stranded.excess_bytes(txn.payer) == 0;
+    has_flash.then_some((capacity, room))
 }
 
 impl PartialEq for OpenExtent {
