@@ -245,6 +245,7 @@ impl Cluster {
             domain: format!("rack-{}", self.domains.lock()[number]),
             layout: self.scenario.layout,
             data_shards: self.scenario.data_shards,
+            wide_stripes: self.scenario.wide_stripes,
             shard_bytes: self.scenario.shard_bytes,
             least_coded_bytes: self.scenario.least_coded_bytes,
             scrub_rest: SCRUB_REST,
@@ -290,7 +291,21 @@ impl Cluster {
         rng: &SeededRng,
         call: impl FnOnce(Node) -> F,
     ) -> Option<T> {
-        let node = rng.pick(&self.running())?.clone();
+        self.on_one_of(self.numbers(), rng, call).await
+    }
+
+    /// Likewise, on one of these.
+    pub async fn on_one_of<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        numbers: std::ops::Range<usize>,
+        rng: &SeededRng,
+        call: impl FnOnce(Node) -> F,
+    ) -> Option<T> {
+        let node = {
+            let mut nodes = self.running();
+            nodes.retain(|node| numbers.contains(&node.number));
+            rng.pick(&nodes)?.clone()
+        };
         let answer = node.host.clone().run(call(node));
         tokio::time::timeout(Duration::from_secs(20), answer).await.ok()?
     }

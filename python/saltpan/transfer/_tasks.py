@@ -29,6 +29,8 @@ _ROW_FILES = 256
 """A row of narrow tiles stays in one task up to this many."""
 _NARROW_BYTES = 256 << 10
 _TASK_WRITES = 4096
+_BYTES_FOR_AN_OPEN = 4 << 20
+"""Each part of a task opens all its files again, which pays only if it copies so much of each."""
 
 
 class Write(NamedTuple):
@@ -94,7 +96,7 @@ def cut(arrangement: Arrangement, layout: Dataset) -> list[Task]:
         if (own := [variables[path] for path in cover.paths if path in variables])
     ]
     places, sizes = _measure(arrangement, covers)
-    task_bytes = int(np.clip(sum(sizes.values()) / _TASKS, *_TASK_BYTES))
+    task_bytes = _task_bytes(sum(sizes.values()))
     tasks: list[Task] = []
     groups, numbers = np.full(len(arrangement.sources), -1, np.int32), dict[int, int]()
     for files in _neighbours(places, sizes, task_bytes):
@@ -120,6 +122,15 @@ def cut(arrangement: Arrangement, layout: Dataset) -> list[Task]:
 def write_bytes(write: Write, variable: Variable) -> int:
     """The size of its box."""
     return math.prod(shape_of(write.box)) * variable.dtype.itemsize
+
+
+def most_files(total_bytes: int, file_bytes: int, *, has_rows: bool) -> int:
+    """About how many files of one size a task may have."""
+    return _ROW_FILES if has_rows else min(_TASK_FILES, _task_bytes(total_bytes) // file_bytes)
+
+
+def _task_bytes(total_bytes: int) -> int:
+    return int(np.clip(total_bytes / _TASKS, *_TASK_BYTES))
 
 
 def _measure(
@@ -164,8 +175,7 @@ def _neighbours(
 def _parts(task: Task, variables: dict[str, Variable], task_bytes: int) -> Iterator[Task]:
     """Large files are shared by several tasks, so that more processes can work on them."""
     total = sum(write_bytes(each, variables[each.path]) for each in task.writes)
-    # Each part opens all the files again, which only pays if it has much to copy.
-    most = max(task_bytes, min(len(task.files) << 22, 4 * _TASK_BYTES[1]))
+    most = max(task_bytes, min(len(task.files) * _BYTES_FOR_AN_OPEN, 4 * _TASK_BYTES[1]))
     if total <= 2 * most and len(task.writes) <= _TASK_WRITES:
         yield task
         return

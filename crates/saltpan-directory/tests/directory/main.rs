@@ -9,6 +9,7 @@ mod doubts;
 mod groups;
 mod joint;
 mod lapses;
+mod large_snapshots;
 mod leader;
 mod leases;
 mod lengths;

@@ -131,10 +131,10 @@ fn any_number_of_begins_may_wait_for_a_lock_on_one_node() {
         let (_pool, nodes) = Pool::found(world, 3, |it| it).await;
         create(&nodes[1].engine, 3001).await;
         let lock = |bytes| begin_as(user(), &nodes[1].engine, Intent::Write, bytes);
-        let holder = lock(0..3000).await.unwrap();
+        let holder = begin_as(user(), &nodes[0].engine, Intent::Write, 0..3000).await.unwrap();
         let release = async {
             sleep(Duration::from_secs(12)).await;
-            // Those that wait must not keep the holder from what it has to do first.
+            // Those that wait must keep nobody from locks that are free.
             drop(lock(3000..3001).await.unwrap());
             holder.abort().await;
         };
