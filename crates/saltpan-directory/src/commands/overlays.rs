@@ -89,9 +89,10 @@ impl Directory {
         let cuts_overlay = boxes.iter().any(|it| above.under(it, budget).bytes > 0);
         // In a map without holes a write hides as many bytes as it has, so the first few cuts are enough.
         let is_plain = below.bytes() == array.spec.bytes()
-            && matches!(&boxes[..], [only] if below.plainly_cuts(only, MANY_CUTS, budget));
+            && !boxes.is_empty()
+            && boxes.iter().all(|it| below.plainly_cuts(it, MANY_CUTS, budget));
         let (is_crossing, hidden_bytes) = if is_plain {
-            (true, below.grid().len(&boxes[0]))
+            (true, boxes.iter().map(|it| below.grid().len(it)).sum())
         } else {
             let under = Vec::from_iter(boxes.iter().map(|it| below.under(it, budget)));
             let cuts: usize = under.iter().map(|it| it.cut).sum();

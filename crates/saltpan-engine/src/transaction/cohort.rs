@@ -160,7 +160,6 @@ impl Cohort {
             let (requesters, responders): (_, Vec<_>) = group.into_iter().unzip();
             let (user, batch, ranges) = (self.user.clone(), self.batch, self.ranges.clone());
             let joint = JointLock { user, batch, ranges, requesters };
-            self.node.count("command_groups", 1);
             match self.node.submit(Command::JointLock(joint)).await {
                 Ok(Applied::GrantedJointly { version, granted, first_begun }) => {
                     let grant = (version, first_begun.map(Arc::new));
@@ -187,7 +186,6 @@ impl Cohort {
             let Some(group) = self.commits.next_group((), MAX_JOINT_ENTRIES, weigh) else { return };
             let (records, mut responders): (_, Vec<_>) = group.into_iter().unzip();
             let command = Command::JointCommit(self.join_records(records));
-            self.node.count("command_groups", 1);
             let answer = tokio::select! {
                 biased;
                 answer = self.node.control.submit(command, UNTIL_STOPPED) => answer,

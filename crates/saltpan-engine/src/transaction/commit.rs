@@ -258,12 +258,7 @@ async fn has_any_ended(node: &Node, incarnations: &[(NodeId, Incarnation)]) -> b
     })
 }
 
-async fn protect_and_publish(
-    txn: &Transaction,
-    job: &Job,
-    held: &mut Held<'_>,
-    stop_at: Instant,
-) -> Result<Committed> {
+async fn protect(txn: &Transaction, job: &Job, held: &mut Held<'_>) -> Result<()> {
     if job.has_surrendered() {
         return Err(Error::Refused(
             "its node could not reach the bytes that it read, and let its locks go; run it again"
@@ -282,6 +277,16 @@ async fn protect_and_publish(
         // The directory takes holders that share a failure domain, so it is for the writer to spread them.
         Box::pin(txn.outgoing.repair(&|_, _| false)).await?;
     }
+    Ok(())
+}
+
+async fn protect_and_publish(
+    txn: &Transaction,
+    job: &Job,
+    held: &mut Held<'_>,
+    stop_at: Instant,
+) -> Result<Committed> {
+    protect(txn, job, held).await?;
     let (mut unsent, mut staged_records) = (VecDeque::new(), 0);
     loop {
         if job.has_lapsed() && !Bug::NoFencing.is_planted() {
