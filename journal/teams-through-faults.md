@@ -47,6 +47,9 @@ The leader and rank 0's node are killed, under a job of 8 Python ranks on four b
 **A wrong guess:** the nodes of a broken team already asked for the batch to be refused, so its locks seemed free. But only a transaction's own node could say whose it was, and that one was dead.
 The directory now answers for batches. Passing over a deciding launcher whose node has no lease showed no gain beside that. The election and the leases' end take about 1.2 s of what remains.
 
+With two nodes killed, the campaign's stencil took 70.3 s against 58.8 s on six nodes before that fix, and its first sweep after the loss took 6.8 s. After it, that sweep took 2.0 and 1.8 s, and the
+ratios were 0.92 and 1.04. Other parts of the pool also changed between those two commits.
+
 systemd restarts a crashed node after 2 s. Leaving it after 1 s would crowd the job for good, so a node that is back within the old 5 s asks for its ranks, and the job moves after its step, as for a drain.
 
 ## Starting ranks
