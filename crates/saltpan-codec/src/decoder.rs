@@ -44,8 +44,8 @@ impl Decoder {
         frame: &mut [u8],
     ) -> Option<()> {
         #[cfg(target_arch = "x86_64")]
-        if let Some(avx2) = crate::avx2::Avx2::new(recipe, frame.len()) {
-            return avx2.decode(encoded, frame);
+        if let Some(one_pass) = crate::x86::OnePass::new(recipe, frame.len()) {
+            return one_pass.decode(encoded, frame);
         }
         with_word!(recipe.word_bytes, decode(self, recipe, encoded, frame))
     }

@@ -164,8 +164,8 @@ impl Work {
     /// Fills `encoded` from `start` on, and says how far.
     fn encode_residues(&mut self, recipe: Recipe, frame: &[u8], start: usize) -> Option<usize> {
         #[cfg(target_arch = "x86_64")]
-        if let Some(avx2) = crate::avx2::Avx2::new(recipe, frame.len()) {
-            return Some(start + avx2.encode(frame, &mut self.encoded[start..])?);
+        if let Some(one_pass) = crate::x86::OnePass::new(recipe, frame.len()) {
+            return Some(start + one_pass.encode(frame, &mut self.encoded[start..])?);
         }
         Some(start + with_word!(recipe.word_bytes, encode(self, recipe, frame, start))?)
     }

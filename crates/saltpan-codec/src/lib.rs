@@ -6,8 +6,6 @@
 //! faster, or as byte *planes* under LZ4, which copes with values that repeat. Before packing,
 //! a fill value may be *masked* out, so that coastlines cost little.
 
-#[cfg(target_arch = "x86_64")]
-mod avx2;
 mod decoder;
 mod encoder;
 mod masked;
@@ -16,6 +14,8 @@ mod planes;
 mod predict;
 mod recipe;
 mod word;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use saltpan_proto::Opened;
 

@@ -1,69 +1,19 @@
-//! Packed frames of 32-bit words in one pass, with AVX2. The bytes are exactly those that `predict`
-//! and `packed` give in several passes, on any processor.
+//! The codec with AVX2: a group is four vectors, and each packs into as many bytes as its width has bits.
 
 use std::arch::x86_64::*;
 
 use bitpacking::{BitPacker, BitPacker1x};
 use bytemuck::{bytes_of, cast, pod_read_unaligned};
 
-use crate::recipe::Recipe;
+use super::{GROUP_BYTES, earlier, prefetch};
 
 /// Eight words.
-const VECTOR_BYTES: usize = 32;
-/// Four vectors share a width. Each packs into as many bytes as that width has bits.
-const GROUP_BYTES: usize = 4 * VECTOR_BYTES;
+pub(super) const VECTOR_BYTES: usize = 32;
 /// A wider word can touch five bytes, which is too many for one shuffle.
 const MAX_SHUFFLED_WIDTH: usize = 25;
-/// The processor's own prefetching stops at each page.
-const PREFETCH_BYTES: usize = 2048;
-
-/// Proof that the processor has AVX2, and that a frame suits the code here.
-pub(crate) struct Avx2 {
-    recipe: Recipe,
-    row_bytes: usize,
-}
-
-/// Calls a function with the recipe's orders as constants.
-macro_rules! with_orders {
-    ($recipe:expr, $function:ident $arguments:tt) => {
-        match ($recipe.along, $recipe.across) {
-            (0, 0) => $function::<0, 0> $arguments,
-            (0, 1) => $function::<0, 1> $arguments,
-            (0, _) => $function::<0, 2> $arguments,
-            (1, 0) => $function::<1, 0> $arguments,
-            (1, 1) => $function::<1, 1> $arguments,
-            (1, _) => $function::<1, 2> $arguments,
-            (_, 0) => $function::<2, 0> $arguments,
-            (_, 1) => $function::<2, 1> $arguments,
-            (_, _) => $function::<2, 2> $arguments,
-        }
-    };
-}
-
-impl Avx2 {
-    pub fn new(recipe: Recipe, frame_len: usize) -> Option<Self> {
-        let row_bytes = 4 * usize::from(recipe.row_words);
-        let suits = recipe.packed
-            && recipe.word_bytes == 4
-            && frame_len.is_multiple_of(GROUP_BYTES)
-            && (recipe.across == 0 || row_bytes >= VECTOR_BYTES);
-        (suits && is_x86_feature_detected!("avx2")).then_some(Self { recipe, row_bytes })
-    }
-
-    /// Says how much of `out` that took.
-    pub fn encode(&self, frame: &[u8], out: &mut [u8]) -> Option<usize> {
-        // SAFETY: `new` found that the processor has AVX2.
-        unsafe { with_orders!(self.recipe, encode(self.row_bytes, frame, out)) }
-    }
-
-    pub fn decode(&self, encoded: &mut &[u8], frame: &mut [u8]) -> Option<()> {
-        // SAFETY: `new` found that the processor has AVX2.
-        unsafe { with_orders!(self.recipe, decode(self.row_bytes, encoded, frame)) }
-    }
-}
 
 #[target_feature(enable = "avx2")]
-fn encode<const ALONG: usize, const ACROSS: usize>(
+pub(super) fn encode<const ALONG: usize, const ACROSS: usize>(
     row_bytes: usize,
     frame: &[u8],
     out: &mut [u8],
@@ -125,7 +75,7 @@ fn pack(residues: [__m256i; 4], width: usize, out: &mut [u8; GROUP_BYTES]) {
 }
 
 #[target_feature(enable = "avx2")]
-fn decode<const ALONG: usize, const ACROSS: usize>(
+pub(super) fn decode<const ALONG: usize, const ACROSS: usize>(
     row_bytes: usize,
     encoded: &mut &[u8],
     frame: &mut [u8],
@@ -220,72 +170,10 @@ fn from_rows<const ACROSS: usize>(frame: &[u8], at: usize, row_bytes: usize) -> 
         0 => [_mm256_setzero_si256(); 4],
         1 => earlier(frame, at, row_bytes),
         _ => {
-            let (last, second_last) =
+            let (last, second_last): ([__m256i; 4], [__m256i; 4]) =
                 (earlier(frame, at, row_bytes), earlier(frame, at, 2 * row_bytes));
             let twice = last.map(|words| _mm256_add_epi32(words, words));
             [0, 1, 2, 3].map(|nth| _mm256_sub_epi32(twice[nth], second_last[nth]))
-        }
-    }
-}
-
-/// The group that starts `lag` bytes before `at`, with zeros for what lies outside the frame.
-#[inline(always)]
-fn earlier(frame: &[u8], at: usize, lag: usize) -> [__m256i; 4] {
-    match at.checked_sub(lag).and_then(|start| frame[start..].first_chunk::<GROUP_BYTES>()) {
-        Some(group) => pod_read_unaligned(group),
-        None if at + GROUP_BYTES <= lag => bytemuck::Zeroable::zeroed(),
-        None => at_an_edge(frame, at, lag),
-    }
-}
-
-#[cold]
-fn at_an_edge(frame: &[u8], at: usize, lag: usize) -> [__m256i; 4] {
-    let inside = &frame[at.saturating_sub(lag)..frame.len().min(at + GROUP_BYTES - lag)];
-    let mut group = [0; GROUP_BYTES];
-    group[lag.saturating_sub(at)..][..inside.len()].copy_from_slice(inside);
-    cast(group)
-}
-
-#[target_feature(enable = "avx2")]
-#[inline]
-fn prefetch(here: &[u8]) {
-    for line in [0, 64] {
-        _mm_prefetch::<_MM_HINT_T0>(here.as_ptr().wrapping_add(PREFETCH_BYTES + line).cast());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bytemuck::cast_slice;
-    use proptest::prelude::*;
-
-    use super::*;
-    use crate::{packed, predict};
-
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(3000))]
-
-        #[test]
-        fn it_agrees_with_the_portable_code_to_the_byte(
-            (along, across, row_words) in (0u8..=2, 0u8..=2, 8u16..150),
-            groups in prop::collection::vec((0u32..=32, any::<[u32; 32]>()), 0..14),
-        ) {
-            let recipe = Recipe { word_bytes: 4, along, across, row_words, packed: true, masked: false };
-            // Made from residues, so that every width occurs with every prediction.
-            let narrow = |(width, words): (u32, [u32; 32])| words.map(|word| word.unbounded_shr(32 - width));
-            let residues: Vec<u32> = groups.into_iter().flat_map(narrow).collect();
-            let (mut words, mut expected) = (residues.clone(), vec![0; 4096]);
-            predict::from_residues(recipe, &mut words);
-            let len = packed::write(&residues, &mut expected).unwrap();
-            let (frame, mut expected): (&[u8], _) = (cast_slice(&words), &expected[..len]);
-            let Some(avx2) = Avx2::new(recipe, frame.len()) else { return Ok(()) };
-
-            let mut encoded = vec![0xff; 4096];
-            let len = avx2.encode(frame, &mut encoded).unwrap();
-            prop_assert_eq!(&encoded[..len], expected);
-            let mut decoded = vec![0xff; frame.len()];
-            prop_assert!(avx2.decode(&mut expected, &mut decoded).is_some());
-            prop_assert!(decoded == frame && expected.is_empty());
         }
     }
 }
