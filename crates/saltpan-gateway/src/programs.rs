@@ -58,7 +58,7 @@ pub(crate) struct Allowance {
     pub own_slots: u32,
     /// For how many outside the cache the node has made room.
     pub ready_slots: u32,
-    /// How many programs are streaming.
+    /// Into how many shares the node's read-ahead is divided.
     pub streaming: u32,
     /// What its views may keep back for their end calls.
     pub unsent_bytes: u64,
@@ -93,6 +93,7 @@ struct Register {
     /// What all the programs together may keep back for their end calls.
     unsent_bytes: u64,
     has_had_outsider: bool,
+    is_crowded: bool,
     /// The slots that each cgroup with a memory limit has room for.
     job_slots: BTreeMap<Arc<Path>, u32>,
     /// A program needs its job's limits looked at.
@@ -270,6 +271,14 @@ impl Programs {
             .collect()
     }
 
+    /// Takes in whether the blocks that will be read again do not all fit in the cache.
+    pub fn set_crowded(&self, is_crowded: bool) {
+        let mut register = self.register.lock();
+        if is_crowded != std::mem::replace(&mut register.is_crowded, is_crowded) {
+            register.share_out();
+        }
+    }
+
     /// Sets how much all programs together may hold.
     pub fn set_room(&self, room_bytes: u64) {
         self.slots.set_room(room_bytes);
@@ -316,6 +325,9 @@ impl Register {
             .collect();
         let streaming =
             asked.iter().filter(|(_, want, _)| want.flowing > want.least).count() as u32;
+        // In a crowded cache each block that is read ahead costs flash reads in every sweep. Several
+        // programs fill each other's pauses, so each then reads ahead as if they were twice as many.
+        let streaming = if self.is_crowded && streaming > 1 { 2 * streaming } else { streaming };
         let limits =
             self.programs_by_number.values().map(|it| it.program.most_mapped_bytes / BLOCK_BYTES);
         let room = limits.fold(self.room_slots.into(), u64::min) as u32;

@@ -11,6 +11,8 @@ const SLACK_LASTS_MS: u64 = 4;
 /// Memory use is counted at its recent peak, which decays with this half-life. A cache that grew
 /// into every dip would only fault pages in to punch them out again.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(1);
+/// On a small node the peak of what is asked for is a large part of the memory, and costs little to get back.
+const ASKED_HALF_LIFE_PER_GIB: Duration = Duration::from_secs(1);
 /// Growth is expected to go on for about this long, so the cache gets out of its way in advance.
 const TREND_HALF_LIFE: Duration = Duration::from_millis(50);
 
@@ -77,7 +79,11 @@ impl CacheSizer {
         self.unasked_bytes = follow(self.unasked_bytes, unasked);
         // Everybody asks for a little more than they will use. That much lives in the slack.
         let promised = usage.promised_bytes.saturating_sub(slack_bytes(self.memory_bytes) / 4);
-        self.outside_cache_bytes = follow(self.outside_cache_bytes, outside_cache + promised);
+        let level = self.unasked_bytes + (outside_cache - unasked) + promised;
+        let half_life =
+            ASKED_HALF_LIFE_PER_GIB.mul_f64(self.memory_bytes as f64 / f64::from(1 << 30));
+        let above = self.outside_cache_bytes.saturating_sub(level);
+        self.outside_cache_bytes = level + fade(above, elapsed, half_life.min(PEAK_HALF_LIFE));
         self.outside_slots_bytes = follow(self.outside_slots_bytes, outside_slots);
         (self.usage, self.measured_at) = (usage, now);
     }

@@ -163,6 +163,7 @@ impl ControlLoop {
         let overdue_bytes = self.blocks.overdue_bytes();
         let slot_bytes = self.sizer.slot_bytes().saturating_sub(overdue_bytes);
         self.programs.set_room(slot_bytes.max(self.floor_bytes));
+        self.programs.set_crowded(self.blocks.policy(|cache, now| cache.is_oversubscribed(now)));
         let left_bytes = self.most_node_bytes.saturating_sub(self.gauge.node_bytes);
         let cache_bytes = self.sizer.cache_bytes().saturating_sub(overdue_bytes);
         let capacity_bytes = cache_bytes.max(self.floor_bytes.min(left_bytes));
