@@ -19,6 +19,7 @@ mod jobs;
 mod plan_room;
 mod programs;
 mod rate_limit;
+mod readers;
 mod session;
 mod shared_memory;
 mod slots;

@@ -57,6 +57,8 @@ pub enum Access {
     Random,
     /// It is cached for another node, with this time to live.
     Remote(Duration),
+    /// A look at part of it, which says nothing about its next use.
+    Peek,
 }
 
 /// Which cached blocks a new block may evict.
@@ -73,4 +75,6 @@ pub enum Priority {
     Opportunistic,
     /// Likewise, but as the only copy nearby it also displaces blocks that have another.
     Copy,
+    /// As `Opportunistic`, but it takes the slot of the block that it overwrites, even if there is room.
+    Successor,
 }

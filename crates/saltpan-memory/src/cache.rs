@@ -16,7 +16,7 @@ use crate::scan::{EvictionCost, Scan};
 /// The fraction of the cache that compressed copies must leave: see [`Cache::has_room_for_copy`].
 /// Larger nodes have larger windows.
 const RESERVE_SHARE: u64 = 64;
-const RESERVE_BLOCKS: RangeInclusive<u64> = 8..=256;
+const RESERVE_BLOCKS: RangeInclusive<u64> = 4..=256;
 /// How many blocks [`Cache::evict_similar`] looks at.
 const MAX_SIMILAR_CANDIDATES: usize = 64;
 
@@ -287,6 +287,19 @@ impl<T> Cache<T> {
         }
     }
 
+    /// Whether the block at this address was last read by small or random reads.
+    pub fn is_read_at_random(&self, address: &BlockAddress) -> bool {
+        let entry = self.by_address.get(address).and_then(|id| self.entries.get(id));
+        entry.is_some_and(|entry| matches!(entry.queue, Queue::Random { .. } | Queue::Frequent(_)))
+    }
+
+    /// Evicts the block at this address, if it is dead and not held.
+    pub fn evict_dead_at(&mut self, address: &BlockAddress) -> Option<T> {
+        let id = *self.by_address.get(address)?;
+        self.entries.get(&id).filter(|entry| entry.holders == 0 && entry.queue == Queue::Dead)?;
+        Some(self.evict(EvictionCost::Dead, id))
+    }
+
     /// Nobody will ask for this block again.
     pub fn mark_dead(&mut self, id: EntryId) {
         self.requeue(id, |_| Queue::Dead);
@@ -307,7 +320,7 @@ impl<T> Cache<T> {
         let queue = self.entries.get(&id).map(|entry| entry.queue);
         matches!(queue, Some(Queue::Random { .. } | Queue::Frequent(_)))
             && self.queues.frequent.has_seen_reuse()
-            && self.bytes + BLOCK_BYTES * RESERVE_BLOCKS.start() > self.capacity_bytes
+            && self.bytes + 2 * BLOCK_BYTES * RESERVE_BLOCKS.start() > self.capacity_bytes
     }
 
     /// Whether the working set, which is all that scans expect to use again, does not fit.
@@ -382,6 +395,7 @@ impl<T> Cache<T> {
         };
         match access {
             Access::Remote(ttl) => Queue::Remote { until: now.saturating_add(ttl) },
+            Access::Peek => old,
             Access::Random if swept => old,
             Access::Random => {
                 let is_member = matches!(old, Queue::Frequent(_));

@@ -76,6 +76,51 @@ impl Encoded {
         self.decode(start, out).ok_or_else(|| Error::Unavailable(UNDECODABLE.into()))
     }
 
+    /// Fills `out` with some runs of its bytes, which ascend. Each frame that holds any is decoded
+    /// once, into memory that stays in the processor's cache.
+    pub(crate) fn gather(
+        &self,
+        wanted: impl Iterator<Item = Range<usize>>,
+        mut out: &mut [u8],
+    ) -> Option<()> {
+        let (mut decoder, mut decoded) = (Decoder::default(), Vec::new());
+        let (mut wanted, mut end) = (wanted.peekable(), 0);
+        for run in &self.runs {
+            let start = end;
+            end += run.len as usize;
+            if wanted.peek().is_none_or(|next| next.start >= end) {
+                continue;
+            }
+            let plain = if run.is_verbatim() {
+                &run.stored[run.skip as usize..]
+            } else {
+                decoded.resize(run.len as usize, 0);
+                run.decode(&mut decoder, 0, &mut decoded)?;
+                &decoded
+            };
+            while let Some(next) = wanted.peek_mut().filter(|next| next.start < end) {
+                let part = &plain[next.start - start..next.end.min(end) - start];
+                out.split_off_mut(..part.len())?.copy_from_slice(part);
+                next.start += part.len();
+                wanted.next_if(|next| next.start == next.end);
+            }
+        }
+        out.is_empty().then_some(())
+    }
+
+    /// Some of its bytes, which share its memory.
+    pub(crate) fn slice(mut self, bytes: Range<usize>) -> Self {
+        let mut end = 0;
+        self.runs.retain_mut(|run| {
+            let start = end;
+            end += run.len as usize;
+            let kept = bytes.start.clamp(start, end)..bytes.end.clamp(start, end);
+            (run.skip, run.len) = (run.skip + (kept.start - start) as u32, kept.len() as u32);
+            !kept.is_empty()
+        });
+        Self { len: bytes.len(), ..self }
+    }
+
     /// All its bytes, with no copy if they are verbatim and in one piece.
     pub fn into_bytes(self) -> Option<Bytes> {
         if let [run] = &self.runs[..]
@@ -210,6 +255,24 @@ mod tests {
             prop_assert!(encoded.decode(from, &mut out).is_some());
             prop_assert!(out == plain[from..][..out.len()]);
             prop_assert!(encoded.decode(from, &mut vec![0; len - from + 1]).is_none());
+        }
+
+        #[test]
+        fn strided_runs_of_any_slice_read_back(
+            (from, run_bytes, gap_bytes) in (0..3 * FRAME_BYTES, 1..2 * FRAME_BYTES, 0..2 * FRAME_BYTES),
+            scale in prop_oneof![Just(1usize), Just(5000)],
+        ) {
+            let mut plain = [field(2 * FRAME_BYTES, 9), field(FRAME_BYTES + 77, 32)].concat();
+            let mut encoded = compressor().compress(&plain).unwrap();
+            encoded.push_zeros(1000);
+            plain.resize(plain.len() + 1000, 0);
+            let (encoded, plain) = (encoded.slice(from..plain.len() - 9), &plain[from..plain.len() - 9]);
+            let run_bytes = run_bytes.div_ceil(scale);
+            let starts = (0..plain.len()).step_by(run_bytes + gap_bytes / scale);
+            let runs = starts.map(|start| start..plain.len().min(start + run_bytes));
+            let expected = Vec::from_iter(runs.clone().flat_map(|run| plain[run].to_vec()));
+            let mut out = vec![7; expected.len()];
+            prop_assert!(encoded.gather(runs, &mut out).is_some() && out == expected);
         }
 
         #[test]

@@ -40,6 +40,8 @@ pub(crate) struct Route<'a> {
 pub struct Sources {
     pub(super) remote: Vec<RemoteRead>,
     pub(super) has_cached: bool,
+    /// The part of them that was taken out of blocks in memory.
+    memory_share: f64,
 }
 
 /// Some `bytes` of another node's shard.
@@ -54,6 +56,11 @@ impl Sources {
     /// Whether any came from another node.
     pub fn has_remote(&self) -> bool {
         !self.remote.is_empty()
+    }
+
+    /// Whether most were taken out of blocks in memory.
+    pub fn is_mostly_memory(&self) -> bool {
+        self.memory_share > 0.5
     }
 
     /// Whether any came from this node's shard cache.
@@ -74,6 +81,10 @@ impl Route<'_> {
 
     pub(super) fn note_source(&self, note: impl FnOnce(&mut Sources)) {
         note(&mut self.sources.lock());
+    }
+
+    pub fn note_from_memory(&self, bytes: u64, of_bytes: u64) {
+        self.note_source(|sources| sources.memory_share += bytes as f64 / of_bytes as f64);
     }
 
     pub fn into_sources(self) -> Sources {

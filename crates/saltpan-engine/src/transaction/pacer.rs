@@ -6,6 +6,8 @@ const RUNS_PER_TURN: u64 = 256 << 10;
 const RUNS_PER_GROUP: u64 = 16;
 /// Likewise for cutting a tile.
 const RUNS_PER_TILE: u64 = 128;
+/// Likewise for decoding a frame.
+const RUNS_PER_FRAME: u64 = 2048;
 
 /// Counts a loop's work, and lets other tasks run after each turn of it.
 #[derive(Default)]
@@ -20,6 +22,10 @@ impl Pacer {
 
     pub async fn count_tile(&mut self) {
         self.count(RUNS_PER_TILE).await;
+    }
+
+    pub async fn count_frames(&mut self, frames: u64) {
+        self.count(frames * RUNS_PER_FRAME).await;
     }
 
     async fn count(&mut self, runs: u64) {

@@ -16,7 +16,7 @@ use super::map_page::{Entry, Page};
 use super::open_extent::OpenExtent;
 use super::pacer::Pacer;
 use super::write_set::Written;
-use super::{ArrayMap, Layer, Locator, TilePart};
+use super::{ArrayMap, CachedBlocks, Layer, Locator, TilePart};
 use crate::node::Node;
 use crate::shards::Location;
 
@@ -37,6 +37,8 @@ pub struct Plan {
     pub(super) tiles: Vec<TilePart>,
     /// The packed offsets that hold the fill value, and are in no extent. Empty if that is zeros.
     unwritten: RangeSet<u64>,
+    /// Where a read looks before it asks the holders.
+    pub(super) cached_blocks: Option<Arc<dyn CachedBlocks>>,
 }
 
 #[derive(Clone)]
@@ -104,7 +106,8 @@ impl Hasher for KeyHasher {
 
 impl Plan {
     pub(super) fn new(range: Arc<Opened>, packed: Range<u64>) -> Self {
-        Self { range, packed, parts: Vec::new(), tiles: Vec::new(), unwritten: RangeSet::new() }
+        let (parts, tiles, unwritten) = Default::default();
+        Self { range, packed, parts, tiles, unwritten, cached_blocks: None }
     }
 
     /// Equal keys mean equal bytes, on any node and for ever. A block that a transaction wrote has

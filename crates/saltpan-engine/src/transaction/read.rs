@@ -24,6 +24,7 @@ const MOST_FETCHED_BYTES: u64 = 4 * BLOCK_BYTES;
 
 /// One fetch: some `bytes` of a part's extent, which hold its `packed` offsets.
 struct PartRead<'a> {
+    plan: &'a Plan,
     part: &'a Part,
     packed: Range<u64>,
     bytes: Range<u64>,
@@ -156,7 +157,7 @@ async fn assemble(node: &Arc<Node>, plan: &Plan, out: &mut [u8], route: &Route<'
     out[filled..].fill(0);
     plan.paint_unwritten(out);
 
-    let mut untried = part_windows(plan);
+    let (mut untried, mut pacer) = (part_windows(plan), Pacer::default());
     let (mut fetches, mut fetching_bytes) = (FuturesUnordered::new(), 0);
     loop {
         while fetches.len() < MOST_FETCHES
@@ -172,6 +173,7 @@ async fn assemble(node: &Arc<Node>, plan: &Plan, out: &mut [u8], route: &Route<'
             ..(window.packed.end - plan.packed.start) as usize;
         let copied = fetched.and_then(|fetched| scatter(plan, &window, fetched, &mut out[place]));
         copied.map_err(|error| explain(plan, &window, error))?;
+        pacer.count_frames((window.bytes.end - window.bytes.start).div_ceil(FRAME_BYTES)).await;
     }
 }
 
@@ -258,15 +260,19 @@ fn windows_of<'a>(plan: &'a Plan, part: &'a Part) -> impl Iterator<Item = PartRe
         let first = runs.next()?;
         let mut bytes = if part.strided { first } else { in_extent(rest.clone()) };
         let mut packed = rest.start..rest.start + (bytes.end - bytes.start);
+        // It takes no run from the array's next block, which may be cached when this one is not.
+        let next_block =
+            bytes.start + BLOCK_BYTES - plan.range.selection.array_offset(rest.start) % BLOCK_BYTES;
         while packed.end < rest.end
             && let Some(run) = runs.next()
             && run.start - bytes.end <= BRIDGED_GAP_BYTES
             && run.end - bytes.start <= BLOCK_BYTES
+            && run.start < next_block
         {
             (packed.end, bytes.end) = (packed.end + (run.end - run.start), run.end);
         }
         rest.start = packed.end;
-        Some(PartRead { part, packed, bytes })
+        Some(PartRead { plan, part, packed, bytes })
     })
 }
 
@@ -275,6 +281,10 @@ async fn fetch_window(
     window: &PartRead<'_>,
     route: &Route<'_>,
 ) -> Result<Encoded, FetchError> {
+    if let Some(cached) = window.plan.find_cached(window.part, window.packed.start, &window.bytes) {
+        route.note_from_memory(window.packed.end - window.packed.start, window.plan.len());
+        return Ok(cached);
+    }
     let fetched = match &window.part.origin {
         Origin::Committed(location) => fetch(node, location, window.bytes.clone(), route).await,
         Origin::Own(extent) => extent.read(window.bytes.clone(), route).await,
@@ -306,19 +316,17 @@ fn scatter(
     plan: &Plan,
     window: &PartRead,
     fetched: Encoded,
-    mut out: &mut [u8],
+    out: &mut [u8],
 ) -> Result<(), FetchError> {
     if !window.part.strided {
         return fetched.decode(0, out).ok_or_else(FetchError::undecodable);
     }
-    let fetched = fetched.into_bytes().ok_or_else(FetchError::undecodable)?;
-    for run in plan.range.selection.runs_of(window.packed.clone()) {
-        let start =
-            (run.start.wrapping_add_signed(window.part.shift) - window.bytes.start) as usize;
-        let run = &fetched[start..start + (run.end - run.start) as usize];
-        out.split_off_mut(..run.len()).expect("a window holds its runs").copy_from_slice(run);
-    }
-    Ok(())
+    let place =
+        |offset: u64| (offset.wrapping_add_signed(window.part.shift) - window.bytes.start) as usize;
+    let runs = plan.range.selection.runs_of(window.packed.clone());
+    fetched
+        .gather(runs.map(|run| place(run.start)..place(run.end)), out)
+        .ok_or_else(FetchError::undecodable)
 }
 
 fn explain(plan: &Plan, window: &PartRead, error: FetchError) -> Error {

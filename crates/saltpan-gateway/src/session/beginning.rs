@@ -139,7 +139,9 @@ fn open(
     let begun =
         Reply::Begun { id: txn.id(), version: txn.version(), ranges: txn.ranges().to_vec() };
     let ranges = (txn.ranges().iter().zip(uses))
-        .map(|(opened, &usage)| OpenRange::new(session.user.uid, opened, usage))
+        .map(|(opened, &usage)| {
+            OpenRange::new(&session.gateway.blocks, session.user.uid, opened, usage)
+        })
         .collect();
     for (opened, usage) in txn.ranges().iter().zip(uses) {
         let sweeps = u64::from(usage.hints.sweeps.max(1));

@@ -53,7 +53,7 @@ impl BlockRead {
     ) -> Result<Self> {
         let (block, in_slot) = txn.ranges[range].locate(&packed)?;
         let (plan, room) = session.share.plans.plan(&txn.engine, range, packed.clone()).await?;
-        let content = plan.key();
+        let (content, plan) = (plan.key(), plan.looking_in(&session.whole_blocks));
         Ok(Self { txn, range, block, packed, in_slot, plan, room, content, access: Access::Random })
     }
 
@@ -86,6 +86,10 @@ impl BlockRead {
             return small_reads::read(session, (&self.txn, self.range), &runs, out).await;
         }
         self.visit(session, Direction::Reading);
+        if self.range().writable && self.access == Access::Random {
+            // It must not pass for a block that others read at random.
+            self.access = Access::Peek;
+        }
         let pinned = match self.range().writable {
             true => self.find(session),
             false => self.reserve(session, Priority::Demand),
@@ -195,7 +199,7 @@ impl BlockRead {
 
     /// Caches a block that was just written: compressed if memory is short, and only in room that
     /// has no better use.
-    pub async fn keep(&self, session: &Session, written: Option<WrittenBlock>) {
+    pub async fn keep(&self, session: &Session, written: Option<WrittenBlock>, priority: Priority) {
         // A later store may have replaced it.
         let written = written.filter(|written| written.key == self.content);
         if let Some(written) = &written
@@ -205,7 +209,7 @@ impl BlockRead {
         }
         // Bytes that have gone to their holders already are not worth fetching back.
         let is_at_hand = written.is_some() || self.plan.is_buffered();
-        let reserve = || self.reserve(session, Priority::Opportunistic);
+        let reserve = || self.reserve(session, priority);
         let Some(pinned) = is_at_hand.then(reserve).flatten() else { return };
         let Some(mut filling) = self.txn.engine.wait_for(&self.plan, pinned.claim_fill()).await
         else {

@@ -12,6 +12,7 @@ use saltpan_proto::{BLOCK_BYTES, Error, Opened, Result};
 
 use super::write_order::WriteOrder;
 use crate::block_cache::BlockCache;
+use crate::readers::Reader;
 
 /// A range of fewer blocks is a row or a field of a larger array, and its accesses count as random.
 const MIN_SWEPT_BLOCKS: u64 = 8;
@@ -40,10 +41,11 @@ pub(super) struct OpenRange {
     array_bytes: u64,
     /// By [`Direction`], opened on first use. None once the transaction has ended.
     scans: Mutex<Option<[Option<ScanId>; 2]>>,
+    _reader: Option<Reader>,
 }
 
 impl OpenRange {
-    pub fn new(uid: u32, opened: &Opened, usage: RangeUse) -> Self {
+    pub fn new(blocks: &BlockCache, uid: u32, opened: &Opened, usage: RangeUse) -> Self {
         let RangeUse { hints, writable, placed } = usage;
         let Opened { array, selection, .. } = opened;
         let mut hasher = DefaultHasher::new();
@@ -59,6 +61,7 @@ impl OpenRange {
             identity: hasher.finish(),
             first_address: on_grid.then_some(BlockAddress { uid, array: array.id, block }),
             array_bytes: array.spec.bytes(),
+            _reader: (!writable).then(|| blocks.readers.add(array.id)),
             scans: Mutex::new(Some([None; 2])),
         }
     }

@@ -75,7 +75,8 @@ pub(super) async fn read(
             None => missing.push(unit),
         }
     }
-    let plans: Vec<_> = missing.iter().map(|unit| unit.plan.clone()).collect();
+    let plans: Vec<_> =
+        missing.iter().map(|unit| unit.plan.clone().looking_in(&session.whole_blocks)).collect();
     let take = |at: usize, fetched| {
         let Found { encoded, metric, .. } = Found::at_holders(fetched);
         session.account.add(metric, missing[at].fill_from(&encoded)?);

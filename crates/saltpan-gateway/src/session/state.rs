@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use saltpan_engine::CachedBlocks;
 use saltpan_proto::local::ToProgram;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{Error, PAGE_BYTES, Result, User};
@@ -24,6 +25,7 @@ use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
 use crate::slots::{Exposure, SlotReservation, UserMappings};
 use crate::teams::Seat;
+use crate::tiers::WholeBlocks;
 
 /// How long a call waits for its user's programs to give slots back.
 const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
@@ -43,6 +45,7 @@ pub(super) struct Session {
     /// Its calls wait for a slot one at a time.
     waiting: tokio::sync::Mutex<()>,
     pub arena: Arc<Arena>,
+    pub whole_blocks: Arc<dyn CachedBlocks>,
     pub workspace: Arc<Workspace>,
     pub program: Program,
     pub attachment: Attachment,
@@ -90,6 +93,7 @@ impl Session {
         Ok(Self {
             attachment: gateway.programs.attach(program.clone()),
             account,
+            whole_blocks: Arc::new(WholeBlocks { blocks: gateway.blocks.clone(), uid: user.uid }),
             enrolment: OnceLock::new(),
             notices: OnceLock::new(),
             mapped: MappedSlots::new(slots.clone(), most_mapped_bytes),

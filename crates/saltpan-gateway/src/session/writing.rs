@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, future};
 use saltpan_engine::{Urgency, WrittenBlock};
-use saltpan_memory::Direction;
+use saltpan_memory::{Direction, Priority};
 use saltpan_proto::local::{Handle, RangeRef, Reply, ToProgram};
 use saltpan_proto::{BLOCK_BYTES, Error, Result, Revision};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -69,10 +69,20 @@ pub(super) fn store(
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         session.account.add(Metric::StoredBytes, bytes);
         let reply = shared.stored();
+        if bytes == BLOCK_BYTES && !shared.ranges[range].write_order.is_idle() {
+            give_way().await;
+        }
         keep_written(&session, shared, range, block, (bytes, written)).await;
         Ok(reply)
     };
     Ok(txn.unless_forgotten(work.boxed()))
+}
+
+/// Lets the store whose turn has come run at once. It is queued for this thread alone, whereas any idle
+/// thread can go on with the caller. Tokio's own `yield_now` would keep the caller from them.
+async fn give_way() {
+    future::lazy(|context| context.waker().wake_by_ref()).await;
+    futures::pending!();
 }
 
 pub(super) fn scatter(
@@ -194,9 +204,16 @@ async fn keep_written(
     (bytes, written): (u64, Option<WrittenBlock>),
 ) {
     let (open, blocks) = (&txn.ranges[range], &session.gateway.blocks);
+    let mut priority = Priority::Opportunistic;
     if let Some(place) = open.place(block) {
-        let reader = open.reading_scan();
-        blocks.policy(|cache, _| cache.supersede(&place, reader));
+        let (own_reads, has_readers) = (open.reading_scan(), blocks.readers.has_any(place.array));
+        blocks.policy(|cache, _| {
+            // The old slot has its huge page, and lies beside its neighbours already.
+            if !has_readers && !cache.is_read_at_random(&place) {
+                priority = Priority::Successor;
+            }
+            cache.supersede(&place, own_reads);
+        });
     }
     let packed = open.grid.packed(block);
     if bytes < packed.end - packed.start {
@@ -214,7 +231,7 @@ async fn keep_written(
     let Ok(mut read) = BlockRead::plan(session, txn, range, packed).await else { return };
     read.visit(session, Direction::Writing);
     if !read.is_zeros() {
-        read.keep(session, written).await;
+        read.keep(session, written, priority).await;
     }
 }
 

@@ -12,6 +12,7 @@ mod peers;
 mod relay;
 mod server;
 mod tier;
+mod whole_blocks;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -27,6 +28,7 @@ use self::memory::MemoryCopies;
 use self::peers::PeerCopies;
 use self::server::RemoteCacheServer;
 use self::tier::{Offer, Reuse, Tier, is_compact, open_copy};
+pub(crate) use self::whole_blocks::WholeBlocks;
 use crate::account::Metric;
 use crate::block_cache::{BlockCache, PinnedBlock};
 use crate::config::GatewayConfig;
@@ -58,6 +60,7 @@ pub(crate) struct Found {
 impl Found {
     pub fn at_holders(Fetched { encoded, sources }: Fetched) -> Self {
         let metric = match (sources.has_remote(), sources.has_cached()) {
+            _ if sources.is_mostly_memory() => Metric::MemoryHitBytes,
             (true, _) => Metric::PeerFlashHitBytes,
             (false, true) => Metric::FlashCacheHitBytes,
             (false, false) => Metric::LocalFlashHitBytes,

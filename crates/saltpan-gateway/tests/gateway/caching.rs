@@ -3,10 +3,10 @@
 use std::os::unix::fs::MetadataExt;
 
 use saltpan_proto::local::{Call, Reply, ToNode};
-use saltpan_proto::{Index, Intent};
+use saltpan_proto::{Axis, Index, Intent};
 
 use crate::pool::{CACHE_BLOCKS, MIB, Pool, wait_until};
-use crate::program::{SMOOTH, WINDOW, bytes, pattern};
+use crate::program::{Program, SMOOTH, WINDOW, bytes, pattern};
 
 #[test]
 fn sweeps_keep_a_fixed_part_and_waste_no_prefetch() {
@@ -63,6 +63,64 @@ fn a_job_finds_in_memory_what_its_last_sweep_wrote() {
         let hits = BLOCKS - (program.flash_blocks() - before);
         assert!(hits >= CACHE_BLOCKS - 4, "{hits} hits in sweep {sweep}");
     }
+}
+
+#[test]
+fn a_strided_range_is_taken_from_the_cached_blocks_of_its_own_version() {
+    // Whole blocks, and then so many that they are kept compressed.
+    for (seed, blocks) in [(1, 12), (SMOOTH, CACHE_BLOCKS * 3 / 2)] {
+        let pool = Pool::start(2);
+        let (mut program, mut other) = (pool.connect(0), pool.connect(1));
+        let array = program.create("a", blocks, 0o600);
+        program.write(array, blocks, seed);
+        let mut all = Vec::from_iter((0..blocks).flat_map(|block| pattern(seed, block)));
+        let mut fetched_bytes = |step: usize, all: &[u8]| {
+            let before = pool.counter(0, "flash_read_bytes") + pool.counter(1, "flash_read_bytes");
+            let index = Index(vec![Axis::Slice { start: Some(5), stop: None, step: step as u64 }]);
+            let range = program.begin(array, Intent::Read(index)).unwrap();
+            let expected = Vec::from_iter(all[5..].iter().copied().step_by(step));
+            assert!(program.load(range, 0, 0..expected.len() as u64).unwrap() == expected);
+            pool.counter(0, "flash_read_bytes") + pool.counter(1, "flash_read_bytes") - before
+        };
+        for step in [3 * blocks as usize + 1, 70_001] {
+            assert_eq!(fetched_bytes(step, &all), 0);
+        }
+        // The cache still has the old version of a block that another node overwrites in part.
+        let range = other.begin(array, Intent::Write(bytes(MIB / 2..3 * MIB))).unwrap();
+        other.call(Call::Clear { range }).unwrap();
+        other.commit(range).unwrap();
+        all[MIB as usize / 2..3 * MIB as usize].fill(0);
+        assert_eq!(fetched_bytes(1001, &all), 0);
+        other.write(array, 1, seed + 1);
+        all[..MIB as usize].copy_from_slice(&pattern(seed + 1, 0));
+        assert!((1..2 * MIB).contains(&fetched_bytes(1001, &all)));
+    }
+}
+
+#[test]
+fn hazard_1_a_rewritten_block_takes_its_old_slot_unless_that_may_still_be_read() {
+    const BLOCKS: u64 = 8;
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    let array = program.filled("a", BLOCKS);
+    let cached_blocks = |program: &Program| program.cache.metadata().unwrap().blocks() * 512 / MIB;
+    program.write(array, BLOCKS, 2);
+    assert_eq!(cached_blocks(&program), BLOCKS);
+
+    let old = program.read(array, 1);
+    let slot = program.pin(old, 0);
+    program.write(array, BLOCKS, 3);
+    assert!(program.slot(slot) == pattern(2, 0));
+    program.sweep(old, BLOCKS, 2);
+    let new = program.read(array, 1);
+    program.sweep(new, BLOCKS, 3);
+    assert_eq!((program.flash_blocks(), cached_blocks(&program)), (0, 2 * BLOCKS));
+
+    // A slot can stay mapped after its range has gone.
+    let slot = program.pin(new, 1);
+    [old, new].into_iter().for_each(|range| program.tell(&ToNode::Forget { txn: range.txn }));
+    program.write(array, BLOCKS, 4);
+    assert!(program.slot(slot) == pattern(3, 1));
 }
 
 #[test]
