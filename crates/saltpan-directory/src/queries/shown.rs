@@ -41,6 +41,7 @@ impl Directory {
                 | Query::Shards { .. }
                 | Query::Verdicts { .. }
                 | Query::Membership
+                | Query::MembershipChanges { .. }
                 | Query::Status
                 | Query::Doubts { .. }
                 | Query::Bloated { .. }
