@@ -3,8 +3,8 @@
     python bench/campaign_limit.py [--dir /var/tmp] [OPTION of `saltpan bench campaign`...]
 
 For each timed phase it prints what the campaign read from flash and wrote to it, how many cores
-were busy, and how long the ranks waited for the outbox. Then 32 threads move those bytes with direct
-I/O, over as much space as the pool took, with no sync, checksum, network or arithmetic.
+were busy, and how long the ranks waited for the outbox. Then 32 threads move those bytes with
+direct I/O, over as much space as the pool took, with no sync, checksum, network or arithmetic.
 """
 
 import argparse

@@ -69,20 +69,10 @@ pub(super) fn store(
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         session.account.add(Metric::StoredBytes, bytes);
         let reply = shared.stored();
-        if bytes == BLOCK_BYTES && !shared.ranges[range].write_order.is_idle() {
-            give_way().await;
-        }
         keep_written(&session, shared, range, block, (bytes, written)).await;
         Ok(reply)
     };
     Ok(txn.unless_forgotten(work.boxed()))
-}
-
-/// Lets the store whose turn has come run at once. It is queued for this thread alone, whereas any idle
-/// thread can go on with the caller. Tokio's own `yield_now` would keep the caller from them.
-async fn give_way() {
-    future::lazy(|context| context.waker().wake_by_ref()).await;
-    futures::pending!();
 }
 
 pub(super) fn scatter(
