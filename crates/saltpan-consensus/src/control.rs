@@ -16,8 +16,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::POLL_TIMEOUT;
 use crate::client::{
-    Kind, NoAnswer, Readers, Submitter, Way, call_leader, call_leader_of_term, discovery,
+    Attesters, Kind, NoAnswer, Readers, Submitter, Way, call_leader, call_leader_of_term, discovery,
 };
+use crate::pool_view::Members;
 use crate::shared::Shared;
 use crate::store::StoreError;
 use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
@@ -43,8 +44,11 @@ const QUERY_ANSWER_KIB: u64 = 32;
 pub struct Control {
     shared: Arc<Shared>,
     readers: Arc<Mutex<Readers>>,
+    attesters: Arc<Attesters>,
     under_way: Arc<Shares<Caller>>,
     submitter: Arc<Submitter>,
+    /// The incarnation that its last heartbeat found alive.
+    leased: Arc<Mutex<Option<Incarnation>>>,
 }
 
 impl Control {
@@ -85,8 +89,20 @@ impl Control {
             shared,
             submitter,
             readers: Arc::default(),
+            attesters: Arc::default(),
+            leased: Arc::default(),
             under_way: Arc::new(Shares::new(SHARE_KIB)),
         })
+    }
+
+    /// Where the node's part in the directory runs, apart from the threads that move data.
+    pub fn host(&self) -> &Host {
+        &self.shared.host
+    }
+
+    /// Puts no more questions to these nodes, unless one leads.
+    pub fn set_slow_nodes(&self, nodes: Vec<NodeId>) {
+        self.readers.lock().slow = nodes;
     }
 
     /// Logs a command, and returns what applying it gave. It follows the leader wherever that moves,
@@ -151,6 +167,14 @@ impl Control {
 
     /// Asks a question. `Unavailable` if no voter answers in time.
     pub async fn ask(&self, query: Query, fresh: Freshness, within: Duration) -> Result<Answer> {
+        // The whole membership of a large pool takes its leader as long as a hundred commits.
+        let query = match (query, *self.leased.lock()) {
+            (Query::Membership, Some(incarnation)) => {
+                let since = self.shared.view.lock().membership.changed;
+                Query::MembershipChanges { node: self.shared.config.node, incarnation, since }
+            }
+            (query, _) => query,
+        };
         self.query(query, fresh, Duration::ZERO, within).await
     }
 
@@ -169,6 +193,7 @@ impl Control {
         let Reply::Heartbeat(mut reply) = reply.map_err(|it| Error::Unavailable(it.why))? else {
             return Err(mismatch());
         };
+        *self.leased.lock() = reply.alive.then_some(beat.incarnation);
         if reply.alive {
             self.shared.histories.lock().renewed_at = Some(sent_at);
         }
@@ -277,9 +302,20 @@ impl Control {
         };
         let hold_ms = hold.as_millis() as u32;
         let caller = Caller::of_this_task();
+        let is_awaited = freshness == Freshness::Newest && is_worth_attesters(&query);
+        let attested = is_awaited.then(|| self.attesters.choose(&self.shared)).flatten();
+        let attested = attested.map(|it| (it, query.clone()));
         let request = self.shared.request(Call::Ask { caller, query, freshness, hold_ms });
         let share = self.wait_for_share(caller, request.head.len(), QUERY_ANSWER_KIB, within).await;
         let _share = share.map_err(|silence| Error::Unavailable(silence.why))?;
+        if let Some((attested, query)) = attested {
+            let call = Call::AskAttested { caller, query, attested: attested.clone() };
+            let of_leader = self.ask_leader(self.shared.request(call), hold, within);
+            let reply = self.attesters.confirm(&self.shared, &attested, of_leader);
+            if let Some(Reply::Answered(answer)) = Box::pin(reply).await? {
+                return self.learn_from(answer);
+            }
+        }
         if let Some(reader) = reader {
             let call = self.shared.call(&reader, Lane::Control, request.clone());
             let limit = hold + READER_TIMEOUT.min(within / 2);
@@ -325,27 +361,29 @@ impl Control {
     /// A node that is alive is sent only the members that have changed since the membership that
     /// its heartbeat named. It had that one from here, so the last one here is at least as new.
     fn merge_membership(&self, news: Membership, is_alive: bool) -> Membership {
-        let mut membership = self.last_membership();
-        if news.changed > membership.changed {
-            membership.changed = news.changed;
-            if !is_alive {
-                membership.members.clear();
-            }
-            membership.members.extend(news.members);
-            (membership.quotas, membership.awaited) = (news.quotas, news.awaited);
-            membership.drain_modes = news.drain_modes;
-            membership.latecomers = news.latecomers;
-            self.shared.learn_membership(&membership);
-        }
-        membership
+        self.shared.learn_members(&news, if is_alive { Members::Changed } else { Members::All });
+        self.last_membership()
     }
 
     fn learn_from(&self, answer: Result<Answer>) -> Result<Answer> {
-        if let Ok(Answer::Membership(membership)) = &answer {
-            self.shared.learn_membership(membership);
+        match answer? {
+            Answer::MembershipChanges(news) => {
+                Ok(Answer::Membership(self.merge_membership(news, true)))
+            }
+            Answer::Membership(membership) => {
+                self.shared.learn_membership(&membership);
+                Ok(Answer::Membership(membership))
+            }
+            answer => Ok(answer),
         }
-        answer
     }
+}
+
+/// Under load, one of the leader's rounds serves the batches of many nodes with fewer messages.
+fn is_worth_attesters(query: &Query) -> bool {
+    const FEW: usize = 4;
+    let is_small = matches!(query, Query::Begin(begins) if begins.len() <= FEW);
+    is_small || matches!(query, Query::Array { .. })
 }
 
 fn mismatch() -> Error {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use saltpan_proto::BLOCK_BYTES;
 
 use crate::block::{Access, BlockAddress, EntryId, Key, Owner, Priority};
+use crate::budget::margin_bytes;
 use crate::predictor::{Direction, ReusePredictor, ScanId};
 use crate::queues::{EvictionQueues, Queue, RANDOM_SHARE};
 use crate::scan::{EvictionCost, Scan};
@@ -15,7 +16,7 @@ use crate::scan::{EvictionCost, Scan};
 /// The fraction of the cache that compressed copies must leave: see [`Cache::has_room_for_copy`].
 /// Larger nodes have larger windows.
 const RESERVE_SHARE: u64 = 64;
-const RESERVE_BLOCKS: RangeInclusive<u64> = 8..=256;
+const RESERVE_BLOCKS: RangeInclusive<u64> = 4..=256;
 /// How many blocks [`Cache::evict_similar`] looks at.
 const MAX_SIMILAR_CANDIDATES: usize = 64;
 
@@ -286,6 +287,19 @@ impl<T> Cache<T> {
         }
     }
 
+    /// Whether the block at this address was last read by small or random reads.
+    pub fn is_read_at_random(&self, address: &BlockAddress) -> bool {
+        let entry = self.by_address.get(address).and_then(|id| self.entries.get(id));
+        entry.is_some_and(|entry| matches!(entry.queue, Queue::Random { .. } | Queue::Frequent(_)))
+    }
+
+    /// Evicts the block at this address, if it is dead and not held.
+    pub fn evict_dead_at(&mut self, address: &BlockAddress) -> Option<T> {
+        let id = *self.by_address.get(address)?;
+        self.entries.get(&id).filter(|entry| entry.holders == 0 && entry.queue == Queue::Dead)?;
+        Some(self.evict(EvictionCost::Dead, id))
+    }
+
     /// Nobody will ask for this block again.
     pub fn mark_dead(&mut self, id: EntryId) {
         self.requeue(id, |_| Queue::Dead);
@@ -306,12 +320,19 @@ impl<T> Cache<T> {
         let queue = self.entries.get(&id).map(|entry| entry.queue);
         matches!(queue, Some(Queue::Random { .. } | Queue::Frequent(_)))
             && self.queues.frequent.has_seen_reuse()
-            && self.bytes + BLOCK_BYTES * RESERVE_BLOCKS.start() > self.capacity_bytes
+            && self.bytes + 2 * BLOCK_BYTES * RESERVE_BLOCKS.start() > self.capacity_bytes
     }
 
-    /// Whether the working set, which is all that scans expect to use again, exceeds 7/8 of the cache.
+    /// Whether the working set, which is all that scans expect to use again, does not fit.
     pub fn is_oversubscribed(&self, now: Duration) -> bool {
-        self.queues.working_set_bytes(now) > self.capacity_bytes - self.capacity_bytes / 8
+        self.queues.working_set_bytes(now) > self.capacity_bytes - margin_bytes(self.capacity_bytes)
+    }
+
+    /// Whether a block that comes by this access will probably stay, and not just pass through.
+    pub fn is_likely_to_keep(&self, now: Duration, access: Access) -> bool {
+        let scan = if let Access::Pass { scan, .. } = access { self.predictor(scan) } else { None };
+        scan.is_none_or(|it| it.blocks() <= self.capacity_bytes / BLOCK_BYTES)
+            && !self.is_oversubscribed(now)
     }
 
     /// How much more it could keep for peers.
@@ -374,6 +395,7 @@ impl<T> Cache<T> {
         };
         match access {
             Access::Remote(ttl) => Queue::Remote { until: now.saturating_add(ttl) },
+            Access::Peek => old,
             Access::Random if swept => old,
             Access::Random => {
                 let is_member = matches!(old, Queue::Frequent(_));

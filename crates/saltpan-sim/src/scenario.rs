@@ -4,10 +4,13 @@
 use std::ops::Range;
 
 use saltpan_engine::LayoutPolicy;
+use saltpan_proto::VOTERS;
 use saltpan_runtime::fake::SeededRng;
 
 /// As many as the largest pool that a seed draws.
 const MOST_COMPETING: usize = 9;
+/// In a larger pool each node rests longer between its pulses, so that all make as many as these would.
+const MOST_PULSING: usize = 128;
 /// Seeds below this keep the faults that they had when some of them found bugs.
 pub const FIRST_CLONE_SEED: u64 = 500_000;
 /// Likewise, seeds below this lose no files.
@@ -32,17 +35,24 @@ pub const FIRST_REBOOT_SEED: u64 = 4_000_000;
 pub const FIRST_SLOW_NODE_SEED: u64 = 70_000_000;
 /// A million seeds from this one have many ranks on each node, whose commits share extents.
 pub const FIRST_RANK_SEED: u64 = 6_000_000;
+/// A million seeds from this one have pools with just enough failure domains for wide stripes.
+pub const FIRST_WIDE_SEED: u64 = 8_000_000;
 /// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
 /// as much on. The others keep their programs.
 pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;
+/// A million seeds from this one have nodes that only keep the directory.
+pub const FIRST_DIRECTORY_ONLY_SEED: u64 = 10_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub nodes: usize,
+    /// So many of them, the last, hold no shards and run no programs.
+    pub directory_only: usize,
     /// At the start.
     pub domains: usize,
     pub layout: LayoutPolicy,
     pub data_shards: u8,
+    pub wide_stripes: bool,
     /// Far below a real node's, so that small arrays make many extents, copied and coded.
     pub shard_bytes: u64,
     pub least_coded_bytes: u64,
@@ -55,6 +65,8 @@ pub struct Scenario {
     pub bloats_log: bool,
     /// Whether it has named snapshots, all disks full at once, and commits hidden from a majority.
     pub has_rarities: bool,
+    /// Whether those snapshots are of so many arrays that each takes several log entries.
+    pub has_large_snapshots: bool,
     /// Whether nodes are started twice, from copies of their disks.
     pub has_clones: bool,
     /// Whether its faults are mostly files lost under running nodes, and reads that fail for a while.
@@ -92,9 +104,11 @@ impl Scenario {
         let shard_bytes = [8, 16, 32, 96][rng.index(4)] << 10;
         let drawn = Self {
             nodes,
+            directory_only: 0,
             domains: if nodes > 6 && rng.percent(25) { 6 } else { nodes },
             layout: LayoutPolicy::Striped,
             data_shards: [1, 2, 3, 6, 6][rng.index(5)],
+            wide_stripes: false,
             shard_bytes,
             least_coded_bytes: shard_bytes / 2,
             network_delay_ms: 0..[2, 3, 12][rng.index(3)],
@@ -104,6 +118,7 @@ impl Scenario {
             // Taken from the seed, not drawn, so that seeds which once failed keep their other draws.
             bloats_log: seed % 5 == 2,
             has_rarities: seed % 10 == 1,
+            has_large_snapshots: false,
             has_clones: seed >= FIRST_CLONE_SEED && seed.is_multiple_of(10),
             has_file_faults: seed >= FIRST_FILE_FAULT_SEED && seed.is_multiple_of(2),
             has_hung_flash: seed >= FIRST_HUNG_FLASH_SEED && seed % 4 == 3,
@@ -121,7 +136,26 @@ impl Scenario {
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };
-        if seed < FIRST_LOCAL_LAYOUT_SEED { drawn } else { drawn.with_local_layout(rng) }
+        if seed < FIRST_LOCAL_LAYOUT_SEED {
+            drawn
+        } else if seed / 1_000_000 == FIRST_DIRECTORY_ONLY_SEED / 1_000_000 {
+            drawn.with_local_layout(rng).with_directory_only([1, 3, 5, 5, 6, 7][rng.index(6)])
+        } else if seed / 1_000_000 == FIRST_WIDE_SEED / 1_000_000 {
+            drawn.with_local_layout(rng).with_wide_stripes(rng)
+        } else {
+            drawn.with_local_layout(rng)
+        }
+    }
+
+    fn with_directory_only(self, directory_only: usize) -> Self {
+        let nodes = self.nodes.max(VOTERS) + directory_only;
+        Self {
+            nodes,
+            domains: nodes,
+            directory_only,
+            has_large_snapshots: self.has_rarities,
+            ..self
+        }
     }
 
     /// A node's slab then makes several full extents in each sweep.
@@ -138,11 +172,25 @@ impl Scenario {
         }
     }
 
+    fn with_wide_stripes(self, rng: &SeededRng) -> Self {
+        let kind = rng.index(4);
+        Self {
+            data_shards: 6,
+            wide_stripes: true,
+            least_coded_bytes: 1 << 10,
+            changes_domains: kind == 1,
+            has_reboots: kind == 2,
+            has_slow_nodes: kind == 3,
+            ..self.grown_to([15, 15, 16, 16, 17, 18][rng.index(6)])
+        }
+    }
+
     /// The same kind of pool with this many nodes. Some faults need five, as in [`Self::draw`].
     pub fn grown_to(self, nodes: usize) -> Self {
         Self {
             nodes,
             domains: nodes,
+            directory_only: self.directory_only.min(nodes.saturating_sub(VOTERS)),
             changes_domains: self.changes_domains && nodes >= 5,
             has_histories: self.has_histories && nodes >= 5,
             ..self
@@ -153,6 +201,22 @@ impl Scenario {
     /// them would only make a queue that outlasts the run.
     pub fn competes(&self, node: usize) -> bool {
         node.is_multiple_of(self.nodes.div_ceil(MOST_COMPETING))
+    }
+
+    /// How many nodes, the first, hold shards and run programs.
+    pub fn storing(&self) -> usize {
+        self.nodes - self.directory_only
+    }
+
+    /// Whether five holders and five nodes that may vote are left, after any two are lost for good.
+    pub fn has_two_to_spare(&self) -> bool {
+        let electable = if self.directory_only < VOTERS { self.nodes } else { self.directory_only };
+        self.storing().min(electable) >= VOTERS + 2
+    }
+
+    /// How many times as long as in a small pool a node rests after a pulse that has committed.
+    pub fn pulse_spacing(&self) -> u32 {
+        self.nodes.div_ceil(MOST_PULSING) as u32
     }
 
     pub fn voters(&self) -> usize {

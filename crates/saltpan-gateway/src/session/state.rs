@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use saltpan_engine::CachedBlocks;
 use saltpan_proto::local::ToProgram;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{Error, PAGE_BYTES, Result, User};
@@ -24,6 +25,7 @@ use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
 use crate::slots::{Exposure, SlotReservation, UserMappings};
 use crate::teams::Seat;
+use crate::tiers::WholeBlocks;
 
 /// How long a call waits for its user's programs to give slots back.
 const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
@@ -43,6 +45,7 @@ pub(super) struct Session {
     /// Its calls wait for a slot one at a time.
     waiting: tokio::sync::Mutex<()>,
     pub arena: Arc<Arena>,
+    pub whole_blocks: Arc<dyn CachedBlocks>,
     pub workspace: Arc<Workspace>,
     pub program: Program,
     pub attachment: Attachment,
@@ -68,7 +71,13 @@ impl Session {
         let cgroup = gateway.config.cgroup.as_deref();
         let in_cgroup = cgroup.is_some_and(|dir| governor::contains_process(dir, pid));
         let account = Arc::new(Account::of_connection(gateway.account.clone()));
+        let most_mapped_bytes = match (user.operator, in_cgroup) {
+            (true, _) => u64::MAX,
+            (false, true) => gateway.programs.slots.insider_room_bytes(),
+            (false, false) => gateway.programs.slots.untrusted_room_bytes(),
+        };
         let program = Program {
+            most_mapped_bytes,
             account: account.clone(),
             uid: user.uid,
             is_operator: user.operator,
@@ -84,9 +93,10 @@ impl Session {
         Ok(Self {
             attachment: gateway.programs.attach(program.clone()),
             account,
+            whole_blocks: Arc::new(WholeBlocks { blocks: gateway.blocks.clone(), uid: user.uid }),
             enrolment: OnceLock::new(),
             notices: OnceLock::new(),
-            mapped: MappedSlots::new(slots.clone()),
+            mapped: MappedSlots::new(slots.clone(), most_mapped_bytes),
             tickets: Tickets::default(),
             seat: Seat::default(),
             transactions: Transactions::new(share.clone()),
@@ -142,7 +152,9 @@ impl Session {
         self.wait_until_served().await?;
         let mut growth = None;
         if !slot.is_resident(bytes.clone()) {
-            let room = self.wait_for_slot(|| self.slots.reserve_slot()).await?;
+            let room = self
+                .wait_for_slot(|| self.slots.reserve_slot(self.program.most_mapped_bytes))
+                .await?;
             growth = Some(Growth { workspace: &self.workspace, _room: room });
             self.gateway.blocks.trim(self.user.uid, self.most_cached_bytes());
         }
