@@ -36,6 +36,8 @@ pub(crate) const PIECE_STEPS: u64 = 20;
 pub(crate) const RETIRE_STEPS: u64 = 20;
 /// To check a tile and index it, or to cut one out of another, for each axis of the array.
 pub(crate) const TILE_STEPS: u64 = 40;
+/// To decode one tile of a mosaic, and to count its bytes or compare it with another.
+pub(crate) const MEMBER_STEPS: u64 = 4;
 /// To check a series and index it, besides its extents and holders.
 pub(crate) const SERIES_STEPS: u64 = 64;
 /// To look a name up, and to check or change what it stands for.
@@ -52,6 +54,8 @@ pub(crate) const CREATE_STEPS: u64 = 384;
 pub(crate) const FREE_STEPS: u64 = 128;
 /// A log entry merges an overlay for about this long.
 pub(crate) const MERGE_STEPS: u64 = 2 << 20;
+/// A log entry lists or frees a part of a named snapshot for this long.
+pub(crate) const SNAPSHOT_STEPS: u64 = 192 << 10;
 /// A collection stops here, and the next one goes on.
 pub(crate) const COLLECTION_STEPS: u64 = 256 << 10;
 
@@ -117,7 +121,19 @@ pub fn first_allowance(command: &Command) -> u64 {
             let searches = 64 * tiles + 16 * commit.writes.len() as u64;
             record(pieces, &commit.series) + searches * TILE_STEPS
         }
+        Command::JointLock(joint) => {
+            (joint.requesters.len() + 1) as u64 * (joint.ranges.len() as u64 + 8) * RANGE_STEPS
+        }
+        Command::JointCommit(joint) => {
+            // As if no two of its tiles lay side by side.
+            let tiles = joint.writes.iter().map(|write| write.tiles.len() + 8).sum::<usize>();
+            record(0, &joint.series) + (tiles + joint.txns.len()) as u64 * 16 * TILE_STEPS
+        }
         Command::Remap(remap) => record(remap.pieces.len() + 1024, &remap.series),
+        Command::Catalog {
+            change: CatalogChange::CreateSnapshot { .. } | CatalogChange::DeleteSnapshot { .. },
+            ..
+        } => SNAPSHOT_STEPS,
         // These take no budget. They touch as many arrays as their user's quota allows.
         Command::Catalog { change, .. } if change.touches_many_arrays() => LOCKING.steps,
         Command::Maintenance(Maintenance::ReviewWaiters { .. }) => 32 * BASE_STEPS,

@@ -16,7 +16,7 @@ use saltpan_proto::share::Payer;
 use saltpan_proto::status::Dependant;
 use saltpan_proto::{ArrayId, Error, Result, SeriesId, ShardKey, TxnId};
 use saltpan_runtime::{Counter, Host, Network, Shares};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::budget::ByteSemaphore;
 use crate::config::Config;
@@ -37,8 +37,10 @@ use crate::shards::flash_shares::FlashShares;
 use crate::shards::inbox::Inbox;
 use crate::shards::index_cache::IndexCache;
 use crate::shards::partial_puts::PartialPuts;
+use crate::shards::rebuild::STRIPS_AT_ONCE;
 use crate::shards::referrals::Referrals;
 use crate::shards::series_cache::SeriesCache;
+use crate::shards::small_waits::SmallWaits;
 use crate::stranded::Stranded;
 use crate::throughput::Throughput;
 use crate::transaction::begin_queue::BeginQueue;
@@ -49,6 +51,11 @@ use crate::waiting::Waiting;
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
 /// within the promised ten seconds.
 pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
+/// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
+pub(crate) const UNTIL_STOPPED: Duration = Duration::from_secs(60);
+
+/// A user and their groups, a batch, each range's array and intent, and whether each intent reads and writes.
+type CohortKey = (u32, Vec<u32>, Option<TxnId>, Vec<(ArrayId, u8)>, Vec<[bool; 2]>);
 
 pub(crate) struct Node {
     pub config: Config,
@@ -65,6 +72,8 @@ pub(crate) struct Node {
     pub begins: BeginQueue,
     /// The small ranges that may share extents, by user, array and batch.
     pub pack_groups: Registry<(u32, ArrayId, Option<TxnId>)>,
+    /// The transactions that may share log entries.
+    pub cohorts: Registry<CohortKey>,
     pub waiting: Waiting,
     pub recent_arrays: RecentArrays,
     pub maps: Mutex<MapCache>,
@@ -89,11 +98,14 @@ pub(crate) struct Node {
     pub damage_found: Notify,
     /// Extents being filled or sent.
     pub outbox: Outbox,
+    pub small_waits: SmallWaits,
     pub throughput: Throughput,
     /// Extents that no flash has taken, until their programs take the bytes back.
     pub stranded: Stranded,
     /// Bytes on their way here.
     pub fetching: ByteSemaphore,
+    /// Counts the strips of lost shards that are being read.
+    pub rebuilding: Semaphore,
     /// What is fetched for plans that are put together from many parts.
     pub assembling: Shares<Payer>,
     /// For work that is skipped if there is no room: compressing blocks before they have room in the
@@ -133,6 +145,7 @@ impl Node {
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
             pack_groups: Registry::new(),
+            cohorts: Registry::new(),
             open_writes: OpenWrites::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
@@ -151,11 +164,14 @@ impl Node {
             written_by: Mutex::default(),
             refusals: Refusals::default(),
             damage_found: Notify::new(),
-            outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards)),
+            outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards))
+                .with_ranks_room(config.ranks_room_bytes()),
+            small_waits: SmallWaits::default(),
             throughput: Throughput::new(),
             stranded: Stranded::new(config.outbox_bytes()),
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),
             fetching: ByteSemaphore::new(3 * config.transfer_bytes()),
+            rebuilding: Semaphore::new(STRIPS_AT_ONCE),
             assembling: Shares::new(2 * config.transfer_bytes()),
             thread_streams: ByteSemaphore::new(config.thread_streams()),
             serving: ByteSemaphore::new(config.transfer_bytes()),

@@ -67,9 +67,8 @@ async fn read_or_heal(
     let perform = async |purpose, rows| {
         let (script, shared) =
             (Script::plain(Tile::of_rows(array, purpose, rows)), cluster.clone());
-        cluster
-            .on_any(rng, async move |node| Program::new(shared, node).perform(script).await)
-            .await
+        let call = async move |node| Program::new(shared, node).perform(script).await;
+        cluster.on_one_of(0..cluster.scenario.storing(), rng, call).await
     };
     let look = async || match perform(Purpose::Read, Slice::ALL).await {
         Some(Ok(())) => Ok(()),
@@ -135,7 +134,11 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
     };
     join_all(extents.iter().map(is_protected)).await.into_iter().collect::<Result<(), _>>()?;
     for extent in extents {
-        let cut = if extent.layout.data == 1 { "copied" } else { "coded" };
+        let cut = match (extent.layout.data, extent.layout.spare) {
+            (1, _) => "copied",
+            (_, 3) => "wide",
+            _ => "coded",
+        };
         let form = if extent.compressed_len.is_some() { "compressed" } else { "plain" };
         cluster.history().count(format!("extents at the end: {cut}, {form}"), 1);
     }

@@ -1,5 +1,6 @@
 //! The programs on a node, which act out scripts and record every call.
 
+mod steps;
 pub mod survivors;
 
 use std::ops::Range;
@@ -37,8 +38,13 @@ enum Role {
 }
 
 pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
+    if node.number >= cluster.scenario.storing() {
+        return;
+    }
     let _ = cluster.arrays.subscribe().wait_for(Option::is_some).await;
-    if cluster.scenario.has_sweeps && node.number < SLABS {
+    if cluster.scenario.has_steps && node.number < SLABS {
+        node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).take_steps());
+    } else if cluster.scenario.has_sweeps && node.number < SLABS {
         let ranks =
             if cluster.scenario.has_ranks { (0..RANKS).map(Some).collect() } else { vec![None] };
         for rank in ranks {
@@ -93,6 +99,11 @@ impl Program {
     async fn run(self, role: Role) {
         let own_row = Slice::of(self.node.number..self.node.number + 1);
         let pulse = Tile::of_rows(Array::Pulse, Purpose::Write, own_row);
+        if let spacing @ 2.. = self.cluster.scenario.pulse_spacing()
+            && let Role::Pulse = role
+        {
+            sleep(self.rng.millis(0..PULSE_REST_MS.start) * spacing).await;
+        }
         while !self.cluster.is_winding_down() {
             let (script, rest_ms) = match role {
                 Role::Pulse => (Script::plain(pulse), PULSE_REST_MS),
@@ -101,11 +112,15 @@ impl Program {
                 }
             };
             let may_batch = self.cluster.scenario.has_batches && matches!(role, Role::Competitor);
-            let _ = match may_batch && self.rng.percent(40) {
+            let ended = match may_batch && self.rng.percent(40) {
                 true => self.perform_batch(script.ending).await,
                 false => self.perform(script).await,
             };
-            sleep(self.rng.millis(rest_ms) + Duration::from_millis(1)).await;
+            let spacing = match (role, ended) {
+                (Role::Pulse, Ok(())) => self.cluster.scenario.pulse_spacing(),
+                _ => 1,
+            };
+            sleep(self.rng.millis(rest_ms) * spacing + Duration::from_millis(1)).await;
         }
     }
 
@@ -113,17 +128,12 @@ impl Program {
     async fn sweep(self, rank: Option<usize>) {
         let rows = Array::Field.geometry().0 / SLABS;
         let slab = Slice::of(self.node.number * rows..(self.node.number + 1) * rows);
-        loop {
-            let now_ms = self.cluster.world.now().as_millis() as u64;
-            sleep(Duration::from_millis(SWEEP_EVERY_MS - now_ms % SWEEP_EVERY_MS)).await;
-            if self.cluster.is_winding_down() {
-                return;
-            }
+        while self.await_sweep().await {
             let script = match rank.map(|rank| Slice::of(2 * rank..2 * rank + 2)) {
                 Some(columns) => {
                     let tile =
                         Tile { array: Array::Field, purpose: Purpose::Write, rows: slab, columns };
-                    Script::of_rank(tile, &self.rng)
+                    Script::of_rank(vec![tile], &self.rng)
                 }
                 None => Script::sweep(slab, &self.rng),
             };
@@ -131,12 +141,21 @@ impl Program {
         }
     }
 
+    /// False if there is none to come.
+    async fn await_sweep(&self) -> bool {
+        let now_ms = self.cluster.world.now().as_millis() as u64;
+        sleep(Duration::from_millis(SWEEP_EVERY_MS - now_ms % SWEEP_EVERY_MS)).await;
+        !self.cluster.is_winding_down()
+    }
+
     /// Names a snapshot of its own, reads it much later, and lets it go.
     async fn keep_snapshots(self) {
         let (engine, name) = (&self.node.engine, format!("of-node-{}", self.node.number));
         while !self.cluster.is_winding_down() {
             let array = Array::ALL[self.rng.index(Array::ALL.len())];
-            let create = CatalogChange::CreateSnapshot { name: name.clone(), prefix: array.name() };
+            let is_of_all = self.cluster.scenario.has_large_snapshots;
+            let prefix = if is_of_all { String::new() } else { array.name() };
+            let create = CatalogChange::CreateSnapshot { name: name.clone(), prefix };
             let _ = engine.catalog(&operator(), create).await;
             sleep(self.rng.millis(1..10_000)).await;
             let _ = self.read_snapshot(&name, array).await;
@@ -147,13 +166,14 @@ impl Program {
     }
 
     async fn read_snapshot(&self, name: &str, array: Array) -> Result<()> {
-        let snapshot = Some(name.into());
-        let listing = ArrayListing { snapshot, with_attrs: true, ..ArrayListing::default() };
+        let (snapshot, after) = (Some(name.into()), Some(array.name()[..1].into()));
+        let listing = ArrayListing { snapshot, after, with_attrs: true, ..ArrayListing::default() };
         let page = self.node.engine.arrays(listing).await?;
         if page.items.iter().any(|kept| kept.spec.name == array.name()) {
             let whole = Tile::of_rows(array, Purpose::Read, Slice::ALL);
             let (record, txn) = self.begin(vec![whole], Some(page.stamp)).await?;
             self.act(&record, &txn, Action::ReadAll(0)).await?;
+            self.cluster.history().count("snapshots read", 1);
         }
         Ok(())
     }

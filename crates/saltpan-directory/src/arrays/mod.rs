@@ -1,15 +1,18 @@
 //! Every array and group by id, deleted ones too for as long as a version of them is kept.
 
 mod array;
+mod capture;
 mod changes;
 mod checks;
 mod copies;
 mod edit;
 mod holds;
+mod joining;
 mod live;
 mod map;
 mod map_at;
 mod metadata;
+mod mosaic;
 mod retired;
 mod segment;
 mod tiles;
@@ -24,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::array::Pinners;
 pub(crate) use self::array::{Array, Epoch, kind};
+pub(crate) use self::capture::{Capture, SavedRecord};
 use self::copies::Copies;
 pub(crate) use self::edit::Edit;
 use self::holds::Holds;
@@ -31,6 +35,7 @@ pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
 pub(crate) use self::map::{PAGE_PIECES, VersionedMap};
 pub(crate) use self::map_at::MapAt;
 pub(crate) use self::metadata::Metadata;
+pub(crate) use self::mosaic::{Member, Mosaic, Mosaics, adjoining};
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
 pub(crate) use self::tiles::TileSegment;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
@@ -50,8 +55,12 @@ pub(crate) struct Arrays {
     with_garbage: OrdSet<ArrayId>,
     fragmented: OrdSet<ArrayId>,
     overlaid: OrdSet<ArrayId>,
+    /// Those with tiles that may be joined into mosaics.
+    unjoined: OrdSet<ArrayId>,
     pub usage: Usage,
     pub holds: Holds,
+    /// Present while a large snapshot is being made.
+    pub capture: Option<Capture>,
     /// No version up to this one is collected, since a silent node may be reading any of them.
     pub kept_through: Option<Version>,
     /// The old versions that snapshots have let go, each with when, and who pays. A reader's pin may not
@@ -159,6 +168,7 @@ impl Arrays {
     pub fn update(&mut self, id: ArrayId, change: impl FnOnce(&mut Array)) {
         let Some(array) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         self.touched.iter_mut().for_each(|touched| _ = touched.insert(id));
+        self.capture.iter_mut().for_each(|capture| capture.save(array));
         let entries = |array: &Array| {
             (array.map.live.entries() + array.overlay.live.entries() + array.retired_entries())
                 as u64
@@ -178,6 +188,8 @@ impl Arrays {
         set_member(&mut self.with_old_versions, id, array.has_old_versions());
         set_member(&mut self.with_garbage, id, array.next_death().is_some());
         set_member(&mut self.overlaid, id, array.has_overlay());
+        let is_unjoined = array.map.live.has_tiles_to_join() && array.target.is_none();
+        set_member(&mut self.unjoined, id, is_unjoined);
         let is_fragmented = array.map.live.fragmented_from(0).next().is_some();
         set_member(
             &mut self.fragmented,
@@ -220,6 +232,15 @@ impl Arrays {
 
     pub fn has_overlay(&self, id: ArrayId) -> bool {
         self.overlaid.contains(&id)
+    }
+
+    pub fn has_tiles_to_join(&self, id: ArrayId) -> bool {
+        self.unjoined.contains(&id)
+    }
+
+    /// Those that have, from `first` on.
+    pub fn unjoined_from(&self, first: ArrayId) -> impl Iterator<Item = &Array> {
+        self.unjoined.range(first..).filter_map(|&id| self.get(id))
     }
 
     /// Those that have an overlay.

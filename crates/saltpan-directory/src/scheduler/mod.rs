@@ -7,9 +7,11 @@ mod compaction;
 mod dispatcher;
 mod holds;
 mod homing;
+mod joining;
 mod lapses;
 mod leases;
 mod orphans;
+mod outliers;
 mod overtaking;
 mod pacing;
 mod rebalancing;
@@ -28,6 +30,7 @@ use saltpan_proto::{ArrayId, NodeId, Version};
 pub use self::absences::Absences;
 use self::dispatcher::Dispatcher;
 use self::holds::Holds;
+use self::joining::Joining;
 use self::lapses::Lapses;
 use self::leases::{Leases, Probed};
 use self::orphans::Orphans;
@@ -45,7 +48,7 @@ const LOOK_FOR_GARBAGE_EVERY: Duration = Duration::from_millis(5);
 const PAUSE_PER_LOOK: Duration = Duration::from_micros(10);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 const SCAN_STAGING_EVERY: Duration = Duration::from_secs(2);
-/// The arrays of a large group that has been deleted are freed a few thousand at a time.
+/// The arrays of a large group or snapshot that has been deleted are freed a few thousand at a time.
 const FREE_EVERY: Duration = Duration::from_millis(100);
 /// The last writer of a sweep merges its overlay. If that one has died, it is merged after this long.
 const MERGE_AFTER: Duration = Duration::from_secs(5);
@@ -71,6 +74,7 @@ pub struct Scheduler {
     leases: Leases,
     lapses: Lapses,
     holds: Holds,
+    joining: Joining,
     orphans: Orphans,
     overtaking: Overtaking,
     dispatcher: Dispatcher,
@@ -96,6 +100,7 @@ impl Scheduler {
             leases,
             lapses: Lapses::default(),
             holds: Holds::default(),
+            joining: Joining::default(),
             orphans: Orphans::default(),
             overtaking: Overtaking::default(),
             dispatcher: Dispatcher::new(directory),
@@ -149,6 +154,7 @@ impl Scheduler {
             spare_directory_bytes: (directory.nodes.room_bytes / 2)
                 .saturating_sub(directory.footprint_bytes())
                 / self.leases.count().max(1) as u64,
+            is_pool_idle: self.dispatcher.is_pool_idle(clock),
             tasks: Vec::new(),
         };
         if leased {
@@ -217,19 +223,18 @@ impl Scheduler {
         maintenance.extend(self.orphans.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.most_extent_bytes = self.leases.most_extent_bytes();
-        self.dispatcher.poll(clock, directory, &self.leases);
+        self.dispatcher.poll(clock, directory, &self.leases, self.slow_nodes.named(clock));
         self.awaits_reports = directory.arrays.awaits_horizon();
         maintenance.extend(self.collection(clock, directory));
         maintenance.extend(self.due_merges(clock, directory));
+        maintenance.extend(self.joining.poll(clock, directory));
         if clock >= self.last_staging_scan + SCAN_STAGING_EVERY {
             self.last_staging_scan = clock;
             let stages = directory.find_abandoned(&mut self.staging_cursor);
             maintenance
                 .extend(stages.into_iter().map(|stage| Maintenance::DeleteAbandoned { stage }));
         }
-        if directory.arrays.tree.deleted_tops().next().is_some()
-            && clock >= self.last_freeing + FREE_EVERY
-        {
+        if directory.has_anything_to_free() && clock >= self.last_freeing + FREE_EVERY {
             self.last_freeing = clock;
             maintenance.push(Maintenance::FreeDeleted);
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Membership, PeerReport, Slowness};
 use crate::{ArrayId, Extent, ExtentId, Garbage, Incarnation, Layout, NodeId, Version};
 
-/// A disk that serves its calls sooner than this is never called slow.
+/// A disk that serves its calls sooner than this is called slow only if it keeps its peers waiting.
 pub const SLOW_FLASH_LATENCY: Duration = Duration::from_millis(100);
 
 /// How long repair waits by default for a machine, which may be rebooting. See journal/repair-grace.md.
@@ -54,10 +54,12 @@ pub struct PinReport {
 /// How widely a node cuts extents, where there are holders enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coding {
-    /// The most data shards of any extent.
+    /// The most data shards of a stripe with two parities.
     pub most_data_shards: u8,
     /// A smaller extent is copied.
     pub least_coded_bytes: u64,
+    /// Whether extents that are large enough are cut as [`Layout::WIDE`].
+    pub is_wide: bool,
 }
 
 impl Coding {
@@ -65,6 +67,13 @@ impl Coding {
     pub fn data_shards_for(self, stored_len: u64) -> u8 {
         let by_size = 2 * stored_len / self.least_coded_bytes.max(1);
         by_size.min(self.most_data_shards.into()).max(1) as u8
+    }
+
+    /// Whether an extent of this stored size should be cut as [`Layout::WIDE`].
+    pub fn cuts_wide(self, stored_len: u64) -> bool {
+        let most_data_shards = Layout::WIDE.data;
+        self.is_wide
+            && Self { most_data_shards, ..self }.data_shards_for(stored_len) == most_data_shards
     }
 }
 
@@ -151,6 +160,8 @@ pub struct HeartbeatReply {
     pub most_extent_bytes: Option<u64>,
     /// The memory that the directory has left until it is half full, for each node with a lease.
     pub spare_directory_bytes: u64,
+    /// No program is at work anywhere, so tasks may take all the hardware.
+    pub is_pool_idle: bool,
     /// Background work, each with a number.
     pub tasks: Vec<(u64, Task)>,
 }
