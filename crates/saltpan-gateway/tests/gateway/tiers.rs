@@ -151,6 +151,9 @@ fn over_a_slow_network_remote_blocks_are_copied_to_flash_and_checked_when_read()
         places.for_each(|at| file.write_all_at(b"rot", at + 999).unwrap());
         file.sync_all().unwrap();
     }
+    // One sweep makes no copies. Otherwise, rebuilding a rotten shard of the node's own would copy the
+    // stripe's other shards anew, and the next block could rightly come from there.
+    let range = program.read(array, 1);
     let cached = program.metric("hit_flash_cache_bytes");
     assert!(remote_blocks(&mut program, range) > BLOCKS / 4);
     assert_eq!(program.metric("hit_flash_cache_bytes"), cached);
