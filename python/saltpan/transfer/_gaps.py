@@ -89,7 +89,8 @@ def _gap(
     for file in (sources[n] for n in itertools.islice(filter(is_there, range(len(sources))), 1)):
         lead = arrangement.lead
         along = {name: form for name, form in file.forms.items() if lead in form.dims}
-        if along and all(form.is_coordinate for form in along.values()) and not file.is_stored:
+        has_more = not (file.is_stored or file.forms.keys() <= sources[holders[0]].forms.keys())
+        if has_more and along and all(form.is_coordinate for form in along.values()):
             flags = " ".join(f"--drop {name}" for name in along)
             return ValueError(
                 f"{file.source} has a step of {lead} that no other file has, and no data along it, "
