@@ -2,13 +2,16 @@
 //!
 //! Every voter must decide alike, so this is reckoned from counts and never measured.
 
-use saltpan_proto::{GroupInfo, Piece, Series, SnapshotInfo, Source};
+use saltpan_proto::{GroupInfo, Piece, Series, Source};
+
+use crate::snapshot::Snapshot;
 
 /// Each includes its part of a Raft snapshot. An entry is priced as if it were retired, which is dearer,
 /// since deleting an array must never be refused.
 pub(crate) const ENTRY_BYTES: u64 = 160;
 /// A tile takes about as much memory as this many runs, with its entries in the index.
 pub(crate) const ENTRIES_PER_TILE: usize = 3;
+const MOSAIC_BYTES: usize = 96;
 const SERIES_BYTES: u64 = 448;
 /// A row of a series' table, its part of a snapshot, and the count that it gets once parts of the series are overwritten.
 const EXTENT_BYTES: u64 = 30;
@@ -19,6 +22,11 @@ const ARRAY_IN_SNAPSHOT_BYTES: u64 = 576;
 const PURGED_NAME_BYTES: u64 = 128;
 /// While a Raft snapshot is made, a name or attributes are in the directory, its frozen copy and the encoding.
 const COPIES_OF_TEXT: u64 = 3;
+
+/// How many entries a mosaic's table counts as, given its size. A Raft snapshot has a copy of it.
+pub(crate) fn entries_of_table(bytes: usize) -> usize {
+    (MOSAIC_BYTES + 2 * bytes).div_ceil(ENTRY_BYTES as usize)
+}
 
 pub(crate) fn weight_of_series(series: &Series) -> u64 {
     let holders: usize = series.sets().iter().map(|set| set.holders.len()).sum();
@@ -60,13 +68,17 @@ pub(crate) fn weight_of_purged(name: &str) -> u64 {
     PURGED_NAME_BYTES + weight_of_text(name.len())
 }
 
-pub(crate) fn weight_of_snapshot(snapshot: &SnapshotInfo) -> u64 {
-    let groups = snapshot.groups.iter().chain(&snapshot.ancestors).map(GroupInfo::text_bytes);
+pub(crate) fn weight_of_snapshot(snapshot: &Snapshot) -> u64 {
+    let groups = snapshot.groups.iter().map(|it| &**it).chain(&snapshot.ancestors);
     let arrays = snapshot.arrays.iter().map(|array| array.spec.text_bytes());
-    weight_of_snapshot_of(&snapshot.name, arrays.chain(groups))
+    let texts = arrays.chain(groups.map(GroupInfo::text_bytes)).chain([snapshot.name.len()]);
+    texts.map(weight_of_copy).sum()
 }
 
-/// The weight of a snapshot of arrays and groups with texts so long, before any of them is copied.
-pub(crate) fn weight_of_snapshot_of(name: &str, texts: impl Iterator<Item = usize>) -> u64 {
-    weight_of_copy(name.len()) + texts.map(weight_of_copy).sum::<u64>()
+/// With the names of the arrays that have been purged from it.
+pub(crate) fn weight_with_purged<'a>(
+    snapshot: &Snapshot,
+    purged: impl IntoIterator<Item = &'a String>,
+) -> u64 {
+    weight_of_snapshot(snapshot) + purged.into_iter().map(|it| weight_of_purged(it)).sum::<u64>()
 }
