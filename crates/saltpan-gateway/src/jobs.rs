@@ -11,8 +11,8 @@ use saltpan_proto::job::{Activity, JobProcesses, JobQuery, JobRecord, MAX_LABEL_
 use saltpan_proto::status::{Counters, Dependant, ProgramStatus};
 
 use crate::account::Account;
+use crate::dependants::Sessions;
 use crate::programs::Programs;
-use crate::session::dependants::Sessions;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// A record takes up to about 16 KiB.

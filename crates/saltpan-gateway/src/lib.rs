@@ -12,6 +12,7 @@ mod admission;
 mod block_cache;
 mod blocklist;
 mod config;
+mod dependants;
 mod gateway;
 mod governor;
 mod headroom;

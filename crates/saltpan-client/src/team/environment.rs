@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use saltpan_proto::team::TeamSpec;
 
-use super::record::Fence;
+use super::fence::Fence;
 use crate::{ArrayId, Error, PoolId, Result, Version, trust};
 
 const JOIN_WAIT_S: u64 = 14;

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use saltpan_proto::team::{Note, TeamCall};
 
-use super::record::Fence;
+use super::fence::Fence;
 use super::seat::Seat;
 use super::{environment, overtaking};
 use crate::per_process::PerProcess;

@@ -9,6 +9,7 @@ mod channel;
 mod checkpoint;
 mod environment;
 mod exit;
+mod fence;
 pub(crate) mod guard;
 mod overtaking;
 pub mod record;

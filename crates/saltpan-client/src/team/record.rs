@@ -11,11 +11,9 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use super::checkpoint::{self, Checkpoint};
+pub use super::fence::Fence;
 use super::guard::exempt;
-use crate::{
-    ArrayId, ArrayInfo, ArraySpec, Edit, Error, Expected, NodeId, Pool, PoolId, Reason, Result,
-    Revision, Version,
-};
+use crate::{ArrayInfo, ArraySpec, Edit, Error, NodeId, Pool, Reason, Result, Revision};
 
 /// A user keeps this many records. Beyond that, the oldest go if they are finished or [`STALE_S`] old.
 const KEPT_RECORDS: usize = 256;
@@ -93,35 +91,6 @@ pub struct Restart {
     pub after_steps: u64,
     /// What happened.
     pub why: String,
-}
-
-/// The condition under which one attempt of a job may commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fence {
-    pub(super) pool: PoolId,
-    pub(super) record: ArrayId,
-    /// A version at which the plan was this attempt's.
-    pub(super) version: Version,
-    pub(super) is_restart: bool,
-}
-
-impl Fence {
-    pub(super) fn condition(self) -> Expected {
-        Expected { id: self.record, entry: Some(self.version), ..Expected::default() }
-    }
-
-    /// Puts the cause in place of a conflict over a job's record, which trying again cannot help.
-    pub(super) fn explain(error: Error) -> Error {
-        match &error {
-            Error::Because { reason: Reason::Conflict(conflict), name: Some(name), .. }
-                if name.starts_with(JOBS_PREFIX)
-                    && *conflict != saltpan_proto::Conflict::Written =>
-            {
-                Break::Superseded.into()
-            }
-            _ => error,
-        }
-    }
 }
 
 /// Stands for a command line.

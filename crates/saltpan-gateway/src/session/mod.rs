@@ -8,7 +8,6 @@ mod beginning;
 mod block_read;
 mod calls;
 mod credentials;
-pub(crate) mod dependants;
 mod dispatcher;
 pub(crate) mod ending;
 pub(crate) mod inheritance;
@@ -90,9 +89,9 @@ pub(crate) async fn run(
 
 async fn serve(session: Arc<Session>, socket: &mut UnixStream) {
     let share = session.share.clone();
-    session.gateway.sessions.insert(&session);
+    session.gateway.sessions.insert(session.attachment.number, Arc::downgrade(&session));
     let error = share.threads.run(dispatcher::run(&session, socket)).await;
-    session.gateway.sessions.remove(&session);
+    session.gateway.sessions.remove(session.attachment.number);
     if error.kind() == io::ErrorKind::InvalidData {
         tracing::warn!(pid = session.pid, %error, "hanging up on a program that sent garbage");
     }

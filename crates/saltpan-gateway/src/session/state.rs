@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use saltpan_engine::CachedBlocks;
 use saltpan_proto::local::ToProgram;
 use saltpan_proto::share::Limit;
+use saltpan_proto::status::Dependant;
 use saltpan_proto::{Error, PAGE_BYTES, Result, User};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{Instant, sleep};
@@ -18,6 +19,7 @@ use super::tickets::Tickets;
 use super::transaction::Transactions;
 use crate::account::Account;
 use crate::admission::{Charge, Term, UserShare};
+use crate::dependants::Depending;
 use crate::gateway::Gateway;
 use crate::governor;
 use crate::jobs::Enrolment;
@@ -212,5 +214,13 @@ impl Drop for Growth<'_> {
     /// From here on the pages themselves are counted.
     fn drop(&mut self) {
         self.workspace.resident_bytes();
+    }
+}
+
+impl Depending for Session {
+    fn needs(&self) -> Dependant {
+        let (all, spills) = self.transactions.count_with_spills();
+        let (uid, pid, is_rank) = (self.user.uid, self.pid, self.seat.is_rank());
+        Dependant { uid, pid, transactions: all - spills, spills, is_rank }
     }
 }

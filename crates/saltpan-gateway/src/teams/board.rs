@@ -11,23 +11,14 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltpan_proto::team::Post;
 use saltpan_proto::{Error, NodeId, Result};
-use serde::{Deserialize, Serialize};
 
-use super::peers::{Peers, Request, Response};
+use super::messages::{PostRequest, Request, Response};
+use super::peers::Peers;
 
 /// After one home has answered, the others get this long.
 const SLOW_HOME: Duration = Duration::from_millis(150);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 const MEMORY_PER_POST: u64 = 256 << 10;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct PostRequest {
-    pub uid: u32,
-    pub board: String,
-    pub from: NodeId,
-    pub post: Option<Bytes>,
-    pub fresh_ms: u64,
-}
 
 /// Posts at every home, and gives the freshest of what they have from each node.
 pub(super) async fn post(peers: &Peers, request: PostRequest) -> Result<Option<Vec<Post>>> {

@@ -8,10 +8,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use saltpan_proto::NodeId;
 use saltpan_proto::team::{Break, Limits, MAX_PART_BYTES};
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::peers::{Response, TeamId};
+use super::messages::{Branch, Entry, Place, Response, TeamId};
 
 /// A node registers again after this long.
 const POLL: Duration = Duration::from_millis(500);
@@ -19,35 +18,6 @@ const POLL: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(3);
 const RADIX: usize = 8;
 const MAX_ROUND_BYTES: u64 = 8 << 20;
-
-/// One node's part of a team. The nonce tells it from an earlier team with the same key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Branch {
-    pub node: NodeId,
-    pub nonce: u64,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Entry {
-    pub branch: Branch,
-    pub ranks: Vec<u32>,
-    pub broken: Option<Break>,
-    pub memory_bytes: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Place {
-    /// The node of rank 0 has none.
-    pub parent: Option<Branch>,
-    pub children: Vec<Branch>,
-    pub limits: Limits,
-}
-
-impl Place {
-    pub fn neighbours(&self) -> impl Iterator<Item = Branch> {
-        self.children.iter().copied().chain(self.parent)
-    }
-}
 
 #[derive(Default)]
 struct Meeting {

@@ -7,6 +7,7 @@
 
 mod board;
 mod meeting;
+mod messages;
 mod peers;
 mod rounds;
 mod seat;
@@ -26,7 +27,8 @@ use saltpan_runtime::{Handler, Message, Service};
 
 use self::board::Boards;
 use self::meeting::Meetings;
-use self::peers::{Peers, Request, Response, TeamId};
+use self::messages::{Request, Response, TeamId};
+use self::peers::Peers;
 pub(crate) use self::seat::Seat;
 pub(crate) use self::team::SavedTeam;
 use self::team::Team;

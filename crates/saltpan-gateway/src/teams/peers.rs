@@ -1,57 +1,16 @@
-//! What nodes say to each other about teams, and to which nodes they say it.
+//! The other nodes, as teams see and call them.
 
 use saltpan_engine::{Engine, on_behalf_of};
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::team::{Break, Partial, Post, RoundResult, TeamSpec};
 use saltpan_proto::{Incarnation, NodeId, codec};
 use saltpan_runtime::{Lane, Message, Service};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::board::PostRequest;
-use super::meeting::{Entry, Place};
+use super::messages::{Request, Response};
 
 /// So many nodes stand by for one name, so that one is left after two losses.
 pub(super) const HOMES: usize = 3;
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct TeamId {
-    pub uid: u32,
-    pub spec: TeamSpec,
-}
-
-/// `to` is the nonce of a team on the node that is called.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Request {
-    /// Answered by `Placed`, `Waiting` or `Broken`.
-    Register(TeamId, Entry),
-    /// Answered by `Alive`, `Broken` or `Unknown`.
-    Ping { to: u64, broken: Option<Break> },
-    /// A subtree's part in a round. It may be repeated. Answered by `Result`, `Broken` or `Unknown`.
-    Up { to: u64, from: NodeId, number: u64, partial: Partial },
-    /// Answered by `Board`.
-    Post(PostRequest),
-    /// Answered by `Broken` or `Unknown`.
-    Dismiss(TeamId),
-    /// Answered by `Alive`.
-    Invite(TeamId),
-    /// The caller is handing the team to its next process. Answered by `Alive`.
-    Restarting { to: u64 },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum Response {
-    Placed(Place),
-    Waiting {
-        joined: u32,
-    },
-    Alive,
-    Result(RoundResult),
-    Broken(Break),
-    /// The node has no such team, or does not know its place in it.
-    Unknown,
-    Board(Option<Vec<Post>>),
-}
 
 #[derive(Clone)]
 pub(super) struct Peers(pub Engine);

@@ -9,8 +9,8 @@ use saltpan_proto::team::{
 };
 use saltpan_proto::{Error, Result};
 
-use super::board::{self, PostRequest};
-use super::peers::{Request, TeamId};
+use super::board;
+use super::messages::{PostRequest, Request, TeamId};
 use super::team::Team;
 use super::{Held, Teams};
 use crate::admission::{Charge, UserShare};

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
-use super::meeting::{Branch, Entry, Place};
-use super::peers::{HOMES, Peers, Request, Response, TeamId};
+use super::messages::{Branch, Entry, Place, Request, Response, TeamId};
+use super::peers::{HOMES, Peers};
 use super::rounds::{Outcome, Rounds, SavedRounds};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
