@@ -52,6 +52,11 @@ use crate::waiting::Waiting;
 pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
 /// How many strips of lost shards all tasks read at once. The others queue here, and not at the node's port.
 const STRIPS_AT_ONCE: usize = 4;
+/// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
+pub(crate) const UNTIL_STOPPED: Duration = Duration::from_secs(60);
+
+/// A user and their groups, a batch, each range's array and intent, and whether each intent reads and writes.
+type CohortKey = (u32, Vec<u32>, Option<TxnId>, Vec<(ArrayId, u8)>, Vec<[bool; 2]>);
 
 pub(crate) struct Node {
     pub config: Config,
@@ -68,6 +73,8 @@ pub(crate) struct Node {
     pub begins: BeginQueue,
     /// The small ranges that may share extents, by user, array and batch.
     pub pack_groups: Registry<(u32, ArrayId, Option<TxnId>)>,
+    /// The transactions that may share log entries.
+    pub cohorts: Registry<CohortKey>,
     pub waiting: Waiting,
     pub recent_arrays: RecentArrays,
     pub maps: Mutex<MapCache>,
@@ -139,6 +146,7 @@ impl Node {
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
             pack_groups: Registry::new(),
+            cohorts: Registry::new(),
             open_writes: OpenWrites::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
@@ -157,7 +165,8 @@ impl Node {
             written_by: Mutex::default(),
             refusals: Refusals::default(),
             damage_found: Notify::new(),
-            outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards)),
+            outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards))
+                .with_ranks_room(config.ranks_room_bytes()),
             small_waits: SmallWaits::default(),
             throughput: Throughput::new(),
             stranded: Stranded::new(config.outbox_bytes()),
@@ -201,13 +210,17 @@ impl Node {
         shard: Bytes,
         durability: Durability,
     ) -> Result<(), StoreError> {
-        match self.store.put(key, shard.clone(), durability).await {
-            // The disk may be shared, and so be full before the store is.
-            Err(StoreError::Full) if self.cache.clear() => {
-                self.store.put(key, shard, durability).await
-            }
-            stored => stored,
+        // Without a clone, the shard's memory is free once it is written, before its sync.
+        let again = (self.cache.bytes() > 0).then(|| shard.clone());
+        let stored = self.store.put(key, shard, durability).await;
+        // The disk may be shared, and so be full before the store is.
+        if stored == Err(StoreError::Full)
+            && self.cache.clear()
+            && let Some(shard) = again
+        {
+            return self.store.put(key, shard, durability).await;
         }
+        stored
     }
 
     /// Frees a shard on this node's flash.

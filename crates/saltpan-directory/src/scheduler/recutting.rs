@@ -124,8 +124,9 @@ impl Recutting {
             self.suits_wide_stripes =
                 (membership.changed, Rings::of(membership).suits_wide_stripes());
         }
-        let in_this_pool =
-            |it: Coding| Coding { is_wide: it.is_wide && self.suits_wide_stripes.1, ..it };
+        // A pool that is starting would put the new shards on stand-ins.
+        let is_wide = self.suits_wide_stripes.1 && directory.membership().awaited.is_empty();
+        let in_this_pool = |it: Coding| Coding { is_wide: it.is_wide && is_wide, ..it };
         (self.flash, self.coding) = (flash.collect(), coding.map(in_this_pool));
         self.due_bytes.retain(|&id, _| assignments.is_out(Target::Move(id)));
         let sum = |of: fn(&Flash) -> u64| self.flash.values().map(of).fold(0, u64::saturating_add);

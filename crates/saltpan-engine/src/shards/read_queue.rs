@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use saltpan_proto::{BLOCK_BYTES, NodeId, ShardName};
 use saltpan_runtime::Destination;
@@ -40,6 +39,8 @@ pub(crate) struct Route<'a> {
 pub struct Sources {
     pub(super) remote: Vec<RemoteRead>,
     pub(super) has_cached: bool,
+    /// The part of them that was taken out of blocks in memory.
+    memory_share: f64,
 }
 
 /// Some `bytes` of another node's shard.
@@ -54,6 +55,11 @@ impl Sources {
     /// Whether any came from another node.
     pub fn has_remote(&self) -> bool {
         !self.remote.is_empty()
+    }
+
+    /// Whether most were taken out of blocks in memory.
+    pub fn is_mostly_memory(&self) -> bool {
+        self.memory_share > 0.5
     }
 
     /// Whether any came from this node's shard cache.
@@ -74,6 +80,10 @@ impl Route<'_> {
 
     pub(super) fn note_source(&self, note: impl FnOnce(&mut Sources)) {
         note(&mut self.sources.lock());
+    }
+
+    pub fn note_from_memory(&self, bytes: u64, of_bytes: u64) {
+        self.note_source(|sources| sources.memory_share += bytes as f64 / of_bytes as f64);
     }
 
     pub fn into_sources(self) -> Sources {
@@ -148,8 +158,9 @@ impl ReadQueue {
         Route { reads: Some(self), ..Route::direct(self.urgency) }
     }
 
-    /// Runs `fetch` to its end.
-    pub async fn run<T>(&self, node: &Node, fetch: impl Future<Output = T>) -> T {
+    /// Runs `fetch` to its end. The caller pins it, since each call that takes a future by value holds
+    /// another copy of its several KiB.
+    pub async fn run<T>(&self, node: &Node, fetch: impl Future<Output = T> + Unpin) -> T {
         self.run_shared(node, None, fetch).await.expect("only a shared read is referred")
     }
 
@@ -159,14 +170,14 @@ impl ReadQueue {
         &self,
         node: &Node,
         block: Option<u128>,
-        fetch: impl Future<Output = T>,
+        mut fetch: impl Future<Output = T> + Unpin,
     ) -> Result<T, NodeId> {
-        let (mut fetch, mut sent) = (pin!(fetch), FuturesUnordered::new());
+        let mut sent = FuturesUnordered::new();
         // Only the first holder's referral is followed: two holders' could lead in a circle.
         let (mut has_first, mut is_first_served, mut turned_away) = (false, false, Vec::new());
         poll_fn(|context| {
             loop {
-                if let Poll::Ready(fetched) = fetch.as_mut().poll(context) {
+                if let Poll::Ready(fetched) = fetch.poll_unpin(context) {
                     return Poll::Ready(Ok(fetched));
                 }
                 for mut request in

@@ -6,8 +6,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use saltpan_engine::CachedBlocks;
 use saltpan_proto::local::ToProgram;
 use saltpan_proto::share::Limit;
+use saltpan_proto::status::Dependant;
 use saltpan_proto::{Error, PAGE_BYTES, Result, User};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{Instant, sleep};
@@ -17,6 +19,7 @@ use super::tickets::Tickets;
 use super::transaction::Transactions;
 use crate::account::Account;
 use crate::admission::{Charge, Term, UserShare};
+use crate::dependants::Depending;
 use crate::gateway::Gateway;
 use crate::governor;
 use crate::jobs::Enrolment;
@@ -24,6 +27,7 @@ use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
 use crate::slots::{Exposure, SlotReservation, UserMappings};
 use crate::teams::Seat;
+use crate::tiers::WholeBlocks;
 
 /// How long a call waits for its user's programs to give slots back.
 const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
@@ -43,6 +47,7 @@ pub(super) struct Session {
     /// Its calls wait for a slot one at a time.
     waiting: tokio::sync::Mutex<()>,
     pub arena: Arc<Arena>,
+    pub whole_blocks: Arc<dyn CachedBlocks>,
     pub workspace: Arc<Workspace>,
     pub program: Program,
     pub attachment: Attachment,
@@ -90,6 +95,7 @@ impl Session {
         Ok(Self {
             attachment: gateway.programs.attach(program.clone()),
             account,
+            whole_blocks: Arc::new(WholeBlocks { blocks: gateway.blocks.clone(), uid: user.uid }),
             enrolment: OnceLock::new(),
             notices: OnceLock::new(),
             mapped: MappedSlots::new(slots.clone(), most_mapped_bytes),
@@ -208,5 +214,13 @@ impl Drop for Growth<'_> {
     /// From here on the pages themselves are counted.
     fn drop(&mut self) {
         self.workspace.resident_bytes();
+    }
+}
+
+impl Depending for Session {
+    fn needs(&self) -> Dependant {
+        let (all, spills) = self.transactions.count_with_spills();
+        let (uid, pid, is_rank) = (self.user.uid, self.pid, self.seat.is_rank());
+        Dependant { uid, pid, transactions: all - spills, spills, is_rank }
     }
 }
