@@ -50,8 +50,8 @@ use crate::waiting::Waiting;
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
 /// within the promised ten seconds.
 pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
-/// How many strips of lost shards all tasks read at once. The others queue here, and not at the node's port.
-const STRIPS_AT_ONCE: usize = 4;
+/// How many extents all tasks decode lost shards of at once. The others queue here, and not at the node's port.
+pub(crate) const REBUILDS_AT_ONCE: usize = 4;
 /// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
 pub(crate) const UNTIL_STOPPED: Duration = Duration::from_secs(60);
 
@@ -105,7 +105,7 @@ pub(crate) struct Node {
     pub stranded: Stranded,
     /// Bytes on their way here.
     pub fetching: ByteSemaphore,
-    /// Counts the strips of lost shards that are being read.
+    /// Turns to read for a repair. Each is taken before any room in the outbox.
     pub rebuilding: Semaphore,
     /// What is fetched for plans that are put together from many parts.
     pub assembling: Shares<Payer>,
@@ -172,7 +172,7 @@ impl Node {
             stranded: Stranded::new(config.outbox_bytes()),
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),
             fetching: ByteSemaphore::new(3 * config.transfer_bytes()),
-            rebuilding: Semaphore::new(STRIPS_AT_ONCE),
+            rebuilding: Semaphore::new(REBUILDS_AT_ONCE),
             assembling: Shares::new(2 * config.transfer_bytes()),
             thread_streams: ByteSemaphore::new(config.thread_streams()),
             serving: ByteSemaphore::new(config.transfer_bytes()),

@@ -94,8 +94,8 @@ impl Dispatcher {
         self.pacing.note_activity(now);
     }
 
-    pub fn is_pool_idle(&self, now: Duration) -> bool {
-        self.pacing.is_idle(now)
+    pub fn is_full_speed(&self, now: Duration) -> bool {
+        self.pacing.is_full_speed(now)
     }
 
     pub fn poll(

@@ -154,7 +154,7 @@ impl Scheduler {
             spare_directory_bytes: (directory.nodes.room_bytes / 2)
                 .saturating_sub(directory.footprint_bytes())
                 / self.leases.count().max(1) as u64,
-            is_pool_idle: self.dispatcher.is_pool_idle(clock),
+            is_full_speed: self.dispatcher.is_full_speed(clock),
             tasks: Vec::new(),
         };
         if leased {

@@ -3,7 +3,7 @@
 //! Any node may run a repair, but all of a lost node's repairs read from the same few. So the budget is the
 //! source's. It is small while programs are at work, unless an extent has no loss to spare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use saltpan_proto::NodeId;
@@ -26,6 +26,8 @@ pub(super) struct Pacing {
     /// The sources of each task that is out, and how many of those tasks each node has.
     sources: BTreeMap<Target, Vec<NodeId>>,
     loads: BTreeMap<NodeId, usize>,
+    /// The tasks that are out for extents with no loss to spare.
+    urgent: BTreeSet<Target>,
 }
 
 impl Pacing {
@@ -33,12 +35,13 @@ impl Pacing {
         self.busy_until = now + BUSY_FOR;
     }
 
-    pub fn is_idle(&self, now: Duration) -> bool {
-        now >= self.busy_until
+    pub fn is_full_speed(&self, now: Duration) -> bool {
+        now >= self.busy_until || !self.urgent.is_empty()
     }
 
     /// Frees the budget of the tasks that have ended.
     pub fn follow(&mut self, assignments: &Assignments) {
+        self.urgent.retain(|&target| assignments.is_out(target));
         let ended = self.sources.extract_if(.., |&target, _| !assignments.is_out(target));
         for source in ended.flat_map(|(_, sources)| sources) {
             self.loads.entry(source).and_modify(|load| *load -= 1);
@@ -61,7 +64,7 @@ impl Pacing {
         let liveness = directory.series.liveness();
         let left = liveness.spares_of(extent);
         let may_yield = left > 0 || extent.layout.spare == 0;
-        let most = if may_yield && !self.is_idle(now) { WHILE_YIELDING } else { AT_FULL_SPEED };
+        let most = if may_yield && now < self.busy_until { WHILE_YIELDING } else { AT_FULL_SPEED };
         let is_wide_enough = || directory.nodes.up().nth(extent.layout.width() - 1).is_some();
         let sources = match *task {
             Task::Reprotect { vacate: Some(source), ref excused, .. }
@@ -77,6 +80,7 @@ impl Pacing {
             return false;
         }
         sources.iter().for_each(|&source| *self.loads.entry(source).or_default() += 1);
+        self.urgent.extend((!may_yield).then_some(*target));
         self.sources.insert(*target, sources);
         true
     }

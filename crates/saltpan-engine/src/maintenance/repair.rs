@@ -13,19 +13,21 @@ use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Extent, Layout, NodeId, Result, TOLERATED_LOSSES};
 use tokio::time::Instant;
 
-use crate::calls::KEEP_TRYING_FOR;
+use crate::calls::{KEEP_TRYING_FOR, SMALL_BYTES};
 use crate::membership::Job;
-use crate::node::Node;
+use crate::node::{Node, REBUILDS_AT_ONCE};
 use crate::shards::{
     Contents, Discards, Location, Placed, Protection, Protector, fetch_whole, incarnations_of,
 };
 
 /// After this long, what has been done is published, and the leader hands out the rest again.
 const STEP_TIME: Duration = Duration::from_secs(2);
-/// In an idle pool, a task moves as many extents at once as would take this long one after another,
+/// At full speed, a task moves as many extents at once as would take this long one after another,
 const QUEUE_TIME: Duration = Duration::from_secs(1);
 /// and at most this many.
 const MAX_AT_ONCE: usize = 4;
+/// A node reads only this many large extents whole at once, since they take the writers' outbox.
+const WHOLE_AT_ONCE: usize = 2;
 
 /// Where extents are to go.
 pub(super) struct Goal {
@@ -57,7 +59,7 @@ pub(super) async fn reprotect(
     let most = (QUEUE_TIME.div_duration_f64(started.elapsed()) as usize).clamp(1, MAX_AT_ONCE);
     let (mut moving, mut has_failed) = (FuturesUnordered::new(), false);
     loop {
-        let at_once = if node.lease.is_pool_idle.load(Ordering::Relaxed) { most } else { 1 };
+        let at_once = if node.lease.is_full_speed.load(Ordering::Relaxed) { most } else { 1 };
         if !has_failed && started.elapsed() < STEP_TIME {
             let more = extents.by_ref().take(at_once.saturating_sub(moving.len()));
             moving.extend(more.map(|extent| place(node, &job, extent, &goal)));
@@ -154,6 +156,8 @@ impl Mover<'_> {
                 return Ok(placed);
             }
         }
+        let turns = usize::from(extent.len > SMALL_BYTES) * REBUILDS_AT_ONCE / WHOLE_AT_ONCE;
+        let _turn = node.rebuilding.acquire_many(turns as u32).await;
         let location = Location::new(extent.clone());
         let fits = extent.stored_len() <= node.config.most_extent_bytes();
         let whole;

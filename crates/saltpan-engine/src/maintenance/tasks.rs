@@ -18,7 +18,7 @@ use crate::shards::Protection;
 
 const AT_ONCE: u32 = 2;
 /// With more, the wire stays busy while some tasks publish their results. See journal/repair-rates.md.
-const IDLE_AT_ONCE: u32 = 2 * AT_ONCE;
+const AT_FULL_SPEED: u32 = 2 * AT_ONCE;
 /// Moving a small extent is all waiting, so while those come, many are asked for.
 const SMALL_AT_ONCE: u32 = 32;
 const SMALL_BYTES: u64 = 64 << 10;
@@ -49,7 +49,7 @@ fn is_small(task: &Task) -> bool {
 }
 
 fn large_at_once(node: &Node) -> u32 {
-    if node.lease.is_pool_idle.load(Ordering::Relaxed) { IDLE_AT_ONCE } else { AT_ONCE }
+    if node.lease.is_full_speed.load(Ordering::Relaxed) { AT_FULL_SPEED } else { AT_ONCE }
 }
 
 impl TaskRunner {
@@ -57,7 +57,7 @@ impl TaskRunner {
         Self {
             node,
             state: Arc::default(),
-            large_turns: Arc::new(Semaphore::new(IDLE_AT_ONCE as usize)),
+            large_turns: Arc::new(Semaphore::new(AT_FULL_SPEED as usize)),
         }
     }
 
@@ -91,7 +91,7 @@ impl TaskRunner {
             self.node.host.spawn(async move {
                 let _turn = match &turns {
                     Some(turns) => {
-                        turns.acquire_many(IDLE_AT_ONCE / large_at_once(&node)).await.ok()
+                        turns.acquire_many(AT_FULL_SPEED / large_at_once(&node)).await.ok()
                     }
                     None => None,
                 };

@@ -153,7 +153,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             node.roster.set_most_extent_bytes(bytes);
         }
         node.lease.spare_directory_bytes.store(reply.spare_directory_bytes, Ordering::Relaxed);
-        node.lease.is_pool_idle.store(reply.is_pool_idle, Ordering::Relaxed);
+        node.lease.is_full_speed.store(reply.is_full_speed, Ordering::Relaxed);
         if node.config.avoids_slow_nodes {
             watch::handle_answer(node, &findings, reply.slow_nodes, reply.peers_to_time);
         }

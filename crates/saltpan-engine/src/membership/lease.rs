@@ -19,7 +19,7 @@ pub(crate) struct Lease {
     /// Its peers cannot open connections to it, so it wants no lease.
     pub is_undiallable: AtomicBool,
     /// As the leader last said.
-    pub is_pool_idle: AtomicBool,
+    pub is_full_speed: AtomicBool,
     /// How many jobs that could commit are open.
     pub open_writers: AtomicU32,
     /// As of the last answer to a heartbeat.

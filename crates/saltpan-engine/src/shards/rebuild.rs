@@ -25,13 +25,13 @@ pub(super) async fn rebuild(
     if extent.layout.data == 1 || bytes > node.config.most_extent_bytes() {
         return None;
     }
+    let _turn = node.rebuilding.acquire().await;
     let room = node.outbox.reserve(Payer::Repair, bytes).await;
     let mut shards = Vec::from_iter(wanted.iter().map(|_| Buffer::new(shard_bytes as usize)));
     let strip_bytes = (node.config.shard_bytes / STRIPS_PER_SHARD).next_multiple_of(PAGE_BYTES);
     for start in (0..shard_bytes).step_by(strip_bytes as usize) {
         let strip = start..shard_bytes.min(start + strip_bytes);
         let strips = u64::from(extent.layout.data) + wanted.len() as u64;
-        let _turn = node.rebuilding.acquire().await;
         let _room = node.fetching.reserve((strip.end - start) * strips).await;
         let others = read_enough(node, extent, &strip).await?;
         for (shard, part) in shards.iter_mut().zip(coding::rebuild(extent.layout, wanted, &others))

@@ -160,8 +160,8 @@ pub struct HeartbeatReply {
     pub most_extent_bytes: Option<u64>,
     /// The memory that the directory has left until it is half full, for each node with a lease.
     pub spare_directory_bytes: u64,
-    /// No program is at work anywhere, so tasks may take all the hardware.
-    pub is_pool_idle: bool,
+    /// Tasks need not yield: no program is at work, or some data has no loss to spare.
+    pub is_full_speed: bool,
     /// Background work, each with a number.
     pub tasks: Vec<(u64, Task)>,
 }
