@@ -17,7 +17,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from standins import StandIns, running, wait_until
 
-MAKERS = 4
+MAKERS = 12
 MAKE = """
     from concurrent.futures import ThreadPoolExecutor
     attrs = {f"key{n}": "some CF text of usual length" for n in range(8)}
@@ -28,8 +28,8 @@ MAKE = """
 """
 # A checkpoint is due once the log is as long as the last one.
 FILL_LOG = """
-    array = pool.create("filler", 1, "u1")
-    for n in range(int(sys.argv[-1]) // 25):
+    array = pool.create(f"filler-{sys.argv[-3]}", 1, "u1")
+    for n in range(*map(int, sys.argv[-3:])):
         array.attrs["text"] = f"{n:010}" * 5000
 """
 BYSTANDER = """
@@ -55,6 +55,11 @@ def phase(stand_ins: StandIns, name: str) -> Iterator[None]:
     print(json.dumps(figures | {"longest_commit_ms": int(bystander.finish())}), flush=True)
 
 
+def share_out(stand_ins: StandIns, program: str, count: int) -> None:
+    for maker in [stand_ins.start(0, program, n, count, MAKERS) for n in range(MAKERS)]:
+        maker.finish()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--arrays", type=int, default=100_000)
@@ -62,11 +67,9 @@ def main() -> None:
     args = parser.parse_args()
     with running(args.nodes, memory=f"{1024 + args.arrays // 20}MiB") as stand_ins:
         with phase(stand_ins, "make"):
-            makers = [stand_ins.start(0, MAKE, n, args.arrays, MAKERS) for n in range(MAKERS)]
-            for maker in makers:
-                maker.finish()
+            share_out(stand_ins, MAKE, args.arrays)
         with phase(stand_ins, "checkpoints"):
-            stand_ins.run(0, FILL_LOG, args.arrays)
+            share_out(stand_ins, FILL_LOG, args.arrays // 25)
         pool = stand_ins.connect()
         with phase(stand_ins, "list"):
             assert len(pool.list("cmip")) == args.arrays

@@ -15,9 +15,9 @@ from standins import noise, running
 COMMITS, PAGE = 2000, 4096
 
 
-def time_us(call: Callable[[int], object]) -> list[float]:
+def time_us(call: Callable[[int], object], rounds: int = COMMITS) -> list[float]:
     times = []
-    for number in range(COMMITS):
+    for number in range(rounds):
         started = time.perf_counter()
         call(number)
         times.append((time.perf_counter() - started) * 1e6)

@@ -4,7 +4,7 @@
 #include <stdlib.h>
 #include <time.h>
 
-enum { ROUNDS = 1000, PAGE = 4096 };
+enum { ROUNDS = 500, PAGE = 4096 };
 
 static saltpan_pool *pool;
 static saltpan_array *array;

@@ -15,14 +15,16 @@ from pathlib import Path
 from statistics import median
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-from small_commit import COMMITS, PAGE, time_us
+from small_commit import PAGE, time_us
 
 import saltpan
 from standins import noise, running
 
+ROUNDS = 500
+
 
 def through_python(pool: saltpan.Pool) -> dict[str, int]:
-    array, pages = pool.create("python", (COMMITS, PAGE), "u1"), noise(0, 2 * PAGE)
+    array, pages = pool.create("python", (ROUNDS, PAGE), "u1"), noise(0, 2 * PAGE)
 
     def locked_write(row: int) -> None:
         with array.write(row) as view:
@@ -39,8 +41,8 @@ def through_python(pool: saltpan.Pool) -> dict[str, int]:
         assert array[0, 0] == pages[0]
 
     operations = locked_write, assign, begin_and_end, read
-    figures = {it.__name__: round(median(time_us(it))) for it in operations}
-    assert all((array[row] == pages[row : row + PAGE]).all() for row in range(COMMITS))
+    figures = {it.__name__: round(median(time_us(it, ROUNDS))) for it in operations}
+    assert all((array[row] == pages[row : row + PAGE]).all() for row in range(ROUNDS))
     return figures
 
 
