@@ -10,6 +10,7 @@ mod homing;
 mod lapses;
 mod leases;
 mod orphans;
+mod outliers;
 mod overtaking;
 mod pacing;
 mod rebalancing;
@@ -149,6 +150,7 @@ impl Scheduler {
             spare_directory_bytes: (directory.nodes.room_bytes / 2)
                 .saturating_sub(directory.footprint_bytes())
                 / self.leases.count().max(1) as u64,
+            is_pool_idle: self.dispatcher.is_pool_idle(clock),
             tasks: Vec::new(),
         };
         if leased {
@@ -217,7 +219,7 @@ impl Scheduler {
         maintenance.extend(self.orphans.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.most_extent_bytes = self.leases.most_extent_bytes();
-        self.dispatcher.poll(clock, directory, &self.leases);
+        self.dispatcher.poll(clock, directory, &self.leases, self.slow_nodes.named(clock));
         self.awaits_reports = directory.arrays.awaits_horizon();
         maintenance.extend(self.collection(clock, directory));
         maintenance.extend(self.due_merges(clock, directory));
