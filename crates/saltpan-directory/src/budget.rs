@@ -53,7 +53,7 @@ pub(crate) const FREE_STEPS: u64 = 128;
 /// A log entry merges an overlay for about this long.
 pub(crate) const MERGE_STEPS: u64 = 2 << 20;
 /// A log entry lists or frees a part of a named snapshot for this long.
-pub(crate) const SNAPSHOT_STEPS: u64 = 192 << 10;
+pub(crate) const SNAPSHOT_STEPS: u64 = 64 << 10;
 /// A collection stops here, and the next one goes on.
 pub(crate) const COLLECTION_STEPS: u64 = 256 << 10;
 

@@ -1,4 +1,4 @@
-//! Deleting named snapshots. One is gone at once, and its arrays are let go a few thousand in each entry.
+//! Deleting named snapshots. One is gone at once, and its arrays are let go some hundreds in each entry.
 
 use saltpan_proto::{ArrayId, ArrayInfo, Conflict, Error, Result, User, Version, check_name};
 

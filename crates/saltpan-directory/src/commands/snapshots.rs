@@ -1,6 +1,6 @@
 //! Making named snapshots.
 //!
-//! One log entry lists a few thousand names. If there are more, the catalog is [captured](Capture) at
+//! One log entry lists about 600 names. If there are more, the catalog is [captured](Capture) at
 //! that entry's version, and each repeat of the command lists the next part. Nobody else waits meanwhile,
 //! except for the makers of other large snapshots: a checkpoint has a capture's tree twice.
 

@@ -4,6 +4,7 @@ use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query, SeriesVerdict, 
 use saltpan_proto::{ArrayId, ArrayInfo, Result, Version};
 
 use crate::Directory;
+use crate::arrays::Array;
 
 impl Directory {
     /// For an answer that has just been given. It may be too late, but never too early. The making
@@ -14,7 +15,12 @@ impl Directory {
             (Query::Array { .. }, Ok(Answer::Array(array))) => of_array(array),
             (Query::Array { name } | Query::Group { name }, _) => self.names().stamp(name),
             (Query::Arrays(listing), Ok(Answer::Arrays(page))) if listing.snapshot.is_none() => {
-                page.items.iter().map(of_array).fold(page.stamp, Version::max)
+                // The stamp speaks for the names under the prefix, and any item for those above it.
+                let of_names = page.stamp.max(page.items.first().map(of_array).unwrap_or_default());
+                let arrays = page.items.iter().filter_map(|it| self.arrays.get(it.id));
+                let last = arrays.map(last_change_of_bytes).fold(of_names, Version::max);
+                debug_assert!(page.items.iter().all(|it| of_array(it) <= last));
+                last
             }
             (Query::Begin(begins), _) => {
                 begins.iter().map(|it| self.last_change_for(it)).max().unwrap_or_default()
@@ -69,9 +75,12 @@ impl Directory {
         if self.arrays.existing(id).is_err() {
             return self.names().last_stamp();
         }
-        let of_bytes = array.last_write.max(array.last_append).max(array.last_truncation);
-        of_bytes.max(self.names().entry_version(id))
+        last_change_of_bytes(array).max(self.names().entry_version(id))
     }
+}
+
+fn last_change_of_bytes(array: &Array) -> Version {
+    array.last_write.max(array.last_append).max(array.last_truncation)
 }
 
 fn names_garbage(answer: &Answer) -> bool {

@@ -118,7 +118,7 @@ impl Pool {
     }
 
     fn free_all(&mut self) {
-        (0..4).for_each(|_| _ = self.must(Command::Maintenance(Maintenance::FreeDeleted)));
+        (0..8).for_each(|_| _ = self.must(Command::Maintenance(Maintenance::FreeDeleted)));
         (0..2).for_each(|_| self.collect(&[]));
         self.restore();
     }
