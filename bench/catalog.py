@@ -15,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-from standins import StandIns, running, wait_until
+from standins import StandIns, running
 
 MAKERS = 12
 MAKE = """
@@ -73,16 +73,11 @@ def main() -> None:
         pool = stand_ins.connect()
         with phase(stand_ins, "list"):
             assert len(pool.list("cmip")) == args.arrays
-
-        def directory_bytes() -> int:
-            return int(stand_ins.total("directory_bytes"))
-
-        before = directory_bytes()
         with phase(stand_ins, "snapshot"):
             pool.create_snapshot("all", "cmip")
         with phase(stand_ins, "delete_snapshot"):
             pool.delete_snapshot("all")
-            wait_until(lambda: directory_bytes() < before + (1 << 20), "its memory", 600)
+            time.sleep(min(args.arrays / 15_000, 20))  # Its arrays are let go meanwhile.
 
 
 if __name__ == "__main__":

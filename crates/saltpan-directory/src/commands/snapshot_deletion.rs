@@ -1,4 +1,4 @@
-//! Deleting named snapshots. One is gone at once, and its arrays are let go some hundreds in each entry.
+//! Deleting named snapshots. One is gone at once, and its arrays are let go a few thousand in each entry.
 
 use saltpan_proto::{ArrayId, ArrayInfo, Conflict, Error, Result, User, Version, check_name};
 
@@ -10,6 +10,9 @@ use crate::footprint::{weight_of_copy, weight_of_purged, weight_of_snapshot};
 use crate::outcomes::TxnState;
 use crate::rules::names::not_owned;
 use crate::snapshot::Snapshot;
+
+/// To let one array go, which copies nothing.
+const LET_GO_STEPS: u64 = VISIT_STEPS / 3;
 
 impl Directory {
     pub(crate) fn delete_snapshot(
@@ -93,7 +96,7 @@ impl Directory {
         let budget = StepBudget::of_steps(SNAPSHOT_STEPS);
         while let Some(mut discarded) = self.catalog.discarded.pop_front() {
             while self.free_one_of(&mut discarded) {
-                if !budget.try_spend(VISIT_STEPS) {
+                if !budget.try_spend(LET_GO_STEPS) {
                     return self.catalog.discarded.push_front(discarded);
                 }
             }
