@@ -51,6 +51,11 @@ use crate::waiting::Waiting;
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
 /// within the promised ten seconds.
 pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
+/// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
+pub(crate) const UNTIL_STOPPED: Duration = Duration::from_secs(60);
+
+/// A user and their groups, a batch, each range's array and intent, and whether each intent reads and writes.
+type CohortKey = (u32, Vec<u32>, Option<TxnId>, Vec<(ArrayId, u8)>, Vec<[bool; 2]>);
 
 pub(crate) struct Node {
     pub config: Config,
@@ -67,6 +72,8 @@ pub(crate) struct Node {
     pub begins: BeginQueue,
     /// The small ranges that may share extents, by user, array and batch.
     pub pack_groups: Registry<(u32, ArrayId, Option<TxnId>)>,
+    /// The transactions that may share log entries.
+    pub cohorts: Registry<CohortKey>,
     pub waiting: Waiting,
     pub recent_arrays: RecentArrays,
     pub maps: Mutex<MapCache>,
@@ -138,6 +145,7 @@ impl Node {
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
             pack_groups: Registry::new(),
+            cohorts: Registry::new(),
             open_writes: OpenWrites::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
@@ -156,7 +164,8 @@ impl Node {
             written_by: Mutex::default(),
             refusals: Refusals::default(),
             damage_found: Notify::new(),
-            outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards)),
+            outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards))
+                .with_ranks_room(config.ranks_room_bytes()),
             small_waits: SmallWaits::default(),
             throughput: Throughput::new(),
             stranded: Stranded::new(config.outbox_bytes()),

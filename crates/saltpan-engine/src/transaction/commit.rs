@@ -18,6 +18,7 @@ use saltpan_proto::{
 use saltpan_runtime::{Caller, Counter};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::cohort::Peer;
 use super::deferred_lock::{DeferredLock, await_grant};
 use super::open_extent::OpenExtent;
 use super::packing::{Member, Packed};
@@ -25,7 +26,7 @@ use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
 use crate::calls::{Backoff, unexpected};
 use crate::membership::{Job, LowWatermark, Pinned, refresh_membership};
-use crate::node::{DIRECTORY_TIMEOUT, Node};
+use crate::node::{DIRECTORY_TIMEOUT, Node, UNTIL_STOPPED};
 use crate::shards::incarnations_of;
 
 /// The end of the time allowed is kept for getting the directory's last word.
@@ -34,8 +35,6 @@ const LAST_WORD: Duration = Duration::from_millis(700);
 const ABORT_WITHIN: Duration = Duration::from_secs(5);
 /// The pause before a record for which the directory had no room is sent again.
 pub(super) const CROWDED_PAUSE: Duration = Duration::from_millis(400);
-/// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
-const UNTIL_STOPPED: Duration = Duration::from_secs(60);
 const LOOK_AT_LEASE_EVERY: Duration = Duration::from_millis(20);
 
 pub(super) async fn commit(
@@ -63,6 +62,7 @@ pub(super) async fn commit(
         sent: Sent::Whole,
         is_costly: false,
         packed: Packed::default(),
+        peer: txn.peer.lock().take(),
         revised,
     };
     let stop_at = deadline - LAST_WORD.min(within / 2);
@@ -118,6 +118,8 @@ struct Held<'a> {
     /// The directory has found its one record too costly, so it is staged in small ones.
     is_costly: bool,
     packed: Packed,
+    /// Only its first record is offered for a joint one.
+    peer: Option<Peer>,
     /// Goes with the last record.
     revised: Option<Box<Revised>>,
 }
@@ -256,12 +258,7 @@ async fn has_any_ended(node: &Node, incarnations: &[(NodeId, Incarnation)]) -> b
     })
 }
 
-async fn protect_and_publish(
-    txn: &Transaction,
-    job: &Job,
-    held: &mut Held<'_>,
-    stop_at: Instant,
-) -> Result<Committed> {
+async fn protect(txn: &Transaction, job: &Job, held: &mut Held<'_>) -> Result<()> {
     if job.has_surrendered() {
         return Err(Error::Refused(
             "its node could not reach the bytes that it read, and let its locks go; run it again"
@@ -280,6 +277,16 @@ async fn protect_and_publish(
         // The directory takes holders that share a failure domain, so it is for the writer to spread them.
         Box::pin(txn.outgoing.repair(&|_, _| false)).await?;
     }
+    Ok(())
+}
+
+async fn protect_and_publish(
+    txn: &Transaction,
+    job: &Job,
+    held: &mut Held<'_>,
+    stop_at: Instant,
+) -> Result<Committed> {
+    protect(txn, job, held).await?;
     let (mut unsent, mut staged_records) = (VecDeque::new(), 0);
     loop {
         if job.has_lapsed() && !Bug::NoFencing.is_planted() {
@@ -298,7 +305,10 @@ async fn protect_and_publish(
         let vouched = match &command {
             Command::Commit(commit)
             | Command::CommitRevised { commit, .. }
-            | Command::Stage(Stage { commit, .. }) => commit.incarnations.clone(),
+            | Command::Stage(Stage { commit, .. }) => {
+                held.packed.note_named(&commit.series);
+                commit.incarnations.clone()
+            }
             _ => Vec::new(),
         };
         let is_first_in_doubt = held.low_watermark.is_none();
@@ -316,6 +326,12 @@ async fn protect_and_publish(
             }
             (command, _) => command,
         };
+        if let Command::Commit(commit) | Command::Stage(Stage { commit, .. }) = &command
+            && let Some(peer) = held.peer.take().filter(|_| held.sent == Sent::Whole)
+            && let Some(committed) = peer.commit(commit, &txn.opened).await
+        {
+            return Ok(committed);
+        }
         match txn.node.control.submit(command, UNTIL_STOPPED).await {
             Ok(Ok(Applied::Committed(committed))) if staged_records > 0 => {
                 return with_own_appends(txn, committed);
@@ -328,7 +344,9 @@ async fn protect_and_publish(
             Ok(Ok(Applied::StaleHolders(_) | Applied::MissingShards(_)))
                 if !held.packed.is_empty() =>
             {
-                unpack(txn, held).await?;
+                txn.node.count("commits_unpacked", 1);
+                held.packed.replace().await;
+                txn.outgoing.landed().await?;
                 unsent.clear();
             }
             Ok(Ok(Applied::StaleHolders(stale))) if stale.is_empty() => {
@@ -366,15 +384,10 @@ async fn protect_and_publish(
     }
 }
 
-/// The extents of the ranges that may share packs.
-fn packable(txn: &Transaction) -> Vec<(&Member, Arc<OpenExtent>)> {
-    let mut all = Vec::new();
-    for range in &txn.ranges {
-        if let Some(member) = range.write_set.packing.get() {
-            all.extend(range.write_set.extents().into_iter().map(|extent| (member, extent)));
-        }
-    }
-    all
+/// The ranges that may share packs, each with its extents.
+fn packable(txn: &Transaction) -> Vec<(&Member, Vec<Arc<OpenExtent>>)> {
+    let write_sets = txn.ranges.iter().map(|range| &range.write_set);
+    write_sets.filter_map(|it| Some((it.packing.get()?, it.extents()))).collect()
 }
 
 /// Protects by themselves the extents that are in packs. Says whether there were any.
@@ -513,7 +526,7 @@ fn with_own_appends(txn: &Transaction, committed: Committed) -> Result<Committed
 
 fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let extents = txn.ranges.iter().flat_map(|range| range.write_set.extents());
-    let extents = extents.map(|extent| extent.home().0.clone());
+    let extents = extents.map(|extent| extent.home().0);
     let extents: BTreeMap<_, _> = extents.map(|extent| (extent.id(), extent)).collect();
     let placed: Option<Vec<_>> = extents.values().map(|extent| extent.placed()).collect();
     let placed = placed.ok_or_else(|| Error::Refused("a write was cut short".into()))?;
