@@ -8,6 +8,7 @@ All figures are microseconds.
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -57,7 +58,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--memory", default="256MiB")
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as scratch:
+    with tempfile.TemporaryDirectory(dir=os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")) as scratch:
         floor = json.loads(run_c("small_floor", scratch, [], scratch))
         with running(args.nodes, memory=args.memory) as stand_ins:
             stand_ins.wait_for_health()
