@@ -1,6 +1,6 @@
 """The median time of a read's begin and end, and of a 4 KiB commit, through Python and C.
 
-    python bench/small_operations.py [--nodes 8] [--memory 256MiB]
+    python bench/small_operations.py [--nodes 8] [--memory 256MiB] [--set KEY=VALUE]
 
 The program's node is no voter. `floor` is what bare processes take for the same messages and syncs.
 All figures are microseconds.
@@ -57,10 +57,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--memory", default="256MiB")
-    args = parser.parse_args()
+    args, settings = parser.parse_known_args()
     with tempfile.TemporaryDirectory(dir=os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")) as scratch:
         floor = json.loads(run_c("small_floor", scratch, [], scratch))
-        with running(args.nodes, memory=args.memory) as stand_ins:
+        with running(args.nodes, *settings, memory=args.memory) as stand_ins:
             stand_ins.wait_for_health()
             node = stand_ins.counters("voter").index(False)
             python = through_python(stand_ins.connect(node))

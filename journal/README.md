@@ -23,6 +23,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [series-lookups](series-lookups.md) | How do lookups stay fast while small commits make new versions? |
 | [failover](failover.md) | Why did a failover grow with the pool? |
 | [lossy-leaders](lossy-leaders.md) | Why did one run in a hundred stall for over 3 s? |
+| [small-operations](small-operations.md) | What must a read's begin and a small commit wait for? |
 | [map-slices](map-slices.md) | How do lookups survive thousands of commits a second? |
 | [waiting-for-memory](waiting-for-memory.md) | Where do a small commit's 30 µs go, and a small update's? |
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |

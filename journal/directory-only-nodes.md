@@ -28,5 +28,15 @@ One that is down still counts, or its loss would shrink the room and move its vo
 
 The leader used to be always among the wanted voters. Now five others can take every place, so it hands over, and is then replaced like any voter.
 
-**Not done.** The engine's tests cover this on the fake network, with a lost leader and two lost storage nodes. The seeded simulation has no such nodes yet, since its programs and
-its final reads use every node. No speed was measured, and no pool of 2,500 has run.
+## What broke at this size
+
+Simulation seeds from 10,000,000 on have directory-only nodes. Running one with `--nodes 2500`, and `bench/many_nodes.py` with 1,200 processes, showed work that grew with the square of the pool.
+
+| Found by | What | Now |
+|---|---|---|
+| Simulation | Each node rewrote its whole view, 130 KB, twice a second, to save one commit's position. | One page, until the membership changes. |
+| Both | A node that came or went made every other fetch, clone or walk all members, and the leader too. | They ask for the changes, and apply those. |
+| Simulation | While there was no leader, each node listed all addresses in every round of its search. | It turns to non-voters less often. |
+| Processes | The nodes' reports for `status` could pass the 16 MiB of one answer. | They are shortened to fit. |
+
+Before these fixes 1,200 processes never settled: the voters were starved of cores, and the lead kept changing. A node of 64 MiB that gathered their `status` ran out of memory.

@@ -25,12 +25,23 @@ With two million arrays (`examples/catalog.rs`), one run, in wall time on 32 cor
 | `status` | 0.17 ms | 0.03 ms |
 | A poll of the scheduler | 0.18 ms | 0.04 ms |
 
+## Named snapshots
+
+Making one took 26 s in that run, in one entry. Spreading it over entries needs the names as they were at one version.
+
+| Option | |
+|---|---|
+| Hold back changes to names meanwhile | Their callers would time out. |
+| Let the snapshot be a frozen catalog, and list nothing | Every checkpoint would encode a tree for each snapshot, and each write would have to ask which snapshots hold its array. |
+| **A frozen tree while it is made, and the old record of each array that changes before it is listed** | One large snapshot at a time, so a checkpoint encodes two trees at most. |
+
+Its command is sent again until it is done, so it takes its user's turns in the log. It has no name until then, and is discarded if its transaction is refused. Deletion removes the name at once,
+and the leader's own entries let the arrays go. The test's model is the snapshot that the first entry would have made with no limit on its steps. It found that a snapshot that was given up
+left its purged names charged. The tree's model found that a listing which skips unchanged groups came back empty if the root itself was unchanged.
+
 ## What still grows
 
-- **Making a named snapshot took 26 s in that run**, in one entry, though it now walks the names once and not three times. It copies each description, and marks each record.
-  Deleting one unmarks each. Spreading that over entries needs the names as they were at one version. Holding back changes to names meanwhile would
-  time their callers out. A frozen `Tree` in the state would do, with a hold on the version as batches have, but a checkpoint would then encode the tree twice.
 - These arrays have no data. A freeze copies one entry for every 32 to 64 series.
-- `status` reads a snapshot's whole list if a changed array of it has been renamed. A purge reads all lists.
+- A restore names each array at the top of the pool in one entry ([DS97](bug-DS97-restore-of-very-many-arrays.md)).
 
 A listing already comes in pages of 256 KiB, so it takes long but holds nobody up.
