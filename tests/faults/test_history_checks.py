@@ -314,6 +314,25 @@ def test_two_other_losses_never_kill_a_program(record, down, broken):
     assert record.broken() == broken
 
 
+@pytest.mark.parametrize(
+    ("kind", "intent", "away_s", "broken"),
+    [
+        ("kill", "read", 5, {"Unharmed"}),
+        ("wipe", "read", 5, {"Unharmed"}),
+        ("kill", "read", 65, set()),
+        ("kill", "update", 5, set()),
+        ("isolate", "read", 5, set()),
+    ],
+)
+def test_a_restart_of_its_own_node_never_kills_a_reader(record, kind, intent, away_s, broken):
+    record.add("call", stamp=9, ranges=[[intent, A.encode()]], views=True)
+    record.add("begun", stamp=9, id="t9", version=1)
+    record.fault(kind, 0, seconds=away_s)
+    record.now += away_s
+    record.add("exit", status=-signal.SIGBUS)
+    assert record.broken() == broken
+
+
 @pytest.mark.parametrize(("second_fault_s", "broken"), [(20, {"Reads"}), (60, set())])
 def test_a_read_may_not_go_on_failing_once_the_pool_is_whole(record, second_fault_s, broken):
     record.fault("isolate", 0, seconds=20)

@@ -8,6 +8,7 @@ from tests.record.judge.calls import Judge
 from tests.record.log import Record
 
 _GONE = 'array "rake" has no version 7 any more; begin again, or keep versions with a snapshot'
+_LULL = {"lull": 50, "t": 70, "slowed": 1}
 _OTHER_ROWS = "so its update range now means other rows; run it again"
 _TWO_LENGTHS = f'array "shelf/a" had another length for one part than for another, {_OTHER_ROWS}'
 
@@ -27,6 +28,11 @@ def judge(tmp_path):
 def call(number, kind, t0, **facts):
     usual = {"op": number, "kind": kind, "role": "raker", "life": 1, "node": 0, "result": "ok"}
     return usual | {"t0": t0, "t1": t0 + 1} | facts
+
+
+def refused_assignment(number):
+    refusal = {"result": "Refused", "error": "`saltpan unlock` broke its locks"}
+    return call(number, "assign", 60, effects=[["field#1", "stamp", [[0, 1, 1]] * 4]], **refusal)
 
 
 def outage(node, at, away_s=1, **facts):
@@ -55,16 +61,33 @@ def test_a_restart_excuses_only_the_deaths_that_are_documented(judge, name, line
 
 @pytest.mark.parametrize(
     "changed",
-    [{}, {"target": "1.1.2"}, {"target": "0.1.3"}, {"locked": "comb"}, {"t0": 62}],
+    [
+        {},
+        {"target": "1.1.2"},
+        {"target": "0.1.3"},
+        {"locked": "comb"},
+        {"t0": 62},
+        {"said": "committed"},
+        {"target": "0.1.4"},
+    ],
     ids=str,
 )
 def test_an_assignment_is_refused_only_by_one_who_can_have_meant_it(judge, changed):
-    refusal = {"result": "Refused", "error": "`saltpan unlock` broke its locks"}
-    assignment = call(1, "assign", 60, effects=[["field#1", "stamp", [[0, 1, 1]] * 4]], **refusal)
+    assignment = refused_assignment(1)
     meddling = call(2, "meddle", 60.5, target="0.1.2", locked="field") | changed
     other = call(3, "txn", 60, id="0.1.3")
-    found = judge({"lull": 50, "t": 70, "slowed": 1}, assignment, meddling, other)
+    ended = "transaction 0.1.4 has ended, or its node has lost its lease"
+    unbegun = call(4, "txn", 40, t1=61, result="Unavailable", error=ended)
+    found = judge(_LULL, assignment, meddling, other, unbegun)
     assert found == ["60: Refused in a whole pool"] * bool(changed)
+
+
+@pytest.mark.parametrize(("second_target", "unexplained"), [("0.1.2", 1), ("0.1.3", 0)])
+def test_one_broken_lock_explains_one_refusal(judge, second_target, unexplained):
+    lines = [refused_assignment(1), refused_assignment(2) | {"t1": 60.6}]
+    lines += [call(3, "meddle", 60.5, target="0.1.2", locked="field")]
+    lines += [call(4, "meddle", 60.7, target=second_target, locked="field")]
+    assert judge(_LULL, *lines) == ["60: Refused in a whole pool"] * unexplained
 
 
 @pytest.mark.parametrize(

@@ -248,10 +248,18 @@ class Nemesis:
         client = self.client(survivors[0])
         unread = [tile for tile in audit.pieces() if not audit.read(client, tile)]
         self._replace(victims[0], survivors[0])
-        for tile in unread:
-            client.run(Plan([Step("write", tile, (0, len(tile.rows)))], timeout_s=30))
-        if not unread or not all(audit.read(client, tile) for tile in audit.pieces()):
-            raise TroubleError(f"overwriting {len(unread)} lost ranges did not heal them")
+        ends = {
+            tile: client.run(Plan([Step("write", tile, (0, len(tile.rows)))], timeout_s=30)).result
+            for tile in unread
+        }
+        if not unread:
+            raise TroubleError("every range could be read, although status lists lost bytes")
+        for tile in audit.pieces():
+            if not audit.read(client, tile):
+                raise TroubleError(
+                    f"overwriting {len(unread)} lost ranges did not heal {tile}, whose overwrite"
+                    f" ended with: {ends.get(tile, 'none was made, since it had been read')}"
+                )
 
     def _replace(self, node: int, via: int) -> None:
         """Starts a node with an empty disk: three nodes of a larger pool confirm no commit."""

@@ -229,7 +229,7 @@ class Client:
         ranges = lambda: [(h, intent, box) for h, box in [plan()]]
         self.transact(node, ranges, view=draw.random() < 0.3, abort=draw.random() < 0.05)
 
-    def sweep(self, name, boxes, batch_op, batch, at_once=True):
+    def sweep(self, name, boxes, batch_op, batch, at_once=True, nodes=None):
         draw, family = self.draw, name.split("/")[0]
         shape = FAMILIES[family].shape
         barrier, view = threading.Barrier(max(1, len(boxes))), draw.random() < 0.2
@@ -240,7 +240,7 @@ class Client:
                 barrier.wait(2 * at_once)
 
         def rank(box):
-            node = self.any_node()
+            node = draw.choice(nodes) if nodes else self.any_node()
 
             def plan():
                 h = self.open(node, name, family, fresh=family == "shelf")

@@ -29,7 +29,8 @@ def mib(text):
 
 
 class Cluster:
-    def __init__(self, args, dir, log):
+    def __init__(self, args, dir, log, drives=1):
+        self.drive_count = drives
         self.log, self.ending, self.hosts = log, {}, collections.defaultdict(lambda: 2)
         self.dir, self.nodes, self.has_net = dir, list(range(args.nodes)), args.isolated
         self.processes, self.spaces, self.tables = {}, [], itertools.count()
@@ -55,7 +56,7 @@ class Cluster:
                 "repair_grace_s": 10,  # These machines restart as stand-ins do.
             }
             settings |= {
-                "dir": f"{dir}/node-{n}",
+                "dir": self.drives(n) if drives > 1 else self.drives(n)[0],
                 "key": f"{dir}/key",
                 "socket": f"{dir}/run/node-{n}.sock",
             }
@@ -73,6 +74,11 @@ class Cluster:
         shell(f"cc -O2 -shared -fPIC {spoiler} -o {dir}/spoiler.so -ldl")
         init = [self.command, "init", "--config", dir / "conf/node-0.toml"]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+
+    def drives(self, n: int) -> list[str]:
+        """A wipe or an old disk replaces the first alone, which has the directory's replica."""
+        first = f"{self.dir}/node-{n}"
+        return [first, *(f"{first}.drive-{each}" for each in range(1, self.drive_count))]
 
     def add_space(self, n):
         command = ["unshare", "--net", "sh", "-c", "echo; read _"]  # Lasts as long as the pipe.

@@ -27,6 +27,7 @@ class Nemesis:
     NETWORK = ("isolate", "partial", "deaf", "mute", "resets", "slow-link")
     SINGLE = ("kill", "restart", "pause", "wipe", "old-disk", "drain", "hung-disk", *NETWORK)
     SINGLE += ("bad-bits", "read-errors")
+    OF_DRIVES = ("new-drive",)  # Only with --faults, as the slow faults are.
     EPISODES = ("pair",) * 5 + ("mid-call",) * 4 + ("flicker",) * 2 + ("clients", "three")
     EPISODES += ("power-cut", "drain-then-two", "repair", "lagging", "grow", "one-restart")
     ON_REQUEST: tuple[str, ...] = ()  # Only with --faults, so that each seed keeps its episodes.
@@ -37,7 +38,8 @@ class Nemesis:
         wanted = set(args.faults.split(",")) if args.faults else set()
         singles = [k for k in self.SINGLE if cluster.has_net or k not in self.NETWORK]
         self.slow = [k for k in HARMS if cluster.has_net or k not in NEED_NETWORK]
-        self.singles = [k for k in singles + self.slow if k in wanted] or singles + self.slow
+        on_request = [*self.slow, *self.OF_DRIVES * (args.drives > 1)]
+        self.singles = [k for k in singles + on_request if k in wanted] or singles
         episodes = [k for k in self.EPISODES + self.ON_REQUEST if k in wanted] or self.EPISODES
         self.deck = (
             k for _ in itertools.count() for k in self.draw.sample(episodes, len(episodes))
@@ -74,6 +76,8 @@ class Nemesis:
             cluster.note_memory(n)
         figures = {k: status[k] for k in ("version", "map_entries", "stored_bytes")}
         figures["directory_bytes"] = max(n.get("directory_bytes") or 0 for n in status["nodes"])
+        for name in ("commits_joint", "packs_placed"):  # To show that a load has reached them.
+            figures[name] = sum(n.get(name) or 0 for n in status["nodes"])
         self.log(status=figures, t=now())
 
     def check_alive(self):
@@ -138,6 +142,8 @@ class Nemesis:
             cluster.kill(n)
             if kind in ("wipe", "old-disk"):
                 shutil.rmtree(flash)
+            if kind == "new-drive":
+                shutil.rmtree(draw.choice(cluster.drives(n)[1:]))
             if kind == "old-disk":
                 os.rename(f"{flash}.old", flash)
             if kind == "restart" or (kind != "kill" and draw.random() < 0.5):
@@ -146,16 +152,19 @@ class Nemesis:
                 self.menders.append(lambda: cluster.start(n))
 
     def drain(self, via, n):
-        """As an operator would: it is forced only once it says that it waits for programs alone.
+        """As an operator would: it is forced only once `status` shows only programs in its way.
 
         One command runs throughout and gives the verdict, so a drain that it gives up is noticed.
         """
         with ThreadPoolExecutor(1) as threads:
             command = threads.submit(self.cluster.run, via, "drain", n, timeout=RECOVERY_S)
             while not wait([command], timeout=10).done:
-                said = self.cluster.run(via, "drain", "--no-wait", n)
-                self.log(draining=n, said=said and (said.stdout + said.stderr)[:300], t=now())
-                if said and "--force" in said.stdout:
+                if not (status := self.cluster.status(via)):
+                    continue
+                left_bytes = status["drain"]["left_bytes"] if status["drain"] else 0
+                [programs] = [each["dependants"] for each in status["nodes"] if each["id"] == n]
+                self.log(draining=n, left_bytes=left_bytes, programs=programs, t=now())
+                if programs and not left_bytes:
                     self.cluster.run(via, "drain", "--no-wait", "--force", n)
         return command.result()
 

@@ -12,6 +12,7 @@ from .history import History, Transaction, Violation
 
 LIMIT_S = 10
 _RESTING_S, _TRYING_S = 27, 30
+_RESTART_WAIT_S = 60
 _CALM_S = 0.9  # Just under a run's rest between two episodes.
 
 # Faults in which a node's process does not run, or may stop itself.
@@ -19,6 +20,8 @@ _STOPPED = {"kill", "pause", "wipe", "rollback", "flip", "failing-disk", "power-
 _STOPPED |= {"clone"}
 # Faults after which a node's locks must be freed.
 _SILENT = _STOPPED | {"isolate", "split", "deaf", "mute"}
+# Faults that only end a node's process, and spoil at most its own disk.
+_RESTARTS = {"kill", "wipe", "rollback", "flip"}
 # Faults that are no excuse for anything.
 _HARMLESS = {"clock"}
 
@@ -131,7 +134,25 @@ def check_bounds(history: History) -> Iterator[Violation]:
 def _may_lose(history: History, txn: Transaction, stop: float) -> bool:
     if any(ARRAYS[tile.array].scratch for _, tile in txn.ranges):
         return bool(history.during(-math.inf, stop))
-    return _excused(history, txn.node, txn.called, stop)
+    is_excused = _excused(history, txn.node, txn.called, stop)
+    return is_excused and not _outlives_restarts(history, txn, stop)
+
+
+def _outlives_restarts(history: History, txn: Transaction, stop: float) -> bool:
+    """Whether it only reads, and its node was only restarted: see docs/restarts.md.
+
+    A frozen program cannot claim its version in time, a batch's or a snapshot's version may go
+    with it, and a full pool may give one up.
+    """
+    if txn.writer or txn.frozen or txn.batch or txn.snapshot:
+        return False
+    for episode in history.during(txn.called, stop):
+        away_s = min(episode.recovered or math.inf, stop) - episode.harms[0].start
+        own = {harm.kind for harm in episode.harms if harm.node == txn.node}
+        is_full = any(harm.kind == "full-disk" for harm in episode.harms)
+        if episode.beyond or is_full or away_s >= _RESTART_WAIT_S or own - _RESTARTS - _HARMLESS:
+            return False
+    return True
 
 
 def _names_its_bytes(txn: Transaction) -> bool:

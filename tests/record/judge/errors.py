@@ -1,12 +1,12 @@
 """Checks that each error has a cause in the record."""
 
 import bisect
+import functools
 import math
 import re
 
 from ..cluster import RESTART_WAIT_S
 from ..nemesis import Nemesis
-from ..slowness import NEED_NETWORK
 from .races import OUTGROWN, outgrowth
 from .trees import Trees
 
@@ -20,6 +20,8 @@ ENTITLED = {
 }
 FILLERS = ("glutton", "hog", "hoarder")
 FAULTS_MAY_CAUSE = ("Unavailable", "Refused", "OutcomeUnknown", "NoSpace")
+# A node behind a firewall is not among these, since it can still dial the others.
+CUTTING_OFF = (*Nemesis.NETWORK, "narrow-link", "lost-packets", "pause", "stutter")
 BROKEN = "broke its locks"
 ENDED = r"transaction (\S+) has ended, or its node has lost its lease"
 BATCH_IS_GONE = "its batch|no open batch"
@@ -121,8 +123,8 @@ class Errors(Trees):
         return first + [op.get("after", {}) for op in during]
 
     def is_cut_off(self, op):
-        span, silent = (op["t0"], op["t1"]), (*Nemesis.NETWORK, *NEED_NETWORK, "pause", "stutter")
-        return self.excused(None, *span) or self.excused(op["node"], *span, silent)
+        span = op["t0"], op["t1"]
+        return self.excused(None, *span) or self.excused(op["node"], *span, CUTTING_OFF)
 
     def is_in_lull(self, op):
         """A large commit may be late if the nodes get under a third of the cores they want."""
@@ -131,20 +133,42 @@ class Errors(Trees):
         lulls = [each for each in self.events["lull"] if not is_late or each["slowed"] < 3]
         return any(e["lull"] < op["t0"] and op["t1"] < e["t"] for e in lulls) and self.is_calm(op)
 
-    def was_meddled_with(self, op):
-        ids = {op.get("id"), self.unit(op).get("id")} - {None}
-        is_named = any(each.get("target") in ids for each in self.ops.values())
-        return is_named or (op["kind"] == "assign" and self.was_meddled_with_unnamed(op))
+    @functools.cached_property
+    def meddlings(self):
+        """Those that may have refused their target."""
+        ops = [op for op in self.ops.values() if op["kind"] == "meddle"]
+        committed = {op["target"] for op in ops if op.get("said") == "committed"}
+        return [op for op in ops if op["target"] not in committed]
 
-    def was_meddled_with_unnamed(self, op):
-        """An assignment tells no id. So it takes one of its node and array that no call has."""
-        known = {each.get("id") for each in self.ops.values()}
-        arrays = {key.split("#")[0] for key, *_ in op.get("effects", ())}
-        return any(
-            each["target"].startswith(f"{op['node']}.") and each["target"] not in known
-            for each in self.ops.values()
-            if each.get("locked") in arrays and op["t0"] < each["t0"] < op["t1"]
-        )
+    def was_meddled_with(self, op):
+        ids = {op.get("id"), self.unit(op).get("id")}
+        is_named = any(each["target"] in ids and each["t0"] < op["t1"] for each in self.meddlings)
+        return is_named or op["op"] in self.meddled_assignments
+
+    @functools.cached_property
+    def meddled_assignments(self):
+        """An assignment tells no id. So each takes one of its node and array that no call has."""
+        known = {op.get("id") for op in self.ops.values()}
+        known |= {id for op in self.ops.values() for id in re.findall(ENDED, op.get("error", ""))}
+        takers = {}
+
+        def take(op, tried):
+            """Matches it with a target, whose earlier taker may have to move to another."""
+            arrays = {key.split("#")[0] for key, *_ in op.get("effects", ())}
+            for each in self.meddlings:
+                id = each["target"]
+                is_near = id.startswith(f"{op['node']}.") and each["locked"] in arrays
+                if is_near and op["t0"] < each["t0"] < op["t1"] and id not in tried:
+                    tried.add(id)
+                    if id not in takers or take(takers[id], tried):
+                        takers[id] = op
+                        return True
+            return False
+
+        for op in self.ops.values():
+            if op["kind"] == "assign" and BROKEN in op.get("error", ""):
+                take(op, known.copy())
+        return {op["op"] for op in takers.values()}
 
     def was_meddled_with_waiting(self, op):
         """A begin that fails has noted no id, but its error gives one."""

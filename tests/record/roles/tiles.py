@@ -60,8 +60,12 @@ class Tiles(Client):
             self.assign(node, lambda: (self.open(node, name), box))
 
     def sweeper(self):
-        """Dozens of ranks on all nodes, open at once: each with its commit, or as one batch."""
-        draw = self.draw
+        """Dozens of ranks on all nodes, open at once: each with its commit, or as one batch.
+
+        From the third sweeper on, there are four times the ranks, on one or two nodes. So they
+        take their locks and commit jointly, and their tiles become mosaics.
+        """
+        draw, is_dense = self.draw, self.number >= 2
         while self.running(1.2):
             name = draw.choice(
                 ["field", "smooth", "field", "smooth", "mosaic", "shelf/a", "shelf/b"]
@@ -86,7 +90,9 @@ class Tiles(Client):
                     (1, 1, 17),
                 ],
             }
-            grid = [*map(min, draw.choice(grids[len(shape)]), shape)]
+            *slow, fast = draw.choice(grids[len(shape)])
+            grid = [*map(min, [*slow, 4 * fast if is_dense else fast], shape)]
+            nodes = draw.sample(range(self.nodes), draw.choice([1, 1, 2])) if is_dense else None
             cuts = [[n * i // k for i in range(k + 1)] for n, k in zip(shape, grid)]
             sides = [[[a, b, 1] for a, b in itertools.pairwise(each)] for each in cuts]
             boxes = [list(each) for each in itertools.product(*sides)]
@@ -97,13 +103,13 @@ class Tiles(Client):
                     else boxes[draw.randrange(2) :: 2]
                 )
             if draw.random() < 0.5:
-                self.sweep(name, boxes, None, None)
+                self.sweep(name, boxes, None, None, nodes=nodes)
                 continue
             node, late = self.any_node(), None
             with self.call("batch", node) as (op, note), contextlib.ExitStack() as stack:
                 batch = stack.enter_context(self.pool(node).batch())
                 note(tb=now(), id=batch.id, version=batch.version)
-                self.sweep(name, boxes, op, batch.id)
+                self.sweep(name, boxes, op, batch.id, nodes=nodes)
                 time.sleep(draw.choice([0, 0, 1]))
                 again = [
                     random_box(draw, shape, steps="/" not in name) for _ in range(draw.randrange(5))
