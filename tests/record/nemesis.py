@@ -19,6 +19,8 @@ from .roles import KILLABLE
 from .slowness import HARMS, NEED_NETWORK
 
 RECOVERY_S = 150
+# These of the nodes' counters are recorded, to show which paths a load has reached.
+COUNTERS = ("commits_joint", "packs_placed")
 
 
 class Nemesis:
@@ -76,7 +78,7 @@ class Nemesis:
             cluster.note_memory(n)
         figures = {k: status[k] for k in ("version", "map_entries", "stored_bytes")}
         figures["directory_bytes"] = max(n.get("directory_bytes") or 0 for n in status["nodes"])
-        for name in ("commits_joint", "packs_placed"):  # To show that a load has reached them.
+        for name in COUNTERS:
             figures[name] = sum(n.get(name) or 0 for n in status["nodes"])
         self.log(status=figures, t=now())
 

@@ -4,6 +4,7 @@ import collections
 import json
 import math
 
+from ..nemesis import COUNTERS
 from .calls import Judge
 
 
@@ -15,9 +16,10 @@ def report(record, about, known=(), shown=3):
             print(f"VIOLATION of promise {promise}: {kind}: {text[:1800]}")
     known = {kind: kinds.pop((promise, kind)) for promise, kind in [*kinds] if kind in known}
     faults = collections.Counter(harm["kind"] for each in judge.episodes for harm in each["harms"])
-    judge.figures["most map entries"] = max(
-        (e["status"]["map_entries"] for e in judge.events["status"]), default=0
-    )
+    for name in ("map_entries", *COUNTERS):
+        judge.figures[f"most {name.replace('_', ' ')}"] = max(
+            (e["status"].get(name, 0) for e in judge.events["status"]), default=0
+        )
     summary = about | {
         "violations": {
             f"{promise}: {kind}": count for (promise, kind), count in sorted(kinds.items())
