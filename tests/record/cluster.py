@@ -29,7 +29,7 @@ def mib(text):
 
 
 class Cluster:
-    def __init__(self, args, dir, log, drives=1):
+    def __init__(self, args, dir, log, drives=1, more_settings=()):
         self.drive_count = drives
         self.log, self.ending, self.hosts = log, {}, collections.defaultdict(lambda: 2)
         self.dir, self.nodes, self.has_net = dir, list(range(args.nodes)), args.isolated
@@ -68,7 +68,7 @@ class Cluster:
             settings |= {"flash_cache": args.flash_cache if n % 2 else "0B"}
             settings |= {"metrics": "0.0.0.0:9461"} if self.has_net else {}
             text = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
-            Path(dir, "conf", f"node-{n}.toml").write_text(text)
+            Path(dir, "conf", f"node-{n}.toml").write_text(text + "\n".join(more_settings))
             self.delay_disk(n, 0)
         spoiler = Path(__file__).parents[1] / "history" / "spoiler.c"
         shell(f"cc -O2 -shared -fPIC {spoiler} -o {dir}/spoiler.so -ldl")

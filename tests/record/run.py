@@ -165,7 +165,7 @@ def record(args, dir):
     for part in ("conf", "run", "log", "records", "files"):
         (dir / part).mkdir()
     log = Log(dir, "faults")
-    cluster, crew = Cluster(args, dir, log, args.drives), Crew(args, dir, log)
+    cluster, crew = Cluster(args, dir, log, args.drives, args.set), Crew(args, dir, log)
     nemesis = Resumption(cluster, crew, log, args)
     threading.Thread(target=watch_machine, args=(dir, log), daemon=True).start()
     try:

@@ -153,7 +153,7 @@ def record(args: argparse.Namespace, dir: Path) -> None:
     for part in ("conf", "run", "log", "records"):
         (dir / part).mkdir()
     log = Log(dir, "faults")
-    cluster = Cluster(args, dir, log, args.drives)
+    cluster = Cluster(args, dir, log, args.drives, args.set)
     with contextlib.ExitStack() as stack:
         stack.callback(lambda: cluster.kill(*cluster.processes))
         job = Job(cluster, args.ranks, stack)
