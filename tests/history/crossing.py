@@ -123,8 +123,9 @@ class Worker:
         try:
             yield
         except saltpan.OutcomeUnknown as error:
-            self.log.add("end", since=put["t"])
-            self.resolve(error.id)
+            if put:  # Otherwise it is of a call within the block, and the transaction is aborted.
+                self.log.add("end", since=put["t"])
+                self.resolve(error.id)
             raise
         except _PASSING:
             if put:
