@@ -60,11 +60,14 @@ def main() -> None:
     count = parser.parse_args().nodes
     writers = range(VOTERS.stop, count)[:: max(count // WRITERS, 1)]
     rows = noise(1, len(writers) * ROW_BYTES).reshape(len(writers), ROW_BYTES)
+    # Voters would have machines of their own.
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[: len(cores) // 6 + 1])
     with running(VOTERS.stop, "--set", "data_threads=2") as stand_ins:
         for node in VOTERS:
             stand_ins.stop(node)
             stand_ins.up("--node", node, "--memory", "4GiB", "--set", "directory_only=true")
-        os.nice(19)  # Voters would have machines of their own.
+        os.sched_setaffinity(0, cores[len(cores) // 6 + 1 :] or cores)
         with phase(stand_ins, "start"):
             stand_ins.up("--nodes", count)
         with phase(stand_ins, "idle") as figures:
