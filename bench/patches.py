@@ -1,9 +1,12 @@
 """Patches of 8 x 64 x 64 from random places of one view, as a data loader takes them.
 
-saltpan exec --node 0 -- python bench/patches.py
+saltpan exec --node 0 -- python bench/patches.py [LEVELS]
+
+Each of the field's levels takes 4 MiB, and there are 128 by default.
 """
 
 import json
+import sys
 import time
 
 import numpy as np
@@ -11,7 +14,8 @@ import numpy as np
 import saltpan
 from saltpan.array import Pattern
 
-SHAPE, PATCH, COUNT = (128, 1024, 1024), (8, 64, 64), 100
+LEVELS = int(sys.argv[1]) if sys.argv[1:] else 128
+SHAPE, PATCH, COUNT = (LEVELS, 1024, 1024), (8, 64, 64), 300
 PATTERNS: list[Pattern] = ["sequential", "random"]
 
 

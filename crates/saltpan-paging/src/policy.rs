@@ -280,6 +280,7 @@ impl Policy {
 
     /// Shows the program some runs for a fault, and takes those for used that have no probes.
     fn give(&mut self, id: ViewId, offset: u64, runs: Runs, ground: Ground) -> Vec<PageSetId> {
+        let runs = self.views.get(id).widen(runs);
         let (is_lost, given) = (self.is_lost(id, offset), self.views.give(id, runs, ground));
         let view = self.views.get(id);
         let page_sets = || given.iter().filter_map(|&page_set| view.held.get(page_set));

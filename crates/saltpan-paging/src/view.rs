@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use saltpan_proto::local::{HUGE_PAGE_BYTES, Hints};
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
@@ -20,6 +21,8 @@ pub const RESIDENT_BLOCKS: u64 = 9;
 /// Loops reach a little way back without anyone meaning them to.
 const SHORTEST_TRAIL_BYTES: u64 = 2 * BLOCK_BYTES;
 const WHOLE_ROWS_ON_TRUST: u64 = 16;
+/// A view that is read at random, and fits, goes by whole blocks once it has had this fraction in pieces.
+const SAMPLED_SHARE: u64 = 32;
 /// So many of any have cost the program seconds.
 const SLOW_REFETCHES: u64 = 50;
 const SLOW_LAPS: u64 = 3;
@@ -88,6 +91,8 @@ pub(crate) struct View {
     lost_strays: u64,
     /// What it has fetched for refaults.
     pub refetched_bytes: u64,
+    /// What it has been given under the hint that it is read at random.
+    sampled_bytes: u64,
     /// How many rows it has been given whole.
     whole_rows: u64,
     /// Its first fault in its first page.
@@ -119,6 +124,7 @@ impl View {
             strays: 0,
             lost_strays: 0,
             refetched_bytes: 0,
+            sampled_bytes: 0,
             whole_rows: 0,
             sweeps_start: None,
             laps: None,
@@ -129,11 +135,8 @@ impl View {
         } else if view.info.kind == ViewKind::Temporary || view.info.hints.sweeps > 1 {
             view.expect_reuse();
         }
-        // On a large node, the blocks that are cached can then be mapped instead of copied from.
-        if view.info.hints.random
-            && view.info.kind == ViewKind::ReadOnly
-            && view.info.huge_page_lead.is_some()
-        {
+        // The blocks that are cached can then be mapped instead of copied from.
+        if view.info.hints.random && view.info.kind == ViewKind::ReadOnly {
             view.expect_reuse();
         }
         view
@@ -194,6 +197,19 @@ impl View {
                 false => window.end = (edge + BLOCK_BYTES).min(self.info.offsets.end),
             }
         }
+    }
+
+    /// Some runs that it is about to be given. If patches are likely to reach all of it, and it
+    /// fits, then their whole blocks: those are mapped, where pieces are copied.
+    pub fn widen(&mut self, mut runs: Vec<Range<u64>>) -> Vec<Range<u64>> {
+        if self.info.hints.random && self.info.kind == ViewKind::ReadOnly && self.is_kept_whole() {
+            self.sampled_bytes += runs.iter().map(|run| run.end - run.start).sum::<u64>();
+            if self.sampled_bytes > self.bytes() / SAMPLED_SHARE {
+                runs.iter_mut().for_each(|run| *run = self.around(run, BLOCK_BYTES));
+                return runs.into_iter().collect::<RangeSet<_>>().into_iter().collect();
+            }
+        }
+        runs
     }
 
     /// Keeps all of it, if that can be done.

@@ -244,6 +244,9 @@ impl PagedView {
     /// Whether a block shares a huge page with one that is wanted too, and on its way. Mapped one by one, they
     /// would take an entry in the page tables for each small page.
     pub(super) fn awaits_other_half(&self, id: PageSetId, policy: &Policy) -> bool {
+        if self.usage.blocks == self.usage.cached {
+            return false;
+        }
         let batch = &self.batches[&id];
         let is_coming = |it: &HeldPages| {
             it.is_block && it.is_wanted && matches!(it.contents, Contents::Loading)
