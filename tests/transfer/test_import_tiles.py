@@ -8,7 +8,15 @@ import pytest
 import xarray as xr
 
 from saltpan.pool import STAGING_PREFIX
-from saltpan.transfer import _joining, export_dataset, import_dataset, import_files
+from saltpan.transfer import (
+    _formats,
+    _joining,
+    _mosaic,
+    _sizing,
+    export_dataset,
+    import_dataset,
+    import_files,
+)
 from standins import COMMAND
 from transfer.archives import ocean, save, spans, stored, tiles, without
 
@@ -59,6 +67,21 @@ def test_a_lost_tile_is_not_taken_for_land(pool, tmp_path, model, in_its_place):
     import_files(pool, paths[:7], "run", along="time", allow_gaps=True)
     expected = without(whole, time=slice(2, 4), y=slice(3, 6), x=slice(3, 8))
     xr.testing.assert_identical(stored(pool), expected)
+
+
+def test_a_tile_that_ends_early_is_named(pool, tmp_path):
+    parts = tiles(ocean(), "fms")
+    parts[2] = parts[2].isel(time=slice(3))
+    with pytest.raises(ValueError, match=r"0002.nc ends before the other tiles.*2000-01-04"):
+        import_files(pool, save(tmp_path, *parts), "run", along="time")
+
+
+def test_land_is_not_made_true(pool, tmp_path):
+    paths = save(tmp_path, *tiles(ocean().assign(wet=ocean().depth < 1e9), "fms", land=[0]))
+    with pytest.raises(ValueError, match="--attr wet:dtype=`"):
+        import_files(pool, paths, "run")
+    import_files(pool, paths, "run", attrs={"wet": {"dtype": None}})
+    np.testing.assert_array_equal(stored(pool).wet[2, 2:4], [np.nan, 1])
 
 
 def test_a_row_that_is_all_land_keeps_its_place(pool, tmp_path):
@@ -192,6 +215,15 @@ def test_the_files_of_one_tile_make_a_dataset_of_that_tile(pool, tmp_path):
     xr.testing.assert_equal(stored(pool), ocean().isel(y=slice(3, 6), x=slice(3, 8)))
     with pytest.warns(UserWarning, match="only one tile"):
         import_dataset(pool, paths[0], "one")
+
+
+def test_a_small_node_gets_fewer_processes_for_rows_of_tiles(tmp_path, monkeypatch):
+    """An open netCDF-4 file takes a megabyte, and four processes with a row each would thrash."""
+    for module in (_mosaic, _sizing):
+        monkeypatch.setattr(module, "process_limit_bytes", lambda: 256 << 20)
+    for format, count in {"NETCDF4": 2, "NETCDF3_64BIT": 4}.items():
+        paths = save(tmp_path, tiles(ocean(), "fms")[0], format=format) * 100
+        assert _sizing.useful_processes(paths, _formats.Reader(), ["time"]) == count
 
 
 def test_an_import_of_tiles_that_was_killed_is_finished_by_another_node(

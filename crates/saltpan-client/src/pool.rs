@@ -136,9 +136,14 @@ impl Pool {
             let reply = session.link.call(Call::Ticket, wait_limit)?;
             unpack!(reply, Reply::Ticket(ticket) => (Arc::clone(session), wait_limit, ticket))
         })?;
-        let link = &session.link;
+        let (link, is_long) =
+            (&session.link, matches!(change, CatalogChange::CreateSnapshot { .. }));
         let (_, answer) = link.ask(Call::Catalog { ticket, change });
-        link.verdict(&answer, wait_limit).ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
+        let verdict = match is_long {
+            true => link.verdict_while_alive(&answer, ANSWER_LIMIT / 2),
+            false => link.verdict(&answer, wait_limit),
+        };
+        verdict.ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
     }
 
     /// The final word on a transaction. One that is still undecided is refused by asking, so only
@@ -270,13 +275,10 @@ impl Pool {
         };
         match session.link.call(call, patience_for(options.timeout))? {
             Reply::Begun { id, version, ranges: opened } if opened.len() == ranges.len() => {
-                Ok(Transaction::new(
-                    (&self.connection, session),
-                    remote,
-                    (id, version),
-                    ranges,
-                    opened,
-                ))
+                let through = (&self.connection, session);
+                let mut txn = Transaction::new(through, remote, (id, version), ranges, opened);
+                txn.is_assignment = options.may_defer_lock;
+                Ok(txn)
             }
             other => Err(unexpected(&other)),
         }
@@ -287,6 +289,12 @@ impl Pool {
         let range = [(Declared { array, intent: Intent::Write(index) }, Hints::default())];
         let attempt = |may_defer_lock| {
             let txn = self.begin(&range, BeginOptions { may_defer_lock, ..Default::default() })?;
+            let (given, len) = (bytes.len() as u64, BlockGrid::of(&txn.ranges()[0].selection).len);
+            if given != len {
+                return Err(Error::BadIndex(format!(
+                    "{given} bytes cannot replace a range of {len}"
+                )));
+            }
             txn.write_from(0, 0, bytes)?;
             txn.commit()
         };
