@@ -26,12 +26,14 @@ mod placed;
 pub(crate) mod placement;
 mod protect;
 mod reader;
+pub(crate) mod rebuild;
 pub(crate) mod referrals;
 pub(crate) mod rereads;
 mod room;
 #[cfg(test)]
 mod samples;
 pub(crate) mod series_cache;
+pub(crate) mod small_waits;
 mod stored;
 mod write_reserve;
 
