@@ -12,7 +12,7 @@ The test now stops the governor's thread with `ptrace` for 1.5 s while twelve wr
 | Lower a program's allowance until the room is there | An allowance that falls evicts, and gives up views that are kept whole. Growth only has to wait. |
 | Let each program have its resident size and a little more | A blank block has no pages until it is touched, so a program could wait for ever. It has to say what it holds. |
 | Count stores against the headroom | It misses shards that arrive from peers, fetches, and spills, which grow with no call. |
-| **One queue of tickets for all growth** | Built. |
+| **Tickets for all growth** | Built. |
 
 ## The design
 
@@ -22,6 +22,8 @@ The node's buffers all come from one arena, and a thread that takes new pages of
 The governor counts what has been asked for and is not yet resident as *promised*, and shrinks the cache for it. It grants tickets up to what is free after all promises, and after what the cache may still grow by.
 Half of the slack is never granted. A quarter may be promised at no cost to the cache, and the last quarter can be granted with no new measurement, so steady growth does not wait.
 Once the cache has nothing more to give, everything is granted: waiting would gain nothing.
+
+I first put both in one queue. A heap claim of 100 GiB would then have blocked the node's threads until the cache had freed it all. So buffers have their own, which ignores what programs are still waiting for.
 
 Growth that was asked for no longer counts towards the trend, which had the cache make way for it twice.
 

@@ -79,11 +79,11 @@ A block that has not changed is no longer copied out, and a fork stores a block 
 
 | `bench/spills.py`, the program's CPU-s | `1b35f8d7` | Before | Now |
 |---|--:|--:|--:|
-| Write 1 GiB | 1.5 to 2.0 | 1.8 | 0.9 |
-| Read it | 0.9 to 1.1 | 2.0 | 0.9 to 1.0 |
-| Update it | 1.8 to 2.1 | 2.1 | 1.2 to 1.5 |
-| 100 temporaries of 16 MiB | 1.7 to 2.5 | 1.7 | 0.6 to 0.8 |
-| 20 forks and updates of 32 MiB | 1.0 to 1.2 | 2.3 | **1.5** |
+| Write 1 GiB | 1.3 to 2.0 | 1.8 | 0.7 to 0.9 |
+| Read it | 0.8 to 1.1 | 2.0 | 0.9 to 1.1 |
+| Update it | 1.6 to 2.1 | 2.1 | 1.0 to 1.5 |
+| 100 temporaries of 16 MiB | 1.5 to 2.5 | 1.7 | 0.4 to 0.8 |
+| 20 forks and updates of 32 MiB | 1.0 to 1.2 | 2.3 | 1.0 to 1.5 |
 
 A fork copies each block out and in again, which shared memory did not need. Kernels before 6.8, and those with no huge pages, copy as before.
 

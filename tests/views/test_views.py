@@ -255,3 +255,17 @@ def test_a_view_outlasts_a_crowd_of_threads_that_all_finish_together(stand_ins, 
     """
     stand_ins.run(1, code)
     assert pool.open("crowded")[-1, :2].tolist() == [2, 0]
+
+
+def test_patches_of_a_view_that_fits_soon_take_no_faults(stand_ins, pool, unprivileged):
+    values = np.arange(12 << 20, dtype="u4").reshape(12, 1024, 1024)
+    pool.create("a", values.shape, "u4", mode=0o644)[:] = values
+    code = """
+        with pool.open("a").read(pattern="random") as x:
+            for k, j, i in np.random.default_rng(0).integers((5, 961, 961), size=(200, 3)):
+                levels, rows, columns = np.ogrid[k : k + 8, j : j + 64, i : i + 64]
+                expected = levels << 20 | rows << 10 | columns
+                assert (x[k : k + 8, j : j + 64, i : i + 64] == expected).all()
+        print(pool.account()["faults"])
+    """
+    assert int(stand_ins.run(0, code, uid=unprivileged)) < 120

@@ -81,6 +81,7 @@ pub(crate) struct Programs {
     register: Mutex<Register>,
     pub slots: Arc<MappingLimit>,
     pub headroom: Headroom,
+    pub buffers_headroom: Headroom,
     most_unsent_bytes: Counter,
     wake_governor: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
@@ -106,6 +107,7 @@ impl Programs {
             register: Mutex::default(),
             slots: MappingLimit::new(memory_bytes),
             headroom: Headroom::new(),
+            buffers_headroom: Headroom::new(),
             most_unsent_bytes,
             wake_governor: OnceLock::new(),
         }
@@ -199,9 +201,9 @@ impl Programs {
     }
 
     /// Queues some growth, and has room made for it if there is none.
-    pub fn ask_to_grow(&self, bytes: u64) -> Ticket {
-        let ticket = self.headroom.ask(bytes);
-        if !self.headroom.is_granted(ticket) {
+    pub fn ask_to_grow(&self, headroom: &Headroom, bytes: u64) -> Ticket {
+        let ticket = headroom.ask(bytes);
+        if !headroom.is_granted(ticket) {
             self.wake_governor();
         }
         ticket
@@ -213,8 +215,8 @@ impl Programs {
         register.programs_by_number.values().for_each(|it| it.announce_grant(&self.headroom));
     }
 
-    /// Each program, with what it has asked to hold outside the cache, within its allowance.
-    pub fn list_with_growth(&self) -> (Vec<Program>, Vec<u64>) {
+    /// Each program, with what it has asked to hold outside the cache and how much of that it may.
+    pub fn list_with_growth(&self) -> (Vec<Program>, Vec<[u64; 2]>) {
         let listed = |it: &Registered| (it.program.clone(), it.growth_bytes());
         self.register.lock().programs_by_number.values().map(listed).unzip()
     }
@@ -300,9 +302,9 @@ impl Registered {
         self.want.flowing.max(self.want.most) > 1
     }
 
-    fn growth_bytes(&self) -> u64 {
-        let Allowance { slots, own_slots, .. } = *self.allowance.borrow();
-        u64::from(self.growth.0.min(slots).min(own_slots)) * BLOCK_BYTES
+    fn growth_bytes(&self) -> [u64; 2] {
+        let Allowance { slots, own_slots, ready_slots, .. } = *self.allowance.borrow();
+        [self.growth.0, ready_slots].map(|it| u64::from(it.min(slots).min(own_slots)) * BLOCK_BYTES)
     }
 
     fn announce_grant(&self, headroom: &Headroom) {
@@ -431,7 +433,7 @@ impl Attachment {
                 own_slots.saturating_sub(std::mem::replace(&mut registered.growth.0, own_slots));
             if more > 0 {
                 let bytes = u64::from(more.min(room_slots)) * BLOCK_BYTES;
-                registered.growth.1 = self.programs.ask_to_grow(bytes);
+                registered.growth.1 = self.programs.ask_to_grow(&self.programs.headroom, bytes);
             }
             let held_slots = registered.holds_slots();
             registered.want = want;

@@ -29,8 +29,19 @@ pub struct Usage {
     pub granted_bytes: u64,
     /// What has been asked for, and is not in use yet.
     pub promised_bytes: u64,
+    /// What programs have asked for and may not take yet, of all that is used or promised.
+    pub waiting_bytes: u64,
     /// Pages of files. The kernel can drop them, but programs crawl if their code is among them.
     pub file_bytes: u64,
+}
+
+/// Bytes that are free for more growth. Negative if so many must first be freed for what has been asked.
+#[derive(Clone, Copy, Debug)]
+pub struct Grantable {
+    /// For their views and copy calls.
+    pub to_programs: i64,
+    /// For the node's transfers.
+    pub to_buffers: i64,
 }
 
 /// Follows measurements, and says how large the cache may be.
@@ -103,14 +114,18 @@ impl CacheSizer {
         self.headroom_bytes() < slack_bytes(self.memory_bytes) / 2
     }
 
-    /// How much more may be promised, or else how much must first be freed for what has been, if the cache
-    /// may grow to `capacity_bytes`. Once it `has_made_way` as far as it can, waiting would not help.
-    pub fn grantable_bytes(&self, capacity_bytes: u64, has_made_way: bool) -> i64 {
-        let Usage { used_bytes, cache_bytes, promised_bytes, .. } = self.usage;
+    /// How much more may be promised, if the cache may grow to `capacity_bytes`. Once it `has_made_way` as
+    /// far as it can, waiting would not help.
+    pub fn grantable_bytes(&self, capacity_bytes: u64, has_made_way: bool) -> Grantable {
+        let Usage { used_bytes, cache_bytes, promised_bytes, waiting_bytes, .. } = self.usage;
         let slack = slack_bytes(self.memory_bytes);
         let taken = used_bytes + promised_bytes + capacity_bytes.saturating_sub(cache_bytes);
         let free = (self.memory_bytes - slack / 2) as i64 - taken as i64;
-        if has_made_way { free.max(slack as i64 / 8) } else { free }
+        let (half, least) = (free.min(free / 2), slack as i64 / 8);
+        let to_programs = if has_made_way { half.max(least) } else { half };
+        // The node's threads block for their buffers, so those do not queue behind a program's gigabytes.
+        let to_buffers = to_programs.max((free + waiting_bytes as i64).min(least));
+        Grantable { to_programs, to_buffers }
     }
 
     /// How soon to measure again: before programs could use up the headroom, if there is a cache

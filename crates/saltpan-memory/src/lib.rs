@@ -19,7 +19,7 @@ mod slot_map;
 
 pub use allowance::{Want, allowances, allowances_by_user};
 pub use block::{Access, BlockAddress, EntryId, Key, Owner, Priority};
-pub use budget::{CacheSizer, Usage, heap_room_bytes};
+pub use budget::{CacheSizer, Grantable, Usage, heap_room_bytes};
 pub use cache::Cache;
 pub use predictor::{Direction, ReusePredictor, ScanId};
 pub use slot_map::{Position, SlotMap, Surplus, Taken};

@@ -105,15 +105,27 @@ fn what_is_promised_is_granted_once_the_cache_has_made_way_and_takes_no_more_of_
     budget
         .handle_usage(Duration::ZERO, Usage { promised_bytes: 100 * MIB, ..usage(20 * MIB, full) });
     let shrunk = budget.cache_bytes();
-    assert!(budget.grantable_bytes(shrunk, false) < -68 * MIB as i64);
+    assert!(budget.grantable_bytes(shrunk, false).to_programs < -68 * MIB as i64);
     budget.handle_usage(
         Duration::ZERO,
         Usage { promised_bytes: 100 * MIB, ..usage(20 * MIB, shrunk) },
     );
-    assert!((1..32 * MIB as i64).contains(&budget.grantable_bytes(shrunk, false)));
+    assert!((1..32 * MIB as i64).contains(&budget.grantable_bytes(shrunk, false).to_programs));
     budget.handle_usage(
         Duration::ZERO,
         Usage { granted_bytes: 100 * MIB, ..usage(120 * MIB, shrunk) },
     );
     assert_eq!(budget.cache_bytes(), full - 100 * MIB);
+}
+
+#[test]
+fn the_nodes_buffers_wait_for_what_has_been_granted_but_not_for_what_programs_wait_for() {
+    let mut budget = CacheSizer::new(MEMORY_BYTES, Duration::ZERO, usage(20 * MIB, 0));
+    let asked = Usage { promised_bytes: 150 * MIB, ..usage(20 * MIB, budget.cache_bytes()) };
+    let may_grow = [0, 150 * MIB].map(|waiting_bytes| {
+        budget.handle_usage(Duration::ZERO, Usage { waiting_bytes, ..asked });
+        let grantable = budget.grantable_bytes(budget.cache_bytes(), false);
+        (grantable.to_programs > 0, grantable.to_buffers > 0)
+    });
+    assert_eq!(may_grow, [(false, false), (false, true)]);
 }

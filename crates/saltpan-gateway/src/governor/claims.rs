@@ -72,6 +72,14 @@ impl Claims {
         self.measured.insert(measured).1
     }
 
+    /// What the claims that wait for room will add.
+    pub fn waiting_bytes(&self) -> u64 {
+        let added = |Grant { request: Request { claim, .. }, old_claim_bytes, .. }: &Grant| {
+            claim.private_bytes.saturating_sub(claim.resident_bytes.max(*old_claim_bytes))
+        };
+        self.waiting.iter().map(added).fold(0, u64::saturating_add)
+    }
+
     /// The programs whose memory the node measures.
     fn measured_among<'a>(&self, programs: &'a [Program]) -> Vec<&'a Program> {
         programs.iter().filter(|it| it.in_cgroup || !self.is_enforced).collect()

@@ -90,7 +90,9 @@ impl Governor {
         if config.owns_process {
             let programs = Arc::downgrade(&control.programs);
             Buffer::gate_growth(move |bytes| {
-                programs.upgrade().inspect(|it| it.headroom.wait_for(it.ask_to_grow(bytes)));
+                programs.upgrade().inspect(|it| {
+                    it.buffers_headroom.wait_for(it.ask_to_grow(&it.buffers_headroom, bytes))
+                });
             });
         }
         std::thread::Builder::new().name("memory-governor".into()).spawn(move || {
@@ -146,6 +148,7 @@ impl ControlLoop {
     /// Nobody may wait for a measurement that will not come.
     fn grant_everything(&self) {
         self.programs.headroom.lift();
+        self.programs.buffers_headroom.lift();
         self.programs.announce_grants();
     }
 
@@ -153,13 +156,16 @@ impl ControlLoop {
     fn step(&mut self, request: Option<ClaimRequest>) -> io::Result<Duration> {
         let now = self.host.now();
         self.is_woken.store(false, Ordering::SeqCst);
-        let counted = self.programs.headroom.ask(0);
+        let counted =
+            [&self.programs.headroom, &self.programs.buffers_headroom].map(|it| (it, it.ask(0)));
         let usage = self.gauge.measure(now, &self.blocks, &self.programs)?;
         if let Some(request) = request {
             self.claims.handle_request(now, request, usage, &self.programs);
         }
-        let used_bytes = usage.used_bytes + self.claims.recent_unwritten_bytes(now, &self.programs);
-        self.sizer.handle_usage(now, Usage { used_bytes, ..usage });
+        let claimed_bytes = self.claims.recent_unwritten_bytes(now, &self.programs);
+        let used_bytes = usage.used_bytes + claimed_bytes;
+        let waiting_bytes = usage.waiting_bytes + self.claims.waiting_bytes().min(claimed_bytes);
+        self.sizer.handle_usage(now, Usage { used_bytes, waiting_bytes, ..usage });
         let overdue_bytes = self.blocks.overdue_bytes();
         let slot_bytes = self.sizer.slot_bytes().saturating_sub(overdue_bytes);
         self.programs.set_room(slot_bytes.max(self.floor_bytes));
@@ -172,8 +178,12 @@ impl ControlLoop {
         let is_making_way = more_to_free || self.blocks.is_freeing();
         let claims_wait = self.claims.poll(now, !self.sizer.is_tight(), is_making_way);
         if self.gauge.is_enforced() {
-            let free_bytes = self.sizer.grantable_bytes(capacity_bytes, !is_making_way);
-            self.programs.headroom.set_free(counted, free_bytes);
+            let free = self.sizer.grantable_bytes(capacity_bytes, !is_making_way);
+            for ((headroom, ticket), bytes) in
+                counted.into_iter().zip([free.to_programs, free.to_buffers])
+            {
+                headroom.set_free(ticket, bytes);
+            }
             self.programs.announce_grants();
         }
         if self.sizer.is_tight() && (self.gauge.is_enforced() || left_bytes == 0) {
@@ -194,7 +204,7 @@ impl ControlLoop {
         self.cached.set(usage.cache_bytes);
         Ok(if more_to_free {
             Duration::ZERO
-        } else if claims_wait || !self.programs.headroom.is_granted(counted) {
+        } else if claims_wait || counted.iter().any(|&(it, ticket)| !it.is_granted(ticket)) {
             CLAIM_PAUSE
         } else {
             self.sizer.next_measurement().max(self.gauge.least_pause())
