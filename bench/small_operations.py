@@ -1,6 +1,6 @@
 """The median time of a read's begin and end, and of a 4 KiB commit, through Python and C.
 
-    python bench/small_operations.py [--nodes 8] [--memory 256MiB]
+    python bench/small_operations.py [--nodes 8] [--memory 256MiB] [--set KEY=VALUE]
 
 The program's node is no voter. `floor` is what bare processes take for the same messages and syncs.
 All figures are microseconds.
@@ -8,6 +8,7 @@ All figures are microseconds.
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -15,14 +16,16 @@ from pathlib import Path
 from statistics import median
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-from small_commit import COMMITS, PAGE, time_us
+from small_commit import PAGE, time_us
 
 import saltpan
 from standins import noise, running
 
+ROUNDS = 500
+
 
 def through_python(pool: saltpan.Pool) -> dict[str, int]:
-    array, pages = pool.create("python", (COMMITS, PAGE), "u1"), noise(0, 2 * PAGE)
+    array, pages = pool.create("python", (ROUNDS, PAGE), "u1"), noise(0, 2 * PAGE)
 
     def locked_write(row: int) -> None:
         with array.write(row) as view:
@@ -39,8 +42,8 @@ def through_python(pool: saltpan.Pool) -> dict[str, int]:
         assert array[0, 0] == pages[0]
 
     operations = locked_write, assign, begin_and_end, read
-    figures = {it.__name__: round(median(time_us(it))) for it in operations}
-    assert all((array[row] == pages[row : row + PAGE]).all() for row in range(COMMITS))
+    figures = {it.__name__: round(median(time_us(it, ROUNDS))) for it in operations}
+    assert all((array[row] == pages[row : row + PAGE]).all() for row in range(ROUNDS))
     return figures
 
 
@@ -54,10 +57,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--memory", default="256MiB")
-    args = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as scratch:
+    args, settings = parser.parse_known_args()
+    with tempfile.TemporaryDirectory(dir=os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")) as scratch:
         floor = json.loads(run_c("small_floor", scratch, [], scratch))
-        with running(args.nodes, memory=args.memory) as stand_ins:
+        with running(args.nodes, *settings, memory=args.memory) as stand_ins:
             stand_ins.wait_for_health()
             node = stand_ins.counters("voter").index(False)
             python = through_python(stand_ins.connect(node))

@@ -23,6 +23,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [series-lookups](series-lookups.md) | How do lookups stay fast while small commits make new versions? |
 | [failover](failover.md) | Why did a failover grow with the pool? |
 | [lossy-leaders](lossy-leaders.md) | Why did one run in a hundred stall for over 3 s? |
+| [small-operations](small-operations.md) | What must a read's begin and a small commit wait for? |
 | [map-slices](map-slices.md) | How do lookups survive thousands of commits a second? |
 | [waiting-for-memory](waiting-for-memory.md) | Where do a small commit's 30 µs go, and a small update's? |
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
@@ -57,6 +58,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [slow-nodes](slow-nodes.md) | How is a slow link or processor told from a busy one? What if a node cannot be dialled? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
+| [several-drives](several-drives.md) | How does a node use several drives, and when has one failed? |
 | [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
 | [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |

@@ -11,6 +11,9 @@ use crate::outcomes::TxnState;
 use crate::rules::names::not_owned;
 use crate::snapshot::Snapshot;
 
+/// To let one array go, which copies nothing.
+const LET_GO_STEPS: u64 = VISIT_STEPS / 3;
+
 impl Directory {
     pub(crate) fn delete_snapshot(
         &mut self,
@@ -93,7 +96,7 @@ impl Directory {
         let budget = StepBudget::of_steps(SNAPSHOT_STEPS);
         while let Some(mut discarded) = self.catalog.discarded.pop_front() {
             while self.free_one_of(&mut discarded) {
-                if !budget.try_spend(VISIT_STEPS) {
+                if !budget.try_spend(LET_GO_STEPS) {
                     return self.catalog.discarded.push_front(discarded);
                 }
             }
