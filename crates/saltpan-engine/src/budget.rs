@@ -25,6 +25,10 @@ impl ByteSemaphore {
         self.free.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed")
     }
 
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes.into()
+    }
+
     pub fn reserved_bytes(&self) -> u64 {
         u64::from(self.total_bytes) - self.free.available_permits() as u64
     }

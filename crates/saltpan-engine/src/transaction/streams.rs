@@ -18,6 +18,8 @@ const STRIP_RUN_BYTES: usize = 16 << 10;
 /// A thread's stream goes to another once every stream could have had this many writes since its last.
 /// The pager stores a thread's blocks in bursts of up to as many.
 const IDLE_ROUNDS: u64 = 128;
+/// A thread may borrow this many places, while that leaves a quarter of all for new threads.
+const BORROWED_PLACES: u64 = 3;
 
 /// The extents that take some writes, one after another.
 #[derive(Default)]
@@ -32,12 +34,25 @@ pub(super) struct Stream {
     last_write: u64,
     /// For a thread's stream, its place among the few that the node allows.
     permit: Option<Reservation>,
+    /// More places, for as long as one extent is filled.
+    borrowed: Option<Reservation>,
+    has_had_extent: bool,
 }
 
 impl Stream {
-    /// The most stored bytes in each of its extents, if that is less than usual.
-    pub fn most_stored_bytes(&self) -> u64 {
-        if self.permit.is_some() { THREAD_EXTENT_BYTES } else { u64::MAX }
+    /// The most stored bytes in its next extent, if that is less than usual. After its first, a thread
+    /// borrows places that are spare, since larger shards cost less for each byte.
+    pub fn size_next_extent(&mut self, permits: &ByteSemaphore) -> u64 {
+        if self.permit.is_none() {
+            return u64::MAX;
+        }
+        self.borrowed = None;
+        let has_spare =
+            (permits.reserved_bytes() + BORROWED_PLACES) * 4 <= permits.total_bytes() * 3;
+        if std::mem::replace(&mut self.has_had_extent, true) && has_spare {
+            self.borrowed = permits.try_reserve(BORROWED_PLACES);
+        }
+        THREAD_EXTENT_BYTES * (1 + self.borrowed.as_ref().map_or(0, |_| BORROWED_PLACES))
     }
 
     /// Sends its open extent off.
@@ -105,5 +120,27 @@ impl Streams {
     pub fn seal(&mut self) {
         self.threads.drain(..).for_each(|mut stream| stream.seal());
         [&mut self.main, &mut self.strips, &mut self.moved].into_iter().for_each(Stream::seal);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_get_larger_extents_only_out_of_places_that_are_spare() {
+        let permits = ByteSemaphore::new(16);
+        let thread = || Some(Stream { permit: Some(permits.try_reserve(1)?), ..Stream::default() });
+        let places = |threads: &mut [Stream]| {
+            Vec::from_iter(
+                threads.iter_mut().map(|it| it.size_next_extent(&permits) / THREAD_EXTENT_BYTES),
+            )
+        };
+        let mut threads = Vec::from_iter(std::iter::from_fn(thread).take(4));
+        assert_eq!(places(&mut threads), [1; 4]);
+        assert_eq!(places(&mut threads), [4, 4, 1, 1]);
+        threads.extend(std::iter::from_fn(thread));
+        assert_eq!(places(&mut threads), [1; 10]);
+        assert_eq!(permits.reserved_bytes(), 10);
     }
 }

@@ -286,7 +286,7 @@ impl WriteSet {
             edges.send(outgoing).await;
         }
         let compressor = if for_strips { self.compressor.off() } else { self.compressor.clone() };
-        let most = (self.likely_rest(next), stream.most_stored_bytes());
+        let most = (self.likely_rest(next), stream.size_next_extent(&outgoing.node.thread_streams));
         let open = async {
             // Only a range's first extent is held, so that one which is written over and over sends the rest.
             let member =
