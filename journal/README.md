@@ -57,6 +57,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [slow-nodes](slow-nodes.md) | How is a slow link or processor told from a busy one? What if a node cannot be dialled? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
+| [campaign-bytes](campaign-bytes.md) | What does a rank of the campaign wait for, and how can it move fewer bytes? |
+| [rewrites-in-place](rewrites-in-place.md) | Why did twelve writers cost more for each byte than four? |
 | [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
 | [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
