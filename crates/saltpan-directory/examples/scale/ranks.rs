@@ -2,7 +2,7 @@
 //!
 //! The arguments after `--ranks` are the steps, as for bench/ranks.py, and how many ranks share a log
 //! entry. A node's ranks are dealt to its entries in turn, so with fewer than 128 no two tiles of an
-//! entry lie side by side.
+//! entry lie side by side. With `--unpacked` after those, each tile has a series of its own.
 
 use std::time::Duration;
 
@@ -75,16 +75,25 @@ impl Bench {
         }
     }
 
-    fn new_pack(&mut self, placed_by: TxnId) -> Series {
+    fn new_series(&mut self, placed_by: TxnId, pieces: u64) -> Series {
         let nodes = (0..LAYOUT.width() as u32).map(|at| NodeId((placed_by.node.0 + at) % NODES));
         Series::of(&[Extent {
             id: SeriesId([(); 3].map(|()| self.random() as u32)).extent(0),
-            len: RANKS_PER_NODE * PIECE_BYTES,
+            len: pieces * PIECE_BYTES,
             compressed_len: None,
             layout: LAYOUT,
             holders: nodes.map(|node| Some(Holder { node, placed_by })).collect(),
             generation: 0,
         }])
+    }
+
+    fn unpack(&mut self, commit: &mut JointCommit) {
+        commit.series.clear();
+        for (place, tile) in commit.writes.iter_mut().flat_map(|write| &mut write.tiles) {
+            let series = self.new_series(commit.txns[usize::from(*place)], 1);
+            tile.source = Source::Series { id: series.id, offset: 0 };
+            commit.series.push(series);
+        }
     }
 
     /// The two entries of some ranks of one node.
@@ -111,7 +120,7 @@ impl Bench {
             });
             JointWrite { array, tiles: (0..).zip(tiles).collect() }
         });
-        let commit = JointCommit {
+        let mut commit = JointCommit {
             txns,
             user: operator(),
             batch,
@@ -120,6 +129,9 @@ impl Bench {
             incarnations: packs[0].sets()[0].nodes().map(|it| (it, self.incarnation(it))).collect(),
             lengths: vec![],
         };
+        if std::env::args().any(|arg| arg == "--unpacked") {
+            self.unpack(&mut commit);
+        }
         let lock = JointLock { user: operator(), batch, ranges, requesters };
         (Command::JointLock(lock), Command::JointCommit(commit))
     }
@@ -134,7 +146,8 @@ impl Bench {
         for node in (0..NODES).map(NodeId) {
             let packs = Vec::from_iter(variables().map(|_| {
                 let txn = self.txn_on(node);
-                self.new_pack(TxnId { sequence: TxnId::FIRST_PACK + txn.sequence, ..txn })
+                let job = TxnId { sequence: TxnId::FIRST_PACK + txn.sequence, ..txn };
+                self.new_series(job, RANKS_PER_NODE)
             }));
             let (first, entries) =
                 (u64::from(node.0) * RANKS_PER_NODE, RANKS_PER_NODE / ranks_per_entry);

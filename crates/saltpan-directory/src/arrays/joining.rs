@@ -6,12 +6,11 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use saltpan_proto::Version;
-use serde::{Deserialize, Serialize};
 
 use super::live::LiveMap;
 use super::mosaic::{MAX_MEMBERS, Member, adjoining};
 use super::tiles::{self, TileSegment};
-use crate::index::spans::hull;
+use super::unjoined::Unjoined;
 
 /// A map with fewer tiles takes too little memory for this to matter.
 const MANY_TILES: usize = 1024;
@@ -20,24 +19,6 @@ const LEAST_NEW_ENTRIES: usize = 64;
 /// One log entry looks at about so many entries, and so many of their members.
 const ENTRIES_AT_ONCE: usize = 2048;
 const MEMBERS_AT_ONCE: usize = 64 * MAX_MEMBERS;
-
-/// The tiles of a map that have yet to be looked at.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Unjoined {
-    /// Where those start that the pass under way has left.
-    pass: Range<u64>,
-    /// Where those of the next pass start, and how many are new.
-    starts: Range<u64>,
-    count: usize,
-}
-
-impl Unjoined {
-    pub fn note(&mut self, start: u64) {
-        let own = start..start + 1;
-        self.starts = if self.count == 0 { own } else { hull(&self.starts, &own) };
-        self.count += 1;
-    }
-}
 
 impl LiveMap {
     pub fn is_joining(&self) -> bool {

@@ -7,9 +7,9 @@ use std::ops::Range;
 use saltpan_proto::{Grid, Piece, Source, Tile, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::joining::Unjoined;
 use super::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES, within};
 use super::tiles::{self, LiveTiles, TileSegment};
+use super::unjoined::Unjoined;
 use crate::budget::{RETIRE_STEPS, StepBudget, TILE_STEPS};
 use crate::footprint::ENTRIES_PER_TILE;
 use crate::index::leaves::{Keyed, Leaves};

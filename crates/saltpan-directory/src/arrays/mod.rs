@@ -16,6 +16,7 @@ mod mosaic;
 mod retired;
 mod segment;
 mod tiles;
+mod unjoined;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,7 +36,7 @@ pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
 pub(crate) use self::map::{PAGE_PIECES, VersionedMap};
 pub(crate) use self::map_at::MapAt;
 pub(crate) use self::metadata::Metadata;
-pub(crate) use self::mosaic::{Member, Mosaic, Mosaics, adjoining};
+pub(crate) use self::mosaic::{Adjoining, MAX_MEMBERS, Member, Mosaic, Mosaics, adjoining};
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
 pub(crate) use self::tiles::TileSegment;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};

@@ -16,6 +16,8 @@ use saltpan_proto::{ArrayId, Grid, SeriesId, Source, Tile, Version, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::footprint::entries_of_table;
+use crate::index::spans::length;
+use crate::series::Reference;
 
 /// A look into a mosaic decodes all of it.
 pub(crate) const MAX_MEMBERS: usize = 512;
@@ -45,10 +47,23 @@ pub(crate) struct Mosaic {
     pub last_start: u64,
     pub series: Box<[SeriesId]>,
     columns: Box<[u8]>,
+    /// The offsets of its bytes, if they are all of a stretch of one series.
+    pub stretch: Option<Range<u64>>,
 }
 
 impl Mosaic {
-    pub fn new(members: &[Member]) -> Self {
+    pub fn new(grid: &Grid, members: &[Member]) -> Self {
+        let (table, all) =
+            (Self::table_of(members), members.iter().map(|it| Reference::tile(grid, &it.tile)));
+        let mut all = all.map(|it| Some(it.offsets).filter(|offsets| length(offsets) == it.len));
+        let first = all.next().flatten().filter(|_| table.series.len() == 1);
+        let extend = |last: Range<u64>, next: Option<Range<u64>>| {
+            next.filter(|next| next.start == last.end).map(|next| last.start..next.end)
+        };
+        Self { stretch: first.and_then(|first| all.try_fold(first, extend)), ..table }
+    }
+
+    fn table_of(members: &[Member]) -> Self {
         // Each series has its number, and the offset of the last member in it.
         let (mut series, mut seen) = (Vec::new(), BTreeMap::new());
         let row = |Member { tile, written }: &Member| {
@@ -64,7 +79,7 @@ impl Mosaic {
         };
         let columns = encode(&Vec::from_iter(members.iter().map(row)));
         let last_start = members.iter().map(|it| it.tile.span.start).max().unwrap_or(0);
-        Self { count: members.len(), last_start, series: series.into(), columns }
+        Self { count: members.len(), last_start, series: series.into(), columns, stretch: None }
     }
 
     pub fn members(&self) -> impl Iterator<Item = Member> {
@@ -93,7 +108,8 @@ impl Mosaic {
         if self.members().all(|it| it.written.is_none()) {
             return self;
         }
-        Self::new(&Vec::from_iter(self.members().map(|it| Member { written: None, ..it }))).into()
+        let members = Vec::from_iter(self.members().map(|it| Member { written: None, ..it }));
+        Self { stretch: self.stretch.clone(), ..Self::table_of(&members) }.into()
     }
 
     /// Its memory, in entries of a map.
@@ -203,7 +219,7 @@ mod tests {
                 let written = Some(Version(written)).filter(|it| it.0 > 0);
                 vec![Member { tile: Tile::of_shape([a, b, c, d, e], source), written }; count]
             }));
-            prop_assert!(Mosaic::new(&members).members().eq(members));
+            prop_assert!(Mosaic::table_of(&members).members().eq(members));
         }
     }
 
@@ -219,6 +235,7 @@ mod tests {
         }));
         let joined = adjoining(&grid, members.iter().map(|it| (&it.tile, 1)), |_| true);
         assert_eq!((joined.len(), grid.len(&joined[0].shape)), (1, 512 * 4096));
-        assert!(Mosaic::new(&members).columns.len() < 80);
+        let mosaic = Mosaic::new(&grid, &members);
+        assert!(mosaic.columns.len() < 80 && mosaic.stretch == Some(0..512 * 4096));
     }
 }

@@ -75,7 +75,9 @@ impl TileSegment {
         );
         match members {
             [only] => Self::new(grid, only.tile.clone(), born, only.written.unwrap_or(written)),
-            _ => Self::new(grid, shape, born, written).with(Some(Mosaic::new(members).into())),
+            _ => {
+                Self::new(grid, shape, born, written).with(Some(Mosaic::new(grid, members).into()))
+            }
         }
     }
 
@@ -131,6 +133,9 @@ impl TileSegment {
     /// Goes through the bytes of series that it refers to, each with a span of the array that holds
     /// them. Members that follow each other in a series come as one.
     pub fn visit_references(&self, grid: &Grid, mut visit: impl FnMut(&Reference, &Range<u64>)) {
+        if let Some(Mosaic { series, stretch: Some(offsets), .. }) = self.mosaic.as_deref() {
+            return visit(&Reference::run(series[0], offsets.start, self.len), &self.tile.span);
+        }
         let mut run: Option<(Reference, Range<u64>)> = None;
         for Member { tile, .. } in self.members() {
             let next = Reference::tile(grid, &tile);

@@ -16,10 +16,10 @@ use saltpan_proto::directory::{
     MAX_JOINT_TXNS, Requester, Stage,
 };
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{ArraySpec, Declared, Intent, Piece, Result, TxnId};
+use saltpan_proto::{ArraySpec, Declared, Intent, Piece, Result, Tile, TxnId};
 
 use crate::Directory;
-use crate::arrays::{Array, Member, Mosaic, Mosaics, adjoining};
+use crate::arrays::{Adjoining, Array, MAX_MEMBERS, Member, Mosaic, Mosaics, adjoining};
 use crate::budget::{MEMBER_STEPS, RANGE_STEPS, StepBudget, steps_to_list};
 use crate::commands::commit::{Writers, check_disjoint, lies_within};
 use crate::locks::{Bundle, Claim, Request};
@@ -177,12 +177,20 @@ impl Directory {
         let mut new = self.protection().check_new_series(&txns, &series)?;
         let mut commit =
             Commit { txn: txns[0], user, writes: Vec::new(), series, incarnations, lengths };
-        let mut mosaics = Mosaics::new();
+        let (mut mosaics, mut last) = (Mosaics::new(), None::<Shapes>);
         for write in &writes {
             let array = self.writable(write.array, &commit.user)?;
-            budget.spend(array.steps_to_open(&commit.user))?;
-            check_members(array, write, &requests, &mut new, budget)?;
-            commit.writes.push(as_one_write(array, write, &mut mosaics, budget)?);
+            budget.spend(
+                array.steps_to_open(&commit.user) + MEMBER_STEPS * write.tiles.len() as u64,
+            )?;
+            let shapes =
+                match last.filter(|it| it.holds_for(array, write) && it.has_locks_on(array)) {
+                    Some(same) => same,
+                    None => Shapes::new(array, write, &requests, budget)?,
+                };
+            shapes.check(array, write, &mut new)?;
+            commit.writes.push(as_one_write(array, (write, &shapes), &mut mosaics, budget)?);
+            last = Some(shapes);
         }
         let writers = Writers { txns: &txns, mosaics };
         let Some(batch) = batch else { return self.publish_record(commit, new, &writers, budget) };
@@ -194,62 +202,94 @@ impl Directory {
     }
 }
 
-/// Checks each tile against its array, the `new` series, and its own transaction's lock.
-fn check_members(
-    array: &Array,
-    write: &JointWrite,
-    requests: &[&Request],
-    new: &mut NewSeries,
-    budget: &StepBudget,
-) -> Result<()> {
-    let (grid, bytes) = (array.map.live.grid(), array.spec.bytes());
-    budget.spend(4 * MEMBER_STEPS * write.tiles.len() as u64)?;
-    for (place, tile) in &write.tiles {
-        if !grid.is_valid(tile, bytes) {
-            return Err(malformed("a tile is out of shape or out of bounds"));
+/// What follows from the shapes of an array's tiles alone. A step's variables mostly have the same.
+struct Shapes<'a> {
+    array: &'a Array,
+    write: &'a JointWrite,
+    /// For each tile, the claim that it lies within, and the length of its source.
+    checked: Vec<(Option<&'a Claim>, u64)>,
+    /// The places of the tiles that are runs, and of the others.
+    runs: Vec<usize>,
+    others: Vec<usize>,
+    /// Those others, joined.
+    joined: Vec<Adjoining>,
+}
+
+fn is_stored(tile: &Tile) -> bool {
+    tile.source.series().is_some_and(|id| !id.is_virtual())
+}
+
+impl<'a> Shapes<'a> {
+    fn new(
+        array: &'a Array,
+        write: &'a JointWrite,
+        requests: &[&'a Request],
+        budget: &StepBudget,
+    ) -> Result<Self> {
+        let (grid, bytes) = (array.map.live.grid(), array.spec.bytes());
+        let (mut checked, mut runs, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, (place, tile)) in write.tiles.iter().enumerate() {
+            let claims = requests.get(usize::from(*place)).map_or(&[][..], |it| &it.claims);
+            budget.spend(4 * MEMBER_STEPS + claims.len() as u64)?;
+            if !grid.is_valid(tile, bytes) {
+                return Err(malformed("a tile is out of shape or out of bounds"));
+            }
+            let claim = claims.iter().find(|it| it.is_on(array.id));
+            let claim = claim.filter(|it| lies_within(grid, tile, &it.selection));
+            checked.push((claim, grid.source_len(tile)));
+            if grid.as_run(tile).is_some() { &mut runs } else { &mut others }.push(at);
         }
-        new.check_source(tile.source, grid.source_len(tile), array)?;
-        let claims = requests.get(usize::from(*place)).map_or(&[][..], |it| &it.claims);
-        budget.spend(claims.len() as u64)?;
-        let claim = claims.iter().find(|it| it.is_on(array.id));
-        if !claim.is_some_and(|it| lies_within(grid, tile, &it.selection))
-            && !Bug::NoFencing.is_planted()
-        {
+        // A hole counts as a full mosaic, which nothing joins.
+        let tiles = others.iter().map(|&at| &write.tiles[at].1);
+        let tiles = tiles.map(|it| (it, if is_stored(it) { 1 } else { MAX_MEMBERS }));
+        Ok(Self { array, write, checked, joined: adjoining(grid, tiles, |_| true), runs, others })
+    }
+
+    fn holds_for(&self, array: &Array, write: &JointWrite) -> bool {
+        let shape = |(place, tile): &(u8, Tile)| (*place, tile.shape(), is_stored(tile));
+        (&array.spec.shape, array.spec.item_bytes)
+            == (&self.array.spec.shape, self.array.spec.item_bytes)
+            && write.tiles.iter().map(shape).eq(self.write.tiles.iter().map(shape))
+    }
+
+    /// Checks each tile against the `new` series, and its own transaction's lock.
+    fn check(&self, array: &Array, write: &JointWrite, new: &mut NewSeries) -> Result<()> {
+        if !self.has_locks_on(array) && !Bug::NoFencing.is_planted() {
             return Err(malformed("a tile lies outside its transaction's lock"));
         }
+        let mut tiles = write.tiles.iter().zip(&self.checked);
+        tiles.try_for_each(|((_, tile), &(_, len))| new.check_source(tile.source, len, array))
     }
-    Ok(())
+
+    fn has_locks_on(&self, array: &Array) -> bool {
+        self.checked.iter().all(|(claim, _)| claim.is_some_and(|it| it.is_on(array.id)))
+    }
 }
 
 /// The write that one transaction would make of all these tiles, with the shape of each mosaic as a tile.
 fn as_one_write(
     array: &Array,
-    joint: &JointWrite,
+    (joint, shapes): (&JointWrite, &Shapes),
     mosaics: &mut Mosaics,
     budget: &StepBudget,
 ) -> Result<ArrayWrite> {
     let grid = array.map.live.grid();
-    let (mut pieces, mut tiles, mut stored) = (Vec::new(), Vec::new(), Vec::new());
-    for (_, tile) in &joint.tiles {
-        match grid.as_run(tile) {
-            Some(run) => pieces.push(run),
-            None if tile.source.series().is_none_or(|id| id.is_virtual()) => {
-                tiles.push(tile.clone())
-            }
-            None => stored.push(Member { tile: tile.clone(), written: None }),
-        }
-    }
+    let piece = |&at: &usize| Piece {
+        bytes: joint.tiles[at].1.span.clone(),
+        source: joint.tiles[at].1.source,
+    };
+    let (pieces, mut tiles) = (Vec::from_iter(shapes.runs.iter().map(piece)), Vec::new());
     if !pieces.is_sorted_by(|a, b| a.bytes.end <= b.bytes.start) {
         return Err(malformed("its pieces are out of order"));
     }
-    for joined in adjoining(grid, stored.iter().map(|it| (&it.tile, 1)), |_| true) {
-        let (members, mut shape) = (&stored[joined.places], joined.shape);
+    for Adjoining { places, shape, .. } in &shapes.joined {
+        let member = |&at: &usize| Member { tile: joint.tiles[at].1.clone(), written: None };
+        let members = Vec::from_iter(shapes.others[places.clone()].iter().map(member));
         if members.len() > 1 {
-            // The checks that follow ask only whether it is a hole.
-            shape.source = members[0].tile.source;
-            mosaics.insert((array.id, shape.span.start), Arc::new(Mosaic::new(members)));
+            mosaics.insert((array.id, shape.span.start), Arc::new(Mosaic::new(grid, &members)));
         }
-        tiles.push(shape);
+        // Of a mosaic's source, the checks that follow ask only whether it is a hole.
+        tiles.push(Tile::of_shape(shape.shape(), members[0].tile.source));
     }
     let pieces = Piece::joined(pieces);
     array.map.charge_for(&pieces, true, budget)?;

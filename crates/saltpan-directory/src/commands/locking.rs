@@ -170,8 +170,8 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<Option<Ticket>> {
         self.check_room_for(request)?;
-        self.check_deadlock(request, budget)?;
-        self.locks.find_blocker(request, budget)
+        let blocker = self.locks.find_blocker(request, budget)?;
+        blocker.map_or(Ok(()), |_| self.check_deadlock(request, budget)).map(|()| blocker)
     }
 
     fn check_room_for(&self, request: &Request) -> Result<()> {

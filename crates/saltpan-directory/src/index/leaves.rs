@@ -43,9 +43,10 @@ impl<T: Keyed> Leaves<T> {
 
     /// The items from `key` on, in order.
     pub fn from(&self, key: T::Key) -> impl Iterator<Item = &T> {
-        let first =
-            self.leaf(key).map_or(&[][..], |leaf| &leaf[count_before(leaf, |it| it < key)..]);
-        let later = std::iter::once(key)
+        let last = self.leaves.last_key_value().filter(|&(&filed, _)| filed <= key);
+        let leaf = last.map(|(_, leaf)| leaf.as_slice()).or_else(|| self.leaf(key));
+        let first = leaf.map_or(&[][..], |leaf| &leaf[count_before(leaf, |it| it < key)..]);
+        let later = (last.is_none().then_some(key).into_iter())
             .flat_map(|key| self.leaves.range((Excluded(key), Unbounded)))
             .flat_map(|(_, leaf)| leaf.iter());
         first.iter().chain(later)
@@ -76,7 +77,12 @@ impl<T: Keyed> Leaves<T> {
             let first = self.leaves.pop_first().map(|(_, leaf)| leaf);
             self.leaves.insert(key, first.unwrap_or_default());
         }
-        let Some((_, leaf)) = self.leaves.range_mut(..=key).next_back() else { return };
+        // A commit's pieces ascend, and the last leaf is found without comparing keys.
+        let found = match self.leaves.last_key_value().is_some_and(|(&last, _)| last <= key) {
+            true => self.leaves.iter_mut().next_back(),
+            false => self.leaves.range_mut(..=key).next_back(),
+        };
+        let Some((_, leaf)) = found else { return };
         let leaf = Arc::make_mut(leaf);
         let at = match search(leaf, key) {
             Ok(at) => return leaf[at] = item,

@@ -305,6 +305,29 @@ fn a_joint_commit_that_cannot_serve_every_rank_changes_nothing_and_refuses_nobod
 }
 
 #[test]
+fn variables_with_the_same_tiles_each_get_their_own_sources_and_need_their_own_locks() {
+    let mut pool = Pool::new(3);
+    let arrays = ["a", "b", "c"].map(|name| pool.create(spec(name, &[4, 8, 8])));
+    let mut ranks = Ranks::new(&mut pool, &arrays[..2], None, (0..4).map(|x| cell(0, x, 2)));
+    ranks.lock(&mut pool);
+    ranks.arrays = arrays.into();
+    let unlocked = ranks.record(&mut pool, 4);
+    assert_eq!(pool.must(Command::JointCommit(unlocked)), Applied::SendAlone);
+
+    let ranks = Ranks::new(&mut pool, &arrays, None, (0..4).map(|x| cell(1, x, 2)));
+    ranks.lock(&mut pool);
+    let mut record = ranks.record(&mut pool, 3);
+    record.writes[2].tiles[1].1.source = Source::Hole;
+    pool.must(Command::JointCommit(record.clone()));
+    record.writes[2].tiles.remove(1);
+    for write in &record.writes {
+        let mut places = vec![None; 256];
+        note_written(&mut places, &Grid::of(&spec("a", &[4, 8, 8])), write);
+        assert_eq!(read(&pool, write.array, pool.version(), 0..256), Ok(places));
+    }
+}
+
+#[test]
 fn a_repeat_of_a_joint_commit_undoes_no_later_one_and_each_rank_has_its_outcome() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[4, 8, 8]));
