@@ -82,6 +82,15 @@ def summarize(phases: list[Figures]) -> Figures:
     } | {name: phases[-1][name] for name in FAULTS}
 
 
+def build_model(stand_ins: StandIns, scratch: str) -> str:
+    """Gives the program once the pool is ready for it."""
+    program, flags = f"{scratch}/ranks", stand_ins.command("flags").stdout.split()
+    source = Path(__file__).with_suffix(".c")
+    subprocess.run(["cc", "-O3", "-pthread", source, *flags, "-o", program], check=True)
+    stand_ins.wait_for_health()
+    return program
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--grid", default="64x64", help="ranks along y and along x")
@@ -99,10 +108,7 @@ def main() -> int:
         tempfile.TemporaryDirectory() as scratch,
         running(args.nodes + args.idle_nodes, *settings, memory=args.memory) as stand_ins,
     ):
-        program, flags = f"{scratch}/ranks", stand_ins.command("flags").stdout.split()
-        source = Path(__file__).with_suffix(".c")
-        subprocess.run(["cc", "-O3", "-pthread", source, *flags, "-o", program], check=True)
-        stand_ins.wait_for_health()
+        program = build_model(stand_ins, scratch)
         last_node = args.nodes + args.idle_nodes - 1
         bystander = stand_ins.start(last_node, BYSTANDER, uid=None if os.getuid() else NOBODY)
         bystander.hear()

@@ -124,6 +124,15 @@ impl Directory {
             && !self.merge_waiters.get(&array.id).is_some_and(is_waiting)
     }
 
+    /// The last writer merges only until its own write crosses nothing. Readers fetch both layers
+    /// meanwhile, so the rest should follow at once.
+    pub(crate) fn is_left_half_merged(&self, array: &Array) -> bool {
+        let search = StepBudget::of_steps(4096);
+        !self.has_other_writers(&[], array, &search)
+            && !search.is_spent()
+            && self.shares().has_room_to_merge(array.access.owner)
+    }
+
     fn has_other_writers(&self, txns: &[TxnId], array: &Array, budget: &StepBudget) -> bool {
         let others = self.locks.all().take_while(|_| budget.try_spend(1));
         let mut others =

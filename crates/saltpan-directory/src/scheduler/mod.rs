@@ -52,6 +52,8 @@ const SCAN_STAGING_EVERY: Duration = Duration::from_secs(2);
 const FREE_EVERY: Duration = Duration::from_millis(100);
 /// The last writer of a sweep merges its overlay. If that one has died, it is merged after this long.
 const MERGE_AFTER: Duration = Duration::from_secs(5);
+/// If nobody holds locks on the array, one entry of its merge is logged this often.
+const HURRY_MERGE_EVERY: Duration = Duration::from_millis(100);
 const TICK_EVERY: Duration = Duration::from_secs(60);
 
 /// Made anew for each leadership. Every `now` is from one clock with any origin.
@@ -67,6 +69,7 @@ pub struct Scheduler {
     last_freeing: Duration,
     /// For each array that has an overlay, its last write and when to merge if that stays so.
     merges: BTreeMap<ArrayId, (Version, Duration)>,
+    last_hurried_merge: Duration,
     /// There is overwritten data that the nodes' next reports may let go.
     awaits_reports: bool,
     /// As of the last poll.
@@ -95,6 +98,7 @@ impl Scheduler {
             staging_cursor: String::new(),
             last_freeing: Duration::ZERO,
             merges: BTreeMap::new(),
+            last_hurried_merge: Duration::ZERO,
             awaits_reports: false,
             most_extent_bytes: None,
             leases,
@@ -265,11 +269,17 @@ impl Scheduler {
 
     fn due_merges(&mut self, clock: Duration, directory: &Directory) -> Vec<Maintenance> {
         self.merges.retain(|&array, _| directory.arrays.has_overlay(array));
+        let mut may_hurry = clock >= self.last_hurried_merge + HURRY_MERGE_EVERY;
+        if may_hurry {
+            self.last_hurried_merge = clock;
+        }
         let due = directory.arrays.overlaid().filter(|array| {
             let fresh = (array.last_write, clock + MERGE_AFTER);
             let merge = self.merges.entry(array.id).or_insert(fresh);
-            let is_due = merge.0 == array.last_write && merge.1 <= clock;
+            let is_due = merge.0 == array.last_write
+                && (merge.1 <= clock || (may_hurry && directory.is_left_half_merged(array)));
             if is_due {
+                may_hurry = false;
                 let has_room = directory.shares().has_room_to_merge(array.access.owner);
                 merge.1 = clock + if has_room { MERGE_AFTER / 10 } else { MERGE_AFTER };
             } else if merge.0 != array.last_write {

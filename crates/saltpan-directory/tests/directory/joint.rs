@@ -412,6 +412,27 @@ fn mosaics_whose_members_interleave_come_whole_in_few_answers() {
 }
 
 #[test]
+fn an_overlay_is_merged_at_once_when_nobody_holds_locks_on_its_array() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[4, 2, 64]));
+    Ranks::new(&mut pool, &[array], None, (0..32).map(|x| cell(0, x, 2))).write(&mut pool, 32);
+    let level = |at| Index(vec![Axis::At(at)]);
+    let last = pool.lock(1, &[Declared { array, intent: Intent::Write(level(3)) }]);
+    Ranks::new(&mut pool, &[array], None, (0..3).map(level)).write(&mut pool, 3);
+    let has_overlay = |pool: &Pool| {
+        let query = Query::Map { array, version: pool.version(), bytes: 0..512, tiles_from: None };
+        matches!(pool.directory.query(&query), Ok(Answer::Map(page)) if !page.overlay.is_empty())
+    };
+    let mut leader = Leader::new(pool);
+    leader.working = false;
+    leader.run_ms(1000);
+    assert!(has_overlay(&leader.pool));
+    leader.pool.close(last);
+    leader.run_ms(300);
+    assert!(!has_overlay(&leader.pool));
+}
+
+#[test]
 fn only_the_lost_members_of_a_mosaic_are_loud() {
     let mut pool = Pool::new(6);
     let array = pool.create(spec("a", &[4, 2, 8]));

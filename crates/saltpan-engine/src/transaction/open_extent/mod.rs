@@ -15,13 +15,13 @@ use std::sync::atomic::AtomicBool;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use saltpan_proto::{Error, Extent, ExtentId, NodeId, Result, Series};
+use saltpan_proto::{BLOCK_BYTES, Error, Extent, ExtentId, NodeId, Result, Series};
 
 use self::filling::seal_when_idle;
 use self::stranding::reserve;
 use super::write_state::WriteState;
 use crate::budget::Reservation;
-use crate::config::RANK_EXTENT_BYTES;
+use crate::config::{RANK_EXTENT_BYTES, THREAD_EXTENT_BYTES};
 use crate::node::Node;
 use crate::outbox::Hold;
 use crate::shards::{
@@ -192,15 +192,20 @@ impl OpenExtent {
     }
 }
 
-/// With a rank on every core, the outbox has a few MiB for each. A large node has more room for them.
+/// With a rank on every core, the outbox has a few MiB for each. A large node has more room for them,
+/// of which each gets an even share of what their end calls could send.
 async fn reserve_for_rank(
     txn: &WriteState,
     protection: Protection,
     capacity: u64,
 ) -> Option<(u64, Reservation)> {
-    let Node { outbox, roster, stranded, throughput, .. } = &*txn.node;
-    let bytes = protection.bytes_in_flight(capacity);
-    let room = outbox.reserve_for_rank(bytes, throughput.most_unsent_bytes.get()).await?;
+    let Node { outbox, roster, stranded, throughput, lease, .. } = &*txn.node;
+    let most_bytes = throughput.most_unsent_bytes.get();
+    let even_share = most_bytes / lease.writers.lock().len().max(1) as u64;
+    let even_share = Some(even_share).filter(|&it| it >= THREAD_EXTENT_BYTES)?;
+    let capacity = capacity.min(even_share / BLOCK_BYTES * BLOCK_BYTES);
+    let [bytes, most_bytes] = [capacity, most_bytes].map(|it| protection.bytes_in_flight(it));
+    let room = outbox.reserve_for_rank(bytes, most_bytes).await?;
     let has_flash = !roster.is_short_of_flash() && stranded.excess_bytes(txn.payer) == 0;
     has_flash.then_some((capacity, room))
 }
