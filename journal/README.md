@@ -14,6 +14,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
 | [groups](groups.md) | How does the directory keep groups, and change a whole tree in one entry? |
 | [series](series.md) | How does the map of 60 TB become a thousand entries? |
+| [joint-entries](joint-entries.md) | How does a step cost the directory by nodes, and a finished field take ten bytes a tile? |
 | [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |

@@ -3,7 +3,6 @@
 **The problem.** After [many-ranks](many-ranks.md), each rank still had two log entries, and a lock and a map entry for each variable. 65,536 ranks of ten variables took the leader
 20 s a step. A field of 32,768 tiles took 15 MiB for its entries alone. Four fifths of a step's bytes missed the packs, so extents averaged 20 KiB.
 
-@FIGURES@
 ## Options for the map
 
 | Option | Why not |
@@ -49,4 +48,3 @@ That happens with no fault too. If one rank commits and the rest end seconds lat
 
 Ranges of up to a third of an extent are packed, with their edges. They are held uncompressed, and the pack compresses them. Longer ranges need an extent each, so 128 ranks need 4 GiB for
 extents of 32 MiB. A node now has an eighth of its memory for that, less 1 GiB, and uses only what it could send in 3 s.
-

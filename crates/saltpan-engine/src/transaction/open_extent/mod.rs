@@ -90,7 +90,7 @@ impl OpenExtent {
         let planned = planned_extent_bytes(node, protection);
         let capacity = planned.min(most_bytes).min(most_stored_bytes);
         let bytes = protection.bytes_in_flight(capacity);
-        let counted = (capacity >= RANK_EXTENT_BYTES / 2).then(|| node.outbox.count_filling(bytes));
+        let counted = (capacity > THREAD_EXTENT_BYTES).then(|| node.outbox.count_filling(bytes));
         let among_ranks = match counted {
             Some(None) => reserve_for_rank(txn, protection, capacity.min(RANK_EXTENT_BYTES)).await,
             _ => None,
