@@ -42,4 +42,10 @@ I had counted instructions and expected three times. The encoder waits for the c
 
 The store whose turn has come is queued for the thread that woke it, which first copies its own block into the cache. Letting another thread do that copy gave twelve threads on 32 cores
 2.37 and 2.13 GB/s of noise against 2.18 and 2.14, and 2.64 and 2.70 of floats against 2.48 and 2.23. It cost 4% more processor time, and was dropped.
-So the turn is not what holds one process near 2.5 GB/s, and copying outside it was not built.
+Copying outside the turn was not built. What holds one process near 2.6 GB/s, where twelve reach 3.5, is not known.
+
+## What is left
+
+On the idle machine a GB of noise costs 3.3, where the aim is 2.0: 0.46 in the program, 1.42 in its node, and 1.37 in the holders. Bare threads that only seal, send, open, checksum and write its shards to tmpfs
+take 1.8 (`crates/saltpan-net/examples/bare_passes.rs`). The program's own loop, two copies and parity add 0.3. So the aim lies just under what these passes cost here, and we are at 1.55 times that.
+Twelve cores could then write 5.7 GB/s, where the aim is 6.8. No such limit was measured for floats.
