@@ -14,6 +14,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
 | [groups](groups.md) | How does the directory keep groups, and change a whole tree in one entry? |
 | [series](series.md) | How does the map of 60 TB become a thousand entries? |
+| [joint-entries](joint-entries.md) | How does a step cost the directory by nodes, and a finished field take ten bytes a tile? |
 | [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |
@@ -58,6 +59,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [slow-nodes](slow-nodes.md) | How is a slow link or processor told from a busy one? What if a node cannot be dialled? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
+| [campaign-bytes](campaign-bytes.md) | What does a rank of the campaign wait for, and how can it move fewer bytes? |
+| [rewrites-in-place](rewrites-in-place.md) | Why did twelve writers cost more for each byte than four? |
 | [several-drives](several-drives.md) | How does a node use several drives, and when has one failed? |
 | [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
 | [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
