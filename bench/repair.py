@@ -77,7 +77,7 @@ def measure(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
         cluster.run(0, *words).check_returncode()
 
     def growth(name: str) -> np.ndarray:
-        pairs = zip(before["nodes"][:counted], after["nodes"])
+        pairs = zip(before["nodes"][:counted], after["nodes"][:counted], strict=True)
         return np.array([late.get(name, 0) - early.get(name, 0) for early, late in pairs])
 
     def cpu_s() -> float:

@@ -47,9 +47,7 @@ def running(options: argparse.Namespace, name: str) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="saltpan-", dir="/var/tmp") as dir:
         for folder in ("conf", "run", "log"):
             Path(dir, folder).mkdir()
-        cluster = Cluster(options, Path(dir), lambda **_: None)
-        for config in Path(dir, "conf").iterdir():
-            config.write_text("\n".join([config.read_text(), *options.set]))
+        cluster = Cluster(options, Path(dir), lambda **_: None, 1, options.set)
         try:
             cluster.start(*cluster.nodes)
             cluster.await_resume(0)

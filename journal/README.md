@@ -74,6 +74,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [pco](pco.md) | Should a library replace our codec? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
+| [repair-rates](repair-rates.md) | How near are repair and drains to the limit of the wire? |
 | [repair-pacing](repair-pacing.md) | How little can a drain copy, and how does repair yield to programs? |
 | [stable-copysets](stable-copysets.md) | How do copysets stay few through drains, repairs and new nodes? |
 | [wide-stripes](wide-stripes.md) | Is 12+3 better than 6+2, where there are fifteen failure domains? |

@@ -16,7 +16,7 @@ A peer *lags* if it is waited for 30% of the time, and twice as much as the medi
 - **Link.** The kernel's count of retransmissions (`TCP_INFO`), less those that the receiver says it got twice.
 
 **What failed.** At first any retransmission to a lagging peer began a trial, and six losses failed it if the other peer had eight times fewer. In a repair that filled every link, a sound node's share of the reads then fell to almost nothing for seconds:
-a full queue drops many packets at once. Now eight losses in real traffic begin a trial, the comparison is with all other peers together, and five separate rounds must lose packets. No peer was found slow in the nine such repairs that followed.
+a full queue drops many packets at once. Now eight losses in real traffic begin a trial, the comparison is with all other peers together, and five separate rounds must lose packets. No peer was found slow in any of the repairs that followed.
 
 A store used to probe its disk while that took 100 ms a call. Lowering that limit too would have had a disk of 125 MB/s write 1 MiB twice a second for ever. It probes below 100 ms only while the pool avoids it.
 

@@ -33,4 +33,4 @@ Smaller extents keep two parities. If they lie on every narrower copyset, the ga
 
 **The choice** is 12+3: nineteen times fewer losses and 6% less flash, for 6% more of the nodes' processor time and 0 to 6% of the campaign's. An operator who has set `data_shards` keeps what that says.
 
-**Checked** by the simulation's seeds from 8,000,000 on, and by runs of maintenance on tight flash with 14 to 18 nodes. It has not run on separate machines, where a stripe waits for the slowest of 15.
+**Checked** by the simulation's seeds from 8,000,000 on, by runs of maintenance on tight flash with 14 to 18 nodes, and by the record checker on sixteen (seed 4815). It has not run on separate machines, where a stripe waits for the slowest of 15.

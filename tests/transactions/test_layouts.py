@@ -112,26 +112,43 @@ def test_cached_shards_give_way_to_saved_data(start_pool):
         np.testing.assert_array_equal(slabs[node][:], noise(node, 12 * MIB))
 
 
-@pytest.mark.parametrize(("nodes", "returns"), [(8, True), (16, False)])
-def test_repair_on_nearly_full_flash_writes_only_what_was_lost(start_pool, nodes, returns):
-    stand_ins = start_pool(nodes, "--flash", "94MiB", "--set", "layout=striped")
+@pytest.mark.parametrize(
+    ("nodes", "returns", "is_wide"), [(8, True, False), (16, False, False), (16, False, True)]
+)
+def test_repair_on_nearly_full_flash_writes_only_what_was_lost(start_pool, nodes, returns, is_wide):
+    """Wide stripes are under-protected only after two losses, and then get one shard back."""
+    flash_mib, options = (88, []) if is_wide else (94, ["--set", "data_shards=6"])
+    stand_ins = start_pool(nodes, "--flash", f"{flash_mib}MiB", "--set", "layout=striped", *options)
+    lost = [3, 15] if is_wide else [3]
     part = 6 * MIB
     field = stand_ins.connect().create("field", (10 * nodes, part), "u1")
     for node in range(nodes):
         for row in range(node, 10 * nodes, nodes):
             stand_ins.connect(node).open("field")[row] = noise(row, part)
     used = stand_ins.counters("flash_used_bytes")
-    assert sum(used) > 0.85 * nodes * 94 * MIB
+    assert sum(used) > 0.85 * nodes * flash_mib * MIB
     before = stand_ins.counters("shards_received_bytes")
-    stand_ins.kill(3, wipe=True)
+    stand_ins.kill(*lost, wipe=True)
     wait_until(lambda: stand_ins.status()["under_protected_bytes"], "the loss to show")
     if returns:
         stand_ins.up()
     wait_until(lambda: stand_ins.status()["under_protected_bytes"] == 0, "repair", 120)
-    assert stand_ins.total("shards_received_bytes") - (sum(before) - before[3]) < 1.1 * used[3]
+    kept = sum(before) - sum(before[node] for node in lost)
+    assert stand_ins.total("shards_received_bytes") - kept < 1.1 * used[3]
     stand_ins.kill(1, 2, wipe=True)
     for row in range(10 * nodes):
         np.testing.assert_array_equal(field[row], noise(row, part))
+
+
+def test_sixteen_nodes_keep_large_data_with_three_parities_by_default(start_pool):
+    stand_ins, data = start_pool(16, "--set", "layout=striped"), noise(0, 6 * MIB)
+    stand_ins.connect().create("field", data.size, "u1")[:] = data
+    status = stand_ins.status()
+    assert sum(status["held_bytes"].values()) == pytest.approx(1.25 * data.size, rel=0.01)
+    others = [node["id"] for node in status["nodes"] if not node["voter"]]
+    holders = [node for node in others if status["held_bytes"][str(node)]]
+    stand_ins.kill(*holders[:3], wipe=True)
+    np.testing.assert_array_equal(stand_ins.connect(holders[3]).open("field")[:], data)
 
 
 def test_locate_names_the_nodes_that_hold_a_range(start_pool):
