@@ -59,7 +59,12 @@ After the cure, pairs in a stand-in's cache still fall apart (12 to 15 faults fo
 
 A writer that waited for its stores looked again every 0.5 ms, and unmapped one block at a time. With a longer wait and refills of two to four, twelve processes switch 2.8 times for each MiB, where they switched 7.9 times.
 Their program now takes 0.41 CPU-s for each GB written (0.58 to 0.66 before; 0.91 to 1.05 in `1b35f8d7`). Its own loop is 0.08 of that, and blanking 0.09, both at memory's rate.
-Mapping and unmapping take 0.10, and waking threads most of the rest. An update hashes a sample of 32 pages when it ends, where it hashed 129.
+Mapping and unmapping take 0.10, and waking threads most of the rest.
+
+Twelve threads get 1.2 to 1.9 GB/s where twelve processes get 2.0 to 2.6 and wait for the outbox. Their one pager waits for a processor as long as it runs.
+A queue of stores two or four times as long changed nothing, and nor did fewer helpers. At 3.1 to 3.7 CPU-s for each GB in all, twelve cores allow under 4 GB/s.
+
+An update hashes a sample of 32 pages when it ends, where it hashed 129.
 
 ## Spills
 
@@ -86,6 +91,12 @@ A block that has not changed is no longer copied out, and a fork stores a block 
 | 20 forks and updates of 32 MiB | 1.0 to 1.2 | 2.3 | 1.0 to 1.5 |
 
 A fork copies each block out and in again, which shared memory did not need. Kernels before 6.8, and those with no huge pages, copy as before.
+
+### Pieces
+
+Against `1b35f8d7`, seven of the 61 ordinary programs took over 1.05 times the CPU-s in a first pair of runs. Five were level when repeated. The other two, `numpy.correlation` (1.11) and `scipy.detrend` (1.07), walk down columns
+of spills, as does `sklearn.eofs`, which was stopped unfinished at 1.15. Each piece left by an `mremap`, which waits for the listener, and three more calls. Now a batch's pieces are moved side by side with `UFFDIO_MOVE`, and what that refuses goes the old way.
+Summing the columns of a spill of 500 MiB takes the program 2.5 to 2.6 CPU-s. It took 3.0 to 3.3, and takes **2.1 to 2.4** in `1b35f8d7`. The three programs were not run again.
 
 ## The first sweep of cached data
 

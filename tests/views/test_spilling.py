@@ -219,3 +219,25 @@ def test_many_arrays_of_less_than_a_block_spill_too(start_pool, unprivileged, al
     """
     stand_ins.run(0, code, uid=unprivileged)
     assert stand_ins.total("oom_kills") == 0
+
+
+def test_pieces_of_a_spill_are_evicted_whole_beside_dropped_and_protected_pages(
+    stand_ins, unprivileged
+):
+    code = """
+        import ctypes, mmap
+        libc = ctypes.CDLL(None)
+        whole = np.empty(512 * 2**17 + 512, "u8")
+        pages = whole[-whole.ctypes.data % 4096 // 8 :][: 512 * 2**17].reshape(512, 256, 512)
+        marks = np.arange(1, 512 * 256 + 1, dtype="u8").reshape(512, 256)
+        address = lambda row, column: ctypes.c_void_p(pages[row, column].ctypes.data)
+        for column in range(128):
+            pages[:, column, 7] = marks[:, column]
+            if column % 16 == 9:
+                assert libc.madvise(address(column, column - 1), 4096, mmap.MADV_DONTNEED) == 0
+                marks[column, column - 1] = 0
+                assert libc.mprotect(address(column + 1, column - 1), 4096, mmap.PROT_READ) == 0
+        assert pool.account()["program_written_bytes"] > 100 << 20
+        assert all((pages[:, it, 7] == marks[:, it]).all() for it in range(128))
+    """
+    stand_ins.run(0, code, uid=unprivileged)

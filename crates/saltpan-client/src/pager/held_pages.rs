@@ -262,16 +262,15 @@ impl HeldPages {
             unreachable!("all that a spill shows is copied")
         };
         self.is_shown = false;
-        let moved = self.addresses(backing).into_iter().flat_map(|part| must(pages.withdraw(part)));
+        if !self.is_block {
+            let bytes = must(pages.withdraw_pieces(&self.addresses(backing)));
+            self.contents = Contents::Withdrawn(baselines, bytes);
+            return;
+        }
+        let moved = must(pages.withdraw(backing.addresses(&self.runs[0])));
+        let in_slot = backing.in_slot(&self.runs[0]);
         // SAFETY: withdrawn pages are readable and nobody else's, and no call or view has the slot yet.
         unsafe {
-            if !self.is_block {
-                let mut bytes = Vec::with_capacity(self.bytes() as usize);
-                moved.for_each(|part| bytes.extend_from_slice(part.bytes()));
-                self.contents = Contents::Withdrawn(baselines, bytes);
-                return;
-            }
-            let (moved, in_slot) = (Vec::from_iter(moved), backing.in_slot(&self.runs[0]));
             if is_evicted
                 && matches!(&moved[..], [all] if baselines[0].matches(&all.bytes()[in_slot]))
             {

@@ -20,7 +20,7 @@ use saltpan_proto::PAGE_BYTES;
 
 use super::grace::GracePeriod;
 use super::userfault::{Userfault, ZEROS, across_mappings};
-use crate::mapping::{self, HUGE_PAGE, Mapping};
+use crate::mapping::{self, HUGE_PAGE, Mapping, Rights};
 use crate::{background, lock};
 
 const PAGE: usize = PAGE_BYTES as usize;
@@ -129,7 +129,7 @@ impl SpillPages {
         self.free_tables(part.clone());
         let in_step = self.userfault.pause_events();
         let is_dropped = lock(&self.state).dropped.overlaps(&part);
-        let moved = if is_dropped { 0 } else { self.userfault.try_move(start, &page) };
+        let moved = if is_dropped { 0 } else { self.userfault.try_move(start, page.addresses()) };
         lock(&self.state).installed.extend(Some(start..start + moved).filter(|_| moved > 0));
         drop(in_step);
         // SAFETY: as above.
@@ -201,6 +201,46 @@ impl SpillPages {
                 Ok(vec![moved])
             }
         }
+    }
+
+    /// Likewise for many small parts, whose bytes it returns end to end. Where the kernel can, they are
+    /// moved side by side, which takes one call for each and no turn of the listener.
+    pub(crate) fn withdraw_pieces(&self, parts: &[Range<usize>]) -> Result<Vec<u8>> {
+        let len = parts.iter().map(Range::len).sum();
+        let (row, mut start) = (Mapping::reserve(len)?, 0);
+        let is_moved = self.userfault.moves && parts.len() > 2;
+        if is_moved {
+            self.userfault.register(&row, Rights::ReadWrite, true)?;
+        }
+        let places = Vec::from_iter(parts.iter().map(|part| {
+            let (place, to) = (start, row.addresses().start + start);
+            start += part.len();
+            place..place + if is_moved { self.userfault.try_move(to, part.clone()) } else { 0 }
+        }));
+        if is_moved {
+            self.userfault.unregister(row.addresses())?;
+        }
+        let mut bytes = Vec::with_capacity(len);
+        for (part, place) in parts.iter().zip(places) {
+            let rest = part.start + place.len()..part.end;
+            if !place.is_empty() {
+                // SAFETY: registering made the row readable, and it is nobody else's.
+                bytes.extend_from_slice(&unsafe { row.bytes() }[place.clone()]);
+                mapping::announce_unmapped(part.start..rest.start);
+            }
+            if !rest.is_empty() {
+                let next = row.addresses().start + place.end;
+                assert!(
+                    !is_moved || mapping::is_missing(next),
+                    "the kernel counts all that it moves"
+                );
+                // SAFETY: withdrawn pages are readable, and nobody else's.
+                self.withdraw(rest)?
+                    .iter()
+                    .for_each(|it| bytes.extend_from_slice(unsafe { it.bytes() }));
+            }
+        }
+        Ok(bytes)
     }
 
     /// Frees the page tables of a gap that has no pages. They move with it, if the two are aligned alike.

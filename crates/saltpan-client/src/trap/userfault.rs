@@ -145,10 +145,9 @@ impl Userfault {
         }
     }
 
-    /// Moves the pages of a private mapping to missing ones, and says how far it got. That is nowhere if
+    /// Moves private pages to missing ones, and says how far it got. That is nowhere if
     /// the program has changed their rights, or an event waits to be read. Wakes nobody.
-    pub(super) fn try_move(&self, start: usize, from: &Mapping) -> usize {
-        let from = from.addresses();
+    pub(super) fn try_move(&self, start: usize, from: Range<usize>) -> usize {
         let mut words = [start as u64, from.start as u64, from.len() as u64, MOVE_DONT_WAKE, 0];
         let _ = self.control(IOCTL_MOVE, &mut words);
         (words[4] as i64).max(0) as usize
