@@ -7,6 +7,7 @@ use saltpan_proto::{ArrayId, Piece, Selection, Tile, Version};
 
 use super::{Array, VersionedMap};
 use crate::budget::StepBudget;
+use crate::index::spans::length;
 
 /// Each array comes with the start of the reader's epoch. Later changes to a map, within that epoch,
 /// are those of a batch that is not yet visible.
@@ -63,8 +64,16 @@ impl MapAt<'_> {
             let (covers, mut pieces) = map.page(from, range.span.clone());
             (budget.try_spend(8 * pieces.len() as u64) && covers == range.span).then_some(())?;
             pieces.retain(|piece| selection.touches(piece.bytes.clone()));
+            let meeting = map.tiles_meeting(from, range, budget);
+            let in_runs =
+                pieces.iter().map(|it| length(&selection.packed_within(it.bytes.clone())));
+            let in_tiles = meeting.iter().map(|(_, part)| map.live.grid().len(part));
+            // A reader fetches every layer, and a slab may hide parts of hundreds of tiles.
+            if in_runs.chain(in_tiles).sum::<u64>() == selection.len() {
+                (runs, tiles) = Default::default();
+            }
             runs[layer] = pieces;
-            tiles[layer].extend(map.tiles_meeting(from, range, budget).into_iter().map(|it| it.0));
+            tiles[layer].extend(meeting.into_iter().map(|(whole, _)| whole));
         }
         let page = self.assemble(range.span.clone(), (runs, tiles), false, as_of);
         (!budget.is_spent()).then_some(MapPage { is_boxed: true, ..page })

@@ -433,6 +433,26 @@ fn an_overlay_is_merged_at_once_when_nobody_holds_locks_on_its_array() {
 }
 
 #[test]
+fn a_boxed_page_leaves_the_map_out_only_if_the_overlay_has_all_of_its_range() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[4, 6, 256]));
+    for y in 0..3 {
+        Ranks::new(&mut pool, &[array], None, (0..128).map(|x| cell(y, x, 2))).write(&mut pool, 32);
+    }
+    let levels = |start, end| Index(vec![Axis::range(start, end)]);
+    pool.lock(1, &[Declared { array, intent: Intent::Write(levels(3, 4)) }]);
+    Ranks::new(&mut pool, &[array], None, [levels(0, 2)]).write(&mut pool, 1);
+    let whole = read(&pool, array, pool.version(), 0..6144).unwrap();
+    for (end, tiles) in [(2, 0), (3, 384)] {
+        let page = pool.begin(array, levels(1, end), None).unwrap().first_pages.remove(0).unwrap();
+        assert_eq!((page.is_boxed, page.tiles.len()), (true, tiles));
+        let (mut found, bytes) = (vec![None; 6144], 1536..1536 * end as usize);
+        paint(page, 0, &mut found);
+        assert!(found[bytes.clone()] == whole[bytes]);
+    }
+}
+
+#[test]
 fn only_the_lost_members_of_a_mosaic_are_loud() {
     let mut pool = Pool::new(6);
     let array = pool.create(spec("a", &[4, 2, 8]));
