@@ -1,6 +1,7 @@
 """Failures that the record checker met, which were reported as the wrong kind."""
 
 import signal
+import threading
 import time
 
 import pytest
@@ -72,3 +73,19 @@ def test_a_write_whose_hidden_array_goes_before_its_commit_says_to_try_again(poo
 
     with pytest.raises(saltpan.Refused, match="nothing was changed, so try again"):
         build()
+
+
+def test_a_begin_after_an_end_call_that_was_given_up_is_no_deadlock(start_pool):
+    """The node gets the end call and the next begin at once, while the first still has its locks."""
+    stand_ins = start_pool(1)
+    pool = stand_ins.connect(0)
+    array = pool.create("a", 4 * MIB, "u1")
+    with pytest.raises(saltpan.OutcomeUnknown) as doubt, array.update().copying() as txn:
+        txn.write_from(noise(0, MIB))
+        txn.read_into(noise(1, MIB))  # So the node has all the bytes.
+        stand_ins.signal(signal.SIGSTOP, 0)
+    threading.Timer(0.5, stand_ins.signal, [signal.SIGCONT, 0]).start()
+    with array.update().copying() as txn:
+        txn.read_into(seen := noise(1, MIB))
+    is_committed = pool.outcome(doubt.value.id) == "committed"
+    assert (seen == noise(0, MIB) * is_committed).all()

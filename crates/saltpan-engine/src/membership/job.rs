@@ -153,6 +153,17 @@ impl Job {
         let _ = releasing.wait_for(|owners| owners.iter().all(|&it| Some(it) != self.owner)).await;
     }
 
+    /// Its end call has come.
+    pub fn note_ending(&self) {
+        let mut ending = self.node.lease.ending.lock();
+        ending.extend(self.owner.filter(|_| !self.has_ended()).map(|it| (it, self.id.sequence)));
+    }
+
+    /// Whether a thread has a job that will let go of its locks without another call.
+    pub fn is_any_ending(node: &Node, owner: LockOwner) -> bool {
+        node.lease.ending.lock().range((owner, 0)..=(owner, u64::MAX)).next().is_some()
+    }
+
     pub fn has_ended(&self) -> bool {
         self.ended.load(Ordering::Relaxed)
     }
@@ -178,6 +189,9 @@ impl Job {
     pub fn mark_ended(&self) {
         if !self.ended.swap(true, Ordering::Relaxed) {
             self.node.ids.retire(self.id);
+            if let Some(owner) = self.owner {
+                self.node.lease.ending.lock().remove(&(owner, self.id.sequence));
+            }
             self.node.lease.open_writers.fetch_sub(self.holds_up_drain.into(), Ordering::Relaxed);
         }
     }

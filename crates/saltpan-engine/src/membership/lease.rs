@@ -38,6 +38,8 @@ pub(crate) struct Lease {
     pub has_handed_over_writes: AtomicBool,
     /// The threads whose last locks are being freed in the background, once for each job.
     pub releasing: watch::Sender<Vec<LockOwner>>,
+    /// The jobs that may hold locks and whose end calls have come, each after its thread.
+    pub ending: parking_lot::Mutex<BTreeSet<(LockOwner, u64)>>,
     /// There is news for the leader.
     pub news: Notify,
     /// A begin is waiting for its pins to be reported.

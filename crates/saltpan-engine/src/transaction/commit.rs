@@ -53,6 +53,7 @@ pub(super) async fn commit(
     let Some(job) = &txn.job else {
         return Ok(Committed { version: txn.version, appended_at: Vec::new() });
     };
+    job.note_ending();
     let revised = revision
         .map(|revision| Revised { revision, fresh_id: ArrayId(txn.node.host.random()) }.into());
     let mut held = Held {
