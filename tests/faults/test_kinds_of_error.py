@@ -4,6 +4,7 @@ import signal
 import threading
 import time
 
+import numpy as np
 import pytest
 
 import saltpan
@@ -79,13 +80,18 @@ def test_a_begin_after_an_end_call_that_was_given_up_is_no_deadlock(start_pool):
     """The node gets the end call and the next begin at once, while the first still has its locks."""
     stand_ins = start_pool(1)
     pool = stand_ins.connect(0)
-    array = pool.create("a", 4 * MIB, "u1")
-    with pytest.raises(saltpan.OutcomeUnknown) as doubt, array.update().copying() as txn:
-        txn.write_from(noise(0, MIB))
-        txn.read_into(noise(1, MIB))  # So the node has all the bytes.
-        stand_ins.signal(signal.SIGSTOP, 0)
+    array, seen = pool.create("a", 4 * MIB, "u1"), np.empty(MIB, "u1")
+
+    def end_on_a_frozen_node() -> None:
+        with array.update().copying() as txn:
+            txn.write_from(noise(0, MIB))
+            txn.read_into(seen)  # So the node has all the bytes.
+            stand_ins.signal(signal.SIGSTOP, 0)
+
+    with pytest.raises(saltpan.OutcomeUnknown) as doubt:
+        end_on_a_frozen_node()
     threading.Timer(0.5, stand_ins.signal, [signal.SIGCONT, 0]).start()
     with array.update().copying() as txn:
-        txn.read_into(seen := noise(1, MIB))
+        txn.read_into(seen)
     is_committed = pool.outcome(doubt.value.id) == "committed"
     assert (seen == noise(0, MIB) * is_committed).all()
