@@ -29,7 +29,7 @@ def add_options(parser: argparse.ArgumentParser, episodes: tuple[str, ...]) -> N
     option("--flash", default="1GiB")
     option("--flash-cache", default="32MiB", help="of every second node")
     option("--drives", type=int, default=1, help="of each node")
-    option("--set", action="append", default=[], help="of each node, such as wide_stripes=true")
+    option("--set", action="append", default=[], help="of each node, such as wide_stripes=false")
     option("--layout", default="auto")
     option("--command", help="the saltpan binary that the nodes run")
     option("--judge", metavar="DIR", help="only check a kept record")
