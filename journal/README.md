@@ -58,6 +58,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [several-drives](several-drives.md) | How does a node use several drives, and when has one failed? |
+| [holder-limits](holder-limits.md) | What do the wire and a holder cost at the least, and why do fewer wake-ups and syncs gain nothing? |
 | [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
 | [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
