@@ -14,6 +14,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
 | [groups](groups.md) | How does the directory keep groups, and change a whole tree in one entry? |
 | [series](series.md) | How does the map of 60 TB become a thousand entries? |
+| [joint-entries](joint-entries.md) | How does a step cost the directory by nodes, and a finished field take ten bytes a tile? |
 | [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |
@@ -23,6 +24,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [series-lookups](series-lookups.md) | How do lookups stay fast while small commits make new versions? |
 | [failover](failover.md) | Why did a failover grow with the pool? |
 | [lossy-leaders](lossy-leaders.md) | Why did one run in a hundred stall for over 3 s? |
+| [small-operations](small-operations.md) | What must a read's begin and a small commit wait for? |
 | [map-slices](map-slices.md) | How do lookups survive thousands of commits a second? |
 | [waiting-for-memory](waiting-for-memory.md) | Where do a small commit's 30 µs go, and a small update's? |
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
@@ -57,6 +59,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [slow-nodes](slow-nodes.md) | How is a slow link or processor told from a busy one? What if a node cannot be dialled? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
+| [campaign-bytes](campaign-bytes.md) | What does a rank of the campaign wait for, and how can it move fewer bytes? |
+| [rewrites-in-place](rewrites-in-place.md) | Why did twelve writers cost more for each byte than four? |
 | [several-drives](several-drives.md) | How does a node use several drives, and when has one failed? |
 | [holder-limits](holder-limits.md) | What do the wire and a holder cost at the least, and why do fewer wake-ups and syncs gain nothing? |
 | [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
@@ -100,6 +104,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [open-compaction](open-compaction.md) | What keeps a transaction that overwrites itself from filling the flash? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [huge-pages](huge-pages.md) | How do views get huge pages, few mappings and plain memory's rate, with blocks of 1 MiB? |
+| [huge-page-costs](huge-page-costs.md) | Why did huge pages slow some sweeps, and where else do they pay? |
 | [granted-growth](granted-growth.md) | How do writers start on a full cache without racing the governor? |
 | [real-machines](real-machines.md) | What killed jobs under Slurm's limits, `hidepid` and strict overcommit? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |

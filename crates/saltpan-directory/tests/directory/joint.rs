@@ -305,6 +305,29 @@ fn a_joint_commit_that_cannot_serve_every_rank_changes_nothing_and_refuses_nobod
 }
 
 #[test]
+fn variables_with_the_same_tiles_each_get_their_own_sources_and_need_their_own_locks() {
+    let mut pool = Pool::new(3);
+    let arrays = ["a", "b", "c"].map(|name| pool.create(spec(name, &[4, 8, 8])));
+    let mut ranks = Ranks::new(&mut pool, &arrays[..2], None, (0..4).map(|x| cell(0, x, 2)));
+    ranks.lock(&mut pool);
+    ranks.arrays = arrays.into();
+    let unlocked = ranks.record(&mut pool, 4);
+    assert_eq!(pool.must(Command::JointCommit(unlocked)), Applied::SendAlone);
+
+    let ranks = Ranks::new(&mut pool, &arrays, None, (0..4).map(|x| cell(1, x, 2)));
+    ranks.lock(&mut pool);
+    let mut record = ranks.record(&mut pool, 3);
+    record.writes[2].tiles[1].1.source = Source::Hole;
+    pool.must(Command::JointCommit(record.clone()));
+    record.writes[2].tiles.remove(1);
+    for write in &record.writes {
+        let mut places = vec![None; 256];
+        note_written(&mut places, &Grid::of(&spec("a", &[4, 8, 8])), write);
+        assert_eq!(read(&pool, write.array, pool.version(), 0..256), Ok(places));
+    }
+}
+
+#[test]
 fn a_repeat_of_a_joint_commit_undoes_no_later_one_and_each_rank_has_its_outcome() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[4, 8, 8]));
@@ -386,6 +409,47 @@ fn mosaics_whose_members_interleave_come_whole_in_few_answers() {
         paint(page, 0, &mut found);
     }
     assert!(found == places && answers == 3, "{answers}");
+}
+
+#[test]
+fn an_overlay_is_merged_at_once_when_nobody_holds_locks_on_its_array() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[4, 2, 64]));
+    Ranks::new(&mut pool, &[array], None, (0..32).map(|x| cell(0, x, 2))).write(&mut pool, 32);
+    let level = |at| Index(vec![Axis::At(at)]);
+    let last = pool.lock(1, &[Declared { array, intent: Intent::Write(level(3)) }]);
+    Ranks::new(&mut pool, &[array], None, (0..3).map(level)).write(&mut pool, 3);
+    let has_overlay = |pool: &Pool| {
+        let query = Query::Map { array, version: pool.version(), bytes: 0..512, tiles_from: None };
+        matches!(pool.directory.query(&query), Ok(Answer::Map(page)) if !page.overlay.is_empty())
+    };
+    let mut leader = Leader::new(pool);
+    leader.working = false;
+    leader.run_ms(1000);
+    assert!(has_overlay(&leader.pool));
+    leader.pool.close(last);
+    leader.run_ms(300);
+    assert!(!has_overlay(&leader.pool));
+}
+
+#[test]
+fn a_boxed_page_leaves_the_map_out_only_if_the_overlay_has_all_of_its_range() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[4, 6, 256]));
+    for y in 0..3 {
+        Ranks::new(&mut pool, &[array], None, (0..128).map(|x| cell(y, x, 2))).write(&mut pool, 32);
+    }
+    let levels = |start, end| Index(vec![Axis::range(start, end)]);
+    pool.lock(1, &[Declared { array, intent: Intent::Write(levels(3, 4)) }]);
+    Ranks::new(&mut pool, &[array], None, [levels(0, 2)]).write(&mut pool, 1);
+    let whole = read(&pool, array, pool.version(), 0..6144).unwrap();
+    for (end, tiles) in [(2, 0), (3, 384)] {
+        let page = pool.begin(array, levels(1, end), None).unwrap().first_pages.remove(0).unwrap();
+        assert_eq!((page.is_boxed, page.tiles.len()), (true, tiles));
+        let (mut found, bytes) = (vec![None; 6144], 1536..1536 * end as usize);
+        paint(page, 0, &mut found);
+        assert!(found[bytes.clone()] == whole[bytes]);
+    }
 }
 
 #[test]
