@@ -1,4 +1,4 @@
-# What stops the holders: the passes themselves, and the disk's bytes
+# What stops the holders: the passes themselves, and the disk
 
 **Problem.** On 12 idle cores the holders took 1.8 to 2.0 CPU-s for each GB written, and the aim for a whole write was 0.4 of `1b35f8d7`'s 5.3. A cold read was to take 0.35 of its old cost.
 With compression off, the campaign was to take half its time. I suspected wake-ups, hand-offs between threads, socket buffers and syncs. **None of them matters much, and all three aims are missed.**
@@ -79,8 +79,25 @@ The stencil of `saltpan bench campaign --field 2GiB --sweeps 4 --set compress=fa
 | Also, a sync waits up to 20 ms for 4 MiB of shards | 0.23, 0.21 | 6, 7 | 5.8, 6.7 |
 | … up to 100 ms for 16 MiB | 0.14, 0.14 | 13, 15 | 5.6, 6.0 |
 
-Every run wrote 11.5 GB and read 4.7, which is 2.7 GB/s: [the bare disk's rate for that mix](campaign-bytes.md). Its one queue serves reads and writes alike, which is why writes alone seemed slow.
+Every run wrote 11.5 GB and read 4.7, which is 2.7 GB/s, with [the disk busy throughout](campaign-bytes.md). Its one queue serves reads and writes alike, so writes alone seem slower than it is.
 The second row was kept for its 12% fewer wake-ups. The waits were not, since they only add latency.
 
 The files took 8.1 GiB, where three versions at 4/3 are 8.0. So replaced shards are freed and their space is overwritten in time, and there is no slack to win.
 Three versions are needed: the sweep reads one, and must keep the one that it replaces until it has committed the third.
+
+The full campaign's 16 GiB are more than this disk sustains its rate over: it stalls past 12 GiB, also when it only overwrites. Punching freed space was not tried.
+
+The campaign with compression off had seemed 8 to 26% slower than `1b35f8d7`. Its work is not greater: three sweeps of 1.5 GiB wrote 6.5 GB in both, and read 1.1 GB against 1.5.
+
+### Over a small footprint, the bare disk is twice as fast
+
+With no syncs it moves 5.3 GB/s on an idle host. A trace of three sweeps of 1 GiB on a busy machine shows what else the pool asks of it, for 4.3 GB of shards:
+
+| Requests | Of shards | Of the directory's log |
+|---|--:|--:|
+| Large writes | 6,500 | |
+| Writes of one page | 4,900 | 3,300 |
+| The file system's own blocks (ext4 without a journal) | 5,800 | 3,000 |
+| Flushes | 4,000 | 3,300 |
+
+So the directory syncs almost as often as the shards do, and the trials above left that alone. It is the next thing to look at.
