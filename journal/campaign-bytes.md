@@ -73,4 +73,5 @@ On nodes of 1 GiB, which only write, it gets 2.5. The pool's transfers differ fr
 - Their buffers are many, and were last written by other cores. The bare run sends the same 32 MiB again and again.
 - Their reads are of 0.44 MiB, not 1.
 
-The last two have not been tried. The next step is to add the four to the bare run one at a time, on a quiet host, and to repeat the trials of depth and syncs there.
+On a machine whose cores were all busy, bare writes got 2.5 GB/s, and 1.8 with a sync and a table page for each (medians of seven, in turn). Cold buffers changed neither.
+So the first two are the likely causes. The next step is to add the four to the bare run one at a time, on a quiet host, and to repeat the trials of depth and syncs there.
