@@ -31,3 +31,4 @@ Detection reads only the replicated locks, and has no timer.
 The record has no times for the steps, so this is not proven. `tests/faults/test_deadlock_across_leaders.py` closes the same cycle after a change of leader, and gets `Deadlock`.
 
 **What remains.** With the change, on two cores that were so crowded that a bare `fdatasync` stalled for seconds, the leader's queue stayed short but round trips passed half a second. The slowest update took 8.9 s.
+The original command, on four crowded cores, then broke no promise. Its slowest update took 8.1 s, in a run with a hung disk.
