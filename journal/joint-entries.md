@@ -48,3 +48,43 @@ That happens with no fault too. If one rank commits and the rest end seconds lat
 
 Ranges of up to a third of an extent are packed, with their edges. They are held uncompressed, and the pack compresses them. Longer ranges need an extent each, so 128 ranks need 4 GiB for
 extents of 32 MiB. A node now has an eighth of its memory for that, less 1 GiB, and uses only what it could send in 3 s.
+
+## Measured
+
+65,536 × 10 in `examples/scale`, which decodes and applies the entries, without Raft. Seconds of processor, for locks and commits:
+
+| After | First tiles | Tiles again | As a batch | Machine |
+|---|--:|--:|--:|---|
+| Nothing | 20.0 | 20.5 | | busy |
+| Joint entries and mosaics | 1.7 | 2.1 | 2.8 | busy |
+| Shapes checked once for all variables; a mosaic that is one stretch counted without its table; no search for deadlock without a blocker | 1.3 | 1.7 | 1.8 | busy |
+| The same, three runs | 0.56 to 0.59 | 0.78 to 0.83 | 0.95 to 1.2 | idle |
+| With a series for each tile | 3.3 to 3.6 | 4.8 to 5.4 | | idle |
+| With eight ranks in an entry, none of them neighbours | 17.5 | 32.9 | 19.0 | very busy |
+
+The last row is the cost of the design. Scattered tiles must cut the mosaics that joining has made, which is slower than replacing single entries was.
+
+With `bench/ranks.py` at 4,096 × 10 on a busy machine, packs at the store took the stores from 1.5 to 3.0 s down to 0.4 to 0.5 s, and extents from 20 KiB to 3.3 MiB. A node has 4 MiB of each variable there.
+128 ranks of 4 MiB made extents of 1.8 MiB before, and of 52, 52, 16 and 7.6 MiB after. We believe that the low runs met the limit on held bytes, but did not confirm it.
+
+| 128 ranks on a node of 64 GiB, mean extent in MiB, single runs | 36 MiB each, at full speed | 34 MiB each, at 5 MiB/s |
+|---|--:|--:|
+| Before | 29 | 4.4 |
+| 36 MiB of the new room for whoever comes first | 24 | 5.1 |
+| An even share, up to 40 MiB | 31 | 5.2 |
+| Also for the tails of ranges | | 8.5 |
+
+The slow writers' longest end call grew from 0.4 to 1.5 s with that.
+
+**Overlays again.** Reading slabs back sometimes took 6 to 12 s in place of 1. The last writer left the overlay half merged for five seconds, and readers fetch every layer. The leader now finishes
+at once, and a boxed page leaves out what is hidden. Then, on the idle machine, changes of shape took up to 4.5 s at 4,096 × 10, and one of three at 32,768 × 1 took 28 s and had 639 commits refused.
+Two things made outlines ragged: the last entry's 128 gaps, and a step that added to a half merged overlay. Both are now ruled out. That the second caused the refusals is inferred; we did not reproduce them.
+On four busy cores, a change of shape then took the leader 0.5 to 0.6 s at 4,096 × 10, where it had taken up to 2.8, and 1.1 to 1.3 s at 32,768 × 1, as a first step does. It was not timed again on the idle machine.
+
+## What stops the remaining aims
+
+- **No refusals at any size.** A begin cannot wait for other ranks' ends, and an end call has 10 s. So there is always a barrier that is too large. It has moved from about 300,000 tiles to over ten
+  million that share packs, or a million that do not. Scattered tiles have not gained. To go further, series would have to be listed while ranks store.
+- **Extents of slow ranks.** 128 extents of 32 MiB are 4 GiB for the end calls to send. In 3 s that takes 1.4 GB/s, and a node here sends about 0.8.
+- **Tiles too large for packs** keep a series each, about 950 bytes, and more for their edges.
+- **A transaction of 786,000 pieces** took each voter about 3 s. Appending to the map now skips a search; the gain was not measured.

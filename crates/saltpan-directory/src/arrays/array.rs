@@ -157,6 +157,11 @@ impl Array {
         self.overlay.live.entries() > 0
     }
 
+    /// Whether some of the overlay, but not all, has been moved down since the last write.
+    pub fn is_half_merged(&self) -> bool {
+        self.has_overlay() && self.overlay.last_death > self.last_write
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.map.live.bytes().saturating_sub(self.overlaid_bytes) + self.overlay.live.bytes()
     }

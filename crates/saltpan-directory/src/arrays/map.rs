@@ -40,7 +40,7 @@ pub(crate) struct VersionedMap {
     /// Zeros have no segment, so when they were written is kept here. May claim too much.
     zeroed: RangeMap<u64, Version>,
     /// The last version that retired a segment. From it on, `live` alone has the answer.
-    last_death: Version,
+    pub(super) last_death: Version,
     /// The memory of the series that `live` names. One that several arrays share counts for one of them.
     series_bytes: u64,
     changes: ChangeLog,

@@ -60,7 +60,8 @@ impl MapAt<'_> {
         budget: &StepBudget,
     ) -> Option<MapPage> {
         let (mut runs, mut tiles): Layers = Default::default();
-        for (layer, ((_, map), from)) in self.layers().enumerate() {
+        for (layer, ((_, map), from)) in Vec::from_iter(self.layers()).into_iter().enumerate().rev()
+        {
             let (covers, mut pieces) = map.page(from, range.span.clone());
             (budget.try_spend(8 * pieces.len() as u64) && covers == range.span).then_some(())?;
             pieces.retain(|piece| selection.touches(piece.bytes.clone()));
@@ -68,12 +69,13 @@ impl MapAt<'_> {
             let in_runs =
                 pieces.iter().map(|it| length(&selection.packed_within(it.bytes.clone())));
             let in_tiles = meeting.iter().map(|(_, part)| map.live.grid().len(part));
-            // A reader fetches every layer, and a slab may hide parts of hundreds of tiles.
-            if in_runs.chain(in_tiles).sum::<u64>() == selection.len() {
-                (runs, tiles) = Default::default();
-            }
+            let hides_all = in_runs.chain(in_tiles).sum::<u64>() == selection.len();
             runs[layer] = pieces;
             tiles[layer].extend(meeting.into_iter().map(|(whole, _)| whole));
+            // A reader fetches every layer, and a slab may hide parts of hundreds of tiles.
+            if hides_all {
+                break;
+            }
         }
         let page = self.assemble(range.span.clone(), (runs, tiles), false, as_of);
         (!budget.is_spent()).then_some(MapPage { is_boxed: true, ..page })

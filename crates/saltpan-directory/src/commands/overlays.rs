@@ -115,11 +115,15 @@ impl Directory {
 
     /// The last writer of a sweep may not, so that the next sweep reads a single layer. Nor may one that
     /// might replace lost bytes, since those would go on being reported.
+    ///
+    /// A merge along a ragged outline cuts the map many times over. So many last writers may, whose gaps
+    /// would make it ragged, and nobody may while the sweep before is half merged.
     fn may_overlay(&self, txns: &[TxnId], array: &Array, budget: &StepBudget) -> bool {
         let is_waiting = |&txn| self.outcomes.state(txn) == TxnState::Undecided;
         array.overlay.live.entries() < MAX_OVERLAY_ENTRIES
             && !self.series.health().unreadable.contains_key(&array.id)
-            && self.has_other_writers(txns, array, budget)
+            && (txns.len() > 1 || self.has_other_writers(txns, array, budget))
+            && !(array.is_half_merged() && self.shares().has_room_to_merge(array.access.owner))
             && !self.batches.stages_for(array.id)
             && !self.merge_waiters.get(&array.id).is_some_and(is_waiting)
     }

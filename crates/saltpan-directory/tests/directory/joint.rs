@@ -452,6 +452,41 @@ fn a_boxed_page_leaves_the_map_out_only_if_the_overlay_has_all_of_its_range() {
     }
 }
 
+/// The next step once added to the overlay, whose merge then cut every slab between every two tiles.
+#[test]
+fn a_change_of_shape_cuts_nothing_although_the_step_before_is_half_merged() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[1, 8192, 32]));
+    let row = |y| Index(vec![Axis::ALL, Axis::At(y)]);
+    let tile = |n: i64| {
+        Index(vec![
+            Axis::ALL,
+            Axis::range(n / 16 * 128, n / 16 * 128 + 128),
+            Axis::range(n % 16 * 2, n % 16 * 2 + 2),
+        ])
+    };
+    let step = |pool: &mut Pool, indexes: Vec<Index>| {
+        let nodes = Vec::from_iter(
+            indexes.chunks(128).map(|it| Ranks::new(pool, &[array], None, it.to_vec())),
+        );
+        nodes.iter().for_each(|it| drop(it.lock(pool)));
+        for ranks in nodes {
+            let record = ranks.record(pool, 1);
+            assert!(matches!(pool.must(Command::JointCommit(record)), Applied::Committed(_)));
+        }
+    };
+    let tiles = || Vec::from_iter((0..1024).step_by(2).chain((1..1024).step_by(2)).map(tile));
+    let merge =
+        |pool: &mut Pool| pool.must(Command::Maintenance(Maintenance::MergeOverlay { array }));
+    step(&mut pool, tiles());
+    step(&mut pool, (0..8192).step_by(2).chain((1..8192).step_by(2)).map(row).collect());
+    merge(&mut pool);
+    step(&mut pool, tiles());
+    (0..5).for_each(|_| drop(merge(&mut pool)));
+    // Each has been in the overlay and in the map, and nothing has been collected.
+    assert_eq!(pool.status().map_entries, 3 * 1024 + 2 * 8192 + 2 * 3 * 1024);
+}
+
 #[test]
 fn only_the_lost_members_of_a_mosaic_are_loud() {
     let mut pool = Pool::new(6);
