@@ -62,6 +62,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [campaign-bytes](campaign-bytes.md) | What does a rank of the campaign wait for, and how can it move fewer bytes? |
 | [rewrites-in-place](rewrites-in-place.md) | Why did twelve writers cost more for each byte than four? |
 | [several-drives](several-drives.md) | How does a node use several drives, and when has one failed? |
+| [holder-limits](holder-limits.md) | What do the wire and a holder cost at the least, and why do fewer wake-ups and syncs gain nothing? |
 | [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
 | [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
@@ -74,6 +75,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [pco](pco.md) | Should a library replace our codec? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
+| [repair-rates](repair-rates.md) | How near are repair and drains to the limit of the wire? |
 | [repair-pacing](repair-pacing.md) | How little can a drain copy, and how does repair yield to programs? |
 | [stable-copysets](stable-copysets.md) | How do copysets stay few through drains, repairs and new nodes? |
 | [wide-stripes](wide-stripes.md) | Is 12+3 better than 6+2, where there are fifteen failure domains? |
