@@ -40,3 +40,5 @@ Simulation seeds from 10,000,000 on have directory-only nodes. Running one with 
 | Processes | The nodes' reports for `status` could pass the 16 MiB of one answer. | They are shortened to fit. |
 
 Before these fixes 1,200 processes never settled: the voters were starved of cores, and the lead kept changing. A node of 64 MiB that gathered their `status` ran out of memory.
+After them, 1,000 and 1,200 processes still failed to start on a machine at a load of 200 and more. In one such run, with 1,200, the voters' threads were runnable but got a tenth to a fifth of a core. 800 ran there, and 1,400 on an idle machine.
+An idle node takes 0.012 cores, so 2,500 would fill 30.

@@ -28,3 +28,21 @@ So it ends up with near ones. Batches of over four begins keep the old way, in w
 
 The copies are synced before the entry that names them is logged. Doing both at once would save a sync's time, but a committed entry could then name bytes that no disk has.
 Readers and recovery would have to ask the holders whether each last commit counts. That was not built.
+
+## What stops the aims
+
+All three are missed ([results](../docs/results.md#small-operations)). On that machine one call between two bare processes takes 55 to 60 µs.
+
+| From C, ms, one run | A read | An assignment |
+|---|---|---|
+| On the disk | 0.51 | 2.9 |
+| … its floor | 0.23 | 1.06 |
+| With the pool in memory (`SALTPAN_TEST_DIR=/dev/shm`) | 0.45 | 1.85 |
+| … and `--set data_threads=1` | 0.38 | 1.79 |
+| … its floor | 0.17 to 0.29 | 0.36 |
+
+A commit's floor is above its aim, with eight syncs on one disk. But half of a commit's time is neither disk nor floor. On a busy machine, the nodes' threads were scheduled about 75 times for an assignment,
+and 19 for a read, preemptions included. Their profile was flat: a third in the kernel, and no function of ours above 1%. So is the leader's under load. Closing that gap needs threads that
+do a whole call without handing it on, and not a faster function.
+
+Lookups beside 6,500 commits a second were not measured: beside 112 readers, 16 writers made only 2,100. Nor was DIR31 tried again.
