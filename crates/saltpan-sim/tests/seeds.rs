@@ -1,15 +1,15 @@
 //! The pool keeps its promises, seed after seed; and when it does not, the checker says so.
 
 use std::num::NonZeroUsize;
-use std::sync::OnceLock;
+use std::sync::{Condvar, Mutex, OnceLock};
 
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DIRECTORY_ONLY_SEED, FIRST_DOMAIN_SEED,
     FIRST_FILE_FAULT_SEED, FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED,
     FIRST_RANK_SEED, FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED,
-    FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_WIDE_SEED, Promise, Summary,
-    run, run_all, run_with,
+    FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_WIDE_SEED, Promise, Report,
+    Summary, run, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -23,6 +23,36 @@ const ONCE_FAILED: &[u64] = &[
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(12)
+}
+
+/// The threads of all tests together would take 37 GB, so only this many run their seeds at once.
+const TESTS_AT_ONCE: usize = 6;
+static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+struct Turn;
+
+impl Turn {
+    fn take() -> Self {
+        let running = RUNNING.0.lock().unwrap();
+        *RUNNING.1.wait_while(running, |running| *running == TESTS_AT_ONCE).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.0.lock().unwrap() -= 1;
+        RUNNING.1.notify_one();
+    }
+}
+
+fn run_all(
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
+    run: impl Fn(u64) -> Report + Sync,
+) -> Summary {
+    let _turn = Turn::take();
+    saltpan_sim::run_all(seeds, threads, run)
 }
 
 fn assert_all_pass(summary: &Summary) {
