@@ -33,15 +33,18 @@ struct Turn;
 
 impl Turn {
     fn take() -> Self {
-        let running = RUNNING.0.lock().unwrap();
-        *RUNNING.1.wait_while(running, |running| *running == TESTS_AT_ONCE).unwrap() += 1;
+        let running = RUNNING.0.lock().expect("nothing panics under it");
+        *RUNNING
+            .1
+            .wait_while(running, |running| *running == TESTS_AT_ONCE)
+            .expect("nothing panics under it") += 1;
         Self
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        *RUNNING.0.lock().unwrap() -= 1;
+        *RUNNING.0.lock().expect("nothing panics under it") -= 1;
         RUNNING.1.notify_one();
     }
 }
