@@ -61,6 +61,11 @@ Fewer threads saved up to 6%, but stand-ins then read 15% more slowly.
 Kept without a gain that could be timed, since each only removes work: a block's nested futures are pinned instead of moved (a read of 1 MiB of floats made 246 KB of such copies),
 choosing a connection takes no locks (0.02 in a profile), and `SO_RCVLOWAT` is set only before a wait (0.01).
 
+## A full cache now costs more than in `1b35f8d7`
+
+Twelve readers on idle cores take 1.14 (noise) and 1.21 (floats) of the old processor time when their node's cache is full, and read floats at 4.0 GB/s against 4.9. Four readers on busy cores had given 0.82 and 0.75.
+The old code gained a third from reusing its slots, and the new gains nothing, so I suspect the reuse of slots on huge pages. **It has not been traced.**
+
 ## Reads that still pass through a buffer
 
 - **Local shards.** All copies on the reading node, these included, were 0.02 to 0.04 in its profile. A disk's read cannot be withdrawn as a [loan to the network](reads-in-place.md) can, so a slow disk would keep the slot. Programs could also see its bytes before their checksums had passed.
@@ -89,9 +94,25 @@ The full campaign's 16 GiB are more than this disk sustains its rate over: it st
 
 The campaign with compression off had seemed 8 to 26% slower than `1b35f8d7`. Its work is not greater: three sweeps of 1.5 GiB wrote 6.5 GB in both, and read 1.1 GB against 1.5.
 
-### Over a small footprint, the bare disk is twice as fast
+### Why the bare disk seemed twice as fast
 
-With no syncs it moves 5.3 GB/s on an idle host. A trace of three sweeps of 1 GiB on a busy machine shows what else the pool asks of it, for 4.3 GB of shards:
+It gives 5 GB/s only while the machine does nothing else. GB/s of 32 plain threads, with five writes of 1 MiB to two reads over 6 GiB, three times for 0.7 s each:
+
+| Bare disk | First series | Second, which began in a stall |
+|---|---|---|
+| The same few buffers, no syncs | 5.0, 5.2, 4.9 | 0.3, 3.3, 5.3 |
+| Buffers all over 1 GiB | 4.2, 5.1, 4.9 | 0.8, 1.8, 4.6 |
+| … each filled just before it is written | 4.8, 4.6, 4.5 | 2.7, 4.2, 4.5 |
+| … on small pages instead, which the pool avoids | 2.4, 2.5, 2.5 | 2.2, 2.0, 2.4 |
+| A page more in each, as for checksums | 5.2, 5.4, 5.0 | 1.7, 3.6, 4.3 |
+| A table page and a sync for every fourth | 4.9, 5.3, 4.9 | 2.5, 4.2, 5.2 |
+| Beside ten processes that copy memory | 3.7, 3.3, 3.4 | 2.9, 3.8, 2.7 |
+| Fresh buffers, the page and the syncs together | 3.8, 4.2, 4.1 | 3.2, 3.4, 3.9 |
+| **… and beside those ten processes** | **2.8, 3.3, 3.1** | **2.8, 2.8, 3.0** |
+
+So the pool's 2.7 is nine tenths of what this disk gives beside such work. A virtual disk is probably a thread of the host that copies memory, and so competes with the job. The ten processes only stand for the campaign's load, and may be heavier.
+
+A trace of three sweeps of 1 GiB on a busy machine shows what else the pool asks of it, for 4.3 GB of shards:
 
 | Requests | Of shards | Of the directory's log |
 |---|--:|--:|
@@ -100,4 +121,4 @@ With no syncs it moves 5.3 GB/s on an idle host. A trace of three sweeps of 1 Gi
 | The file system's own blocks (ext4 without a journal) | 5,800 | 3,000 |
 | Flushes | 4,000 | 3,300 |
 
-So the directory syncs almost as often as the shards do, and the trials above left that alone. It is the next thing to look at.
+So the directory syncs almost as often as the shards do, and the trials above left that alone.
