@@ -110,10 +110,23 @@ impl Streams {
     fn spare(&mut self, permits: &ByteSemaphore) -> Option<usize> {
         let idle_after = IDLE_ROUNDS * (self.threads.len() as u64 + 1);
         self.threads.iter().position(|it| it.last_write + idle_after < self.writes).or_else(|| {
-            self.threads
-                .push(Stream { permit: Some(permits.try_reserve(1)?), ..Stream::default() });
+            let permit = permits.try_reserve(1).or_else(|| {
+                self.give_back_borrowed();
+                permits.try_reserve(1)
+            })?;
+            self.threads.push(Stream { permit: Some(permit), ..Stream::default() });
             Some(self.threads.len() - 1)
         })
+    }
+
+    /// Ends the extent of the borrower that has waited longest. Each block that comes out of order leaves
+    /// a stream behind, whose places would otherwise be missed by the threads that go on.
+    fn give_back_borrowed(&mut self) {
+        let borrowers = self.threads.iter_mut().filter(|it| it.borrowed.is_some());
+        if let Some(oldest) = borrowers.min_by_key(|it| it.last_write) {
+            oldest.seal();
+            oldest.borrowed = None;
+        }
     }
 
     /// Sends every open extent off.
@@ -142,5 +155,17 @@ mod tests {
         threads.extend(std::iter::from_fn(thread));
         assert_eq!(places(&mut threads), [1; 10]);
         assert_eq!(permits.reserved_bytes(), 10);
+    }
+
+    #[test]
+    fn borrowing_takes_no_stream_from_later_threads() {
+        let (permits, mut streams) = (ByteSemaphore::new(16), Streams::default());
+        let block = vec![1; BLOCK_BYTES as usize];
+        for thread in 1..=16 {
+            let stream = streams.choose(&[(thread << 30, &block)], |_| true, &permits);
+            stream.size_next_extent(&permits);
+            stream.size_next_extent(&permits);
+        }
+        assert_eq!(streams.threads.len(), 16);
     }
 }
