@@ -33,3 +33,8 @@ Zarr runs all calls on one event loop, and compares each chunk with the fill val
 | Trust the earlier file | One rotten file would then be in every later backup. It is read and checked instead, by the same threads and helpers. |
 
 An array counts as unchanged if the version and the date of its last change equal those in the earlier manifest. "No later than that backup's version" would be wrong after a rebuild of the directory, which can lose commits that the backup has.
+
+## Zarr's rate
+
+On an idle machine, 2.7 GB went at 261 to 286 MB/s with a loop for each thread. Looking for empty chunks outside the GIL, running the codec in the same thread, and syncing the files side by side gave 381 to 394 together.
+They were not timed apart. That is still under a third of an import's rate, and what limits it now is not known.

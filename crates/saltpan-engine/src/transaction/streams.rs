@@ -18,6 +18,8 @@ const STRIP_RUN_BYTES: usize = 16 << 10;
 /// A thread's stream goes to another once every stream could have had this many writes since its last.
 /// The pager stores a thread's blocks in bursts of up to as many.
 const IDLE_ROUNDS: u64 = 128;
+/// When the node has no place left, this many writes since its last are enough.
+const SCARCE_IDLE_WRITES: u64 = 4 * IDLE_ROUNDS;
 /// A thread may borrow this many places, while that leaves a quarter of all for new threads.
 const BORROWED_PLACES: u64 = 3;
 
@@ -113,10 +115,17 @@ impl Streams {
             let permit = permits.try_reserve(1).or_else(|| {
                 self.give_back_borrowed();
                 permits.try_reserve(1)
-            })?;
+            });
+            let Some(permit) = permit else { return self.longest_idle() };
             self.threads.push(Stream { permit: Some(permit), ..Stream::default() });
             Some(self.threads.len() - 1)
         })
+    }
+
+    fn longest_idle(&self) -> Option<usize> {
+        let (place, oldest) =
+            self.threads.iter().enumerate().min_by_key(|(_, it)| it.last_write)?;
+        (oldest.last_write + SCARCE_IDLE_WRITES < self.writes).then_some(place)
     }
 
     /// Ends the extent of the borrower that has waited longest. Each block that comes out of order leaves
