@@ -257,7 +257,9 @@ def test_a_view_outlasts_a_crowd_of_threads_that_all_finish_together(stand_ins, 
     assert pool.open("crowded")[-1, :2].tolist() == [2, 0]
 
 
-def test_patches_of_a_view_that_fits_soon_take_no_faults(stand_ins, pool, unprivileged):
+def test_patches_of_a_view_that_fits_soon_take_no_faults(start_pool, unprivileged):
+    # What fits depends on how much of the node's memory is free, so the pool is its own.
+    pool = (stand_ins := start_pool(8)).connect()
     values = np.arange(12 << 20, dtype="u4").reshape(12, 1024, 1024)
     pool.create("a", values.shape, "u4", mode=0o644)[:] = values
     code = """
