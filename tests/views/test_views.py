@@ -18,7 +18,9 @@ def test_a_read_view_cannot_be_made_writable(pool):
 
 
 @pytest.mark.parametrize("commit", [True, False])
-def test_hazard_13_a_view_outlives_its_transaction(stand_ins, pool, commit):
+def test_hazard_13_a_view_outlives_its_transaction(start_pool, commit):
+    # `status` lists all old versions, so in the shared pool it would list other tests' too.
+    pool = (stand_ins := start_pool(3)).connect()
     array = pool.create("a", 8 * MIB, "u1")
     array[:] = 1
     with array.read() as x:
@@ -259,7 +261,7 @@ def test_a_view_outlasts_a_crowd_of_threads_that_all_finish_together(stand_ins, 
 
 def test_patches_of_a_view_that_fits_soon_take_no_faults(start_pool, unprivileged):
     # What fits depends on how much of the node's memory is free, so the pool is its own.
-    pool = (stand_ins := start_pool(8)).connect()
+    pool = (stand_ins := start_pool(3)).connect()
     values = np.arange(12 << 20, dtype="u4").reshape(12, 1024, 1024)
     pool.create("a", values.shape, "u4", mode=0o644)[:] = values
     code = """

@@ -25,7 +25,10 @@ def write(path: Path, dataset: Dataset, copier: Copier) -> None:
     spans = _Spans(path, dataset, max(1, copier.tile_bytes // _PAGE_BYTES) * _PAGE_BYTES)
     with path.open("xb") as file:
         file.truncate(spans.file.nbytes)
-    copier.run(spans, math.ceil(spans.file.nbytes / spans.each_bytes), spans.each_bytes)
+    try:
+        copier.run(spans, math.ceil(spans.file.nbytes / spans.each_bytes), spans.each_bytes)
+    finally:
+        vars(spans).pop("_arrays", None)  # Or an error's traceback would keep the version.
 
 
 class _Spans:
