@@ -66,6 +66,9 @@ enum Command {
     Control(Run<control::Control>),
     /// What plain TCP carries between the nodes' machines: the limit for a storm.
     Wire(Run<wire::Wire>),
+    /// A day at the institute: forty users at once, through a drain, a reboot and two losses.
+    // Only listed here: `saltpan` hands it to the Python package.
+    Site,
     /// Check and report an experiment from the saved output of its workers.
     Summarize {
         /// Files that together hold every worker's standard output.
@@ -121,6 +124,7 @@ fn run(command: Command) -> Result<()> {
         Command::Hot(run) => run.start(Experiment::Hot),
         Command::Control(run) => run.start(Experiment::Control),
         Command::Wire(run) => run.start(Experiment::Wire),
+        Command::Site => anyhow::bail!("run it as `saltpan bench site`, with its options last"),
         Command::Summarize { logs, output } => launch::summarize(&logs)?.deliver(&output),
     }
 }

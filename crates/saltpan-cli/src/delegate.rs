@@ -10,11 +10,22 @@ use saltpan_client::trust::is_installed_with;
 use crate::preload::set_environment;
 use crate::target::Target;
 
-/// Becomes the Python package's command, under the interpreter that this binary was installed with.
+/// Becomes the Python package's command.
 pub fn to_python(target: &Target, verb: &str, args: &[OsString]) -> Result<()> {
+    to_module(target, verb, &["saltpan.cli", verb], args)
+}
+
+/// Becomes `saltpan bench site`, whose users run Python programs.
+pub fn to_site_day(target: &Target, args: &[OsString]) -> Result<()> {
+    to_module(target, "bench site", &["saltpan._site_day"], args)
+}
+
+/// Runs a module under the interpreter that this binary was installed with.
+fn to_module(target: &Target, verb: &str, module: &[&str], args: &[OsString]) -> Result<()> {
     let mut python = installed("python3")?;
     // A directory named saltpan in the working directory must not hide the package.
-    python.env("PYTHONSAFEPATH", "1").args(["-m", "saltpan.cli", verb]).args(args);
+    python.env("PYTHONSAFEPATH", "1").arg("-m").args(module).args(args);
+    python.env("SALTPAN_COMMAND", std::env::current_exe()?);
     set_environment(&mut python, &target.environment());
     bail!("cannot run Python for `{verb}`: {}; install saltpan with pip", python.exec())
 }

@@ -82,7 +82,10 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Mount(args) => mount::mount(&target, &args),
         Command::Unmount { dir } => mount::unmount(&dir),
         Command::Demo(rest) => delegate::to_bench(&["demo"], &rest.args),
-        Command::Bench(rest) => delegate::to_bench(&[], &rest.args),
+        Command::Bench(rest) => match rest.args.split_first() {
+            Some((name, args)) if name == "site" => delegate::to_site_day(&target, args),
+            _ => delegate::to_bench(&[], &rest.args),
+        },
         Command::Import(rest) => delegate::to_python(&target, "import", &rest.args),
         Command::Export(rest) => delegate::to_python(&target, "export", &rest.args),
         Command::Truncate(rest) => delegate::to_python(&target, "truncate", &rest.args),

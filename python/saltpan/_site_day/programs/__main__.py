@@ -1,0 +1,21 @@
+"""One process of a user's job. Its arguments are the plan, the user and the job's number."""
+
+import json
+import sys
+
+import saltpan
+from saltpan._site_day.plan import Kind, Plan, kind_of
+from saltpan._site_day.programs import analyses, importing, notebook, stencil
+from saltpan._site_day.programs.job import Job
+
+_PROGRAMS = {
+    Kind.STENCIL: stencil.run,
+    Kind.KMEANS: analyses.kmeans,
+    Kind.DENSITY: analyses.density,
+    Kind.IMPORT: importing.run,
+    Kind.NOTEBOOK: notebook.run,
+}
+
+if __name__ == "__main__":
+    job = Job(saltpan.connect(), Plan(**json.loads(sys.argv[1])), *map(int, sys.argv[2:]))
+    _PROGRAMS[kind_of(job.user)](job)
