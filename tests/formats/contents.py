@@ -29,13 +29,27 @@ def digest(values: Any) -> str:
     return hashlib.sha256(np.ascontiguousarray(values).tobytes()).hexdigest()[:16]
 
 
+def _attrs_of(it: saltpan.Array) -> dict[str, Any]:
+    return {k: v for k, v in it.attrs.items() if k not in ("_SALTPAN", "_ARRAY_DIMENSIONS")}
+
+
 def arrays_of(source: Any, names: list[str]) -> dict[str, Any]:
     def facts(it: saltpan.Array) -> list[Any]:
-        attrs = {k: v for k, v in it.attrs.items() if k not in ("_SALTPAN", "_ARRAY_DIMENSIONS")}
-        kind = repr((it.shape, it.dtype, it.dims, it.fill_value, attrs))
+        kind = repr((it.shape, it.dtype, it.dims, it.fill_value, _attrs_of(it)))
         return [kind, it.owner, it.group, it.mode, digest(it[...])]
 
     return {name: facts(source(name)) for name in names if not name.endswith("/.group")}
+
+
+def values_of(source: Any, names: list[str]) -> dict[str, Any]:
+    """What an export and an import keep of each array, by its name within its dataset."""
+
+    def facts(it: saltpan.Array) -> list[Any]:
+        # Zarr keeps attributes as JSON, which has no NumPy types.
+        attrs = sorted((k, np.asarray(v).tolist()) for k, v in _attrs_of(it).items())
+        return [repr((it.shape, it.dtype, attrs)), digest(it[...])]
+
+    return {name.partition("/")[2]: facts(source(name)) for name in names}
 
 
 def tree_of(pool: saltpan.Pool, name: str, **options: Any) -> list[Any]:
