@@ -214,7 +214,9 @@ def test_the_demo(public_dir, request):
     request.addfinalizer(partial(os.umask, os.umask(0)))  # Its pool must be closed all the same.
     done = subprocess.run([COMMAND, "demo", f"--dir={public_dir}"], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
-    assert "resuming on 12 ranks" in done.stderr
+    assert "after sweep 10, killing nodes" in done.stderr
+    assert "is drained; switching it off" in done.stderr
+    assert "resumed at sweep" in done.stdout
     assert "all right, to the bit" in done.stdout
     assert os.listdir(public_dir) == []
 

@@ -51,7 +51,7 @@ struct Args {
 enum Command {
     #[command(flatten)]
     Campaign(campaign::Command),
-    /// Run a small job on a temporary pool through two node losses, and check its answers.
+    /// Run a small job on a temporary pool through a crash and a drain, and check its answers.
     #[command(hide = true, override_usage = "saltpan demo [OPTIONS]")]
     Demo(campaign::DemoArgs),
     /// The site's job in small: its thousand ranks and million stripes, with each stripe tiny.

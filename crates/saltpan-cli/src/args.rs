@@ -140,7 +140,7 @@ pub enum Command {
     Backup(Delegated),
     /// Bring arrays back from a backup or a snapshot: restore (--backup DIR | --snapshot NAME)
     Restore(Delegated),
-    /// Run a small job on a temporary pool through two node losses, and check its answers
+    /// Run a small job on a temporary pool through a crash and a drain, and check its answers
     Demo(Delegated),
     /// Measure the pool: on its main job, the campaign, and at scale
     Bench(Delegated),

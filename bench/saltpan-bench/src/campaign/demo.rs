@@ -1,4 +1,4 @@
-//! `saltpan demo`: a small campaign through two node losses.
+//! `saltpan demo`: a small campaign through a crash and a drain.
 
 use std::path::PathBuf;
 
@@ -11,9 +11,9 @@ use super::summary::Summary;
 
 const INTRODUCTION: &str = "\
 Ordinary C loops diffuse an ocean field that lives in a pool of eight nodes, committing every
-sweep. Halfway through, two nodes are killed, the leader among them. The job resumes from its last
-commits on the six that remain, and three analyses read its result. Every answer must match, to the
-bit, what the same loops give on plain memory.
+sweep. Two nodes are killed, the leader among them, and later a third is drained and switched off.
+Each time the job goes on by itself from its last commit. Three analyses then read its result.
+Every answer must match, to the bit, what the same loops give on plain memory.
 ";
 
 #[derive(Debug, clap::Args)]
@@ -25,8 +25,8 @@ pub struct DemoArgs {
 
 /// Runs `saltpan demo`.
 pub fn demo(args: DemoArgs) -> Result<()> {
-    let mut settings =
-        Settings::try_parse_from(["demo", "--field=256MiB", "--sweeps=20", "--kill-two"])?;
+    let options = ["demo", "--field=256MiB", "--sweeps=30", "--kill-two", "--drain-one"];
+    let mut settings = Settings::try_parse_from(options)?;
     settings.dir = args.dir;
     eprintln!("{INTRODUCTION}");
     let report = run(&settings)?;

@@ -16,9 +16,13 @@ impl Progress {
         Self { started: Instant::now(), bar }
     }
 
+    pub fn say(&self, what: &str) {
+        self.bar.suspend(|| eprintln!("[{:6.1} s] {what}", self.started.elapsed().as_secs_f64()));
+    }
+
     /// Announces a step that has this many sweeps, or none.
     pub fn step(&self, what: &str, sweeps: i32) {
-        self.bar.suspend(|| eprintln!("[{:6.1} s] {what}", self.started.elapsed().as_secs_f64()));
+        self.say(what);
         let template = match sweeps {
             0 => "{spinner:>10}",
             _ => "{spinner:>10} {bar:40.cyan/blue} sweep {pos} of {len}",

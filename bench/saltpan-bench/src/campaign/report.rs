@@ -46,7 +46,7 @@ pub struct PoolReport {
 #[derive(Debug, Serialize)]
 pub struct Losses {
     pub nodes: Vec<u32>,
-    /// Times are from the start of the stencil.
+    /// Of the first fault. Times are from the start of the stencil.
     pub killed_at_s: f64,
     /// The first sweep that the restarted job did.
     pub resumed_at_sweep: u32,

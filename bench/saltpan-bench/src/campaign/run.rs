@@ -24,10 +24,11 @@ const REPAIR_LIMIT: Duration = Duration::from_secs(600);
 /// Runs the campaign, and cleans up whatever happens.
 pub fn run(settings: &Settings) -> Result<Report> {
     let rows = settings.rows()?;
+    let fewest = NODES_FOR_LOSSES + u32::from(settings.kill_two && settings.drain_one);
     ensure!(
         !(settings.kill_two || settings.drain_one)
-            || (settings.nodes >= NODES_FOR_LOSSES && settings.workload.sweeps >= 2),
-        "losing a node needs at least {NODES_FOR_LOSSES} nodes and 2 sweeps"
+            || (settings.nodes >= fewest && settings.workload.sweeps >= 2),
+        "losing a node needs at least {fewest} nodes and 2 sweeps"
     );
     let field = Size(settings.workload.bytes(rows));
     let workload = settings.workload.arguments(field);
@@ -47,6 +48,21 @@ pub fn run(settings: &Settings) -> Result<Report> {
     };
     campaign.prepare(rows, field)?;
     campaign.run(field)
+}
+
+#[derive(Clone, Copy)]
+enum Fault {
+    KillTwo,
+    DrainOne,
+}
+
+impl Fault {
+    fn victims(self) -> usize {
+        match self {
+            Self::KillTwo => 2,
+            Self::DrainOne => 1,
+        }
+    }
 }
 
 struct Campaign<'a> {
@@ -163,6 +179,7 @@ impl Campaign<'_> {
         };
         std::thread::sleep(Duration::from_secs_f64(sweep_s.max(0.0) / 2.0));
         let mut nodes = self.pool.status()?.nodes;
+        nodes.retain(|node| self.nodes.contains(&node.id));
         nodes.sort_by_key(|node| (!node.leader, !node.voter, node.id));
         nodes.truncate(count);
         Ok(nodes)
@@ -176,19 +193,19 @@ impl Campaign<'_> {
             let nodes = self.nodes_mid_sweep(&mut running, 1, usize::MAX)?;
             nodes.iter().try_for_each(|node| self.pool.restart(node))?;
         }
-        if !kill_two && !drain_one {
-            return self.listen(running).map(|()| None);
+        let faults = [kill_two.then_some(Fault::KillTwo), drain_one.then_some(Fault::DrainOne)];
+        let faults = Vec::from_iter(faults.into_iter().flatten());
+        let (mut nodes, mut first_fault) = (Vec::new(), None);
+        for (turn, &fault) in (1..).zip(&faults) {
+            let whole_sweeps = (sweeps * turn / (faults.len() + 1)).max(1);
+            let victims = self.nodes_mid_sweep(&mut running, whole_sweeps, fault.victims())?;
+            first_fault.get_or_insert((started.elapsed().as_secs_f64(), self.events.len()));
+            self.inflict(fault, &victims, whole_sweeps)?;
+            nodes.extend(victims.iter().map(|node| node.id));
         }
-        let victims =
-            self.nodes_mid_sweep(&mut running, sweeps / 2, if kill_two { 2 } else { 1 })?;
-        let (killed_at_s, before) = (started.elapsed().as_secs_f64(), self.events.len());
-        if drain_one {
-            self.pool.drain(victims[0].id)?;
-        }
-        victims.iter().try_for_each(NodeStatus::kill)?;
-        let nodes = Vec::from_iter(victims.iter().map(|node| node.id));
         self.nodes.retain(|node| !nodes.contains(node));
         self.listen(running)?;
+        let Some((killed_at_s, before)) = first_fault else { return Ok(None) };
         let mut restarted =
             self.events[before..].iter().skip_while(|it| !matches!(it.what, What::Start));
         let first = restarted.find_map(|event| match event.what {
@@ -198,6 +215,20 @@ impl Campaign<'_> {
         let resumed_at_sweep =
             first.context("the stencil ended before the fault; give it more work")?;
         Ok(Some(Losses { nodes, killed_at_s, resumed_at_sweep, wall_with_repair_s: 0.0 }))
+    }
+
+    fn inflict(&mut self, fault: Fault, victims: &[NodeStatus], after_sweep: usize) -> Result<()> {
+        let say = |news: String| self.progress.say(&format!("  after sweep {after_sweep}, {news}"));
+        let first = victims[0].id;
+        match fault {
+            Fault::KillTwo => say(format!("killing nodes {first} and {}", victims[1].id)),
+            Fault::DrainOne => {
+                say(format!("draining node {first}"));
+                self.pool.drain(first)?;
+                self.progress.say(&format!("  node {first} is drained; switching it off"));
+            }
+        }
+        victims.iter().try_for_each(NodeStatus::kill)
     }
 
     /// Says whether there was anything to wait for.

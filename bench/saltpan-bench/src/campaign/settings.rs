@@ -35,7 +35,8 @@ pub struct Settings {
     // measure what a crash or a drain costs a running job. See journal/teams.md.
     pub team: bool,
     /// Mid-stencil, drain the leader's node and then switch it off. Implies --team.
-    #[arg(long, conflicts_with_all = ["read_only", "kill_two", "mpiexec", "batches", "scratch"])]
+    /// With --kill-two, the kill comes after a third of the sweeps, and the drain after two thirds.
+    #[arg(long, conflicts_with_all = ["read_only", "mpiexec", "batches", "scratch"])]
     pub drain_one: bool,
     /// From the second sweep on, restart every node in turn.
     #[arg(long, requires = "team", conflicts_with_all = ["read_only", "kill_two", "drain_one"])]

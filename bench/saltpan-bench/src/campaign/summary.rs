@@ -73,7 +73,7 @@ fn pool_figures(f: &mut Formatter<'_>, pool: &PoolReport) -> Result {
     };
     let timed = |name: &str| TIMED_PHASES.iter().map(|phase| gain(phase, name)).sum::<u64>();
     if let Some(losses) = &pool.losses {
-        write!(f, "losses         nodes {:?} at {:.1} s", losses.nodes, losses.killed_at_s)?;
+        write!(f, "losses         nodes {:?}, first at {:.1} s", losses.nodes, losses.killed_at_s)?;
         writeln!(f, "; resumed at sweep {}", losses.resumed_at_sweep)?;
         // Repair may go on after the timed phases.
         let repaired = Size(pool.counters.keys().map(|phase| gain(phase, "repaired_bytes")).sum());
