@@ -1,9 +1,7 @@
 """Reading netCDF files."""
 
 import contextlib
-import fcntl
 import math
-import mmap
 import re
 import threading
 import warnings
@@ -23,8 +21,6 @@ from saltpan.transfer._copying import MissingFilter, fixed_width
 _LIBRARY = threading.RLock()
 """libnetcdf is not thread-safe. The pool's side of a copy still runs in parallel."""
 
-_MOST_MAPPED_BYTES = 32 << 20
-
 
 class _Raw:
     """A variable of an open file, with no masking or scaling, for use by any thread."""
@@ -35,7 +31,10 @@ class _Raw:
         chunking = variable.chunking()
         self.chunks = chunking if isinstance(chunking, list) else None
         self._unlimited = [n for n, dim in enumerate(variable.get_dims()) if dim.isunlimited()]
-        if self.chunks and not any(self._unlimited):
+        # To resize a cache, libnetcdf reopens the HDF5 dataset that has the variable's name. That
+        # may be a dimension's empty one, which would then be read and written in its place.
+        is_safe_to_reopen = variable.name not in variable.group().dimensions
+        if self.chunks and is_safe_to_reopen and not any(self._unlimited):
             # Tiles are whole chunks, so the cache (tens of MiB for each variable) would never hit.
             variable.set_var_chunk_cache(size=1)
         self._variable = variable
@@ -131,15 +130,8 @@ def _inheritable(variable: Any) -> dict[str, Any]:
 
 
 def _open(path: Path) -> Any:
-    """The library reads 4 MiB of a path to learn its format: most of a small file's cost."""
+    """By its path and never from memory, since HDF5 looks beside it for the files that it names."""
     try:
-        with contextlib.suppress(OSError, ValueError), open(path, "rb") as raw:
-            if raw.read(4) == b"\x89HDF" and path.stat().st_size <= _MOST_MAPPED_BYTES:
-                # The library takes no lock on memory. If a writer has one, it judges by the path.
-                fcntl.flock(raw, fcntl.LOCK_SH | fcntl.LOCK_NB)
-                fcntl.flock(raw, fcntl.LOCK_UN)
-                mapped = mmap.mmap(raw.fileno(), 0, prot=mmap.PROT_READ)
-                return netCDF4.Dataset(path.name, memory=mapped)
         return netCDF4.Dataset(path)
     except OSError as error:
         if why := _kinds.what_else(path):
