@@ -23,6 +23,14 @@ TREES = ["days", "replaced", "model", "moved", "mixed", "empty", "team/ocean", "
 EXPORTED = ["model", "days"]
 SNAPSHOTS = {"all": ["days", "model", "empty", "team/ocean"], "whole": ["whole"], "tiles": []}
 """Each with the datasets that it has whole."""
+STRIPED = [f"striped/{number}" for number in range(32)]
+
+
+def striped(number: int) -> np.ndarray:
+    """4 MiB, in which each row of each array differs from all others."""
+    values = np.tile(np.arange(1 << 14, dtype="i4") % 64 + 1, (64, 1))
+    values[:, 0] = np.arange(64) + 64 * number
+    return values
 
 
 def digest(values: Any) -> str:
