@@ -6,6 +6,7 @@ import pty
 import signal
 import subprocess
 import termios
+import time
 
 import pytest
 
@@ -94,6 +95,25 @@ def test_a_name_carries_a_job_on_and_refuses_any_other(stand_ins, tmp_path):
     assert "job long has finished" in refusal.stderr
     stand_ins.command(*refusal.stderr.split("`")[1].split()[1:])
     assert again().stdout.startswith("[0]\n")
+
+
+def test_a_job_starts_although_the_node_that_was_admitting_it_dies(start_pool, tmp_path):
+    stand_ins = start_pool(5)
+    code = """
+        for step in team.steps(2):
+            if team.rank == 0:
+                print(step.number)
+            wait_for(sys.argv[1])
+    """
+    command = [*python(code), tmp_path / "go"]
+    with launched(stand_ins, 2, command, "--name", "long") as job:
+        assert job.hear() == "0"
+    # The next launcher watches for 3 s, through the first node, whether that one still posts.
+    with launched(stand_ins, 2, command, "--name", "long", "--uses-steps") as job:
+        time.sleep(1)
+        stand_ins.kill(0)
+        (tmp_path / "go").touch()
+        assert job.finish().split()[-2:] == ["0", "1"]
 
 
 def test_lines_of_different_ranks_are_not_mixed(stand_ins):

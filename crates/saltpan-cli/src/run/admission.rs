@@ -4,9 +4,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use saltpan_client::team::record::{Phase, Plan, Record, digest};
-use saltpan_client::{Error, Pool, Reason};
+use saltpan_client::{Error, Pool, Reason, limit_restart_wait};
 use saltpan_proto::team::{TeamCall, TeamReply};
 
+use super::CONTACT_LIMIT;
 use super::launch::Launch;
 use crate::words::now_s;
 
@@ -15,13 +16,35 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 
 /// Gives the plan, once it names this launch.
 pub fn admit(launch: &Launch) -> Result<Plan> {
-    let (pool, name) = (launch.connect()?, &launch.name);
+    let mut pool = launch.connect()?;
+    if launch.stand_ins.is_none() {
+        return admit_through(&pool, launch);
+    }
+    // Any stand-in will do, so the job does not wait for one that has gone.
+    let (usual, started) = (limit_restart_wait(Some(Duration::ZERO)), Instant::now());
+    let may_pass = |error: &anyhow::Error| {
+        let error = error.downcast_ref().cloned().map(Error::without_reason);
+        matches!(error, Some(Error::Unavailable(_))) && started.elapsed() < CONTACT_LIMIT
+    };
+    let mut admitted = admit_through(&pool, launch);
+    while admitted.as_ref().is_err_and(may_pass) {
+        std::thread::sleep(launch.tick());
+        pool = launch.connect().unwrap_or(pool);
+        admitted = admit_through(&pool, launch);
+    }
+    limit_restart_wait(usual);
+    admitted
+}
+
+/// It may be repeated after any failure, since a record that names this launch is left as it is.
+fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
+    let name = &launch.name;
     let (command, ranks) = (digest(launch.args.command.clone()), launch.args.ranks);
     loop {
-        let changed = match Record::read(&pool, name)? {
+        let changed = match Record::read(pool, name)? {
             None => {
                 let (command, launch) = (command.clone(), launch.id.clone());
-                Record::create(&pool, name, &Plan { command, ranks, launch, ..Plan::default() })
+                Record::create(pool, name, &Plan { command, ranks, launch, ..Plan::default() })
             }
             Some(record) => {
                 let mut plan = record.plan.clone();
@@ -31,7 +54,7 @@ pub fn admit(launch: &Launch) -> Result<Plan> {
                 match plan.phase {
                     _ if plan.launch == launch.id => return Ok(plan),
                     Phase::Finished => bail!("job {name} has finished; {advice}"),
-                    Phase::Starting | Phase::Running if is_running(&pool, &plan)? => {
+                    Phase::Starting | Phase::Running if is_running(pool, &plan)? => {
                         bail!("job {name} is running; stop it first, or choose another --name")
                     }
                     _ => {}
@@ -40,12 +63,12 @@ pub fn admit(launch: &Launch) -> Result<Plan> {
                     // Ranks that were paused with all their launchers still hold their step's locks.
                     let nodes = plan.placement.iter().copied().collect();
                     pool.team_call(TeamCall::Dismiss { team: plan.team(), nodes })?;
-                    let steps = record.progress(&pool)?.total_steps;
+                    let steps = record.progress(pool)?.total_steps;
                     plan.note_restart(now_s(), steps, "it was run again".into());
                     plan.uses_steps |= steps > 0;
                 }
                 let (launch, phase) = (launch.id.clone(), Phase::Starting);
-                record.replace(&pool, &Plan { launch, phase, fruitless_restarts: 0, ..plan })
+                record.replace(pool, &Plan { launch, phase, fruitless_restarts: 0, ..plan })
             }
         };
         match changed {
