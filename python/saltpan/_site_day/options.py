@@ -88,7 +88,9 @@ def parse(words: list[str]) -> argparse.Namespace:
     part("worker", "run on every node all day, and again after its reboot", [])
     part("begin", "start the day, and return after its quiet period", _WORK + _TIMEOUT)
     part("mark", "log that a fault is about to be made", []).add_argument("name")
-    part("settle", "return once protection is back, and log that", _TIMEOUT).add_argument(
+    part(
+        "settle", "return once protection is back, and all nodes but those --gone are up", _TIMEOUT
+    ).add_argument(
         "--gone", metavar="K", type=int, nargs="+", default=[], help="all nodes that stay out"
     )
     part("end", "let the jobs finish, check the archive, and delete the day's arrays", _TIMEOUT)

@@ -40,7 +40,11 @@ class Queue:
         while (orders := self._outlook.orders).phase <= Phase.WORK:
             try:
                 if self._user in orders.users and self._node in self._allocation():
-                    number = max(tried, self._board.finished(self._user)) + 1
+                    if (finished := self._board.finished(self._user)) > tried:
+                        # Its machine may have died between its last commit and its worker's log.
+                        log.emit("job-finished", user=self._user, number=finished)
+                        tried = finished
+                    number = tried + 1
                     if orders.last_job is None or number <= orders.last_job:
                         tried = number if self._run_job(number) else tried
                         continue

@@ -80,7 +80,9 @@ def _jobs(events: _Events) -> dict[tuple[int, int], _Job]:
         if (kind := kind_of(each["user"])) != Kind.NOTEBOOK:
             jobs.setdefault((each["user"], each["number"]), _Job(kind, each["at"])).starts += 1
     for each in reversed(events["job-finished"]):
-        jobs[each["user"], each["number"]].finished = each["at"]
+        # A power cut may have taken the line about its start.
+        if job := jobs.get((each["user"], each["number"])):
+            job.finished = each["at"]
     return jobs
 
 
