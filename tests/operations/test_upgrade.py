@@ -5,10 +5,12 @@
 
 import itertools
 import json
+import math
 import shutil
 import signal
 import subprocess
 import threading
+import time
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -17,7 +19,17 @@ import pytest
 import xarray as xr
 
 import saltpan
-from formats.contents import ALICE, BOB, PROJECT, TREES, arrays_of, contents_of, tree_of
+from formats.contents import (
+    ALICE,
+    BOB,
+    PROJECT,
+    STRIPED,
+    TREES,
+    arrays_of,
+    contents_of,
+    striped,
+    tree_of,
+)
 from formats.releases import NODES, old_pool, unpack
 from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
 from saltpan.xarray import write_dataset
@@ -326,3 +338,53 @@ def test_a_commit_that_only_a_killed_leader_knew_of_is_kept(tmp_path, commit):
         assert upgrade_each_machine(old, tmp_path / "copies")
         old.up()
         check_contents(old)
+
+
+@pytest.mark.parametrize("victims", ["all", "two"])
+def test_a_large_pools_stripes_are_widened_through_a_kill(victims):
+    size = len(STRIPED) * striped(0).nbytes
+
+    def is_all_wide():
+        # A pool is healthy while a stripe lacks one of its fifteen shards, so this counts them.
+        shard_bytes = math.ceil(striped(0).nbytes / 12 / 4096) * 4096
+        return sum(old.status()["held_bytes"].values()) == len(STRIPED) * 15 * shard_bytes
+
+    def flash_bytes():
+        return sum(512 * it.stat().st_blocks for it in old.dir.glob("node-*/shards/*"))
+
+    def check_values(node):
+        pool = old.connect(node)
+        for number, name in enumerate(STRIPED):
+            assert (pool.open(name)[:] == striped(number)).all(), name
+
+    with old_pool("1b35f8d7-sixteen", nodes=16) as old:
+        old.start_and_stop()
+        old.command("upgrade")
+        old.up()
+        leader = old.leader()
+        others = [node for node in reversed(range(16)) if node != leader]
+        # 6+2 takes 1.34 times the size. The new shards come too quickly for `status` to tell.
+        deadline = time.monotonic() + 120
+        while flash_bytes() < 1.6 * size:
+            assert time.monotonic() < deadline, "the widening did not begin"
+            time.sleep(0.002)
+        if victims == "all":
+            old.kill(*range(16))
+            old.up()
+        else:
+            old.kill(leader, others[0], wipe=True)
+        check_values(others[1])
+        old.up()
+        wait_until(is_all_wide, "every stripe to be 12+3", 240)
+        old.wait_for_health()
+
+        # Each reader is a new one, since a node keeps the holders and blocks that it has seen.
+        pool = old.connect(others[2])
+        assert {len(pool.open(name).locate()) for name in STRIPED} == {12}
+        old.kill(*others[3:5], wipe=True)
+        check_values(others[5])
+        old.up()
+        old.wait_for_health()
+        wait_until(is_all_wide, "every shard to be replaced", 240)
+        pool = old.connect(others[6])
+        assert {len(pool.open(name).locate()) for name in STRIPED} == {12}
