@@ -141,6 +141,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [slurm](slurm.md) | What did the Slurm files do under a real Slurm? |
 | [job-reports](job-reports.md) | How does a user learn what a job cost, and an operator whose lock it is? |
 | [key-rotation](key-rotation.md) | How does the key change while the pool runs? |
+| [release-0.3](release-0.3.md) | Does 0.3 install, upgrade and run as its documents say? |
 | [wheel-and-site](wheel-and-site.md) | How is saltpan installed, and where is it read about? |
 
 ## Checking
