@@ -106,6 +106,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [huge-pages](huge-pages.md) | How do views get huge pages, few mappings and plain memory's rate, with blocks of 1 MiB? |
 | [huge-page-costs](huge-page-costs.md) | Why did huge pages slow some sweeps, and where else do they pay? |
+| [full-cache-reads](full-cache-reads.md) | Why did cold reads cost more once the cache was full? |
 | [granted-growth](granted-growth.md) | How do writers start on a full cache without racing the governor? |
 | [real-machines](real-machines.md) | What killed jobs under Slurm's limits, `hidepid` and strict overcommit? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |

@@ -64,7 +64,7 @@ choosing a connection takes no locks (0.02 in a profile), and `SO_RCVLOWAT` is s
 ## A full cache now costs more than in `1b35f8d7`
 
 Twelve readers on idle cores take 1.14 (noise) and 1.21 (floats) of the old processor time when their node's cache is full, and read floats at 4.0 GB/s against 4.9. Four readers on busy cores had given 0.82 and 0.75.
-The old code gained a third from reusing its slots, and the new gains nothing, so I suspect the reuse of slots on huge pages. **It has not been traced.**
+The old code gained a third from reusing its slots, and the new gains nothing, so I suspect the reuse of slots on huge pages. [It was later traced](full-cache-reads.md) to that.
 
 ## Reads that still pass through a buffer
 
