@@ -3,10 +3,12 @@
 A program may hold another name for a value, as in `total = state["total"] = np.zeros(3)`, and
 change it through that. So a value that the steps have only changed in place is put back in place.
 One that a step has replaced is replaced, since the program may still need the first as it was.
+Both hold inside dicts, lists and tuples too, and what was one object in several places stays one.
 """
 
 import pickle
 from collections import deque
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -15,6 +17,7 @@ from saltpan._watched_dict import WatchedDict
 
 _Path = tuple[Any, ...]
 _MAX_DEPTH = 4
+_SCALARS = (int, float, str, np.number)
 
 
 class State:
@@ -52,7 +55,7 @@ class State:
     def restore(self, saved: bytes | None) -> None:
         """Go back to what was committed."""
         values, self._origins = pickle.loads(saved) if saved else ({}, {})
-        values = self._put_back(self.values.plain(), values, ())
+        values = _put_back(values, self._homes(values), {})
         self.values.clear()
         self.values.update(values)
         self._saved = _objects(values)
@@ -61,30 +64,64 @@ class State:
         given, loop = self._given.get(path, (None, None))
         return loop if given is value else None
 
-    def _put_back(self, old: Any, new: Any, path: _Path) -> Any:
-        """Give `old` the contents of `new` and return it, or else return `new`."""
-        was_replaced = self._origin(path, old) not in (None, self._origins.get(path))
-        if was_replaced or type(old) is not type(new):
-            return new
-        if isinstance(old, dict) and len(path) < _MAX_DEPTH:
-            items = [(k, self._put_back(old.get(k), it, (*path, k))) for k, it in new.items()]
-            old.clear()
-            for key, value in items:
-                old[key] = value
-        elif isinstance(old, list | bytearray):
-            old[:] = new
-        elif isinstance(old, dict | set):
-            old.clear()
-            old.update(new)
-        elif isinstance(old, np.ndarray):
-            if (old.shape, old.dtype) != (new.shape, new.dtype) or not old.flags.writeable:
-                return new
-            old[...] = new
-        elif isinstance(old, np.random.Generator):
-            old.bit_generator.state = new.bit_generator.state
-        elif not _copy_attributes(old, new):
-            return new
-        return old
+    def _homes(self, values: dict[Any, Any]) -> dict[int, Any]:
+        """The present object that is to take the contents of each committed one, by its id."""
+        olds, homes, taken = _objects(self.values.plain()), dict[int, Any](), set[int]()
+        for path, new in _objects(values).items():
+            origin = self._origin(path, old := olds.get(path))
+            is_kept = origin == self._origins.get(path) if origin else self._saved.get(path) is old
+            if is_kept and type(old) is type(new) and id(new) not in homes and id(old) not in taken:
+                homes[id(new)] = old
+                taken.add(id(old))
+        return homes
+
+
+def _put_back(
+    new: Any, homes: dict[int, Any], done: dict[int, tuple[Any, Any]], depth: int = 0
+) -> Any:
+    """The object that stands for `new`. `done` keeps both, so that no id is used again."""
+    if id(new) in done:
+        return done[id(new)][1]
+    home = homes.get(id(new), new)
+    done[id(new)] = new, home
+    changed = {
+        key: restored
+        for key, item in (_items(new) if depth < _MAX_DEPTH else ())
+        if (restored := _put_back(item, homes, done, depth + 1)) is not item
+    }
+    if isinstance(new, tuple):
+        items = (changed.get(at, item) for at, item in enumerate(new))
+        home = tuple.__new__(type(new), items) if changed else new
+    else:
+        for key, item in changed.items():
+            new[key] = item
+        if home is not new and not _copy_contents(home, new):
+            home = new
+    done[id(new)] = new, home
+    return home
+
+
+def _copy_contents(old: Any, new: Any) -> bool:
+    """Give `old` the contents of `new`, if it can take them."""
+    if isinstance(old, dict):
+        old.clear()
+        for key, value in new.items():
+            old[key] = value
+    elif isinstance(old, list | bytearray):
+        old[:] = new
+    elif isinstance(old, set):
+        old.clear()
+        old.update(new)
+    elif isinstance(old, np.ndarray):
+        if (old.shape, old.dtype) != (new.shape, new.dtype) or not old.flags.writeable:
+            return False
+        old[...] = new
+    elif isinstance(old, np.random.Generator):
+        # Its `state` lacks the seed sequence, which counts the children that it has spawned.
+        return _copy_attributes(old.bit_generator, new.bit_generator)
+    else:
+        return _copy_attributes(old, new)
+    return True
 
 
 def _copy_attributes(old: Any, new: Any) -> bool:
@@ -97,7 +134,7 @@ def _copy_attributes(old: Any, new: Any) -> bool:
         old.clear()
         old.extend(new)
     elif hasattr(old, "__setstate__"):
-        old.__setstate__(new.__getstate__())
+        return _copy_pickled_state(old, new)
     elif hasattr(old, "__dict__"):
         vars(old).clear()
         vars(old).update(vars(new))
@@ -106,11 +143,30 @@ def _copy_attributes(old: Any, new: Any) -> bool:
     return True
 
 
-def _objects(values: dict[Any, Any], path: _Path = ()) -> dict[_Path, Any]:
-    """The values of a dict and of the dicts in it."""
+def _copy_pickled_state(old: Any, new: Any) -> bool:
+    """With no `__getstate__` of its own, a class may keep a part in its constructor's arguments."""
+    if type(old).__getstate__ is not object.__getstate__:
+        old.__setstate__(new.__getstate__())
+        return True
+    ours, theirs = ((*it.__reduce_ex__(pickle.DEFAULT_PROTOCOL), None) for it in (old, new))
+    if theirs[2] is None or pickle.dumps(ours[1]) != pickle.dumps(theirs[1]):
+        return False
+    old.__setstate__(theirs[2])
+    return True
+
+
+def _objects(values: Any, path: _Path = ()) -> dict[_Path, Any]:
+    """The values of a dict, and of the dicts, lists and tuples in it."""
     found = {}
-    for key, value in values.items():
+    for key, value in _items(values):
         found[*path, key] = value
-        if isinstance(value, dict) and len(path) + 1 < _MAX_DEPTH:
+        if len(path) + 1 < _MAX_DEPTH:
             found |= _objects(value, (*path, key))
     return found
+
+
+def _items(value: Any) -> Iterable[tuple[Any, Any]]:
+    """What a container holds. A sequence's numbers and strings are many, and cannot change."""
+    if isinstance(value, list | tuple):
+        return (it for it in enumerate(value) if not isinstance(it[1], _SCALARS))
+    return value.items() if isinstance(value, dict) else ()
