@@ -145,7 +145,8 @@ def _copy_attributes(old: Any, new: Any) -> bool:
 
 def _copy_pickled_state(old: Any, new: Any) -> bool:
     """With no `__getstate__` of its own, a class may keep a part in its constructor's arguments."""
-    if type(old).__getstate__ is not object.__getstate__:
+    getting: object = type(old).__getstate__
+    if getting is not object.__getstate__:
         old.__setstate__(new.__getstate__())
         return True
     ours, theirs = ((*it.__reduce_ex__(pickle.DEFAULT_PROTOCOL), None) for it in (old, new))
