@@ -124,6 +124,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 |---|---|
 | [model-output](model-output.md) | Which wrong values did import and export give for the real output of models? |
 | [quick-answers](quick-answers.md) | How does a mistake show in minutes, and a known issue fail in only one way? |
+| [audit-0.3](audit-0.3.md) | What did an independent search for wrong answers find before 0.3, and what did it not reach? |
 | [datasets](datasets.md) | How do netCDF, Zarr and xarray map onto arrays? |
 | [files-as-boxes](files-as-boxes.md) | How does import take tiles, files for each variable, ensembles and restarts? |
 | [joining-files](joining-files.md) | How are thousands of files loaded as one dataset, by many processes? |
