@@ -43,12 +43,12 @@ A name for an object's attribute, or for a slice of an array, is still not resto
 - `backup --since`, and the version by which it knows that an array is unchanged.
 - The classic layout, and the mount's inodes and read-ahead.
 - A team's rounds, table, handover and step commits.
-- Joint locks and commits, in the directory and in the engine.
+- Joint locks and commits, in the directory and in the engine. The mosaics' tables. Making and deleting a snapshot over several entries.
 - The cache's eviction of a dead block and the slot map, boxes read from cached blocks, repair by strips, and the choice of drives.
 
 ## Not reached
 
-Packs, the mosaics' tables, snapshots over several entries, recutting to 12+3, the read's begin in one round trip, the pager, mappings that outlast a transaction, and the gateway's side of
+Packs, the cutting of mosaics, recutting to 12+3, the read's begin in one round trip, the pager, mappings that outlast a transaction, and the gateway's side of
 rewrites in place. No node was killed.
 
 ## Wrong guesses
