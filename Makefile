@@ -114,7 +114,7 @@ format: $(VENV)/locked
 
 # It needs no Python.
 demo:
-	@echo "Building saltpan. The first time takes a minute or more."
+	@echo "Building saltpan. The first time takes a few minutes."
 	$(APART) cargo build --quiet --locked --release -p saltpan-cli -p saltpan-bench
 	target/release/saltpan demo
 

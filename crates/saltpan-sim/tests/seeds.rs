@@ -265,6 +265,30 @@ fn seeds_that_once_failed_pass() {
     assert_all_pass(&run_all([1_001_170].into_iter(), 1, |seed| run_with(seed, Some(1))));
 }
 
+fn assert_passes(seed: u64) {
+    if let Some(violation) = run(seed).violation {
+        panic!("{violation}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "got RangeLost")] // Known issue DIR60.
+fn a_stuttering_leader_beside_a_slow_voter_calls_nothing_lost() {
+    assert_passes(8_370_768);
+}
+
+#[test]
+#[should_panic(expected = "did not answer in time")] // Known issue CON60.
+fn voters_that_all_seem_slow_keep_a_leader() {
+    assert_passes(20_371_118);
+}
+
+#[test]
+#[should_panic(expected = "still has Some(ShardKey")] // Known issue ST60.
+fn the_spill_of_a_refused_write_is_collected() {
+    assert_passes(6_870_125);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let (first, again) = (run_all(0..8, threads(), run).0, run_all((0..8).rev(), 2, run).0);
