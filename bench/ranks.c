@@ -1,6 +1,7 @@
 // A model with a rank on every core. bench/ranks.py builds it, starts a pool and runs it.
 //
 // usage: ranks POOL NODES THREADS_PER_NODE PY PX VARIABLES SIDE STEPS
+//        ranks NAME NODES THREADS_PER_NODE PY PX VARIABLES SIDE STEPS K
 //
 // There is one process for each node, and each of its threads stands for several ranks. A rank's tile
 // has 16 x SIDE x SIDE cells. STEPS has a letter for each step: t writes tiles and s slabs, as plain
@@ -9,6 +10,10 @@
 // After each step every cell is read back. A rank that committed must find the step's values. A commit
 // whose outcome is unknown is asked about first. After each phase the program prints a line of JSON and
 // waits for a line of input, or for its end.
+//
+// The second form is for separate machines. It runs only the Kth node's ranks, on this machine's own node,
+// with arrays under NAME. Its launcher is the barrier: once every copy has printed a line, the launcher
+// gives each of them the line of copy 0.
 #define _GNU_SOURCE
 #include <ctype.h>
 #include <pthread.h>
@@ -37,6 +42,8 @@ static struct {
 static int nodes, threads, px, ranks, variables, side, node;
 static long rows, columns, cells_per_rank;
 static pid_t conductor;
+static int is_one_of_many;
+static char group[48];
 static const char *steps;
 static saltpan_pool *pool;
 static saltpan_array *arrays[MOST_VARIABLES];
@@ -55,6 +62,21 @@ static void count(long *counter, const char *what) {
 }
 
 static void meet(void) { pthread_barrier_wait(&shared->barrier); }
+
+// Waits for the copies on other machines, and takes the id of copy 0's batch.
+static void meet_copies(void) {
+    if (!is_one_of_many) return;
+    char line[SALTPAN_ID_BYTES + 1];
+    puts(shared->batch);
+    fflush(stdout);
+    require(fgets(line, sizeof line, stdin) != NULL, "the launcher has gone");
+    line[strcspn(line, "\n")] = 0;
+    strcpy(shared->batch, line);
+}
+
+static void connect_pool(const char *path) {
+    require(!(is_one_of_many ? saltpan_connect(&pool) : saltpan_connect_to(path, node, &pool)), "connect");
+}
 
 static double now_s(void) {
     struct timespec now;
@@ -148,6 +170,7 @@ static void *run_thread(void *number) {
     saltpan_txn **txns = calloc(each, sizeof *txns);
     char *has_committed = calloc(each, 1);
     uint32_t *cells = malloc(2 * cells_per_rank * sizeof *cells);
+    meet();
     for (int step = 0; steps[step]; step++)
         for (enum phase phase = BEGIN; phase < PHASES; phase++) {
             meet();
@@ -165,10 +188,10 @@ static void *run_thread(void *number) {
 
 static void run_node(const char *path) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    require(!saltpan_connect_to(path, node, &pool), "connect");
+    connect_pool(path);
     for (int v = 0; v < variables; v++) {
         char name[64];
-        snprintf(name, sizeof name, "ranks%d/v%d", conductor, v);
+        snprintf(name, sizeof name, "%s/v%d", group, v);
         int64_t shape[] = {LEVELS, rows, columns};
         require(!saltpan_create(pool, name, "u4", 3, shape, SALTPAN_EXIST_OK, &arrays[v]), "create");
     }
@@ -183,13 +206,16 @@ static void run_node(const char *path) {
 static void conduct(int step) {
     saltpan_txn *batch = NULL;
     for (enum phase phase = BEGIN; phase < PHASES; phase++) {
-        if (phase == BEGIN && isupper(steps[step])) {
+        if (phase == BEGIN && isupper(steps[step]) && node == 0) {
             require(!saltpan_begin_batch(pool, &batch), "a batch");
             strcpy(shared->batch, saltpan_id(batch));
         }
+        meet_copies();
+        double released_s = now_s();
         meet();
-        double started_s = now_s();
+        double started_s = is_one_of_many ? released_s : now_s();
         meet();
+        meet_copies();
         if (phase == END) shared->is_published = !batch || end(batch);
         printf("{\"step\": \"%c\", \"phase\": \"%s\", \"s\": %.3f, \"unknown\": %ld, \"failed\": %ld, "
                "\"unread\": %ld, \"wrong\": %ld}\n",
@@ -201,7 +227,7 @@ static void conduct(int step) {
 }
 
 int main(int word_count, char **words) {
-    if (word_count != 9) return fprintf(stderr, "see the first lines of ranks.c\n"), 2;
+    if (word_count != 9 && word_count != 10) return fprintf(stderr, "see the first lines of ranks.c\n"), 2;
     int py = atoi(words[4]);
     nodes = atoi(words[2]), threads = atoi(words[3]), px = atoi(words[5]), variables = atoi(words[6]);
     side = atoi(words[7]), steps = words[8], ranks = py * px, conductor = getpid();
@@ -210,14 +236,23 @@ int main(int word_count, char **words) {
     if (variables > MOST_VARIABLES || ranks % (nodes * threads) || (strpbrk(steps, "sS") && !slabs_fit))
         return fprintf(stderr, "the ranks must divide among the threads, and the rows among the slabs\n"), 2;
 
+    is_one_of_many = word_count == 10;
+    int first_node = is_one_of_many ? atoi(words[9]) : 0, nodes_here = is_one_of_many ? 1 : nodes;
+    if (is_one_of_many)
+        snprintf(group, sizeof group, "%s", words[1]);
+    else
+        snprintf(group, sizeof group, "ranks%d", conductor);
+
     shared = mmap(NULL, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     pthread_barrierattr_t between_processes;
     pthread_barrierattr_init(&between_processes);
     pthread_barrierattr_setpshared(&between_processes, PTHREAD_PROCESS_SHARED);
-    pthread_barrier_init(&shared->barrier, &between_processes, nodes * threads + 1);
-    for (node = 0; node < nodes; node++)
+    pthread_barrier_init(&shared->barrier, &between_processes, nodes_here * threads + 1);
+    for (node = first_node; node < first_node + nodes_here; node++)
         if (!fork()) run_node(words[1]);
-    require(!saltpan_connect_to(words[1], 0, &pool), "connect");
+    node = first_node;
+    connect_pool(words[1]);
+    meet();
     for (int step = 0; steps[step]; step++) conduct(step);
     while (wait(NULL) > 0) {}
     return shared->unknown + shared->failed + shared->unread + shared->wrong != 0;
