@@ -106,6 +106,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [huge-pages](huge-pages.md) | How do views get huge pages, few mappings and plain memory's rate, with blocks of 1 MiB? |
 | [huge-page-costs](huge-page-costs.md) | Why did huge pages slow some sweeps, and where else do they pay? |
+| [full-cache-reads](full-cache-reads.md) | Why did cold reads cost more once the cache was full? |
 | [granted-growth](granted-growth.md) | How do writers start on a full cache without racing the governor? |
 | [real-machines](real-machines.md) | What killed jobs under Slurm's limits, `hidepid` and strict overcommit? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
@@ -123,6 +124,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 |---|---|
 | [model-output](model-output.md) | Which wrong values did import and export give for the real output of models? |
 | [quick-answers](quick-answers.md) | How does a mistake show in minutes, and a known issue fail in only one way? |
+| [audit-0.3](audit-0.3.md) | What did an independent search for wrong answers find before 0.3, and what did it not reach? |
 | [datasets](datasets.md) | How do netCDF, Zarr and xarray map onto arrays? |
 | [files-as-boxes](files-as-boxes.md) | How does import take tiles, files for each variable, ensembles and restarts? |
 | [joining-files](joining-files.md) | How are thousands of files loaded as one dataset, by many processes? |
@@ -141,6 +143,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [slurm](slurm.md) | What did the Slurm files do under a real Slurm? |
 | [job-reports](job-reports.md) | How does a user learn what a job cost, and an operator whose lock it is? |
 | [key-rotation](key-rotation.md) | How does the key change while the pool runs? |
+| [release-0.3](release-0.3.md) | Does 0.3 install, upgrade and run as its documents say? |
 | [wheel-and-site](wheel-and-site.md) | How is saltpan installed, and where is it read about? |
 
 ## Checking
@@ -170,8 +173,9 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 
 | Entry | The question |
 |---|---|
-| [results-0.1](results-0.1.md), [results-0.2](results-0.2.md), [changes-in-0.2](changes-in-0.2.md) | What did each release measure, and what changed between them? |
+| [results-0.1](results-0.1.md), [results-0.2](results-0.2.md), [results-0.3](results-0.3.md), [changes-in-0.2](changes-in-0.2.md) | What did each release measure, and what changed between them? |
 | [campaign](campaign.md) | How does the main job get exact answers on any number of ranks? |
+| [site-day](site-day.md) | How is a day of forty users and four faults run and checked, and what did it find? |
 | [baseline](baseline.md) | What did the first complete version take? |
 | [bottlenecks](bottlenecks.md) | What held the campaign back, and in which order did it fall? |
 | [scaling](scaling.md) | Does the campaign slow down from 8 nodes to 512? |
