@@ -284,7 +284,6 @@ fn voters_that_all_seem_slow_keep_a_leader() {
 }
 
 #[test]
-#[should_panic(expected = "still has Some(ShardKey")] // Known issue ST60.
 fn the_spill_of_a_refused_write_is_collected() {
     assert_passes(6_870_125);
 }

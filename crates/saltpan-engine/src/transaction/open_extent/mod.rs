@@ -220,11 +220,14 @@ impl Eq for OpenExtent {}
 
 impl Drop for OpenExtent {
     /// Overwritten or aborted. If no commit record ever named it, nobody else can know of it.
+    /// No record names a temporary, although its transaction may have proposed one before it spilled.
     fn drop(&mut self) {
         let (node, stage) = (&self.txn.node, self.stage.get_mut());
-        let (Stage::Placed(placed, _), false) = (stage, self.txn.was_proposed()) else {
-            return;
-        };
-        placed.extent.shards().for_each(|(holder, key)| peer::discard(node, holder, key));
+        let Stage::Placed(placed, _) = stage else { return };
+        for (holder, key) in placed.extent.shards() {
+            if key.placed_by.is_read_only() || !self.txn.was_proposed() {
+                peer::discard(node, holder, key);
+            }
+        }
     }
 }
