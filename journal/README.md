@@ -607,3 +607,4 @@ The designs and checks that several of them share:
 - [Loose ends of security: suspicions, the libraries, and two promises](security-loose-ends.md)
 - [SEC36: a user who keeps pages can get a busy one refused in their place](shifted-blame.md)
 - [Who came first under a name does not say whose the dataset is](who-came-first.md)
+- [Does format 8 sync all that a confirmed commit needs?](power-cuts-on-format-8.md)
