@@ -29,7 +29,7 @@ class Nemesis:
     NETWORK = ("isolate", "partial", "deaf", "mute", "resets", "slow-link")
     SINGLE = ("kill", "restart", "pause", "wipe", "old-disk", "drain", "hung-disk", *NETWORK)
     SINGLE += ("bad-bits", "read-errors")
-    OF_DRIVES = ("new-drive",)  # Only with --faults, as the slow faults are.
+    OF_DRIVES = ("new-drive", "dead-drive")  # Only with --faults, as the slow faults are.
     EPISODES = ("pair",) * 5 + ("mid-call",) * 4 + ("flicker",) * 2 + ("clients", "three")
     EPISODES += ("power-cut", "drain-then-two", "repair", "lagging", "grow", "one-restart")
     ON_REQUEST: tuple[str, ...] = ()  # Only with --faults, so that each seed keeps its episodes.
@@ -119,6 +119,8 @@ class Nemesis:
         elif kind in ("bad-bits", "read-errors"):
             cluster.spoil_disk(n, errno.EIO * (kind == "read-errors"), kind == "bad-bits")
             self.menders.append(lambda: cluster.spoil_disk(n))
+        elif kind == "dead-drive":
+            self.fail_drive(n)
         elif kind in HARMS:
             harm, degrees, _ = HARMS[kind]
             self.menders.append(harm(cluster, n, draw.choice(degrees)))
@@ -152,6 +154,21 @@ class Nemesis:
                 cluster.start(n)
             else:
                 self.menders.append(lambda: cluster.start(n))
+
+    def fail_drive(self, n: int) -> None:
+        """A drive and its shards vanish under a running node, until a restart with a new one."""
+        cluster = self.cluster
+        gone = cluster.dir / f"node-{n}.gone"
+        os.rename(self.draw.choice(cluster.drives(n)[1:]), gone)
+        for slab in gone.glob("shards/*.slab"):
+            slab.write_bytes(b"")
+
+        def replace() -> None:
+            cluster.kill(n)
+            shutil.rmtree(gone)
+            cluster.start(n)
+
+        self.menders.append(replace)
 
     def drain(self, via, n):
         """As an operator would: it is forced only once `status` shows only programs in its way.
