@@ -25,6 +25,13 @@ _FAULTS = ["kill", "pause", "wipe", "rollback", "kill-all"]
 _NEW_SETTING = "repair_grace_s = 10\n"
 
 
+class OldCluster(Cluster):
+    def _configure(self, memory: list[str], layout: str, of_nodes: dict[int, dict]) -> None:
+        super()._configure(memory, layout, of_nodes)
+        for config in map(self._config, self.nodes):
+            config.write_text(config.read_text().replace(_NEW_SETTING, ""))
+
+
 class Upgrader(Nemesis):
     def __init__(self, cluster: Cluster, log: Log, args: argparse.Namespace) -> None:
         super().__init__(cluster, log, args.seed, _FAULTS)
@@ -39,8 +46,6 @@ class Upgrader(Nemesis):
 
     def start_old_pool(self) -> None:
         cluster = self._cluster
-        for config in map(cluster._config, cluster.nodes):
-            config.write_text(config.read_text().replace(_NEW_SETTING, ""))
         cluster.start(*cluster.nodes)
         self.await_protection()
         attached = ["env", f"SALTPAN_SOCKET={cluster.socket(0)}"]
@@ -90,7 +95,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=60, help="of faults under each release")
     args = parser.parse_args()
     old_command = str(args.old_python.with_name("saltpan"))
-    cluster = Cluster(args.dir.resolve(), _NODES, old_command, None, ["256MiB", "512MiB"])
+    cluster = OldCluster(args.dir.resolve(), _NODES, old_command, None, ["256MiB", "512MiB"])
     records = cluster.dir / "records"
     log = Log(records, None, "faults")
     nemesis = Upgrader(cluster, log, args)
