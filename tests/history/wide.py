@@ -1,7 +1,8 @@
 """Three of sixteen nodes are destroyed at once, again and again, under a load of 12+3 stripes.
 
-Every commit is one row of 4 MiB of noise, so no byte is kept in a narrower layout. Each client owns
-an array, and every read must give the row of its last commit. At most two of the three are voters.
+Every commit is one row of 4 MiB of noise. What is written while nodes are away is cut 6+2, and must
+become 12+3 before the next blow. Each client owns an array, and every read must give the row of its
+last commit. At most two of the three are voters.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from .cluster import Cluster, wait_until
 from .crossing import patiently
 
 _NODES, _ROWS, _ROW_BYTES = 16, 8, 4 << 20
+_SHARD_BYTES = 86 * 4096  # A twelfth of a row, in whole pages.
 _HOMES = (13, 14, 15)  # Of the clients. They are spared.
 
 
@@ -60,18 +62,33 @@ def _client(cluster: Cluster, node: int, seed: int, stop: threading.Event) -> Co
     return counts
 
 
+def _described(status: dict) -> str:
+    shards = sum(status["held_bytes"].values()) / _SHARD_BYTES
+    facts = {name: status[name] for name in ("health", "stored_bytes", "lost_bytes", "problems")}
+    return f"{shards:.2f} shards, {facts}"
+
+
 def _destroy_three(cluster: Cluster, draw: random.Random) -> None:
-    voters = {node["id"] for node in cluster.status(_HOMES[0])["nodes"] if node["voter"]}
+    before: dict = {}
+
+    def is_all_wide() -> bool:
+        """`healthy` promises only two losses, so this counts the shards."""
+        before.update(status := cluster.status(_HOMES[0]) or {})
+        return bool(status) and sum(status["held_bytes"].values()) % (15 * _SHARD_BYTES) == 0
+
+    assert wait_until(is_all_wide, 120), f"not all became 12+3: {_described(before)}"
+    voters = {node["id"] for node in before["nodes"] if node["voter"]}
     trios = itertools.combinations(sorted(set(cluster.nodes) - set(_HOMES)), 3)
     victims = draw.choice([trio for trio in trios if not voters.issuperset(trio)])
     cluster.kill(*victims)
+    print(f"destroyed {victims}, from: {_described(before)}", flush=True)
     for node in victims:
         shutil.rmtree(cluster.flash(node))
     time.sleep(draw.choice([0, 6, 15]))
     cluster.start(*victims)
-    assert wait_until(cluster.is_protected, 120), f"no full protection after losing {victims}"
-    assert not cluster.status(_HOMES[0])["lost_bytes"], f"bytes went with {victims}"
-    print(f"destroyed {victims}", flush=True)
+    is_protected = wait_until(cluster.is_protected, 120)
+    after = cluster.status(_HOMES[0])
+    assert is_protected and not after["lost_bytes"], _described(after)
 
 
 def main() -> None:
