@@ -88,7 +88,8 @@ def _destroy_three(cluster: Cluster, draw: random.Random) -> None:
     cluster.start(*victims)
     is_protected = wait_until(cluster.is_protected, 120)
     after = cluster.status(_HOMES[0])
-    assert is_protected and not after["lost_bytes"], _described(after)
+    assert is_protected, _described(after)
+    assert not after["lost_bytes"], _described(after)
 
 
 def main() -> None:
