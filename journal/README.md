@@ -613,3 +613,4 @@ The designs and checks that several of them share:
 - [SEC36: a user who keeps pages can get a busy one refused in their place](shifted-blame.md)
 - [Who came first under a name does not say whose the dataset is](who-came-first.md)
 - [Does format 8 sync all that a confirmed commit needs?](power-cuts-on-format-8.md)
+- [20,000 new seeds before release 0.3](seeds-0.3.md)
