@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _bounds, _encoding, _native
+from saltpan import _cf, _encoding, _native
 from saltpan._access import STICKY, Info
 from saltpan.array import Array
 from saltpan.errors import NotFound, PermissionDenied
@@ -110,7 +110,7 @@ class Dataset:
     def attrs_in_force(self, variable: Variable) -> dict[str, Any]:
         """Its attributes and, if it is bounds, the units and calendar that it is read in."""
         coordinate = self.bounded_by(variable)
-        return variable.attrs | _bounds.units_and_calendar(
+        return variable.attrs | _cf.units_and_calendar(
             variable.attrs, coordinate.attrs if coordinate else {}
         )
 
@@ -122,7 +122,7 @@ class Dataset:
             for name in (each for each in names if isinstance(each, str)):
                 found = resolve(name, path.rpartition("/")[0], variables).lstrip("/")
                 if bounds := variables.get(found):
-                    applying = _bounds.units_and_calendar(bounds.attrs, attrs).items()
+                    applying = _cf.units_and_calendar(bounds.attrs, attrs).items()
                     bounds.handed_down |= {k: v for k, v in applying if k not in bounds.attrs}
                     bounds.attrs.update(applying)
 

@@ -16,7 +16,7 @@ from xarray import conventions
 from xarray.backends.common import NONE_VAR_NAME, WritableCFDataStore
 from xarray.coding import strings
 
-from saltpan import _access, _bounds, _dataset
+from saltpan import _access, _cf, _dataset
 from saltpan._encoding import missing_element
 from saltpan._revision import Revision
 from saltpan.array import Array
@@ -190,7 +190,7 @@ class SaltpanStore(WritableCFDataStore):
                     raw = conventions.encode_cf_variable(raw, name=name)
                     raw.attrs.pop("dtype", None)
                 if raw.dtype.kind in "iuf":
-                    raw.attrs = raw.attrs | _bounds.units_and_calendar(raw.attrs, time.encoding)
+                    raw.attrs = raw.attrs | _cf.units_and_calendar(raw.attrs, time.encoding)
                     if " since " in str(raw.attrs.get("units")):
                         decoded[name] = conventions.decode_cf_variable(name, raw)
         return decoded
