@@ -88,7 +88,6 @@ def fill_arrays(pool: saltpan.Pool) -> None:
     counts.attrs["padding"] = 2**70
     tiled[:, 12:20] = -2
     pool.create("sparse", (4, 4), "f4", fill_value=np.nan)[1] = 3
-    pool.create("plain/a/b", 2, "u1", attrs={"_ARRAY_DIMENSIONS": ["n"], "units": "1"})[:] = 4
     pool.create("deleted", 10)[:] = 1
 
 
@@ -155,6 +154,7 @@ def make(commit: str, ending: str, scratch: Path) -> None:
     try:
         pool = saltpan.connect(dir, node=0)
         fill_arrays(pool), fill_datasets(pool, scratch), fill_of_users(dir)
+        pool.create("plain/a/b", 2, "u1", attrs={"_ARRAY_DIMENSIONS": ["n"], "units": "1"})[:] = 4
         pool.create_snapshot("all")
         pool.delete("deleted")
         write_dataset(days(3, 5), "days", append_dim="time", pool=pool)

@@ -9,6 +9,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
+from formats.contents import contents_of
 from standins import _ROOT, StandIns
 
 FORMATS = Path(__file__).parent
@@ -50,6 +51,17 @@ class OldPool(StandIns):
         assert done.returncode != 0, done.stdout
         assert self.flash() == before
         return done.stderr
+
+
+def plain(value):
+    return json.loads(json.dumps(value))
+
+
+def check_contents(old, node=0):
+    expected, pool = json.loads((old.dir / "expected.json").read_text()), old.connect(node)
+    for part, found in plain(contents_of(pool)).items():
+        assert found == expected["contents"][part], part
+    assert {id: pool.outcome(id) for id in expected["outcomes"]} == expected["outcomes"]
 
 
 def unpack(archive: str, into: Path) -> None:

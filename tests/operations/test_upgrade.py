@@ -26,11 +26,10 @@ from formats.contents import (
     STRIPED,
     TREES,
     arrays_of,
-    contents_of,
     striped,
     tree_of,
 )
-from formats.releases import NODES, old_pool, unpack
+from formats.releases import NODES, check_contents, old_pool, plain, unpack
 from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
 from saltpan.xarray import write_dataset
 from standins import COMMAND, _is_running, wait_until
@@ -40,17 +39,6 @@ COMMITS = ["817c83f", "1b35f8d7"]
 
 def run_of(pool, name):
     return xr.open_dataset(name, engine="saltpan", pool=pool).attrs.get("run")
-
-
-def plain(value):
-    return json.loads(json.dumps(value))
-
-
-def check_contents(old, node=0):
-    expected, pool = json.loads((old.dir / "expected.json").read_text()), old.connect(node)
-    for part, found in plain(contents_of(pool)).items():
-        assert found == expected["contents"][part], part
-    assert {id: pool.outcome(id) for id in expected["outcomes"]} == expected["outcomes"]
 
 
 def users_of(old):

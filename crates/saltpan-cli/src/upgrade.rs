@@ -36,7 +36,7 @@ pub fn run(target: &Target, args: &UpgradeArgs) -> Result<()> {
         }
     };
     let Some(upgrade) = Upgrade::plan(&nodes, &args.checkpoint)? else {
-        println!("nothing to upgrade: no node here has an older format");
+        println!("nothing to upgrade: this release starts every node here as it is");
         return Ok(());
     };
     let nodes = count(upgrade.nodes().len(), "node");

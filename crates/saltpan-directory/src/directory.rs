@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::directory::{Applied, Command, Maintenance, Member, Membership, NodeState};
+use saltpan_proto::directory::{
+    Applied, Command, Maintenance, Member, Membership, NodeState, Rules,
+};
 use saltpan_proto::{ArrayId, Error, Garbage, Incarnation, NodeId, Result, TxnId, Version};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::arrays::Arrays;
 use crate::batches::Batches;
@@ -22,7 +24,7 @@ use crate::rules::verdicts::Verdicts;
 use crate::series::SeriesTable;
 use crate::usage::Cost;
 
-/// Everything that the pool agrees on. Its serde form is the snapshot.
+/// Everything that the pool agrees on. Its serde form is the snapshot: see `format` before changing a field.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Directory {
@@ -43,28 +45,15 @@ pub struct Directory {
     pub(crate) purged: BTreeMap<String, BTreeSet<String>>,
     /// The hidden arrays of restores that a quota had no room for, each with its source.
     pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
+    /// By which the next entry is decided.
+    #[serde(skip)]
+    pub(crate) rules: Rules,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
     /// What its checks have lacked so far, while they are [deferred](Self::deferring).
     #[serde(skip)]
     pub(crate) unmet: Option<Unmet>,
-}
-
-impl Serialize for Directory {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Self::serialize(self, serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Directory {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut directory = Self::deserialize(deserializer)?;
-        // A snapshot has the failure domains only in the membership.
-        directory.series.set_liveness(directory.nodes.liveness());
-        directory.arrays.count_copies();
-        Ok(directory)
-    }
 }
 
 /// A directory as it once was. It encodes as that directory did, and is good for nothing else.
@@ -167,6 +156,7 @@ impl Directory {
             outliners: self.outliners.clone(),
             purged: self.purged.clone(),
             overdrawn: self.overdrawn.clone(),
+            rules: self.rules,
             shortages: Vec::new(),
             unmet: None,
         })
@@ -318,6 +308,7 @@ impl Directory {
             Maintenance::FreeDeleted => self.go_on_freeing(),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
             Maintenance::JoinTiles { array } => self.join_tiles(array),
+            Maintenance::AdoptRules(rules) => self.adopt_rules(rules),
             Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
             Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }

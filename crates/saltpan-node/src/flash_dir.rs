@@ -81,8 +81,8 @@ impl FlashDir {
                 mark::check_is_done(stage)?;
             } else {
                 dir.stage_of_unmarked()?.map_or(Ok(()), mark::check_is_done)?;
-                mark::write(&dir.path, pool, node, Stage::Done)?;
             }
+            mark::bring_up_to_date(&dir.path, pool, node)?;
             if dir.path.join(CACHE).exists() {
                 fs::remove_dir_all(dir.path.join(CACHE))?;
             }

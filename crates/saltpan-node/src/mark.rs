@@ -12,7 +12,10 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const FILE: &str = "identity";
 pub const DRAFT: &str = "identity.new";
 const FORMAT_LABEL: &str = " (saltpan format ";
-const FORMAT: &str = "8";
+const FORMAT: &str = "9";
+/// Format 9 only adds to this one, so a node runs on it as it is, once it has marked it anew.
+const EXTENDED_FORMAT: &str = "8";
+/// What an upgrade converts to is format 8, so either release may finish one that the other began.
 const CONVERTING: &str = "8, upgrading";
 const LAST_FORMAT: &str = "7.1";
 
@@ -29,7 +32,7 @@ pub fn read(dir: &Path, pool: PoolId, node: NodeId) -> Result<Option<Stage>> {
         return Ok(None);
     };
     let stage = match format.trim_end_matches(')') {
-        FORMAT => Stage::Done,
+        FORMAT | EXTENDED_FORMAT => Stage::Done,
         CONVERTING => Stage::Converting,
         "3" | LAST_FORMAT => Stage::Old,
         "1" => bail!(not_read("saltpan 0.1")),
@@ -46,16 +49,18 @@ pub fn read(dir: &Path, pool: PoolId, node: NodeId) -> Result<Option<Stage>> {
     Ok(Some(stage))
 }
 
+/// Marks a directory as this release's, unless it is so already.
+pub fn bring_up_to_date(dir: &Path, pool: PoolId, node: NodeId) -> io::Result<()> {
+    match fs::read_to_string(dir.join(FILE)) {
+        Ok(found) if found == text(pool, node, Stage::Done) => Ok(()),
+        _ => write(dir, pool, node, Stage::Done),
+    }
+}
+
 /// A power cut leaves the old mark or the new one.
 pub fn write(dir: &Path, pool: PoolId, node: NodeId, stage: Stage) -> io::Result<()> {
-    let format = match stage {
-        Stage::Old => LAST_FORMAT,
-        Stage::Converting => CONVERTING,
-        Stage::Done => FORMAT,
-    };
-    let line = format!("{}{FORMAT_LABEL}{format})", owner(pool, node));
     let mut draft = File::create(dir.join(DRAFT))?;
-    writeln!(draft, "{line}\n{}", checksum(&line))?;
+    draft.write_all(text(pool, node, stage).as_bytes())?;
     draft.sync_all()?;
     fs::rename(dir.join(DRAFT), dir.join(FILE))?;
     File::open(dir)?.sync_all()
@@ -79,6 +84,16 @@ fn not_read(writer: &str) -> String {
          changed; start the pool with that version, and move its data to a new pool with \
          `saltpan backup` and `restore`, or `saltpan export` and `import`"
     )
+}
+
+fn text(pool: PoolId, node: NodeId, stage: Stage) -> String {
+    let format = match stage {
+        Stage::Old => LAST_FORMAT,
+        Stage::Converting => CONVERTING,
+        Stage::Done => FORMAT,
+    };
+    let line = format!("{}{FORMAT_LABEL}{format})", owner(pool, node));
+    format!("{line}\n{}\n", checksum(&line))
 }
 
 fn owner(pool: PoolId, node: NodeId) -> String {

@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// The version of this protocol.
-pub const PROTOCOL: u32 = 7;
+pub const PROTOCOL: u32 = 8;
 /// The most arrays in one [`Call::Accesses`].
 pub const MAX_ACCESSES: usize = 1024;
 

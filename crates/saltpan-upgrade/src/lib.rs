@@ -3,8 +3,6 @@
 //! That release leaves a [`Checkpoint`] on each node: its directory with the whole log applied. So no
 //! entry is ever decided again by other rules. `choice` finds the state that the voters go on from,
 //! `state` and `catalog` convert it, and `replica` puts it in the old one's place.
-//!
-//! When a stored type of the directory gains a field, give it its value in `state`.
 
 mod catalog;
 mod checkpoint;

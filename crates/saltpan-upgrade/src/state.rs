@@ -1,4 +1,4 @@
-//! The directory of format 7.1, as one of this release.
+//! The directory of format 7.1, as one of format 8, which this release goes on from.
 //!
 //! The checkpoint names every field. So the maps, series, outcomes and all else that is stored as it
 //! was pass through, a field that is gone is ignored, and a field that is new must be set here.
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use saltpan_directory::Directory;
+use saltpan_directory::{Directory, Format8};
 use saltpan_legacy::NewArray;
 use saltpan_proto::{ArrayId, PoolId, STAGING_PREFIX, Version};
 use serde::Serialize;
@@ -41,7 +41,7 @@ pub(crate) fn convert(old: &[u8], pool: PoolId) -> Result<(Directory, Catalog)> 
 
 fn with_new_fields(old: &[u8], catalog: &Catalog) -> Result<Directory> {
     // A table that the old format did not have starts as it does in a new pool.
-    let empty = encode(&Directory::default())?;
+    let empty = encode(&Format8::default())?;
     let (empty, mut directory) = (Record::parse(&empty)?, Record::parse(old)?);
     directory.fill_from(&empty);
     directory.edit("nodes", |it| {
@@ -63,7 +63,7 @@ fn with_new_fields(old: &[u8], catalog: &Catalog) -> Result<Directory> {
     directory.edit("batches", |it| {
         it.edit_each("by_id", |batch| batch.edit_each("staging", |it| it.set("is_lent", &false)))
     })?;
-    directory.decode()
+    Ok(directory.decode::<Format8>()?.0)
 }
 
 /// It may be a deleted one whose old versions are kept, or a batch's staging array.

@@ -369,6 +369,7 @@ impl Replica {
             leader.pipeline.propose(
                 self.cx.now(),
                 self.cx.shared.host.unix_time_s(),
+                &self.state.directory,
                 &mut self.raft,
             );
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::{Directory, first_allowance, next_allowance};
-use saltpan_proto::directory::{Command, Maintenance};
+use saltpan_proto::directory::{Command, Maintenance, Rules};
 use saltpan_proto::{NodeId, codec};
 use saltpan_runtime::Caller;
 
@@ -32,6 +32,8 @@ pub(in crate::replica) struct Pipeline {
     proposed: VecDeque<(u64, Waiter)>,
     /// The date that the log has been told, which it is at most once a second.
     logged_unix_s: u64,
+    /// Whether Raft has taken a batch of this leadership. The first brings the rules up to date.
+    has_proposed: bool,
     /// The last entry that may take long to apply.
     pub last_slow: u64,
 }
@@ -109,7 +111,13 @@ impl Pipeline {
     }
 
     /// Hands Raft what is staged, and the commands whose turn has come.
-    pub fn propose(&mut self, now: Duration, unix_s: u64, raft: &mut RaftNode) {
+    pub fn propose(
+        &mut self,
+        now: Duration,
+        unix_s: u64,
+        directory: &Directory,
+        raft: &mut RaftNode,
+    ) {
         let (mut batch, mut batch_bytes) = (std::mem::take(&mut self.staged), 0);
         while batch_bytes < MAX_BATCH_BYTES
             && let Some((charge, (entry, waiter))) = self.queued.poll(now)
@@ -124,6 +132,10 @@ impl Pipeline {
             let date = Record::Command(Command::Maintenance(Maintenance::SetDate { unix_s }), 0);
             batch.insert(0, (entry_of(&date), Waiter::default()));
         }
+        if !self.has_proposed && !directory.follows(Rules::CURRENT) {
+            let adopt = Command::Maintenance(Maintenance::AdoptRules(Rules::CURRENT));
+            batch.insert(0, (entry_of(&Record::Command(adopt, 0)), Waiter::default()));
+        }
         let (entries, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let waiters = (raft.last().index + 1..).zip(waiters);
         let proposal = Message {
@@ -133,7 +145,7 @@ impl Pipeline {
             ..Message::default()
         };
         if raft.raw.raft.step(proposal).is_ok() {
-            self.logged_unix_s = unix_s;
+            (self.logged_unix_s, self.has_proposed) = (unix_s, true);
             for (index, waiter) in waiters {
                 if waiter.charge.is_none_or(|charge| charge.allowance > MAX_QUICK_STEPS) {
                     self.last_slow = index;
