@@ -57,7 +57,8 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
     """Marks as `quick` the tests that share a pool, and sets the tests of rare bugs apart."""
     selected, others = [], []
     for item in items:
-        if "stand_ins" in item.fixturenames and not item.get_closest_marker("slow"):
+        is_slow = item.get_closest_marker("slow") or item.get_closest_marker("waits")
+        if "stand_ins" in item.fixturenames and not is_slow:
             item.add_marker("quick")
         is_rare = _expect_open_bug(item)
         (selected if is_rare == config.getoption("rare_bugs") else others).append(item)
@@ -142,6 +143,12 @@ def second_user() -> int:
 def unprivileged() -> int | None:
     """The `uid=` that runs a program without privilege, whoever runs the tests."""
     return NOBODY if os.geteuid() == 0 else None
+
+
+@pytest.fixture
+def usual_restart_wait(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The test's programs wait for a restarting node for as long as a user's do."""
+    monkeypatch.delenv("SALTPAN_RESTART_WAIT")
 
 
 @pytest.fixture

@@ -21,11 +21,13 @@ _ROOT = os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")
 
 
 @contextlib.contextmanager
-def machines(size: int, flash: str = "2GiB") -> Iterator[Cluster]:
+def machines(
+    size: int, flash: str = "2GiB", settings_of_nodes: dict[int, dict] | None = None
+) -> Iterator[Cluster]:
     """A pool that has been founded on node 0, with no node started."""
     with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir=_ROOT) as dir:
         os.chmod(dir, 0o755)
-        cluster = Cluster(Path(dir), size, None, None, ["256MiB"], "striped")
+        cluster = Cluster(Path(dir), size, None, None, ["256MiB"], "striped", settings_of_nodes)
         for config in Path(dir, "conf").iterdir():
             text = config.read_text().replace('"2GiB"', f'"{flash}"')
             config.write_text(text.replace('"32MiB"', '"0B"'))

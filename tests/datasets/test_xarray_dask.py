@@ -104,10 +104,10 @@ def test_a_region_is_encoded_like_the_rest(pool):
 
 
 @contextlib.contextmanager
-def workers_on(stand_ins, nodes):
+def workers_on(stand_ins, nodes, threads=2):
     """A Dask client with a worker attached to each node."""
     worker = "os.execv(sys.executable, [sys.executable, *sys.argv[1:]])"
-    options = ["--no-nanny", "--no-dashboard", "--nthreads=2", "--host=127.0.0.1"]
+    options = ["--no-nanny", "--no-dashboard", f"--nthreads={threads}", "--host=127.0.0.1"]
     with (
         distributed.LocalCluster(n_workers=0, dashboard_address=":0", host="127.0.0.1") as cluster,
         distributed.Client(cluster) as client,

@@ -110,6 +110,10 @@ class Cluster:
             _write_settings(self._config(node), settings | of_nodes.get(node, {}))
             self._knobs(node).write_bytes(bytes(8 * len(_KNOBS)))
 
+    def reconfigure(self, node: int, **changes: object) -> None:
+        """Changes settings for the node's next start."""
+        _write_settings(self._config(node), tomllib.loads(self._config(node).read_text()) | changes)
+
     def _config(self, node: int) -> Path:
         return self.dir / "conf" / f"node-{node}.toml"
 

@@ -1,0 +1,141 @@
+"""No job hangs, or gives up, on a pool that could run it."""
+
+import contextlib
+import os
+import pty
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from history.network import isolating_command
+from jobs.launching import launched, python, report
+from standins import COMMAND, wait_until
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("JOB5", raises=subprocess.TimeoutExpired, shows="often")
+@pytest.mark.parametrize("case", ["inside", "control"])
+def test_two_jobs_that_sum_inside_their_transactions_end(start_pool, case: str) -> None:
+    stand_ins = start_pool(5, memory="512MiB")
+    stand_ins.connect().create("density", (4, 1000))
+    code = """
+        import random
+        density = pool.open("density")
+        for step in team.steps(100):
+            time.sleep(random.uniform(0, 0.05))
+            with step.transaction(density.update(team.rank)) as (y,):
+                y += 1
+                if sys.argv[1] == "inside":
+                    team.allreduce(y.max(), op="max")
+            team.barrier()
+    """
+    command = [*python(code), case]
+    with launched(stand_ins, 4, command) as first, launched(stand_ins, 4, command) as second:
+        for job in first, second:
+            errors = job.communicate(timeout=60)[1]
+            assert job.returncode == 0 or "Deadlock" in errors
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("JOB7", shows="often")
+@pytest.mark.parametrize("pause_s", [65, 20], ids=["over a minute", "control"])
+def test_a_suspended_job_goes_on(start_pool, public_dir: Path, pause_s: int) -> None:
+    stand_ins = start_pool(5, memory="512MiB")
+    counts = stand_ins.connect().create("counts", (4, 1), "i8")
+    code = """
+        counts = pool.open("counts")
+        for step in team.steps(30):
+            if step.number == 10:
+                print(os.getpid(), flush=True)
+                wait_for(sys.argv[1])
+            with step.transaction(counts.update(team.rank)) as (y,):
+                y += 1
+            time.sleep(0.1)
+    """
+    with launched(stand_ins, 4, [*python(code), public_dir / "go"]) as job:
+        pids = [job.pid, *(int(job.hear()) for _ in range(4))]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(pause_s)
+        for pid in reversed(pids):
+            os.kill(pid, signal.SIGCONT)
+        (public_dir / "go").touch()
+        job.finish()
+    assert counts[:, 0].tolist() == [30] * 4
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("JOB9")
+@pytest.mark.parametrize("keys", [b"\x13", b""], ids=["Ctrl-S", "control"])
+def test_a_stalled_terminal_loses_no_node(start_pool, public_dir: Path, keys: bytes) -> None:
+    stand_ins = start_pool(5, memory="512MiB")
+    code = """
+        for step in team.steps(10_000):
+            time.sleep(0.2)
+            Path("running").touch()
+            if Path("enough").exists():
+                step.finish()
+    """
+    terminal, line = pty.openpty()
+
+    def display() -> None:
+        with contextlib.suppress(OSError):
+            while os.read(terminal, 4096):
+                pass
+        os.close(terminal)
+
+    command = [COMMAND, "run", "--ranks", "5", "--name", "quiet", "--", *python(code)]
+    streams = dict.fromkeys(["stdin", "stdout", "stderr"], line)
+    env = stand_ins.env | {"TERM": "xterm"}
+    with subprocess.Popen(command, env=env, cwd=public_dir, **streams) as job:
+        try:
+            os.close(line)
+            threading.Thread(target=display, daemon=True).start()
+            wait_until((public_dir / "running").exists, "the first step")
+            time.sleep(1)
+            os.write(terminal, keys)
+            time.sleep(30 if keys else 10)
+            os.write(terminal, b"\x11")
+            time.sleep(8)
+            (public_dir / "enough").touch()
+            assert (job.wait(60), report(stand_ins, "quiet")["restarts"]) == (0, 0)
+        finally:
+            job.kill()
+
+
+@pytest.mark.open_bug("JOB10", shows="often")
+@pytest.mark.parametrize("rows", [135, 8], ids=["whole", "control"])
+def test_a_sum_of_half_a_nodes_memory_spills(start_pool, rows: int) -> None:
+    code = """
+        grid, rows = np.ones((135, 2**17)), int(sys.argv[1])
+        sums = [team.allreduce(grid[at : at + rows]) for at in range(0, len(grid), rows)]
+        print(all((each == team.size).all() for each in sums))
+    """
+    with launched(start_pool(5), 4, [*python(code), rows]) as job:
+        assert job.finish().split() == ["True"] * 4
+
+
+def _run_beside_cut_links(scenario: str, folder: Path, links: int) -> int:
+    if not (isolating := isolating_command()):
+        pytest.skip("needs network namespaces and nftables")
+    command = [*isolating, sys.executable, "-m", "jobs.cut_links", scenario, folder, str(links)]
+    return subprocess.run(command, cwd=Path(__file__).parents[1]).returncode
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("LED6", shows="often")
+@pytest.mark.parametrize("links", [2, 1], ids=["two", "control"])
+def test_jobs_start_while_a_node_is_cut_off_from_some(public_dir: Path, links: int) -> None:
+    assert _run_beside_cut_links("starting", public_dir, links) == 0
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("KN11", shows="often")
+@pytest.mark.parametrize("links", [2, 1], ids=["two", "control"])
+def test_a_job_leaves_the_node_that_is_cut_off_from_some(public_dir: Path, links: int) -> None:
+    assert _run_beside_cut_links("running", public_dir, links) == 0

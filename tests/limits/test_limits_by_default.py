@@ -1,0 +1,78 @@
+"""Quotas and shares hold with the default settings, and while a node is paused."""
+
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import standins
+
+SWEEPS = """
+    values = np.random.default_rng(0).random(4 << 17)
+    temp = pool.create("run/temp", len(values))
+    temp[:] = values
+    print("ready")
+    input()
+    try:
+        for sweep in range(100):
+            pool.create_snapshot(f"sweep-{sweep}", "run")
+            temp[:] = values + sweep + 1
+            time.sleep(float(sys.argv[1]))
+    except saltpan.NoSpace:
+        pass
+    print(len(pool.list_snapshots()))
+"""
+FILL = """
+    for length in (1 << 20, 1 << 14, 1 << 8):
+        array = pool.create(f"alice/{length}", (0, length), "i8")
+        try:
+            while True:
+                with array.append(1) as rows:
+                    rows[0] = np.random.default_rng().integers(0, 2**63, length)
+        except saltpan.NoSpace:
+            pass
+"""
+
+
+# The bug is a lag in the charging, which a busy machine causes too. So the control sweeps slowly.
+@pytest.mark.open_bug("USR8", shows="often")
+@pytest.mark.parametrize("case", ["paused", "control"])
+def test_a_snapshot_after_each_sweep_does_not_outrun_the_quota(
+    start_pool, second_user: int, case: str
+) -> None:
+    stand_ins = start_pool(8)
+    stand_ins.command("quota", second_user, "8MiB")
+    job = stand_ins.start(0, SWEEPS, 0.1 if case == "paused" else 2, uid=second_user)
+    job.hear()
+    if case == "paused":
+        stand_ins.signal(signal.SIGSTOP, 7)
+    job.tell()
+    time.sleep(3)
+    stand_ins.signal(signal.SIGCONT, 7)
+    assert 4 * (int(job.finish()) + 1) <= 3 * 8
+
+
+@pytest.fixture
+def small_disk(
+    second_user: int, public_dir: Path, monkeypatch: pytest.MonkeyPatch
+) -> Iterator[None]:
+    """The test's pools lie on an ext4 file system of 1 GiB."""
+    image, disk = public_dir / "image", public_dir / "d"
+    subprocess.run(["mkfs.ext4", "-q", "-m0", image, "1G"], check=True)
+    if subprocess.run(["mount", "--mkdir", "-o", "loop", image, disk]).returncode:
+        pytest.skip("needs a loop device")
+    monkeypatch.setattr(standins, "_ROOT", str(disk))
+    yield
+    subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+@pytest.mark.open_bug("USR9", shows="often")
+@pytest.mark.parametrize("options", [[], ["--flash", "128MiB"]], ids=["default", "control"])
+def test_one_user_leaves_flash_for_the_next(small_disk: None, options: list[str]) -> None:
+    with standins.running(6, *options) as stand_ins:
+        stand_ins.run(0, FILL, uid=60001)
+        stand_ins.run(1, 'pool.create("small", 3)[:] = 1', uid=60002)
+        assert stand_ins.connect().open("small")[:].tolist() == [1] * 3

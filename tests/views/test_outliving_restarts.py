@@ -1,0 +1,118 @@
+"""A program whose node has restarted cleanly finds all its views and spilled arrays."""
+
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+
+pytestmark = pytest.mark.usefixtures("usual_restart_wait")
+
+
+@pytest.mark.open_bug("VW1", shows="often")
+@pytest.mark.parametrize("restarts", [2, 0], ids=["restarted", "control"])
+def test_a_child_can_read_a_spill_that_was_written_during_a_restart(
+    start_pool, restarts: int
+) -> None:
+    stand_ins = start_pool(5)
+    code = """
+        import select
+        x = np.ones(40 << 20, "u8")
+        print("working")
+        sweeps = 1
+        while not select.select([sys.stdin], [], [], 0)[0]:
+            x += 1
+            sweeps += 1
+        if (child := os.fork()) == 0:
+            os._exit(0 if x.min() == x.max() == sweeps else 9)
+        print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+    """
+    program = stand_ins.start(0, code)
+    program.hear()
+    for _ in range(restarts):
+        time.sleep(1)
+        stand_ins.stop(0)
+        stand_ins.up()
+    time.sleep(3)
+    program.tell()
+    assert program.hear() == "0"
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("VW2", shows="often")
+@pytest.mark.parametrize("stop_s", [63, 20], ids=["over a minute", "control"])
+def test_an_idle_program_has_its_spill_as_soon_as_its_node_is_back(start_pool, stop_s: int) -> None:
+    stand_ins = start_pool(5)
+    code = """
+        x = np.ones(40 << 20, "u8")
+        print(x.sum() == len(x))
+        input()
+        pool.list()
+        print(x.sum() == len(x))
+    """
+    programs = [stand_ins.start(node, code) for node in (0, 1)]
+    for program in programs:
+        program.hear()
+    time.sleep(2)
+    for node in (0, 1):
+        stand_ins.stop(node)
+    time.sleep(stop_s)
+    for node, program in enumerate(programs):
+        stand_ins.command("up", "--node", node)
+        program.tell()
+        assert program.finish() == "True"
+
+
+@pytest.mark.open_bug("VW3", shows="often")
+@pytest.mark.parametrize("case", ["restarted", "control"])
+def test_as_many_views_as_fitted_come_back(start_pool, case: str) -> None:
+    stand_ins = start_pool(5)
+    stand_ins.connect(1).create("rows", (2000, 400_000), "u8")[:, 0] = np.arange(2000) + 1
+    code = """
+        rows = pool.open("rows")
+        with pool.transaction(*map(rows.read, range(2000))) as views:
+            print("open")
+            input()
+            print(all(views[row][0] == row + 1 for row in range(1999, 0, -50)))
+            input()
+    """
+    programs = []
+    for _ in range(4):
+        programs.append(stand_ins.start(0, code))
+        programs[-1].hear()
+    if case == "restarted":
+        stand_ins.stop(0)
+        stand_ins.up()
+        time.sleep(5)
+    for program in programs:
+        program.tell()
+        assert program.hear() == "True"
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("VW4", shows="often")
+@pytest.mark.parametrize("case", ["alone", "control"])
+def test_a_child_that_is_suspended_over_a_restart_keeps_its_spill(start_pool, case: str) -> None:
+    stand_ins = start_pool(5)
+    code = """
+        x = np.ones(40 << 20, "u8")
+        if (child := os.fork()) == 0:
+            print(os.getpid(), os.getppid())
+            input()
+            os._exit(0 if x.sum() == len(x) else 9)
+        print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+    """
+    program = stand_ins.start(0, code)
+    child, parent = map(int, program.hear().split())
+    suspended = [child] if case == "alone" else [child, parent]
+    time.sleep(1)
+    for pid in suspended:
+        os.kill(pid, signal.SIGSTOP)
+    stand_ins.stop(0)
+    stand_ins.up()
+    time.sleep(16)
+    for pid in suspended:
+        os.kill(pid, signal.SIGCONT)
+    program.tell()
+    assert program.hear() == "0"
