@@ -108,6 +108,11 @@ def difference(one: Attrs, other: Attrs, keys: Iterable[str] = MEANING) -> str |
     return None
 
 
+def is_duration(units: str) -> bool:
+    """Whether these are units of time that name no date."""
+    return bool(_DURATION.fullmatch(units.strip()))
+
+
 def units_and_calendar(bounds: Mapping[str, Any], coordinate: Mapping[str, Any]) -> dict[str, Any]:
     """Those that apply to bounds, from their own attributes and their coordinate's.
 
@@ -118,7 +123,7 @@ def units_and_calendar(bounds: Mapping[str, Any], coordinate: Mapping[str, Any])
     found: dict[str, Any] = {key: given[key] for key in ("units", "calendar") if key in given}
     _, since, date = str(coordinate.get("units")).partition(" since ")
     if since and " since " not in (own := str(found["units"]).strip()):
-        found["units"] = f"{own} since {date}" if _DURATION.fullmatch(own) else coordinate["units"]
+        found["units"] = f"{own} since {date}" if is_duration(own) else coordinate["units"]
     return found
 
 

@@ -52,6 +52,11 @@ class _Parser(argparse.ArgumentParser):
         super().__init__(**options)
         self.register("action", None, _StoreOnce)
 
+    def convert_arg_line_to_args(self, arg_line: str) -> list[str]:
+        """Editors leave blank lines, spaces and a byte order mark in a list of files."""
+        name = arg_line if os.path.exists(arg_line) else arg_line.removeprefix("\ufeff").strip()
+        return [name] if name else []
+
     def error(self, message: str) -> NoReturn:
         self.exit(2, f"saltpan: {message}; see `{self.prog} --help`\n")
 

@@ -85,7 +85,7 @@ def finishing(action, *args):
 def test_no_confirmed_write_is_lost_beside_a_rewriting_append(stand_ins, pool, tmp_path):
     """A writer that waits for the old array's lock gets it after the rename, and commits."""
     write_dataset(columns(1), "d", pool=pool)
-    columns(1).to_netcdf(tmp_path / "more.nc")
+    (columns(1) - 1).to_netcdf(tmp_path / "more.nc")
     other, stop, confirmed = stand_ins.connect(1), threading.Event(), 0
 
     def count():

@@ -82,7 +82,7 @@ def test_an_import_that_wakes_after_its_retry_overwrites_nothing(pool, tmp_path,
     """Both use the same hidden arrays. The first has lost its locks, as on a frozen node."""
     column = xr.Dataset({"v": (("x", "time"), [[1.0]])})
     write_dataset(column, "d", pool=pool)
-    column.to_netcdf(tmp_path / "more.nc")
+    (column + 1).to_netcdf(tmp_path / "more.nc")
     locks, locked, convert = [], _locks.locked, saltpan.transfer._joining.Join._convert
 
     def noting(transaction):
@@ -102,7 +102,7 @@ def test_an_import_that_wakes_after_its_retry_overwrites_nothing(pool, tmp_path,
     monkeypatch.setattr(saltpan.transfer._joining.Join, "_convert", convert_after_a_freeze)
     with pytest.raises(saltpan.Error):
         append_file(pool, tmp_path / "more.nc")
-    assert values(pool) == [[7, 1]]
+    assert values(pool) == [[7, 2]]
 
 
 def append_and_die(pool, path, monkeypatch, *, has_receipt):
@@ -148,12 +148,12 @@ def test_files_are_appended_again_only_when_that_is_meant(stand_ins, pool, tmp_p
         return stand_ins.command(*command, *["--allow-repeats"] * has_times, check=False)
 
     more = rows(2).assign_coords({"time": [0]} if has_times else {})
-    write_dataset(more, "d", pool=pool)
+    write_dataset(more - 1, "d", pool=pool)
     more.to_netcdf(tmp_path / "more.nc")
     assert run().returncode == 0
     assert "`--start 2`" in run().stderr
     assert [run("--start=2").returncode for _ in range(2)] == [0, 1]
-    assert values(pool) == [2, 2, 2]
+    assert values(pool) == [1, 2, 2]
 
 
 def test_a_program_appends_the_same_file_as_often_as_it_likes(pool, tmp_path):

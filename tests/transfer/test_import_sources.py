@@ -132,6 +132,6 @@ def test_an_import_that_cannot_fit_says_so_before_it_writes(start_pool, tmp_path
     import_files(pool, smooth, "run", along="t")
     stand_ins.command("quota", pool.open("run/v").owner, "200MiB")
     with pytest.raises(saltpan.NoSpace, match=r"160 MiB, since an append .* 120 MiB is left"):
-        import_files(pool, smooth, "run", along="t", append=True)
+        import_files(pool, smooth, "run", along="t", append=True, allow_repeats=True)
     import_dataset(pool, *file("zeros", np.zeros(128 * MIB, "u1")), "free")
     assert (len(pool.open("run/v")), pool.list(STAGING_PREFIX)) == (80, [])

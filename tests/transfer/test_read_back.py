@@ -139,7 +139,8 @@ def test_the_bounds_of_a_climatology_keep_their_dates_through_xarray(pool, tmp_p
 @pytest.mark.parametrize("append", [False, True], ids=["join", "append"])
 def test_attributes_that_change_the_meaning_must_agree(stand_ins, pool, tmp_path, append):
     paths = [
-        save(tmp_path / f"{way}.nc", v=("f4", [1], {"positive": way})) for way in ("up", "down")
+        save(tmp_path / f"{way}.nc", v=("f4", [value], {"positive": way}))
+        for value, way in enumerate(["up", "down"])
     ]
     refusal = load(stand_ins, paths, append=append).stderr
     assert "down.nc" in refusal

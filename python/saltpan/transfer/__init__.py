@@ -105,8 +105,8 @@ def import_files(
             in its path, such as `{"member": "run([0-9]+)/"}`.
         append: Add their steps to the end of the dataset that has that name, along the first
             dimension named, and add the variables that it lacks.
-        start: With `append`, the length that the dataset must have. Give it to append files that
-            another process has appended within the last day.
+        start: With `append`, the length that the dataset must have. Give it to append files whose
+            values it has already.
         drop: Variables to leave out, by the names that they have in the files.
         rename: New names for variables and dimensions, such as `{"nav_lat": "nav_lat_u"}`.
         attrs: Attributes to read in place of the files' own, such as `{"temp": {"units": "K"}}`.

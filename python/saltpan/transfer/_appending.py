@@ -10,12 +10,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan import _dataset, _encoding, _locks, _staging
+from saltpan._cf import LIMITS
 from saltpan._dataset import Dataset, Variable
 from saltpan._staging import Stage
 from saltpan.array import Array
 from saltpan.errors import Refused
 from saltpan.transfer._arrangement import Arrangement
-from saltpan.transfer._coding import LIMITS, Coding
+from saltpan.transfer._coding import Coding
 from saltpan.transfer._copying import SourceError, tile_shape, tiles
 from saltpan.transfer._coverage import Box
 from saltpan.transfer._mosaic import inside, shape_of, slices_of

@@ -34,6 +34,8 @@ class Arrangement:
         _fitting.check_meanings(sources, self.holders)
         self.lead, self.axes = _placing.lead_dim(sources, rules), _placing.place(sources, rules)
         self.dims = _fitting.dimensions(sources, self.holders, self.axes, rules)
+        _fitting.check_pointers(sources, self.holders, self.axes)
+        _fitting.check_loose_bounds(sources, self.holders, self.axes, rules)
         self.covers = [*self._covers()]
         self.cover_of = {path: cover for cover in self.covers for path in cover.paths}
 
@@ -79,11 +81,14 @@ class Arrangement:
             ]
             kinds = tuple((rank - min(ranks), it[0]) for rank, it in zip(ranks, sets, strict=True))
             families[tuple(joined[path]), is_grid, kinds].append(path)
+        named = self.axes[self.lead].ranks if self.lead else {}
         for (dims, is_grid, kinds), paths in families.items():
             sets = self.holders[paths[0]]
             rank = {n: kind[0] for kind, it in zip(kinds, sets, strict=True) for n in it}
             is_reversed = self.rules.overlap == "last" and (self.lead in dims or not is_grid)
-            order = sorted(rank, key=lambda n: (not self.sources[n].is_stored, rank[n], n))
+            order = sorted(
+                rank, key=lambda n: (not self.sources[n].is_stored, rank[n], named.get(n, 0), n)
+            )
             pieces = self._pieces(paths, dims, order, -1 if is_reversed else 1)
             lengths = {dim: self.axes[dim].length for dim in dims}
             yield Cover(paths, lengths, [*pieces], is_grid=is_grid)

@@ -16,21 +16,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _encoding
+from saltpan import _cf, _encoding
+from saltpan._cf import LIMITS, MARKS, PACKING
 from saltpan._dataset import Dataset, Variable
 
-_MARKS = ("_FillValue", "missing_value")
-LIMITS = ("valid_range", "valid_min", "valid_max")
-_PACKING = ("scale_factor", "add_offset")
-RAW_ATTRS = (*_MARKS, *LIMITS)
+RAW_ATTRS = (*MARKS, *LIMITS)
 """These hold raw values, and so have their variable's type."""
-CONVERTIBLE = (*RAW_ATTRS, *_PACKING, "_Unsigned")
-_MEANING = (
-    *("units", "units_metadata", "calendar", "month_lengths", "leap_year", "leap_month"),
-    *("standard_name", "positive", "cell_methods", "formula_terms", "grid_mapping", "compress"),
-    *("flag_values", "flag_masks", "flag_meanings", "_Encoding", "dtype"),
-)
+CONVERTIBLE = (*RAW_ATTRS, *PACKING, "_Unsigned")
+_MEANING = (*_cf.MEANING, "_Encoding", "dtype")
 """No conversion makes up for a difference in these, except in the units of times."""
+_OPTIONAL = ("axis", "cf_role", "computed_standard_name", *_cf.PROJECTION)
+"""A file that leaves one of these out says nothing against another's."""
 ATTRS = (*CONVERTIBLE, *_MEANING)
 
 _CALENDARS = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
@@ -47,7 +43,11 @@ _VALID, _MISSING, _UNWRITTEN, _OUT_OF_RANGE = range(4)
 
 
 class InexactError(ValueError):
-    """A value would not read back as it was given."""
+    """A value would not read back as it was given. `attr` names an attribute that seems wrong."""
+
+    def __init__(self, problem: str, attr: str | None = None) -> None:
+        super().__init__(problem)
+        self.attr = attr
 
 
 class Likeness(enum.IntEnum):
@@ -88,6 +88,15 @@ class Coding:
         marks = self._marks.astype(self.dtype) if self.dtype.kind in "iuf" else ()
         return next(iter(marks), None)
 
+    @property
+    def doubtful_limit(self) -> str | None:
+        """A limit of packed integers that netCDF4 takes for a raw value, and others do not."""
+        scale, offset = self._packing
+        if self.dtype.kind not in "iu" or (scale in (None, 1) and not offset):
+            return None
+        floats = (key for key in LIMITS if np.asarray(self.attrs.get(key)).dtype.kind == "f")
+        return next((key for key in floats if self._raw_values(key).size), None)
+
     def conflict(self, other: "Coding") -> str | None:
         """An attribute in which the two differ, and which no conversion makes up for."""
         is_numeric = {self.dtype.kind, other.dtype.kind} <= set("iuf")
@@ -104,7 +113,8 @@ class Coding:
             if isinstance(it.get(key), str) and key != "_Unsigned"
         ]
         keys = (*texts, *_MEANING) if is_numeric else ATTRS
-        return next((key for key in keys if not same(ours.get(key), theirs.get(key))), None)
+        needed = (key for key in keys if key not in _OPTIONAL)
+        return _cf.difference(ours, theirs, needed) or _cf.conflict(ours, theirs, _OPTIONAL)
 
     def convert(self, raw: NDArray[Any], target: "Coding", *, lossy: bool = False) -> NDArray[Any]:
         """The same values in another coding. Raises `InexactError` if that cannot hold them.
@@ -290,7 +300,7 @@ class Coding:
     @cached_property
     def _marks(self) -> NDArray[Any]:
         """The raw values that mean missing. The first is the one to write."""
-        marks = [self._raw_values(key) for key in _MARKS]
+        marks = [self._raw_values(key) for key in MARKS]
         if self._viewed.kind == "f":
             marks.append(np.full(1, np.nan, self._viewed))
         elif self._viewed == np.int64 and (self.is_time or "dtype" in self.attrs):
@@ -311,7 +321,7 @@ class Coding:
 
     @cached_property
     def _packing(self) -> tuple[Any, Any]:
-        scale, offset = (np.ravel(self.attrs.get(key, [None]))[0] for key in _PACKING)
+        scale, offset = (np.ravel(self.attrs.get(key, [None]))[0] for key in PACKING)
         return scale, offset
 
     def _unpack(self, raw: NDArray[Any]) -> NDArray[Any]:
@@ -348,6 +358,13 @@ class Coding:
         ours, shift, theirs = (np.longdouble(each // math.gcd(*ratio)) for each in ratio)
         return np.asarray((values * ours + shift) / theirs)
 
+    def _is_limited_unpacked(self, values: NDArray[Any], states: NDArray[np.uint8]) -> bool:
+        """Whether the limits were meant for unpacked values, though their type says otherwise."""
+        outside, (low, high) = values[states == _OUT_OF_RANGE], self._limits
+        if not outside.size or (states == _VALID).any():
+            return False
+        return (low is None or low <= outside.min()) and (high is None or outside.max() <= high)
+
     def _convert(
         self, raw: NDArray[Any], target: "Coding", lossy: bool
     ) -> tuple[NDArray[Any], NDArray[np.bool_]]:
@@ -358,6 +375,10 @@ class Coding:
         values, states = self._decode(raw)
         if lossy:
             states[states == _OUT_OF_RANGE] = _MISSING
+        elif self._packing != target._packing and self._is_limited_unpacked(values, states):
+            key = next(key for key in LIMITS if key in self.attrs)
+            problem = f"its {key} takes in these values unpacked, but none as they are packed"
+            raise InexactError(problem, attr=key)
         given = self._in_units_of(values, target)
         scale, offset = target._packing
         ideal = (given - (offset or 0)) / (1 if scale is None else scale)

@@ -166,8 +166,9 @@ def write_back(file: Path) -> None:
 
 def fixed_width(data: Any, shape: Sequence[int]) -> np.dtype[Any]:
     """The narrowest dtype that holds all of a variable's strings."""
-    longest = 1
+    longest, kind = 1, "U"
     for slab in slabs(shape, 1, 1 << 16):
         strings = np.asarray(data[slab or ...], object)
         longest = max(longest, *map(len, strings.flat))
-    return np.dtype((np.str_, longest))
+        kind = "S" if any(isinstance(each, bytes) for each in strings.flat) else kind
+    return np.dtype(f"{kind}{longest}")

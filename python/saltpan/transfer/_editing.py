@@ -6,15 +6,13 @@ from typing import Any
 
 import numpy as np
 
+from saltpan import _cf
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan.transfer._coding import RAW_ATTRS
 
 NAMING_COORDINATES = ("coordinates", "bounds", "climatology", "edges", "grid_mapping")
 """The attributes that name the variables which say where values lie."""
-_NAMING = (
-    *NAMING_COORDINATES,
-    *("formula_terms", "cell_measures", "ancillary_variables", "cell_methods", "compress"),
-)
+_NAMING = (*_cf.NAMING_VARIABLES, *_cf.HOLDING_POSITIONS, "edges", "cell_methods")
 _LABEL_LETTERS = 32
 """At least, so that a longer label can be appended."""
 

@@ -1,5 +1,6 @@
 """Whether the sources mean the same by each variable, and which dimensions it gets. No I/O."""
 
+import re
 import shlex
 import warnings
 from collections import defaultdict
@@ -8,9 +9,10 @@ from typing import Any
 
 import numpy as np
 
+from saltpan import _cf
 from saltpan._encoding import decode_attrs
 from saltpan.transfer._coding import CONVERTIBLE, Coding, same
-from saltpan.transfer._placing import Axis
+from saltpan.transfer._placing import Axis, Run
 from saltpan.transfer._rules import Rules
 from saltpan.transfer._survey import Form, Summary
 
@@ -100,6 +102,64 @@ def dimensions(
     return {path: found[path] for path in holders}
 
 
+def check_pointers(sources: Sequence[Summary], holders: Holders, axes: Mapping[str, Axis]) -> None:
+    """Raises `ValueError` if the join would move elements that a variable refers to by position."""
+    for path, sets in holders.items():
+        for pointer in {it for numbers in sets if (it := sources[numbers[0]].forms[path].pointer)}:
+            numbers, own = [n for it in sets for n in it], sources[sets[0][0]].forms[path].dims
+            dims = (*own, *pointer.dims) if pointer.is_count else pointer.dims
+            if not (joined := [axes[dim] for dim in dims if dim in axes]):
+                continue
+            places = {tuple(axis.runs[number] or () for axis in joined) for number in numbers}
+            if places == {tuple((Run(0, axis.length, 0),) for axis in joined)}:
+                continue
+            if len(dims) == 1 and all([*(it.start for it in runs)] == [0] for (runs,) in places):
+                continue  # Later elements move no earlier one.
+            if pointer.is_count and len(joined) == 2 and _follow_each_other(sorted(places)):
+                continue
+            raise ValueError(
+                f"{path!r} refers to elements of {', '.join(pointer.dims)} by their positions in "
+                "its own file, as in a ragged array or a mesh, and the join would move those; "
+                f"import each file under a name of its own, or pass `--drop {path}`"
+            )
+
+
+def _follow_each_other(places: Sequence[tuple[tuple[Run, ...], ...]]) -> bool:
+    """Whether along each dimension, each file lies whole, just after the one before it."""
+    for column in zip(*places, strict=True):
+        end = 0
+        for runs in column:
+            if len(runs) > 1 or any(run.start != end for run in runs):
+                return False
+            end = runs[0].stop if runs else end
+    return True
+
+
+def check_loose_bounds(
+    sources: Sequence[Summary], holders: Holders, axes: Mapping[str, Axis], rules: Rules
+) -> None:
+    """Raises `ValueError` if times are converted, and what may be their bounds would not be."""
+    forms = {path: [sources[it[0]].forms[path] for it in sets] for path, sets in holders.items()}
+    for dim, time in ((dim, path) for dim, axis in axes.items() for path in axis.label_paths):
+        if len({form.coding._clock for form in forms[time]}) == 1:
+            continue
+        for path in (it for it in forms if it not in rules.lossy):
+            if any(_may_be_bounds(path, form, dim) for form in forms[path]):
+                raise ValueError(
+                    f"the files count {time!r} in different units, and nothing says whether "
+                    f"{path!r} holds its bounds; if so pass `--attr {time}:bounds="
+                    f"{path.rpartition('/')[2]}`, or keep its numbers with `--lossy {path}`"
+                )
+
+
+def _may_be_bounds(path: str, form: Form, dim: str) -> bool:
+    if form.bounds_of or form.dims[:-1] not in ((), (dim,)) or form.shape[-1:] != (2,):
+        return False
+    if (units := form.coding.attrs.get("units")) is None:
+        return bool(re.search("bnd|bound", path, re.IGNORECASE))
+    return dim not in form.dims[-1:] and _cf.is_duration(str(units))
+
+
 def warn_of_descriptions(sources: Sequence[Summary], holders: Holders) -> None:
     """Attributes that change no value may differ. A stored dataset may have been given more."""
     varying: set[str] = set()
@@ -133,6 +193,12 @@ def _conflict(path: str, form: Form, model: Form) -> tuple[str, ...]:
         return (f"has type {ours.dtype}, not {theirs.dtype}",)
     if _field_names(ours.dtype) != _field_names(theirs.dtype):
         return (f"has the fields {ours.dtype}, not {theirs.dtype}",)
+    if key := ours.doubtful_limit or theirs.doubtful_limit:
+        return (
+            f"is coded differently, and readers disagree on whether its {key}, which is written as "
+            "floats, limits the packed integers or the unpacked values",
+            f"leave that out with `--attr {path}:{key}=`, or give that flag the packed integers",
+        )
     if key := ours.conflict(theirs):
         problem = f"has {key} {ours.attrs.get(key)!r}, not {theirs.attrs.get(key)!r}"
         if key in CONVERTIBLE and key != "_Unsigned" and ours.dtype.kind in "iuf":

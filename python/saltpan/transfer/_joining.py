@@ -29,7 +29,7 @@ from saltpan.array import Array
 from saltpan.errors import Error, NotFound, Unavailable
 from saltpan.pool import Pool
 from saltpan.transaction import Transaction
-from saltpan.transfer import _planning, _room, _tasks
+from saltpan.transfer import _planning, _repeats, _room, _tasks
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._coding import Coding, InexactError
 from saltpan.transfer._copying import (
@@ -122,7 +122,7 @@ class Join:
         old = Summary.of(repr(self.name), stored, self.rules.along, is_stored=True)
         if receipts.is_appended(old, files, self.start, partial(self._are_stored, stored)):
             return [path for path, form in old.forms.items() if old.sizes.keys() & form.dims]
-        plan = self._plan([old, *files], [stored, *self.paths], mapper)
+        plan = self._plan([old, *files], [stored, *self.paths], mapper, receipts.is_repeat_meant)
         assert plan.append
         if self.name in snapshot and any(it.path not in old.forms for it in plan.layout.variables):
             raise ValueError(
@@ -135,11 +135,17 @@ class Join:
         return [*arrays]
 
     def _plan(
-        self, sources: Sequence[Summary], inputs: Sequence[Path | Dataset], mapper: MapFunction
+        self,
+        sources: Sequence[Summary],
+        inputs: Sequence[Path | Dataset],
+        mapper: MapFunction,
+        may_repeat: bool = False,
     ) -> Plan:
         _planning.warn_of_new_dims(sources, self.rules.along)
         arrangement = Arrangement(sources, self.rules)
         _planning.check(arrangement, inputs, self.reader, mapper)
+        if not may_repeat:
+            _repeats.check(arrangement, self.reader, inputs)
         return _planning.plan(arrangement, inputs, self.reader, mapper)
 
     def _fill(
@@ -327,6 +333,8 @@ class Join:
         except InexactError as error:
             remedies = [f"`--recode {path}` to rewrite {self.name!r} in a type that holds both"]
             remedies *= rules.append and path not in rules.recode
+            if error.attr:
+                remedies = [f"`--attr {path}:{error.attr}=` to leave that attribute out"]
             if path not in rules.lossy and theirs.dtype.kind in "iuf":
                 remedies.append(f"`--lossy {path}` to let such values be rounded or become missing")
             if not rules.append and ours.mark is None and ours.dtype == theirs.dtype:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 _C = ctypes.CDLL(import_module("netCDF4._netCDF4").__file__, use_errno=True)
 _C.nc_strerror.restype = ctypes.c_char_p
-_NC_GLOBAL, _NC_CHAR = -1, 2
+_NC_GLOBAL, _NC_CHAR, _NC_UNKNOWN_STORAGE = -1, 2, 3
 
 
 def get_text(owner: Any, name: str) -> bytes | None:
@@ -29,10 +29,13 @@ def put_text(owner: Any, name: str, text: bytes) -> None:
     _call(_C.nc_put_att_text, owner, name.encode(), ctypes.c_size_t(len(text)), text)
 
 
-def get_numbers(variable: Any, spans: Sequence[range], dtype: np.dtype[Any]) -> NDArray[Any]:
-    """Raw values of a plain type. netCDF4 takes 0.2 ms to parse an index, and a tile has many."""
+def get_numbers(variable: Any, spans: Sequence[range], fill: NDArray[Any]) -> NDArray[Any]:
+    """Raw values of a plain type. netCDF4 takes 0.2 ms to parse an index, and a tile has many.
+
+    They start as `fill`, since HDF5 gives nothing for a chunk that was never written or filled.
+    """
     values, sizes = (
-        np.empty([*map(len, spans)], dtype.newbyteorder("=")),
+        np.full([*map(len, spans)], fill),
         ctypes.c_size_t * len(spans),
     )
     corner, out = sizes(*(each.start for each in spans)), ctypes.c_void_p(values.ctypes.data)
@@ -41,6 +44,13 @@ def get_numbers(variable: Any, spans: Sequence[range], dtype: np.dtype[Any]) -> 
     ):
         raise RuntimeError(_C.nc_strerror(status).decode())
     return values
+
+
+def is_virtual(variable: Any) -> bool:
+    """Whether it may be an HDF5 virtual dataset. libnetcdf 4.10 calls its storage unknown."""
+    storage = ctypes.c_int()
+    _call(_C.nc_inq_var_chunking, variable, ctypes.byref(storage), None)
+    return storage.value >= _NC_UNKNOWN_STORAGE
 
 
 def has_hidden_dimension(variable: Any) -> bool:

@@ -14,7 +14,8 @@ import netCDF4
 import numpy as np
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
-from saltpan.transfer import _classic, _kinds, _libnetcdf
+from saltpan._encoding import encode_element
+from saltpan.transfer import _classic, _kinds, _libnetcdf, _virtual
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._copying import MissingFilter, fixed_width
 
@@ -42,11 +43,7 @@ class _Raw:
     def __getitem__(self, tile: Any) -> Any:
         try:
             with _LIBRARY:
-                if any(self._unlimited):
-                    return self._read_by_lines(tile)
-                if isinstance(dtype := self._variable.datatype, np.dtype) and dtype.kind in "iuf":
-                    return _libnetcdf.get_numbers(self._variable, self._spans(tile), dtype)
-                return self._variable[tile]
+                return self._read_by_lines(tile) if any(self._unlimited) else self._read(tile)
         except RuntimeError as error:
             if "undefined filter" not in str(error):  # netCDF4 drops the library's number.
                 raise
@@ -59,6 +56,21 @@ class _Raw:
     def shape(self) -> tuple[int, ...]:
         """That of a file which is read. HDF5 must ask every variable for an unlimited length."""
         return tuple(self._variable.shape)
+
+    @cached_property
+    def _fill(self) -> Any:
+        """What marks an unwritten number."""
+        dtype = self._variable.datatype.newbyteorder("=")
+        with contextlib.suppress(
+            AttributeError, TypeError, ValueError
+        ):  # It may have none that fits.
+            return np.frombuffer(encode_element(self._variable._FillValue, dtype), dtype)[0]
+        return dtype.type(netCDF4.default_fillvals[dtype.str[1:]])
+
+    def _read(self, tile: Any) -> Any:
+        if isinstance(dtype := self._variable.datatype, np.dtype) and dtype.kind in "iuf":
+            return _libnetcdf.get_numbers(self._variable, self._spans(tile), self._fill)
+        return self._variable[tile]
 
     def _spans(self, tile: Any) -> list[range]:
         parts = (*(() if tile is ... else tile), *[slice(None)] * len(self.shape))
@@ -74,13 +86,13 @@ class _Raw:
         tile = tuple(slice(each.start, each.stop) for each in spans)
         choices = (self._unlimited, list(range(self._unlimited[-1])))
         axes = min(choices, key=lambda axes: math.prod(len(spans[axis]) for axis in axes))
-        values = self._variable[tile]
+        values = self._read(tile)
         for index in np.ndindex(*(len(spans[axis]) for axis in axes)):
             source, target = list(tile), [slice(None)] * len(tile)
             for axis, at in zip(axes, index, strict=True):
                 source[axis] = slice(spans[axis][at], spans[axis][at] + 1)
                 target[axis] = slice(at, at + 1)
-            values[tuple(target)] = self._variable[tuple(source)]
+            values[tuple(target)] = self._read(tuple(source))
         return values
 
 
@@ -115,12 +127,29 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
     problems |= {name: why for name, each in found.items() if (why := _problem(each))}
     for name in problems.keys() - set(drop):
         raise ValueError(f"{name!r} of {path} {problems[name]}; pass `--drop {name}`")
+    virtual = [at for at, each in found.items() if at not in drop and _libnetcdf.is_virtual(each)]
+    stack.enter_context(_with_their_sources(path, virtual))
     dataset = Dataset(
         [_variable(name, each) for name, each in found.items() if name not in drop],
         {at: _group(group) for at, group in groups.items()},
     )
     dataset.hand_down_units({name: _inheritable(found[name]) for name in drop if name in found})
     return dataset
+
+
+@contextlib.contextmanager
+def _with_their_sources(path: Path, virtual: Collection[str]) -> Iterator[None]:
+    """Raises unless these virtual variables have all their sources, before and after the block."""
+
+    def check() -> None:
+        for name in virtual:
+            with _LIBRARY:
+                if why := _virtual.problem(path, name):
+                    raise OSError(f"{name!r} of {path} {why}; mend that, or pass `--drop {name}`")
+
+    check()
+    yield
+    check()
 
 
 def _inheritable(variable: Any) -> dict[str, Any]:

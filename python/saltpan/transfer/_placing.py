@@ -1,14 +1,15 @@
 """Where each file lies along each dimension that is joined. No I/O.
 
 A dimension is placed by the first of these that the files have: their model's attributes, their
-names if the user has given a pattern, their labels, or else their order.
+names if the user has given a pattern, their labels, or else their order. Whatever gives the order,
+equal times are one step.
 """
 
 import os
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
@@ -54,6 +55,10 @@ class Axis:
     """Whether a model's attributes gave the places."""
     label_paths: list[str] = field(default_factory=list)
     """The variables that tell one step from another, if all the sources have such."""
+    shows_repeats: bool = False
+    """Whether labels gave every step its place, so that one which comes twice has one place."""
+    ranks: Mapping[int, int] = field(default_factory=dict)
+    """The order of the sources, by their numbers, if it is that of their names."""
 
     def show(self, position: int, sources: Sequence[Summary]) -> str:
         """A position, for a message."""
@@ -94,7 +99,7 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
     for problem, source in misplaced.items() if tiled or len(misplaced) > 1 else ():
         raise ValueError(f"{source} cannot be placed: {problem}")
     axes = {dim: _by_attributes(sources, dim) for dim in tiled}
-    unlabelled = {}
+    unlabelled, by_labels = {}, False
     for dim in (each for each in rules.along if each not in tiled):
         lengths = _lengths(sources, dim)
         placed = [each for each, n in zip(sources, lengths, strict=True) if n is not None]
@@ -102,16 +107,23 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
         is_series = len(rules.along) + len(tiled) == 1 and (
             len({_variables_along(each, dim) for each in placed if not each.is_stored}) == 1
         )
+        named = None
         if dim in rules.from_name and any(dim in it.sizes and not it.is_stored for it in placed):
-            axes[dim] = _by_names(sources, lengths, dim, rules.from_name[dim], dim == lead)
-        elif (
-            paths
-            and not (rules.allow_repeats and dim == lead)
-            and (axis := _by_labels(sources, lengths, dim, paths, is_series=is_series))
-        ):
-            axes[dim] = axis
+            named = _by_names(sources, lengths, dim, rules.from_name[dim], dim == lead)
+        # Beside names, a coordinate that is no time may count within each file.
+        has_labels = bool(paths) and (
+            not named or all(each.labels[dim][paths[0]].may_be_times for each in placed)
+        )
+        axis = None
+        if has_labels and not (rules.allow_repeats and dim == lead):
+            ranks = named.ranks if named else {}
+            axis = _by_labels(sources, lengths, dim, paths, ranks, is_series=is_series)
+        if axis:
+            axes[dim], by_labels = axis, True
             if not rules.overlap:
                 _check_steps_come_once(sources, axis, is_series=is_series)
+        elif named:
+            axes[dim] = named
         else:
             unlabelled[dim] = lengths, paths
             continue
@@ -125,6 +137,12 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
     for dim, (lengths, paths) in unlabelled.items():
         axes[dim] = _by_order(sources, lengths, dim, [*axes.values()], dim == lead)
         axes[dim].label_paths = paths
+    if rules.overlap and len(sources) > 1 and len(axes) == 1 and lead and not by_labels:
+        why = "`--allow-repeats` keeps them all" if rules.allow_repeats else "no label says so"
+        raise ValueError(
+            f"`--overlap` needs to know which steps along {lead!r} are the same, and {why}; leave "
+            "it out, and give only the files whose steps are to be added"
+        )
     return axes
 
 
@@ -213,10 +231,13 @@ def _by_labels(
     lengths: Sequence[int | None],
     dim: str,
     paths: list[str],
+    ranks: Mapping[int, int],
     *,
     is_series: bool,
 ) -> Axis | None:
-    """Equal labels are one step. A series keeps the order given, and other files are sorted.
+    """Equal labels are one step. A series keeps its order, and other files are sorted.
+
+    That order is the one given, unless there are `ranks`.
 
     Returns `None` if files are to be sorted, and some label is missing.
     """
@@ -227,7 +248,8 @@ def _by_labels(
     steps = {it: [*zip(*(each.values for each in it), strict=True)] for it in {*columns} if it}
     stored = columns[0] if sources[0].is_stored else None
     given = [it for it in dict.fromkeys(columns[sources[0].is_stored :]) if it]
-    if not is_series and any(None in step for it in given for step in steps[it]):
+    is_complete = not any(None in step for it in given for step in steps[it])
+    if not (is_series or is_complete):
         return None
     if not is_series and len(paths) == 1:
         _merge_round_off(steps, [*filter(None, [stored]), *given])
@@ -235,20 +257,20 @@ def _by_labels(
     positions, length = {step: at for at, step in enumerate(known) if None not in step}, len(known)
     for step in () if is_series else _in_order([steps[it] for it in given]):
         length += positions.setdefault(step, length) == length
-    runs: list[Runs] = []
+    runs: list[Runs] = [None] * len(sources)
     found: dict[Any, Runs] = {None: None}
-    for source, column in zip(sources, columns, strict=True):
-        if source.is_stored:
-            runs.append((Run(0, len(known), 0),) if stored else None)
+    for number in sorted(range(len(sources)), key=lambda it: ranks.get(it, 0)):
+        if sources[number].is_stored:
+            runs[number] = (Run(0, len(known), 0),) if stored else None
             continue
-        if column and (is_series or column not in found):
+        if (column := columns[number]) and (is_series or column not in found):
             own = []
             for step in steps[column]:
                 own.append(length if None in step else positions.setdefault(step, length))
                 length += own[-1] == length
             found[column] = _runs(own)
-        runs.append(found[column])
-    return Axis(dim, length, runs, label_paths=paths)
+        runs[number] = found[column]
+    return Axis(dim, length, runs, label_paths=paths, shows_repeats=is_complete, ranks=ranks)
 
 
 def _runs(positions: Sequence[int]) -> tuple[Run, ...]:
@@ -318,7 +340,7 @@ def _by_names(
     *starts, total = accumulate((sizes[key][0] for key in order), initial=0)
     by_key = dict(zip(order, starts, strict=True))
     places = {number: by_key[key] for number, key in keys.items()}
-    return _beside_stored(sources, lengths, dim, places, total, is_lead)
+    return replace(_beside_stored(sources, lengths, dim, places, total, is_lead), ranks=places)
 
 
 def _by_order(

@@ -3,6 +3,7 @@
 Its commit leaves a *receipt*, which goes last of all, so that a run which is cut short leaves it.
 The command can still be killed after that. So a *record* takes its place, if nothing in the files
 would show a repeat. Each has the files' first step, and the pool keeps it for a day.
+They know one command only. Any other repeat is found by its values (`_repeats`).
 """
 
 import contextlib
@@ -35,6 +36,8 @@ class Receipts:
         self._receipts: list[str] = []
         self._start: int | None = None
         self._needs_record = False
+        self.is_repeat_meant = rules.allow_repeats
+        """Whether the files are to go in even if the dataset has their values."""
 
     def is_appended(
         self,
@@ -55,6 +58,7 @@ class Receipts:
             _labels.tell_steps_apart(each.labels[dim], dim) for each in files
         )
         if wanted == (length := old.sizes[dim]):
+            self.is_repeat_meant = True
             return False
         alone = cache(lambda: Arrangement(files, self._rules))
 
@@ -86,6 +90,7 @@ class Receipts:
                 f"these files were appended to {old.source} already, at step {max(starts)}"
                 f"{note}; to append them once more, pass `--start {length}`"
             )
+        self.is_repeat_meant |= bool(starts)
         return False
 
     def leave(self, revision: Revision, start: int) -> None:

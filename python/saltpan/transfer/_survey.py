@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from saltpan._dataset import Dataset, Variable, resolve
 from saltpan._encoding import encode_attrs
-from saltpan.transfer import _decomposition, _labels
+from saltpan.transfer import _decomposition, _labels, _positions
 from saltpan.transfer._coding import ATTRS, Coding, same
 from saltpan.transfer._copying import read_tile, tile_shape, tiles
 from saltpan.transfer._decomposition import Decomposition, without_places
@@ -39,6 +39,7 @@ class Form(NamedTuple):
     """The attributes that are no part of its coding."""
     handed_down: str | None
     """What bounds that are no times have from a coordinate which was left out."""
+    pointer: _positions.Pointer | None = None
 
 
 @dataclass(slots=True)
@@ -77,8 +78,10 @@ class Summary:
             }
             summary.labels[dim] = {path: each for path, each in found.items() if each}
             coordinates.update(_labels.identifying([summary.labels[dim]], dim))
+        pointers = _positions.pointers(dataset, source)
         for each in dataset.variables:
-            summary.forms[each.path] = _form(each, dataset, codings[each.path], coordinates)
+            form = _form(each, dataset, codings[each.path], coordinates)
+            summary.forms[each.path] = form._replace(pointer=pointers.get(each.path))
         if not is_stored:
             joined = [len(summary.sizes.keys() & (it.dims or ())) for it in dataset.variables]
             most = max(joined, default=0)

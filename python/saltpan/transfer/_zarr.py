@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import re
 import struct
 import warnings
 from collections.abc import Collection, Iterator
@@ -65,6 +66,9 @@ def _describe(path: Path, held: Any, files: Any, drop: Collection[str]) -> Datas
         _check_links(path, [at for at, node in members if isinstance(node, zarr.Array)], drop)
     if is_group and files is not None:
         _check_whole(files, dict(members) | {"": root}, drop)
+    for at, node in (*members, ("", root)) if files is not None else ():
+        if isinstance(node, zarr.Array) and at not in drop:
+            _check_chunk_names(files / at if at else files, node)
     members.append(("" if is_group else path.stem, root))
     dropped = {at: dict(node.attrs) for at, node in members if at in drop}
     members = [(at, node) for at, node in members if at not in drop]
@@ -110,6 +114,19 @@ def _check_whole(path: Any, members: dict[str, Any], drop: Collection[str]) -> N
             raise OSError(f"{str(path / name)!r} has lost its metadata; copy it again{remedy}")
 
 
+def _check_chunk_names(folder: Any, array: Any) -> None:
+    """Zarr reads a chunk as unwritten if its file is not named as the metadata says."""
+    first, slash, _ = array.metadata.encode_chunk_key((0,) * array.ndim).partition("/")
+    with contextlib.suppress(PermissionError):  # If Zarr needs what is in it, Zarr raises.
+        for entry in (each for each in folder.iterdir() if ZARR_CHUNK.fullmatch(each.name)):
+            if (re.sub(r"\d+", "0", entry.name), entry.is_dir()) != (first, bool(slash)):
+                raise OSError(
+                    f"{str(entry)!r} is not named as its array's metadata says of chunks, so it "
+                    'would not be read; an old nested store needs `"dimension_separator": "/"` in '
+                    "each .zarray"
+                )
+
+
 def _listed_files(path: Path) -> list[str]:
     """The metadata files that a store's consolidated metadata stands for."""
     with contextlib.suppress(FileNotFoundError, KeyError, TypeError, ValueError):
@@ -146,20 +163,31 @@ def _variable(path: str, array: Any, attrs: dict[str, Any]) -> Variable:
     dtype = fixed_width(array, array.shape) if array.dtype.kind in "OT" else array.dtype
     dims = attrs.pop(_DIMENSIONS_KEY, None) or getattr(array.metadata, "dimension_names", None)
     if zarr_format == 2 and array.fill_value is not None:
-        attrs["_FillValue"] = array.fill_value
+        _add_fill(attrs, array.fill_value, dtype)
     elif "_FillValue" in attrs:
         attrs["_FillValue"] = _decode_fill(attrs["_FillValue"], dtype)
     storage = {
         "chunks": list(array.chunks),
         "zarr_format": zarr_format,
         "fill_value": array.fill_value,
-        "variable_width": array.dtype.kind in "OT",
+        "variable_width": array.dtype.kind in "OT" and dtype.kind == "U",
     }
     if array.shards:
         storage["shards"] = list(array.shards)
     data = Chunked(array, array.shape, array.chunks)
     names = tuple(dims) if dims and None not in dims else None
     return Variable(path, names, array.shape, dtype, attrs, data, storage)
+
+
+def _add_fill(attrs: dict[str, Any], fill: Any, dtype: np.dtype[Any]) -> None:
+    """In format 2 the array's own fill marks missing values, but an attribute may mark others."""
+    own: Any = attrs.get("_FillValue")
+    if dtype.kind in "iuf" and np.asarray(own).dtype.kind in "iuf" and not same(own, fill):
+        if fill == 0 or fill != fill:  # Zero is Zarr's default, and NaN is missing anyway.
+            return
+        if not np.isclose(own, fill, rtol=1e-6, atol=0).all() or dtype.kind != "f":
+            attrs["missing_value"] = np.union1d(attrs.get("missing_value", own), own).squeeze()[()]
+    attrs["_FillValue"] = fill
 
 
 def _decode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
