@@ -1,5 +1,6 @@
 """Nodes with several drives, of which some are lost."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -11,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import saltpan
 from standins import MIB, StandIns, noise, running, wait_until
 
 SIZES = [7 * MIB, 5, 200_000, 4096] * 3
@@ -119,3 +121,36 @@ def test_a_node_starts_without_a_drive_that_has_failed(read_only_drive):
         fill(nodes, 0)
         check(nodes, 0)
         assert nodes.counters("flash_drives_failed") == [1, 0, 0]
+
+
+def test_shards_leave_the_directory_its_room_on_a_small_first_drive():
+    with running(3, memory="1GiB") as nodes, contextlib.ExitStack() as mounts:
+        nodes.command("down")
+        for node in range(3):
+            first, second, moved = drives_of(nodes, node)
+            first.rename(moved)
+            mount = ["mount", "--mkdir", "-t", "tmpfs", "-o", "size=160M", "tmpfs", first]
+            if subprocess.run(mount, capture_output=True).returncode != 0:
+                pytest.skip("this user may not mount a file system here")
+            mounts.callback(subprocess.run, ["umount", "--lazy", first])
+            shutil.copytree(moved, first, dirs_exist_ok=True)
+            set_dir(nodes, node, [first, second])
+        nodes.up()
+        values = noise(0, 24 * MIB)
+
+        def write(number: int) -> None:
+            nodes.connect(number % 3).create(f"data/{number}", values.size, "u1")[:] = values
+
+        with ThreadPoolExecutor(6) as threads:
+            list(threads.map(write, range(18)))
+        pool, made = nodes.connect(), 0
+        with contextlib.suppress(saltpan.NoSpace):
+            while True:
+                pool.create(
+                    f"runs/{made}", 1, attrs={"history": noise(made, 15000).tobytes().hex()}
+                )
+                made += 1
+        assert made > 300
+        assert np.array_equal(nodes.connect(1).open("data/0")[:], values)
+        pool.delete("runs", recursive=True)
+        nodes.wait_for_health()

@@ -92,7 +92,7 @@ impl Catalog {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.used_bytes - self.drives.failed_bytes()
+        self.used_bytes - self.drives.abandoned_bytes()
     }
 
     /// A quarantined shard must not keep out its own replacement.
@@ -236,8 +236,24 @@ impl Catalog {
 
     /// Likewise for every slab of a drive.
     pub fn lose_drive(&mut self, drive: DriveId, now: Duration) {
-        let slabs = Vec::from_iter(self.slabs.keys().copied().filter(|id| id.set.drive == drive));
-        slabs.into_iter().for_each(|slab| self.lose_slab(slab, now));
+        self.slabs_left_on(drive).into_iter().for_each(|slab| self.lose_slab(slab, now));
+    }
+
+    /// Quarantines every shard of a drive. Each counts again once it has been read whole.
+    pub fn quarantine_drive(&mut self, drive: DriveId, now: Duration) {
+        Vec::from_iter(self.counted_on(drive)).into_iter().for_each(|id| self.note_damage(id, now));
+    }
+
+    /// The shards on a drive that count as copies.
+    pub fn counted_on(&self, drive: DriveId) -> impl Iterator<Item = SlotId> {
+        let slots = |slab| self.slabs[&slab].table.in_use().map(move |slot| SlotId { slab, slot });
+        let ids = self.slabs_left_on(drive).into_iter().flat_map(slots);
+        ids.filter(|&id| !self.quarantine.contains(id) && self.listed(id).is_some())
+    }
+
+    fn slabs_left_on(&self, drive: DriveId) -> Vec<SlabId> {
+        let left = self.slabs.iter().filter(|(id, slab)| id.set.drive == drive && !slab.is_lost);
+        left.map(|(&id, _)| id).collect()
     }
 
     fn listed_in(&self, slab: SlabId) -> Vec<SlotId> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use saltpan_proto::PoolId;
-use saltpan_runtime::Disk;
+use saltpan_runtime::{Counter, Disk};
 
 /// The most drives that one store may have.
 pub const MAX_DRIVES: usize = 64;
@@ -16,6 +16,8 @@ pub struct DriveConfig {
     pub disk: Arc<dyn Disk>,
     /// Drives share the capacity in proportion to this.
     pub size_bytes: u64,
+    /// How much of its free space is for other files, and not for shards. It may change at any time.
+    pub reserved_bytes: Counter,
 }
 
 /// What a store must be told.

@@ -16,7 +16,7 @@ pub enum Health {
     Working,
     /// It gave an error at this time, and has passed no probe since. It is the last choice for a put.
     Suspect(Duration),
-    /// Nothing is put there, and nothing there counts as a copy.
+    /// Nothing is put there.
     Failed,
 }
 
@@ -50,16 +50,25 @@ impl Drives {
         &mut self.states[usize::from(drive)].used_bytes
     }
 
-    /// What the shards on failed drives take.
-    pub fn failed_bytes(&self) -> u64 {
-        self.states.iter().filter(|it| it.health == Health::Failed).map(|it| it.used_bytes).sum()
+    pub fn have_all_failed(&self) -> bool {
+        self.usable().next().is_none()
     }
 
-    /// The share of `bytes` that falls to the drives which have not failed.
+    /// Whether a drive has failed, and there is another for its shards to move to.
+    pub fn is_abandoned(&self, drive: DriveId) -> bool {
+        self.health(drive) == Health::Failed && !self.have_all_failed()
+    }
+
+    /// What the shards on abandoned drives take.
+    pub fn abandoned_bytes(&self) -> u64 {
+        self.abandoned().map(|it| it.used_bytes).sum()
+    }
+
+    /// `bytes`, less the share that falls to abandoned drives.
     pub fn usable_share(&self, bytes: u64) -> u64 {
         let size = |it: &State| u128::from(it.size_bytes);
-        let usable: u128 = self.usable().map(|(_, it)| size(it)).sum();
-        (u128::from(bytes) * usable / self.states.iter().map(size).sum::<u128>()) as u64
+        let all: u128 = self.states.iter().map(size).sum();
+        (u128::from(bytes) * (all - self.abandoned().map(size).sum::<u128>()) / all) as u64
     }
 
     /// Where to try a put, in order. Idle drives come before empty ones, or a drive that was added
@@ -75,7 +84,7 @@ impl Drives {
     }
 
     pub fn handle_error(&mut self, drive: DriveId, now: Duration) {
-        if self.health(drive) == Health::Working && self.has_spare() {
+        if self.health(drive) == Health::Working {
             self.states[usize::from(drive)].health = Health::Suspect(now);
         }
     }
@@ -85,9 +94,7 @@ impl Drives {
         let old = self.health(drive);
         let new = match old {
             _ if passed => Health::Working,
-            Health::Suspect(since) if now >= since + IO_ERROR_GRACE && self.has_spare() => {
-                Health::Failed
-            }
+            Health::Suspect(since) if now >= since + IO_ERROR_GRACE => Health::Failed,
             _ => old,
         };
         self.states[usize::from(drive)].health = new;
@@ -99,9 +106,8 @@ impl Drives {
         Some(new)
     }
 
-    /// The last drive is never given up as a whole. Its shards are judged one by one.
-    fn has_spare(&self) -> bool {
-        self.usable().count() > 1
+    fn abandoned(&self) -> impl Iterator<Item = &State> {
+        (0..=DriveId::MAX).zip(&self.states).filter(|it| self.is_abandoned(it.0)).map(|it| it.1)
     }
 
     fn usable(&self) -> impl Iterator<Item = (DriveId, &State)> {

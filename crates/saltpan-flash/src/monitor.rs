@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use saltpan_proto::directory::SLOW_FLASH_LATENCY;
 use saltpan_runtime::{Buffer, File, Tampering};
 
-use crate::drives::{DriveId, Health};
+use crate::drives::{DriveId, Health, IO_ERROR_GRACE};
 use crate::error::{Result, StoreError};
 use crate::quarantine::{Backoff, Round};
 use crate::reader::Held;
@@ -19,6 +19,7 @@ use crate::{recover, rewriter};
 
 const TICK: Duration = Duration::from_millis(500);
 const SLABS_AT_ONCE: usize = 4;
+const SAMPLED_SHARDS: usize = 4;
 /// A drive that takes this long for a probe has failed. Until then, its whole node counts as slow.
 const HUNG_AFTER: Duration = Duration::from_secs(60);
 const PROBE_FILE: &str = "probe";
@@ -128,24 +129,56 @@ pub async fn watch_drive(shared: Weak<Shared>, id: DriveId) {
             continue;
         }
         let started = shared.host.now();
-        let probed = match shared.drives.len() {
-            1 => Ok(probe(drive).await),
-            _ => tokio::time::timeout(HUNG_AFTER, probe(drive)).await,
-        };
+        let probed = tokio::time::timeout(HUNG_AFTER, probe(drive)).await;
         let passed = matches!(probed, Ok(Ok(()) | Err(StoreError::Full)));
         let (mut catalog, now) = (shared.catalog.lock(), shared.host.now());
         if !passed {
             catalog.drives.handle_error(id, started);
         }
         match catalog.drives.handle_probe(id, passed, now) {
-            Some(Health::Failed) => {
-                tracing::error!(drive.name, "a drive has failed; its shards will be replaced");
-                catalog.lose_drive(id, now);
-            }
+            Some(Health::Failed) => tracing::error!(drive.name, "a drive has failed; replace it"),
             Some(_) => tracing::warn!(drive.name, "a drive that had failed works again"),
             None => {}
         }
+        if catalog.drives.is_abandoned(id) {
+            catalog.lose_drive(id, now);
+        } else if probed.is_err() {
+            catalog.quarantine_drive(id, now);
+        }
     }
+}
+
+/// The shards of a failed drive stay on it if the store has no other. They count as copies for as long
+/// as it gives them back, as one that has become read-only does.
+pub async fn watch_stranded_shards(shared: Weak<Shared>, drive: DriveId) {
+    let mut unreadable_since = None;
+    loop {
+        tokio::time::sleep(TICK).await;
+        let Some(shared) = shared.upgrade() else { return };
+        let (health, started) = (shared.catalog.lock().drives.health(drive), shared.host.now());
+        if health != Health::Failed || gives_shards_back(&shared, drive).await {
+            unreadable_since = None;
+        } else if shared.host.now() >= *unreadable_since.get_or_insert(started) + IO_ERROR_GRACE {
+            shared.catalog.lock().quarantine_drive(drive, shared.host.now());
+            unreadable_since = None;
+        }
+    }
+}
+
+/// Whether any of a sample can be read. One that cannot becomes a suspect, and is judged by itself.
+async fn gives_shards_back(shared: &Shared, drive: DriveId) -> bool {
+    let sample =
+        (0..SAMPLED_SHARDS).map(|nth| Held::find(shared, |it| it.counted_on(drive).nth(nth)));
+    let sample = Vec::from_iter(sample.flatten());
+    let read_any = async {
+        for held in &sample {
+            if held.read(0..1).await.is_ok() {
+                return true;
+            }
+        }
+        sample.is_empty()
+    };
+    tokio::time::timeout(HUNG_AFTER, read_any).await.unwrap_or(false)
 }
 
 /// Makes every call even after one has failed, since each is timed.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use saltpan_runtime::{Disk, File, Host};
+use saltpan_runtime::{Counter, Disk, File, Host};
 use tokio::sync::oneshot;
 
 use crate::catalog::Catalog;
@@ -26,6 +26,7 @@ pub(crate) struct Drive {
     pub name: String,
     pub disk: Arc<dyn Disk>,
     pub queue: Arc<Queue>,
+    pub reserved_bytes: Counter,
     /// By class.
     pub sets: [SetState; 2],
 }

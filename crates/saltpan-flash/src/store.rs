@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_proto::{ExtentId, ShardKey, ShardName};
-use saltpan_runtime::{Disk, Host};
+use saltpan_runtime::{Counter, Disk, Host};
 
 use crate::catalog::Catalog;
 use crate::config::{DriveConfig, Durability, MAX_DRIVES, StoreConfig};
-use crate::drives::{Drives, Health};
+use crate::drives::Drives;
 use crate::error::{Result, StoreError};
 use crate::partial::PartialPut;
 use crate::queue::Queue;
@@ -31,7 +31,8 @@ impl ShardStore {
     /// Opens the store in `disk`'s `*.slab` files, leaving any others alone. Damage costs the shards
     /// that it touches; only another pool's or a newer format's files are an error.
     pub async fn open(host: Host, disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self> {
-        let only = DriveConfig { name: String::new(), disk, size_bytes: config.capacity_bytes };
+        let (size_bytes, reserved_bytes) = (config.capacity_bytes, Counter::default());
+        let only = DriveConfig { name: String::new(), disk, size_bytes, reserved_bytes };
         Self::open_drives(host, vec![only], config).await
     }
 
@@ -47,10 +48,11 @@ impl ShardStore {
         let (metrics, sizes_bytes) = (host.metrics(), drives.iter().map(|it| it.size_bytes));
         let states = Drives::new(sizes_bytes, metrics.counter("flash_drives_failed"));
         let catalog = Mutex::new(Catalog::new(&config, states, metrics));
-        let start = |DriveConfig { name, disk, .. }| Drive {
+        let start = |DriveConfig { name, disk, reserved_bytes, .. }| Drive {
             name,
             disk,
             queue: Queue::new(metrics),
+            reserved_bytes,
             sets: Default::default(),
         };
         let drives = drives.into_iter().map(start).collect();
@@ -62,6 +64,7 @@ impl ShardStore {
             shared.host.spawn(monitor::watch_files(Arc::downgrade(&shared), drive));
             shared.host.spawn(monitor::retry_failures(Arc::downgrade(&shared), drive));
             shared.host.spawn(monitor::watch_drive(Arc::downgrade(&shared), drive));
+            shared.host.spawn(monitor::watch_stranded_shards(Arc::downgrade(&shared), drive));
         }
         Ok(Self(shared))
     }
@@ -139,11 +142,16 @@ impl ShardStore {
     /// not count.
     pub fn latency(&self) -> Duration {
         let catalog = self.0.catalog.lock();
-        let usable = self.0.drive_ids().filter(|&it| catalog.drives.health(it) != Health::Failed);
+        let usable = self.0.drive_ids().filter(|&it| !catalog.drives.is_abandoned(it));
         usable.map(|drive| self.0.drive(drive).queue.latency()).max().unwrap_or_default()
     }
 
-    /// [`StoreConfig::capacity_bytes`], less the share of the drives that have failed.
+    /// Whether every drive has failed, so that no shard can be put.
+    pub fn has_no_drive(&self) -> bool {
+        self.0.catalog.lock().drives.have_all_failed()
+    }
+
+    /// [`StoreConfig::capacity_bytes`], less the share of the drives that have failed, unless all have.
     pub fn capacity_bytes(&self) -> u64 {
         self.0.catalog.lock().capacity_bytes()
     }

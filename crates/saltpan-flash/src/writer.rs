@@ -20,7 +20,7 @@ use crate::table::TABLE_BYTES;
 
 /// Bounds the index's memory, which is about 140 bytes a shard.
 const MAX_SHARDS: usize = 1 << 22;
-/// Left free in the file system for the directory's log, plus a hundredth of the shards there.
+/// Left free in every file system, plus a hundredth of the shards there.
 const MIN_SPARE_BYTES: u64 = 32 << 20;
 
 /// A drive that fails a put becomes a suspect, so the next attempt goes to another.
@@ -156,7 +156,7 @@ pub async fn find_room(shared: &Arc<Shared>, class: Class, pages: u32) -> Result
             }
         }
     }
-    Err(failure.expect("the last drive is never given up"))
+    Err(failure.unwrap_or_else(|| StoreError::Io("every drive has failed".into())))
 }
 
 async fn find_room_in(shared: &Arc<Shared>, set: SlabSet, pages: u32) -> Result<Room> {
@@ -215,7 +215,8 @@ async fn growth_step(shared: &Shared, set: SlabSet, pages: u32) -> Result<u32> {
     let free_bytes = shared.drive(set.drive).disk.free_bytes().await?;
     let used_bytes = shared.catalog.lock().used_bytes();
     let spare_bytes = MIN_SPARE_BYTES + shared.catalog.lock().drives.used_bytes(set.drive) / 100;
-    let available = free_bytes.saturating_sub(spare_bytes) / PAGE_BYTES;
+    let reserved_bytes = shared.drive(set.drive).reserved_bytes.get();
+    let available = free_bytes.saturating_sub(spare_bytes + reserved_bytes) / PAGE_BYTES;
     if available < pages.into() {
         return Err(StoreError::Full);
     }

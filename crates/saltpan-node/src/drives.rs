@@ -1,19 +1,34 @@
 //! All the directories of a node, one on each of its drives.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use anyhow::{Result, ensure};
 use rustix::io::Errno;
 use saltpan_flash::DriveConfig;
 use saltpan_proto::PoolId;
-use saltpan_runtime::Metrics;
+use saltpan_runtime::{Counter, Metrics};
 
 use crate::config::Config;
 use crate::flash_dir::{FlashDir, SHARDS};
 
-/// What a file system says once its drive has failed or gone. Any other error is for the operator to fix.
-const DRIVE_FAILURES: [Errno; 6] =
-    [Errno::IO, Errno::ROFS, Errno::NODEV, Errno::NXIO, Errno::UCLEAN, Errno::BADMSG];
+/// The errors that a wrong path, missing rights or a limit cause. They are for the operator to fix, and
+/// may be on every node at once. Any other that a file system gives means that its drive has failed.
+const MISTAKES: [Errno; 13] = [
+    Errno::ACCESS,
+    Errno::PERM,
+    Errno::NOENT,
+    Errno::NOTDIR,
+    Errno::ISDIR,
+    Errno::EXIST,
+    Errno::LOOP,
+    Errno::NAMETOOLONG,
+    Errno::NOSPC,
+    Errno::DQUOT,
+    Errno::MFILE,
+    Errno::NFILE,
+    Errno::NOMEM,
+];
 
 /// A node's directories, which no other process can claim while this lives.
 pub struct Drives {
@@ -70,9 +85,16 @@ impl Drives {
                 name: dir.path().display().to_string(),
                 disk: dir.disk(SHARDS, metrics)?,
                 size_bytes: dir.file_system_bytes()? / sharers,
+                reserved_bytes: Counter::default(),
             })
         };
         self.dirs.iter().zip(&devices).map(open).collect()
+    }
+
+    /// The free space of all their file systems.
+    pub(crate) fn free_bytes(&self) -> Result<u64> {
+        let free = self.dirs.iter().map(|dir| Ok((dir.device()?, dir.free_bytes()?)));
+        Ok(free.collect::<Result<BTreeMap<_, _>>>()?.values().sum())
     }
 
     /// What is left of `bytes` without the drives that were left out, whose sizes are not known.
@@ -83,5 +105,29 @@ impl Drives {
 
 fn is_drive_failure(error: &anyhow::Error) -> bool {
     let errno = error.downcast_ref::<io::Error>().and_then(Errno::from_io_error);
-    errno.is_some_and(|errno| DRIVE_FAILURES.contains(&errno))
+    errno.is_some_and(|errno| !MISTAKES.contains(&errno))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_error_of_the_block_layer_is_a_drive_failure() {
+        let is_failure =
+            |errno| is_drive_failure(&anyhow::Error::from(io::Error::from(errno)).context("b"));
+        let failures = [
+            Errno::IO,
+            Errno::NODATA,
+            Errno::TIMEDOUT,
+            Errno::NOLINK,
+            Errno::REMOTEIO,
+            Errno::ILSEQ,
+            Errno::BADE,
+        ];
+        assert!(failures.into_iter().all(is_failure));
+        assert!(
+            !is_failure(Errno::ACCESS) && !is_drive_failure(&anyhow::anyhow!("another node's"))
+        );
+    }
 }

@@ -147,6 +147,11 @@ impl FlashDir {
         Ok(stat.f_blocks * stat.f_frsize)
     }
 
+    pub(crate) fn free_bytes(&self) -> Result<u64> {
+        let stat = rustix::fs::fstatvfs(&self.lock)?;
+        Ok(stat.f_bavail * stat.f_frsize)
+    }
+
     fn lock(path: &Path) -> Result<Self> {
         let lock = File::open(path)?;
         match lock.try_lock() {

@@ -13,6 +13,7 @@ mod parting;
 mod process;
 mod progress;
 mod prometheus;
+mod replica_room;
 mod socket;
 mod upgrade;
 mod usage;

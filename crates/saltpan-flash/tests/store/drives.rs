@@ -30,6 +30,7 @@ impl Drives {
             name: String::new(),
             disk: disk.mount(&host),
             size_bytes: 1 << 40,
+            reserved_bytes: <_>::default(),
         };
         let store = ShardStore::open_drives(host.host(), disks.iter().map(drive).collect(), CONFIG);
         let store = store.await.unwrap();
@@ -193,4 +194,55 @@ fn a_drive_that_hangs_is_given_up_and_holds_up_no_other() {
         assert_eq!(drives.counted(SHARDS).await.len(), 24);
         assert_eq!(drives.counted(200..212).await.len(), 12);
     });
+}
+
+/// Breaks a store's only drive, and has one put meet that. Nobody reads.
+fn on_a_broken_only_drive(harm: impl Fn(&Drives), test: impl AsyncFn(Drives)) {
+    World::run(0, async |world| {
+        let drives = Drives::new(&world, 1).await;
+        drives.put_at_once(SHARDS).await;
+        harm(&drives);
+        let put =
+            tokio::time::timeout(Duration::from_secs(60), put(&drives.store, 100, 5000)).await;
+        assert_ne!(put, Ok(Ok(())));
+        sleep(Duration::from_secs(10)).await;
+        assert!(drives.store.has_no_drive() && drives.failed() == 1);
+        // With no capacity, its node would pass for a directory-only one.
+        assert_eq!(drives.store.capacity_bytes(), CONFIG.capacity_bytes);
+        test(drives).await;
+    });
+}
+
+#[test]
+fn an_only_drive_that_is_dead_or_hangs_has_all_its_shards_reported_until_it_is_back() {
+    for hangs in [false, true] {
+        let set_broken = |drives: &Drives, is_broken| match hangs {
+            true => drives.disks[0].set_hung(is_broken),
+            false => drives.set_dead(0, is_broken),
+        };
+        on_a_broken_only_drive(
+            |drives| set_broken(drives, true),
+            async |drives| {
+                assert_eq!(drives.store.take_damaged().len(), 36);
+                set_broken(&drives, false);
+                sleep(Duration::from_secs(5)).await;
+                assert_eq!((drives.failed(), drives.store.take_recovered().len()), (0, 36));
+                assert_eq!(drives.counted(SHARDS).await.len(), 36);
+                drives.put_at_once(200..212).await;
+            },
+        );
+    }
+}
+
+#[test]
+fn the_shards_of_an_only_drive_that_takes_no_writes_count_while_they_can_be_read() {
+    on_a_broken_only_drive(
+        |drives| drives.disks[0].set_failing_syncs(true),
+        async |drives| {
+            assert_eq!(drives.counted(SHARDS).await.len(), 36);
+            drives.set_dead(0, true);
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(drives.store.take_damaged().len(), 36);
+        },
+    );
 }

@@ -1,5 +1,6 @@
 //! Files that are lost under the store, and reads that fail for a while.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use saltpan_runtime::fake::DiskImage;
@@ -84,21 +85,39 @@ fn a_brief_io_error_is_not_reported() {
 
 #[test]
 fn a_shard_leaves_quarantine_when_it_reads_well_again() {
-    for (failing, garbled) in [(100, 0), (0, 100)] {
-        on_rig(async |rig| {
-            put_all(&rig.store, 0).await;
-            rig.disk.set_bad_reads(failing, garbled);
-            assert!(rig.store.verify(key(2)).await.is_err());
-            sleep(Duration::from_secs(5)).await;
-            assert_eq!(rig.store.take_damaged(), [key(2)]);
-            put_all(&rig.store, 10).await;
-            sleep(Duration::from_secs(200)).await;
-            rig.disk.set_bad_reads(0, 0);
-            sleep(Duration::from_secs(1)).await;
-            assert_eq!(rig.store.take_recovered(), [key(2)]);
-            check_all(&rig.store, 0).await;
-        });
-    }
+    on_rig(async |rig| {
+        put_all(&rig.store, 0).await;
+        rig.disk.set_bad_reads(0, 100);
+        assert!(rig.store.verify(key(2)).await.is_err());
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(rig.store.take_damaged(), [key(2)]);
+        put_all(&rig.store, 10).await;
+        sleep(Duration::from_secs(200)).await;
+        rig.disk.set_bad_reads(0, 0);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(rig.store.take_recovered(), [key(2)]);
+        check_all(&rig.store, 0).await;
+    });
+}
+
+#[test]
+fn all_shards_are_quarantined_while_every_read_fails_and_leave_when_that_ends() {
+    on_rig(async |rig| {
+        put_all(&rig.store, 0).await;
+        let all = BTreeSet::from_iter(rig.store.keys());
+        rig.disk.set_bad_reads(100, 0);
+        assert!(rig.store.verify(key(2)).await.is_err());
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(rig.store.take_damaged(), [key(2)]);
+        assert!(put(&rig.store, 10, MIB).await.is_err(), "it could never be read back");
+        sleep(Duration::from_secs(200)).await;
+        assert_eq!(BTreeSet::from_iter(rig.store.take_damaged()), &all - &[key(2)].into());
+        rig.disk.set_bad_reads(0, 0);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(BTreeSet::from_iter(rig.store.take_recovered()), all);
+        check_all(&rig.store, 0).await;
+        put_all(&rig.store, 10).await;
+    });
 }
 
 #[test]
