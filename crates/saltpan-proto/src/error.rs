@@ -98,6 +98,8 @@ pub enum Reason {
     NotRepeatable,
     /// The pool is starting, and still expects the nodes that hold some of the bytes.
     Starting,
+    /// Some of what was built under a hidden name is lost, so it must be built anew.
+    StageLost,
 }
 
 /// What has happened to something that a change relied on.
@@ -136,6 +138,7 @@ impl Reason {
             Self::Conflict(Conflict::Written) => "written",
             Self::Conflict(Conflict::Resized) => "resized",
             Self::Conflict(Conflict::Shortened) => "shortened",
+            Self::StageLost => "stage_lost",
             Self::StageGone => "stage_gone",
             Self::InDoubt => "in_doubt",
             Self::IsGroup => "is_group",
@@ -192,7 +195,7 @@ impl Error {
     pub fn without_reason(self) -> Self {
         let Self::Because { reason, message, .. } = self else { return self };
         match reason {
-            Reason::Conflict(_) => Self::Refused(message),
+            Reason::Conflict(_) | Reason::StageLost => Self::Refused(message),
             Reason::StageGone | Reason::IsGroup | Reason::IsArray | Reason::NoBatch => {
                 Self::NotFound(message)
             }

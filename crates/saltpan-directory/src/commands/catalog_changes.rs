@@ -1,5 +1,6 @@
 //! Which module makes each change to the catalog, and freeing what has been deleted.
 
+use saltpan_proto::directory::Rules;
 use saltpan_proto::{ArrayId, CatalogChange, Error, Result, TxnId, User};
 
 use crate::Directory;
@@ -47,7 +48,12 @@ impl Directory {
             CatalogChange::SetQuota { .. } if !user.operator => {
                 return Err(Error::PermissionDenied("only an operator may set a quota".into()));
             }
-            CatalogChange::SetQuota { uid, bytes } => self.set_quota(uid, bytes),
+            CatalogChange::SetQuota { uid, bytes } => {
+                if self.follows(Rules::Format9) {
+                    self.arrays.doubts.check_quota(uid)?;
+                }
+                self.set_quota(uid, bytes);
+            }
             CatalogChange::Settle { doubt, outcome } => {
                 self.settle_doubt(user, doubt, outcome, fresh_id)?
             }

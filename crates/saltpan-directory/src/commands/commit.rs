@@ -2,16 +2,15 @@
 
 use std::ops::Range;
 
-use saltpan_proto::directory::{ArrayWrite, Commit, SeenLength};
+use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     ArrayId, Committed, Error, Grid, Piece, Result, Selection, Series, SeriesId, Source, Tile,
-    TxnId, User, Version,
+    TxnId, Version,
 };
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, LiveMap, Mosaics, TileSegment};
-use crate::batches::SEVERAL_LENGTHS;
 use crate::budget::{PIECE_STEPS, StepBudget, TILE_STEPS, steps_to_list};
 use crate::commands::overlays::Layers;
 use crate::outcomes::Attempt;
@@ -130,37 +129,6 @@ impl Directory {
         by_array(commit.writes.iter())
             .iter()
             .try_for_each(|(&id, writes)| self.check_writes(commit, id, writes, new, budget))
-    }
-
-    /// Checks that a transaction's `update` ranges still mean the rows that it saw. It must be one
-    /// that changes something. See journal/bug-DIR13-update-beside-an-append.md.
-    pub(crate) fn check_lengths<'a>(
-        &self,
-        lengths: impl IntoIterator<Item = &'a SeenLength>,
-    ) -> Result<()> {
-        for seen in lengths {
-            let Some(array) = self.arrays.get(seen.array) else { continue };
-            let rows = array.spec.rows();
-            if rows != seen.rows {
-                let change = match seen.rows {
-                    SEVERAL_LENGTHS => "had another length for one part than for another".into(),
-                    then => format!("has gone from {then} to {rows} rows"),
-                };
-                return Err(Error::Refused(format!(
-                    "array {:?} {change}, so its update range now means other rows; run it again, or give that range a start and a stop within the array",
-                    self.arrays.name(array.id)
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// An array to which a user may commit now.
-    pub(crate) fn writable(&self, id: ArrayId, user: &User) -> Result<&Array> {
-        let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;
-        self.arrays.check_may_write(array, user)?;
-        self.check_not_overdrawn(array)?;
-        self.shares().check_may_overwrite(user, array).map(|()| array)
     }
 
     fn check_writes(

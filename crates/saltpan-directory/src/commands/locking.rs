@@ -1,6 +1,6 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
-use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest};
+use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest, Rules};
 use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, Version, check_ranges};
 
 use crate::Directory;
@@ -142,7 +142,15 @@ impl Directory {
 
     pub(super) fn add_request(&mut self, request: Request, blocker: Option<Ticket>) {
         self.last_ticket = request.ticket;
+        self.place(request, blocker);
+    }
+
+    fn place(&mut self, request: Request, blocker: Option<Ticket>) {
+        let ticket = request.ticket;
         self.locks.place(request, blocker, self.version);
+        if self.follows(Rules::Format9) {
+            self.locks.note_grant_to_part(ticket);
+        }
     }
 
     fn admit(&self, asked: LockRequest, budget: &StepBudget) -> Result<Placement> {
@@ -190,7 +198,7 @@ impl Directory {
 
     fn check_deadlock(&self, request: &Request, budget: &StepBudget) -> Result<()> {
         match request.claims.first() {
-            Some(claim) if self.locks.would_deadlock(request, budget)? => {
+            Some(claim) if self.locks.would_deadlock(request, self.rules, budget)? => {
                 Err(Error::Deadlock(format!(
                     "this thread would wait for ever for array {:?}, because of a transaction or batch that it has open; declare all the ranges in one transaction",
                     self.arrays.name(claim.array)
@@ -282,7 +290,7 @@ impl Directory {
             return Ok(());
         };
         match self.reconsider(waiter, budget) {
-            Ok((request, blocker)) => self.locks.place(request, blocker, self.version),
+            Ok((request, blocker)) => self.place(request, blocker),
             Err(error) if budget.is_spent() => return Err(error),
             Err(error) => self.refuse(waiter.asked.txn, error),
         }
@@ -304,8 +312,8 @@ impl Directory {
         }
         let blocker = self.locks.find_blocker(&request, budget)?;
         // A lock that it waits for may have become a batch's since it asked.
-        if blocker.is_some() && self.locks.holders_blocking(&request, budget).any(|it| it.is_staged)
-        {
+        let is_batchs = |it: &Request| it.holds_for_batch_against(&request, self.rules);
+        if blocker.is_some() && self.locks.holders_blocking(&request, budget).any(is_batchs) {
             self.check_deadlock(&request, budget)?;
         }
         budget.check().map(|()| (request, blocker))
@@ -320,7 +328,7 @@ impl Directory {
         });
         match unblocked.cloned() {
             _ if budget.wants_more() => return Applied::OverBudget,
-            Some(request) if !budget.is_spent() => self.locks.place(request, None, self.version),
+            Some(request) if !budget.is_spent() => self.place(request, None),
             _ => {}
         }
         Applied::Done

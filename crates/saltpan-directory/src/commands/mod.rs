@@ -27,3 +27,4 @@ pub(crate) mod shard_reports;
 mod snapshot_deletion;
 mod snapshots;
 pub(crate) mod staging;
+mod validation;

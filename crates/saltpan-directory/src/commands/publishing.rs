@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use saltpan_proto::directory::{Applied, Revised};
+use saltpan_proto::directory::{Applied, Revised, Rules};
 use saltpan_proto::{ArrayId, Committed, Error, Grid, Piece, Reason, Result, Tile, TxnId, User};
 
 use crate::Directory;
@@ -18,6 +18,7 @@ use crate::arrays::{Array, Edit, Mosaic, Split, TileSegment};
 use crate::batches::{Outline, Phase, Staging};
 use crate::budget::{PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
 use crate::commands::revisions::Checked;
+use crate::commands::validation::writes_were_lost;
 use crate::outcomes::Attempt;
 use crate::rules::writes::{outline, steps_to_outline};
 use crate::series::{Reference, SeriesTable};
@@ -114,8 +115,7 @@ impl Directory {
         };
         let mut growth = BTreeMap::new();
         for staging in &batch.staging {
-            let target = self.arrays.existing(staging.target);
-            let target = target.map_err(|gone| Error::Refused(gone.to_string()))?;
+            let target = self.not_gone(staging.target)?;
             budget.spend(2 * SERIES_STEPS + target.steps_to_open(&batch.user))?;
             if target.is_being_published() {
                 return Ok(Attempt::Busy);
@@ -125,19 +125,8 @@ impl Directory {
             if staging.appends {
                 self.arrays.check_append(target, staged.spec.rows())?;
             }
-            let serves = |node| self.series.liveness().serves(node);
-            let (mut runs, tiles) = self.losses().unreadable(
-                (staged.id, &staged.map),
-                self.version,
-                0..u64::MAX,
-                serves,
-                budget,
-            );
-            if runs.next().is_some() || !tiles.is_empty() {
-                return Err(Error::Refused(format!(
-                    "too many of the nodes that held its writes to {:?} were lost; run it again",
-                    self.arrays.name(target.id)
-                )));
+            if self.has_lost_bytes(staged, budget)? {
+                return Err(Error::Refused(writes_were_lost(&self.arrays.name(target.id))));
             }
             let (data_bytes, memory_bytes) = growth.entry(target.access.owner).or_insert((0, 0));
             *data_bytes += staging.growth_bytes;
@@ -149,7 +138,9 @@ impl Directory {
                 false => staged.map.live.entries() > 0 || staging.is_lent,
             })
         });
-        if changes_any {
+        self.check_ranges_of_batch(txn, budget)?;
+        let has_edits = revised.is_some_and(|it| it.revision.has_edits());
+        if changes_any || (has_edits && self.follows(Rules::Format9)) {
             self.check_lengths(batch.lengths.values())?;
         }
         // The batch's own user has been paying all along.
@@ -177,7 +168,7 @@ impl Directory {
         }
         overlay_cuts.iter().for_each(|cut| self.unmap_on_top(cut));
         self.batches.set_phase(txn, Phase::Publishing);
-        if revised.is_some_and(|it| it.revision.has_edits()) {
+        if has_edits {
             self.publish(txn, &StepBudget::unlimited());
         }
         checked.into_iter().for_each(|checked| self.apply_revision(&user, checked));

@@ -5,6 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use saltpan_proto::{ArrayId, Conflict, Result, User, Version, check_name};
+use serde::{Deserialize, Serialize};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -17,6 +18,14 @@ use crate::snapshot::Snapshot;
 /// The most names in one answer.
 const PAGE_NAMES: usize = 256;
 
+/// Which arrays' past is taken away, and up to when.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Purge {
+    pub version: Version,
+    /// The arrays, each with its owner at that version.
+    pub owners: BTreeMap<ArrayId, u32>,
+}
+
 impl Directory {
     /// Removes the array `name` from other users' snapshots, and closes to them every version before
     /// this one. Deleted arrays that had the name are purged too: they are the usual reason. So are those
@@ -27,6 +36,18 @@ impl Directory {
         name: &str,
         unchanged_since: Option<Version>,
     ) -> Result<()> {
+        let purge = self.plan_purge(user, name, unchanged_since)?;
+        self.apply_purge(&purge);
+        Ok(())
+    }
+
+    /// What [`Self::purge`] would do now.
+    pub(crate) fn plan_purge(
+        &self,
+        user: &User,
+        name: &str,
+        unchanged_since: Option<Version>,
+    ) -> Result<Purge> {
         check_name(name)?;
         self.arrays.doubts.check_name(name)?;
         let deleted = (self.arrays.old())
@@ -39,22 +60,21 @@ impl Directory {
             .chain(others.filter_map(|id| self.arrays.get(id)))
             .filter(|it| !it.is_group)
             .collect();
-        let Some(any) = found.first() else { return self.names().named(name).map(drop) };
+        let Some(any) = found.first() else {
+            return self.names().named(name).map(|_| Purge::default());
+        };
         let managed = || found.iter().filter(|array| array.access.may_manage(user));
-        let ids: BTreeSet<ArrayId> = managed().map(|array| array.id).collect();
+        let owners = BTreeMap::from_iter(managed().map(|array| (array.id, array.access.owner)));
         let last_change = |array: &&Array| {
             let last_snapshot = array.snapshots.keys().next_back().copied().unwrap_or_default();
             array.last_write.max(last_snapshot).max(self.names().entry_version(array.id))
         };
-        if ids.is_empty() {
+        if owners.is_empty() {
             return Err(not_owned("array", name, any.access.owner));
         } else if managed().any(|array| is_later(last_change(array), unchanged_since)) {
             return Err(Conflict::Changed.of(name));
         }
-        let version = self.version;
-        ids.iter().for_each(|&id| self.arrays.update(id, |array| array.purged_at = version));
-        self.remove_from_others_snapshots(&ids);
-        Ok(())
+        Ok(Purge { version: self.version, owners })
     }
 
     /// See [`Query::Purged`](saltpan_proto::directory::Query::Purged).
@@ -65,12 +85,16 @@ impl Directory {
         Ok(names.take(PAGE_NAMES).cloned().collect())
     }
 
-    fn remove_from_others_snapshots(&mut self, ids: &BTreeSet<ArrayId>) {
+    /// A purge that was in doubt is applied late, and then leaves alone what has come since.
+    pub(crate) fn apply_purge(&mut self, purge: &Purge) {
         let mut removed: BTreeMap<(Version, u32), Vec<ArrayId>> = BTreeMap::new();
-        for &id in ids {
+        for (&id, &owner) in &purge.owners {
             self.arrays.update(id, |array| {
-                let owner = array.access.owner;
-                for snapshot in array.snapshots.extract_if(.., |_, uid| *uid != owner) {
+                array.purged_at = array.purged_at.max(purge.version);
+                let owners = [owner, array.access.owner];
+                for snapshot in
+                    array.snapshots.extract_if(..purge.version, |_, uid| !owners.contains(uid))
+                {
                     removed.entry(snapshot).or_default().push(id);
                 }
             });

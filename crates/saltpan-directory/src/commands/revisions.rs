@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use saltpan_proto::directory::{Commit, Revised};
-use saltpan_proto::{ArrayId, Error, Reason, Result, Revision, User};
+use saltpan_proto::directory::{Commit, Revised, Rules};
+use saltpan_proto::{ArrayId, Edit, Error, Reason, Result, Revision, User};
 
 use crate::Directory;
 use crate::budget::{StepBudget, steps_to_revise};
@@ -29,6 +29,9 @@ impl Directory {
         check_moves_no_bytes(revision)?;
         let checked = self.check_revision(&user, revision, *fresh_id, written.collect(), budget)?;
         let Some(checked) = checked else { return Ok(Attempt::Busy) };
+        if revision.has_edits() && self.follows(Rules::Format9) {
+            self.check_lengths(&commit.lengths)?;
+        }
         let attempt = self.commit(commit, budget)?;
         if matches!(attempt, Attempt::Published(_)) {
             self.apply_revision(&user, checked);
@@ -77,6 +80,10 @@ impl Directory {
             let is_deleted = |&id| plan.tree.is_deleted(id) && !self.arrays.tree.is_deleted(id);
             if written.iter().any(is_deleted) {
                 return Err(Error::BadValue("an array is named twice; name each once".into()));
+            }
+            let renames = revision.edits.iter().any(|it| matches!(it, Edit::Rename { .. }));
+            if renames && self.follows(Rules::Format9) {
+                self.check_reveals_no_loss(&plan.tree, budget)?;
             }
             let restored = self.check_quota_to_restore(revision, &plan, budget)?;
             Ok((!plan.must_wait).then_some(Checked { plan, restored }))

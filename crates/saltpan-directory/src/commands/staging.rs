@@ -121,6 +121,9 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<Attempt> {
         let Stage { commit, batch: id, continues_append, .. } = stage;
+        if id != commit.txn {
+            self.check_lengths_in_batch(id, &commit.lengths)?;
+        }
         let writes = changes(&commit).map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;
         let parts = txns.iter().filter(|&&txn| txn != id);

@@ -6,6 +6,7 @@ use std::ops::Bound;
 use saltpan_proto::{Doubt, Error, Outcome, Reason, Result, TxnId, User};
 use serde::{Deserialize, Serialize};
 
+use crate::commands::purge::Purge;
 use crate::snapshot::Snapshot;
 
 /// A page of doubts ends with the one that takes it past this many names and transactions.
@@ -45,7 +46,7 @@ pub(super) enum Other {
         snapshot: Snapshot,
         purged: BTreeSet<String>,
     },
-    /// This one cannot be taken back, so it is not made until it is kept.
+    /// As format 8 recorded it, by name alone.
     Purge {
         user: User,
         name: String,
@@ -62,6 +63,12 @@ pub(super) enum Other {
     },
     /// An earlier doubt is open again, since its decision was undone.
     Reopened(u64),
+    /// This one cannot be taken back, so it is not made until it is kept.
+    PlannedPurge {
+        uid: u32,
+        name: String,
+        purge: Purge,
+    },
 }
 
 /// These changes, and those of the doubts that they closed.
@@ -88,7 +95,9 @@ impl Other {
             Self::DeletedSnapshot { snapshot, .. } => {
                 format!("deleted snapshot {:?}", snapshot.name)
             }
-            Self::Purge { name, .. } => format!("purged {name:?}"),
+            Self::Purge { name, .. } | Self::PlannedPurge { name, .. } => {
+                format!("purged {name:?}")
+            }
             Self::Quota { uid, .. } => format!("set the quota of user {uid}"),
             Self::Closed { record, outcome } => {
                 let verb = match outcome {
@@ -146,10 +155,20 @@ impl Doubts {
 
     /// Fails for a name that a change in doubt may have purged from its snapshots.
     pub fn check_not_purged(&self, name: &str) -> Result<()> {
-        let purges =
-            |it: &Record| with_inner(&it.others).iter().any(|it| matches!(it, Other::Purge { .. }));
+        let purges = |it: &Record| {
+            with_inner(&it.others)
+                .iter()
+                .any(|it| matches!(it, Other::Purge { .. } | Other::PlannedPurge { .. }))
+        };
         let found = self.at_or_above(name).filter(|(_, record)| purges(record));
         found.map_or(Ok(()), |(name, record)| Err(record.error(name)))
+    }
+
+    /// Fails for a user whose quota is in doubt.
+    pub fn check_quota(&self, uid: u32) -> Result<()> {
+        let sets_it = |it: &&Other| matches!(it, Other::Quota { uid: of, .. } if *of == uid);
+        let found = self.open.values().find(|it| with_inner(&it.others).iter().any(sets_it));
+        found.map_or(Ok(()), |record| Err(record.error(&format!("the quota of user {uid}"))))
     }
 
     /// Fails for a snapshot whose making or deletion is in doubt. `None` stands for any.

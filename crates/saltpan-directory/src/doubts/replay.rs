@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Command, Maintenance};
-use saltpan_proto::{ArrayId, CatalogChange, Doubt, GroupInfo, SnapshotInfo, TxnId, Version};
+use saltpan_proto::{ArrayId, CatalogChange, Doubt, GroupInfo, SnapshotInfo, TxnId, User, Version};
 
 use super::records::{Other, Record, outermost_first, with_inner};
 use crate::Directory;
 use crate::arrays::Arrays;
+use crate::commands::purge::Purge;
 use crate::outcomes::{Outcomes, TxnState};
 use crate::rules::names::Names;
 use crate::tree::Tree;
@@ -83,10 +84,11 @@ impl Replay {
             transactions.extend(&joint.txns);
         }
         transactions.retain(|&txn| directory.outcomes.state(txn) != TxnState::Committed);
-        let (other, tree) = (other_in(directory, &command), directory.arrays.tree.clone());
+        let (other, tree) = (other_in(directory, version, &command), directory.arrays.tree.clone());
         directory.arrays.touched = Some(BTreeSet::new());
         directory.arrays.doubts.replayed = Some(Vec::new());
-        let mut trial = matches!(other, Some(Other::Purge { .. })).then(|| directory.clone());
+        let mut trial =
+            matches!(other, Some(Other::PlannedPurge { .. })).then(|| directory.clone());
         let target = trial.as_mut().unwrap_or(directory);
         let apply = |it: &mut Directory| it.apply_within(version, command, allowance);
         let sets_quota = matches!(other, Some(Other::Quota { .. }));
@@ -224,8 +226,9 @@ impl Change {
                 self.owners.extend(directory.catalog.snapshots.get(name).map(|it| it.owner));
             }
             Other::DeletedSnapshot { snapshot, .. } => _ = self.owners.insert(snapshot.owner),
-            Other::Purge { user, name } => {
-                self.owners.insert(user.uid);
+            Other::Purge { user: User { uid, .. }, name }
+            | Other::PlannedPurge { uid, name, .. } => {
+                self.owners.insert(*uid);
                 self.names.insert(name.clone());
             }
             Other::Closed { record, .. } => {
@@ -273,13 +276,15 @@ fn transaction_of(command: &Command) -> Option<TxnId> {
 }
 
 /// What a command is about to do besides changing arrays and groups, if it commits.
-fn other_in(directory: &Directory, command: &Command) -> Option<Other> {
+fn other_in(directory: &Directory, version: Version, command: &Command) -> Option<Other> {
     let Command::Catalog { user, change, .. } = command else { return None };
     Some(match change {
         CatalogChange::CreateSnapshot { name, .. } => Other::MadeSnapshot(name.clone()),
         CatalogChange::DeleteSnapshot { name, .. } => directory.deletion_of(name)?,
-        CatalogChange::Purge { name, .. } => {
-            Other::Purge { user: user.clone(), name: name.clone() }
+        CatalogChange::Purge { name, unchanged_since } => {
+            let purge =
+                Purge { version, ..directory.plan_purge(user, name, *unchanged_since).ok()? };
+            Other::PlannedPurge { uid: user.uid, name: name.clone(), purge }
         }
         &CatalogChange::SetQuota { uid, .. } => directory.quota_change_of(uid),
         _ => return None,

@@ -76,6 +76,7 @@ impl Directory {
             Other::DeletedSnapshot { snapshot, .. } => self.let_go_of(&snapshot),
             // It fails only if nothing is left to purge.
             Other::Purge { user, name } => _ = self.purge(&user, &name, None),
+            Other::PlannedPurge { purge, .. } => self.apply_purge(&purge),
             Other::Closed { record, outcome: Some(outcome) } => self.make_final(record, outcome),
             Other::MadeSnapshot(_)
             | Other::Quota { .. }
@@ -118,7 +119,7 @@ impl Directory {
             Other::Reopened(id) => {
                 self.arrays.doubts.remove(id).map(|record| Other::Closed { record, outcome: None })
             }
-            Other::Purge { .. } => None,
+            Other::Purge { .. } | Other::PlannedPurge { .. } => None,
         }
     }
 

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use saltpan_proto::directory::Rules;
 use saltpan_proto::{ArrayId, ArraySpec, Result, Selection, TxnId};
 
 use super::claim::keys_of_byte;
@@ -14,6 +15,14 @@ use crate::budget::{LOCKING, RANGE_STEPS, StepBudget};
 /// A thread that holds locks looks this hard for a right to pass the waiters ahead of it. If it
 /// finds none it queues, and overtakes them a second later.
 const PASSING_STEPS: u64 = 64 << 10;
+
+/// Why the waits are followed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Search {
+    /// Waiting in the queue counts too.
+    RightToPass,
+    Deadlock(Rules),
+}
 
 impl Locks {
     /// The requests in `index`, among those `wanted`, that share a byte with `request`. Some come
@@ -78,25 +87,33 @@ impl Locks {
         ahead.peek().filter(|_| budget.try_spend(PASSING_STEPS))?;
         let (search, mut passed) = (StepBudget::new(PASSING_STEPS, LOCKING), BTreeSet::new());
         let stays_ahead = |ahead: &&Request| {
-            passed.insert(ahead.ticket) && !self.depends_on(ahead, request, true, &search)
+            passed.insert(ahead.ticket)
+                && !self.depends_on(ahead, request, Search::RightToPass, &search)
         };
         ahead.find(stays_ahead).map(|ahead| ahead.ticket)
     }
 
     /// Whether waiting would close a cycle of threads that each hold what another wants.
-    pub fn would_deadlock(&self, request: &Request, budget: &StepBudget) -> Result<bool> {
-        let found = self.holds_any(request) && self.depends_on(request, request, false, budget);
+    pub fn would_deadlock(
+        &self,
+        request: &Request,
+        rules: Rules,
+        budget: &StepBudget,
+    ) -> Result<bool> {
+        let found = self.holds_any(request)
+            && self.depends_on(request, request, Search::Deadlock(rules), budget);
         budget.check().map(|()| found)
     }
 
-    /// The waiters that will wait for a batch once it holds these `staged` locks, and that others may
+    /// The waiters that will wait for a batch once it has the locks that are `held`, and that others may
     /// wait for in turn. They may be anywhere in the queue.
-    pub(super) fn waiters_that_may_deadlock(&self, staged: &Request) -> BTreeSet<Ticket> {
+    pub(super) fn waiters_that_may_deadlock(&self, held: &Request) -> BTreeSet<Ticket> {
         let search = StepBudget::new(PASSING_STEPS, LOCKING);
         let is_exposed = |ticket| {
-            self.by_ticket(ticket).is_some_and(|it| !staged.is_staged_for(it) && self.holds_any(it))
+            self.by_ticket(ticket)
+                .is_some_and(|it| it.asked.batch != held.asked.batch && self.holds_any(it))
         };
-        self.conflicts(&self.wanted, staged, is_exposed, &search).map(|it| it.ticket).collect()
+        self.conflicts(&self.wanted, held, is_exposed, &search).map(|it| it.ticket).collect()
     }
 
     /// The request that a thread waits for. It waits for one at a time, so one from before its latest
@@ -117,23 +134,29 @@ impl Locks {
     }
 
     /// Whether `waiter` is found to be unable to go on until the thread of `asker` ends a transaction,
-    /// or its batch ends. Waiting in the queue counts only if `through_queue`.
+    /// or its batch ends.
     fn depends_on(
         &self,
         waiter: &Request,
         asker: &Request,
-        through_queue: bool,
+        search: Search,
         budget: &StepBudget,
     ) -> bool {
         let (mut seen, mut stack) = (BTreeSet::from([waiter.ticket]), vec![waiter]);
         let (mut batches, mut owners) = (BTreeSet::new(), BTreeSet::new());
         while let Some(waiter) = stack.pop() {
             for holder in self.holders_blocking(waiter, budget) {
-                if holder.owner() == asker.owner() || holder.is_staged_for(asker) {
+                let batch = holder.asked.batch.filter(|_| match search {
+                    Search::RightToPass => holder.is_staged,
+                    Search::Deadlock(rules) => holder.holds_for_batch_against(waiter, rules),
+                });
+                if holder.owner() == asker.owner()
+                    || (batch.is_some() && batch == asker.asked.batch)
+                {
                     return true;
                 }
                 // A batch is taken to wait for all its parts.
-                if let Some(batch) = holder.asked.batch.filter(|_| holder.is_staged)
+                if let Some(batch) = batch
                     && batches.insert(batch)
                 {
                     let parts = self.of_batch(batch, false).take_while(|_| budget.try_spend(4));
@@ -147,7 +170,7 @@ impl Locks {
                 stack.extend(unseen.and_then(|ticket| self.requests.get(&ticket)).map(|it| &**it));
                 budget.try_spend(4);
             }
-            if through_queue {
+            if search == Search::RightToPass {
                 stack
                     .extend(self.waiters_ahead(waiter, budget).filter(|it| seen.insert(it.ticket)));
             }

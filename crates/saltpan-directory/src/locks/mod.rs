@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use saltpan_proto::directory::{LockOwner, LockRequest};
+use saltpan_proto::directory::{LockOwner, LockRequest, Rules};
 use saltpan_proto::{ArrayId, Incarnation, NodeId, TxnId, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -62,6 +62,12 @@ impl Request {
     /// Whether it holds its locks for the batch of which `other` is a part.
     fn is_staged_for(&self, other: &Self) -> bool {
         self.is_staged && self.asked.batch == other.asked.batch
+    }
+
+    /// Whether `waiter` cannot have these locks before their batch ends. Format 8 counted only staged parts.
+    pub fn holds_for_batch_against(&self, waiter: &Self, rules: Rules) -> bool {
+        let is_of_another = self.asked.batch.is_some() && self.asked.batch != waiter.asked.batch;
+        is_of_another && (self.is_staged || rules >= Rules::Format9)
     }
 
     pub fn is_due(&self) -> bool {
@@ -292,16 +298,26 @@ impl Locks {
         let asked = LockRequest { txn: batch, owner, batch: Some(batch), ..request.asked.clone() };
         let staged = Request { asked, claims, is_staged: true, ..*request };
         self.release_ticket(staged.ticket);
-        for ticket in self.waiters_that_may_deadlock(&staged) {
-            self.make_due(ticket, |request| request.blocker = None);
-        }
+        self.review_for_deadlock(self.waiters_that_may_deadlock(&staged));
         if !staged.claims.is_empty() {
             self.insert(staged);
         }
     }
 
+    /// If this request is a part's and has been granted, its waiters now wait for the whole batch.
+    pub fn note_grant_to_part(&mut self, ticket: Ticket) {
+        let part = self.by_ticket(ticket).filter(|it| it.granted.and(it.asked.batch).is_some());
+        self.review_for_deadlock(
+            part.map(|it| self.waiters_that_may_deadlock(it)).unwrap_or_default(),
+        );
+    }
+
+    fn review_for_deadlock(&mut self, waiters: BTreeSet<Ticket>) {
+        waiters.into_iter().for_each(|it| self.make_due(it, |request| request.blocker = None));
+    }
+
     /// The requests of a batch's parts that are `held`, or those that are not.
-    fn of_batch(&self, batch: TxnId, held: bool) -> impl Iterator<Item = &Request> {
+    pub fn of_batch(&self, batch: TxnId, held: bool) -> impl Iterator<Item = &Request> {
         let tickets = self.lookup.by_batch.range(all_under((batch, held)));
         tickets.filter_map(|&(_, ticket)| self.by_ticket(ticket))
     }

@@ -251,6 +251,49 @@ fn a_purge_in_doubt_hides_the_old_versions_and_destroys_them_only_once_it_is_kep
 }
 
 #[test]
+fn a_purge_that_is_kept_does_what_it_would_have_done_at_its_place_in_the_log() {
+    type Step = fn(&mut Pool) -> Result<ArrayId>;
+    fn back_up(pool: &mut Pool, name: &str) -> Result<ArrayId> {
+        pool.catalog(0, CatalogChange::CreateSnapshot { name: name.into(), prefix: "".into() })
+    }
+    let purge: Step =
+        |it| it.catalog(1, CatalogChange::Purge { name: "draft".into(), unchanged_since: None });
+    let (replace, move_on): (Step, Step) =
+        (|it| it.replace(1, "final", "draft"), |it| it.replace(1, "draft", "moved"));
+    let tails: [&[Step]; 4] = [
+        &[purge, replace],
+        &[replace, purge],
+        &[replace, purge, move_on],
+        &[purge, |it| back_up(it, "later")],
+    ];
+    for tail in tails {
+        let mut pool = Pool::new(3);
+        ["draft", "final"].into_iter().for_each(|name| _ = pool.create(spec(name, &[8])));
+        back_up(&mut pool, "nightly").expect("the name is free");
+        let certain = pool.start_tail();
+        tail.iter().for_each(|step| _ = step(&mut pool).expect("it is allowed"));
+        let undisturbed = pool.with_snapshots();
+        pool.rebuild(certain);
+        pool.settle_all(Outcome::Committed);
+        assert_eq!(pool.with_snapshots(), undisturbed);
+    }
+}
+
+#[test]
+fn a_quota_in_doubt_cannot_be_set_until_it_is_settled() {
+    let mut pool = Pool::new(3);
+    let quota = |uid, bytes| CatalogChange::SetQuota { uid, bytes: Some(bytes) };
+    let certain = pool.start_tail();
+    pool.catalog(0, quota(1, 2)).expect("an operator may");
+    pool.rebuild(certain);
+    assert!(is_in_doubt(pool.catalog(0, quota(1, 3))));
+    assert!(pool.catalog(0, quota(2, 3)).is_ok());
+    pool.settle_all(Outcome::Refused);
+    assert!(pool.catalog(0, quota(1, 3)).is_ok());
+    assert_eq!(pool.directory.membership().quotas, [(1, 3), (2, 3)].into());
+}
+
+#[test]
 fn a_commit_that_needed_the_room_of_a_collection_is_not_dropped() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[100 << 20]));

@@ -27,3 +27,4 @@ mod shares;
 mod tasks;
 mod tiles;
 mod tree_model;
+mod validation;

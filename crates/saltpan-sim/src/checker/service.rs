@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use saltpan_proto::Error;
+use saltpan_proto::{Error, Outcome};
 
-use crate::arrays::{Array, Purpose};
-use crate::history::{Excuse, History, Step, Txn};
+use crate::arrays::{Array, Purpose, Slice, Tile};
+use crate::history::{Excuse, History, Moment, Step, Txn};
 use crate::{Promise, Violation};
 
 const BOUND: Duration = Duration::from_secs(10);
@@ -27,7 +27,10 @@ pub fn check_errors(history: &History) -> Result<(), Violation> {
                 check_error(history, txn, returned.at, error)?;
             }
         }
-        if let Some((_, Err(error))) = &txn.commit_returned
+        check_sees_staged_rows(history, txn)?;
+        if let Some((returned, Err(error))) = &txn.commit_returned
+            && !(matches!(error, Error::BadValue(_))
+                && may_miss_staged_rows(history, txn, *returned))
             && !matches!(
                 error.clone().without_reason(),
                 Error::Refused(_)
@@ -40,6 +43,43 @@ pub fn check_errors(history: &History) -> Result<(), Violation> {
         }
     }
     Ok(())
+}
+
+/// The other parts of a part's batch that append to the array of one of its `tiles`.
+fn appenders_beside<'a>(
+    history: &'a History,
+    part: &'a Txn,
+    tiles: impl Fn(&&Tile) -> bool,
+) -> impl Iterator<Item = &'a Txn> {
+    part.tiles.iter().filter(|_| part.batch.is_some()).filter(tiles).flat_map(move |tile| {
+        let appends =
+            |it: &Tile| (it.array, it.purpose) == (tile.array, Purpose::Append) && it.rows.stop > 0;
+        let others = history
+            .transactions
+            .iter()
+            .filter(move |it| it.batch == part.batch && it.called != part.called);
+        others.filter(move |it| it.tiles.iter().any(appends))
+    })
+}
+
+/// Whether a part has locked rows of an array to which its batch may have appended `by` then.
+fn may_miss_staged_rows(history: &History, part: &Txn, by: Moment) -> bool {
+    appenders_beside(history, part, |it| matches!(it.purpose, Purpose::Write | Purpose::Update))
+        .any(|it| it.told() != Some(Outcome::Refused) && it.commit_called.is_some_and(|at| at < by))
+}
+
+/// A part that updates every row cannot come after one that has appended rows, which it does not see.
+fn check_sees_staged_rows(history: &History, part: &Txn) -> Result<(), Violation> {
+    let Some(staged) = part.committed() else { return Ok(()) };
+    let updates_all = |it: &&Tile| it.purpose == Purpose::Update && it.rows.stop == Slice::ALL.stop;
+    let is_earlier = |it: &&Txn| it.committed().is_some_and(|it| it.version < staged.version);
+    appenders_beside(history, part, updates_all).find(is_earlier).map_or(Ok(()), |missed| {
+        Promise::Serialized.broken(format!(
+            "{} missed the rows of {}",
+            part.describe(),
+            missed.describe()
+        ))
+    })
 }
 
 /// Losing two other nodes never harms a running program, unless it uses scratch arrays.
