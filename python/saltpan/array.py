@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import math
 import operator
 import os
@@ -140,6 +141,7 @@ class Array(Node[_native.ArrayInfo]):
         """Declare a range to replace. Its view starts as the fill value, and nothing is fetched.
 
         The range is held exclusively from begin to end. The arguments are those of `read`.
+        Beside appends, the index needs a stop on axis 0, as that of `update` does.
         """
         return self._declare("write", index, sweeps, pattern, timeout)
 
@@ -259,7 +261,7 @@ class Array(Node[_native.ArrayInfo]):
                 if isinstance(error, NoSpace) or time.monotonic() - started > _REPEAT_WITHIN_S:
                     raise
             write._may_defer_lock = False
-        return self._assign(write, values)
+        return self._assign_beside_appends(write, values)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:
@@ -330,6 +332,21 @@ class Array(Node[_native.ArrayInfo]):
     def _gather(self, index: Any) -> Any:
         with moving_off_a_dead_node(self._client), self.read().copying() as transaction:
             return transaction._gather(index)
+
+    def _assign_beside_appends(self, write: Transaction[Any], values: Any) -> None:
+        """An append refuses a write of `[-1]` or `[:]`, so repeat that while the length changes."""
+        started, shape = time.monotonic(), None
+        while True:
+            try:
+                return self._assign(write, values)
+            except Refused as error:
+                if isinstance(error, NoSpace) or time.monotonic() - started > _REPEAT_WITHIN_S:
+                    raise
+                before = shape
+                with contextlib.suppress(Error):
+                    shape = self._describe().shape
+                if shape == before:
+                    raise
 
     def _assign(
         self, write: Transaction[Any], values: Any, once_locked: Callable[[], object] = lambda: None

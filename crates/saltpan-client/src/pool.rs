@@ -287,8 +287,9 @@ impl Pool {
     /// Replaces a range in a transaction of its own. A small one usually takes one log entry.
     pub fn assign(&self, array: ArrayId, index: Index, bytes: &[u8]) -> Result<Committed> {
         let range = [(Declared { array, intent: Intent::Write(index) }, Hints::default())];
-        let attempt = |may_defer_lock| {
+        let attempt = |may_defer_lock, rows: &mut Option<u64>| {
             let txn = self.begin(&range, BeginOptions { may_defer_lock, ..Default::default() })?;
+            *rows = (!may_defer_lock).then(|| txn.ranges()[0].array.spec.rows());
             let (given, len) = (bytes.len() as u64, BlockGrid::of(&txn.ranges()[0].selection).len);
             if given != len {
                 return Err(Error::BadIndex(format!(
@@ -298,13 +299,19 @@ impl Pool {
             txn.write_from(0, 0, bytes)?;
             txn.commit()
         };
-        let started = Instant::now();
-        match attempt(true) {
-            Err(Error::Refused(_) | Error::BadIndex(_)) if started.elapsed() < REPEAT_WITHIN => {
-                attempt(false)
+        let (started, mut rows) = (Instant::now(), None);
+        let mut ended = attempt(true, &mut rows);
+        // An append refuses a write of `[-1]` or `[:]`, so that is repeated while the length changes.
+        while matches!(ended, Err(Error::Refused(_) | Error::BadIndex(_)))
+            && started.elapsed() < REPEAT_WITHIN
+        {
+            let before = rows;
+            ended = attempt(false, &mut rows);
+            if rows == before {
+                break;
             }
-            ended => ended,
         }
+        ended
     }
 
     /// Opens a batch: one commit for the transactions of many processes.

@@ -44,6 +44,8 @@ pub const FIRST_WIDE_SEED: u64 = 8_000_000;
 pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;
 /// A million seeds from this one have nodes that only keep the directory.
 pub const FIRST_DIRECTORY_ONLY_SEED: u64 = 10_000_000;
+/// A million seeds from this one have drives that die under running nodes.
+pub const FIRST_DEAD_DRIVE_SEED: u64 = 11_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -75,6 +77,8 @@ pub struct Scenario {
     pub has_file_faults: bool,
     /// Whether many of its faults are flash that hangs, also while other voters restart.
     pub has_hung_flash: bool,
+    /// Whether many of its faults are drives that fail every call, also in the only node of a third domain.
+    pub has_dead_drives: bool,
     /// Whether some transactions are parts of batches, and all but tiny ones are staged.
     pub has_batches: bool,
     /// Whether every node also rewrites a slab of its own, all at the same moments.
@@ -126,6 +130,7 @@ impl Scenario {
             has_clones: seed >= FIRST_CLONE_SEED && seed.is_multiple_of(10),
             has_file_faults: seed >= FIRST_FILE_FAULT_SEED && seed.is_multiple_of(2),
             has_hung_flash: seed >= FIRST_HUNG_FLASH_SEED && seed % 4 == 3,
+            has_dead_drives: seed / 1_000_000 == FIRST_DEAD_DRIVE_SEED / 1_000_000,
             has_batches: seed >= FIRST_BATCH_SEED,
             has_sweeps: false,
             has_ranks: seed / 1_000_000 == FIRST_RANK_SEED / 1_000_000,

@@ -5,11 +5,11 @@ use std::sync::{Condvar, Mutex, OnceLock};
 
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
-    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DIRECTORY_ONLY_SEED, FIRST_DOMAIN_SEED,
-    FIRST_FILE_FAULT_SEED, FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED,
-    FIRST_RANK_SEED, FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED,
-    FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_WIDE_SEED, Promise, Report,
-    Summary, run, run_with,
+    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED, FIRST_DIRECTORY_ONLY_SEED,
+    FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED,
+    FIRST_LOCAL_LAYOUT_SEED, FIRST_RANK_SEED, FIRST_REBOOT_SEED, FIRST_RESUME_SEED,
+    FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED, FIRST_SURVIVOR_SEED,
+    FIRST_WIDE_SEED, Promise, Report, Summary, run, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -119,6 +119,14 @@ fn every_promise_holds_when_flash_hangs() {
     for path in ["faults: HangDisk", "faults: HangAndRestart"] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
+}
+
+#[test]
+fn every_promise_holds_when_drives_die_under_running_nodes() {
+    let summary = run_all((FIRST_DEAD_DRIVE_SEED..).take(16), threads(), run);
+    assert_all_pass(&summary);
+    let paths = ["faults: DeadDrive", "faults: Relabel"];
+    assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 2]);
 }
 
 #[test]
@@ -272,13 +280,11 @@ fn assert_passes(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "got RangeLost")] // Known issue DIR60.
 fn a_stuttering_leader_beside_a_slow_voter_calls_nothing_lost() {
     assert_passes(8_370_768);
 }
 
 #[test]
-#[should_panic(expected = "did not answer in time")] // Known issue CON60.
 fn voters_that_all_seem_slow_keep_a_leader() {
     assert_passes(20_371_118);
 }

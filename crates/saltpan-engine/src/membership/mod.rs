@@ -1,6 +1,7 @@
 //! This node's state in the pool, and its picture of the others.
 
 pub(crate) mod aborts;
+mod absentees;
 pub(crate) mod dial_back;
 mod heartbeat;
 pub(crate) mod ids;
@@ -12,6 +13,7 @@ pub(crate) mod pins;
 pub(crate) mod roster;
 mod slow_nodes;
 
+pub(crate) use absentees::may_be_returning;
 pub(crate) use heartbeat::{keep_lease, refresh_membership};
 pub(crate) use ids::Issued;
 pub(crate) use job::Job;

@@ -37,6 +37,8 @@ pub(crate) struct Roster {
     undiallable: Mutex<BTreeMap<NodeId, Duration>>,
     placements: AtomicU64,
     most_extent_bytes: AtomicU64,
+    /// The membership in which none of the nodes that are down answered a call, and when that was.
+    pub absentees_silent: Mutex<Option<(Version, tokio::time::Instant)>>,
     pub slow_nodes: SlowNodes,
     pub waits: Mutex<Waits>,
     pub findings: Mutex<Findings>,
@@ -46,6 +48,7 @@ pub(crate) struct Roster {
 struct Peer {
     suspect_until: Duration,
     unreachable_until: Duration,
+    without_drive_until: Duration,
     room_expected: Option<RoomExpected>,
     load: Load,
 }
@@ -66,6 +69,7 @@ impl Roster {
             undiallable: Mutex::default(),
             placements: AtomicU64::new(0),
             most_extent_bytes: AtomicU64::new(u64::MAX),
+            absentees_silent: Mutex::default(),
             slow_nodes: SlowNodes::default(),
             waits: Mutex::default(),
             findings: Mutex::default(),
@@ -164,6 +168,18 @@ impl Roster {
     pub fn is_suspect(&self, node: NodeId, now: Duration) -> bool {
         self.slow_nodes.contains(node)
             || self.peers.lock().get(&node).is_some_and(|peer| now < peer.suspect_until)
+    }
+
+    /// Notes that a peer has said that all its drives have failed.
+    pub fn note_no_drive(&self, node: NodeId, now: Duration) {
+        self.suspect(node, now);
+        self.peers.lock().entry(node).or_default().without_drive_until = now + SUSPECT_FOR;
+    }
+
+    /// The peers that have just said so.
+    pub fn without_drive(&self, now: Duration) -> BTreeSet<NodeId> {
+        let peers = self.peers.lock();
+        peers.iter().filter(|(_, it)| now < it.without_drive_until).map(|(&id, _)| id).collect()
     }
 
     /// Notes that the network gave up on a peer. One that is merely slow is only a suspect.

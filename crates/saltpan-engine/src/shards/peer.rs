@@ -132,6 +132,8 @@ pub(crate) enum Failure {
     Absent,
     /// `OverShare` by the payer's quota, so that no more room would help.
     OverQuota,
+    /// All its drives have failed, so for new shards it is as good as down.
+    NoDrive,
 }
 
 impl Failure {
@@ -488,6 +490,10 @@ async fn call_into(
         None | Some((Reply::Failed(Failure::Unresponsive), _)) => {
             node.roster.suspect(peer, node.host.now());
             Err(Failure::Unresponsive)
+        }
+        Some((Reply::Failed(Failure::NoDrive), _)) => {
+            node.roster.note_no_drive(peer, node.host.now());
+            Err(Failure::NoDrive)
         }
         Some((Reply::Failed(failure), _)) => Err(failure),
         Some(answer) => Ok(answer),

@@ -88,6 +88,9 @@ fn check(
     bytes: u64,
     freed_bytes: u64,
 ) -> Result<Room, Failure> {
+    if shard_use == ShardUse::Commit && node.store.has_no_drive() {
+        return Err(Failure::NoDrive);
+    }
     let percent = match payer {
         Payer::Repair => 100,
         Payer::Operator => OPERATOR_FLASH_PERCENT,

@@ -276,6 +276,11 @@ async fn protect(txn: &Transaction, job: &Job, held: &mut Held<'_>) -> Result<()
     txn.outgoing.landed().await?;
     if !job.has_lapsed() {
         // The directory takes holders that share a failure domain, so it is for the writer to spread them.
+        while held.packed.has_unspread_pack() {
+            txn.node.count("commits_unpacked", 1);
+            Box::pin(held.packed.replace()).await;
+            txn.outgoing.landed().await?;
+        }
         Box::pin(txn.outgoing.repair(&|_, _| false)).await?;
     }
     Ok(())
@@ -565,16 +570,20 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let named: BTreeSet<_> = sources.filter_map(Source::series).collect();
     series.retain(|id, _| named.contains(id));
     let series = series.into_values().collect();
-    let (user, lengths) = (txn.user.clone(), seen_lengths(txn));
+    let (user, lengths) = (txn.user.clone(), seen_lengths(txn, &writes));
     Ok(Commit { txn: txn.id, user, writes, series, incarnations, lengths })
 }
 
-fn seen_lengths(txn: &Transaction) -> Vec<SeenLength> {
-    let seen = txn.ranges.iter().filter_map(|range| {
-        let (Intent::Update(index), array) = (&range.intent, &range.opened.array) else {
-            return None;
+/// The lengths on which it depends. A `write` range that was only locked has touched no row.
+fn seen_lengths(txn: &Transaction, writes: &[ArrayWrite]) -> Vec<SeenLength> {
+    let ranges = txn.ranges.iter().filter(|range| range.intent.writes());
+    let seen = ranges.zip(writes).filter_map(|(range, write)| {
+        let index = match &range.intent {
+            Intent::Update(index) => index,
+            Intent::Write(index) if !write.is_empty() => index,
+            _ => return None,
         };
-        SeenLength::of(array.id, &array.spec.shape, index)
+        SeenLength::of(write.array, &range.opened.array.spec.shape, index)
     });
     seen.collect()
 }

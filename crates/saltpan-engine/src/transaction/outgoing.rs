@@ -93,10 +93,9 @@ impl Outgoing {
     /// that were placed before the pool had its present failure domains, or its third node.
     pub async fn repair(&self, doubt: &(dyn Fn(NodeId, Incarnation) -> bool + Sync)) -> Result<()> {
         let needs_it = |extent: &Arc<OpenExtent>| {
-            extent.lacks_spares()
+            extent.is_unspread()
                 || extent.placed().is_some_and(|placed| {
                     placed.incarnations().any(|(id, incarnation)| doubt(id, incarnation))
-                        || !placed.sharing_holders(&self.node).is_empty()
                 })
         };
         let extents: Vec<_> = self.extents().into_iter().filter(needs_it).collect();

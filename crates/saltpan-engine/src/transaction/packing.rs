@@ -464,7 +464,7 @@ impl Packed {
         self.offers.extract_if(.., |it| it.pack.is_none()).for_each(|it| it.extent.send_unpacked());
     }
 
-    /// After the directory has turned a record down: puts the extents into new packs, or sends them off
+    /// When a pack cannot be committed: puts the extents into new packs, or sends them off
     /// by themselves if that has been tried.
     pub async fn replace(&mut self) {
         // The first record may yet land, so from now on it is not known which packs are listed.
@@ -480,6 +480,11 @@ impl Packed {
     /// Sends the extents off by themselves.
     pub fn unpack(&mut self) {
         self.offers.drain(..).for_each(|offer| offer.extent.send_unpacked());
+    }
+
+    /// Whether a pack was placed before the pool had its present failure domains, or its third node.
+    pub fn has_unspread_pack(&self) -> bool {
+        self.offers.iter().flat_map(|offer| &offer.pack).any(|pack| pack.extent.is_unspread())
     }
 
     pub fn is_empty(&self) -> bool {

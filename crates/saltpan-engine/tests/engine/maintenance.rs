@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use saltpan_engine::{BeginRequest, Config, Engine, Transaction, Urgency};
 use saltpan_flash::Durability;
-use saltpan_proto::directory::{LockOwner, NodeState};
+use saltpan_proto::directory::{Command, LockOwner, Maintenance, NodeState};
 use saltpan_proto::{
     ArraySpec, Axis, CatalogChange, Declared, Incarnation, Index, Intent, Layout, NodeId, Series,
     SeriesId, ShardKey, TxnId,
@@ -68,6 +68,55 @@ fn a_transaction_that_is_open_when_a_third_domain_returns_commits_in_three() {
             assert!(read(&reader).await.unwrap() == contents(0).repeat(30));
         });
     }
+}
+
+#[test]
+fn a_commit_survives_either_rack_if_a_third_has_joined_and_died() {
+    World::run(0, async |world| {
+        let (mut pool, nodes) = Pool::found(world, 8, in_racks).await;
+        create(&nodes[0].engine, 30 * SLAB_BYTES).await;
+        let txn = begin(&nodes[0].engine, Intent::Write, 0..30 * SLAB_BYTES).await.unwrap();
+        txn.write(0, &[(0, &contents(0).repeat(30))]).await.unwrap();
+        wait_s(5).await;
+        let number = pool.add_machine();
+        let third = pool.start(number).await;
+        third.engine.ready().await;
+        third.host.kill();
+        wait_s(30).await;
+        txn.commit(WITHIN).await.unwrap();
+        for rack in nodes.chunks(4) {
+            for key in nodes.iter().flat_map(|node| node.store.keys()) {
+                let extent = key.name.extent;
+                let kept =
+                    Vec::from_iter(rack.iter().flat_map(|it| it.store.keys_of(extent..=extent)));
+                assert!(
+                    kept.iter().any(|it| it.name.data == 1),
+                    "a rack has no copy of {extent:?}"
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn a_begin_waits_for_holders_that_have_lost_only_their_leases() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world, 8, |it| it).await;
+        let (engine, holders) = (&nodes[0].engine, [5, 6, 7]);
+        create(engine, 30 * SLAB_BYTES).await;
+        let txn = begin(engine, Intent::Write, 0..30 * SLAB_BYTES).await.unwrap();
+        txn.write(0, &[(0, &contents(0).repeat(30))]).await.unwrap();
+        txn.commit(WITHIN).await.unwrap();
+        let members = nodes[0].control.last_membership().members;
+        let lapse = |number: usize| {
+            let node = NodeId(number as u32);
+            let lapse = Maintenance::Lapse { node, incarnation: members[&node].incarnation };
+            nodes[0].control.submit(Command::Maintenance(lapse), WITHIN)
+        };
+        assert!(join_all(holders.map(lapse)).await.iter().all(|it| matches!(it, Ok(Ok(_)))));
+        let reader = begin(engine, Intent::Read, 0..30 * SLAB_BYTES).await.unwrap();
+        assert!(read(&reader).await.unwrap() == contents(0).repeat(30));
+    });
 }
 
 #[test]

@@ -173,3 +173,22 @@ fn a_pack_whose_ranks_all_abort_is_deleted() {
         assert_eq!(nodes.iter().flat_map(|node| node.store.keys()).count(), 0);
     });
 }
+
+#[test]
+fn a_pack_that_was_placed_before_a_third_domain_joined_is_not_committed() {
+    World::run(0, async |world| {
+        let in_racks = |it: Config| Config { domain: format!("rack {}", it.node.0 / 4), ..it };
+        let (mut pool, nodes) = Pool::found(world, NODES, in_racks).await;
+        create(&nodes[0].engine, RANKS * BYTES).await;
+        let txns = write_all(&nodes[0].engine, RANKS).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(total(&nodes, "packs_placed"), 1);
+        let number = pool.add_machine();
+        let third = pool.start(number).await;
+        sleep(Duration::from_secs(10)).await;
+        try_join_all(txns.iter().map(|txn| txn.commit(WITHIN))).await.unwrap();
+        assert!(third.store.keys().iter().any(|key| key.placed_by.is_pack()));
+        assert_eq!(nodes[0].engine.status().await.directory.unwrap().under_protected_bytes, 0);
+        check(&nodes[1].engine, &txns, |_| true).await;
+    });
+}

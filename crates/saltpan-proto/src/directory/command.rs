@@ -205,7 +205,7 @@ pub struct Commit {
     pub series: Vec<Series>,
     /// The incarnation in which each holder acknowledged its shards.
     pub incarnations: Vec<(NodeId, Incarnation)>,
-    /// The lengths that its `update` ranges depend on. Locks hold only the rows that exist.
+    /// The lengths that its `write` and `update` ranges depend on. Locks hold only the rows that exist.
     pub lengths: Vec<SeenLength>,
 }
 

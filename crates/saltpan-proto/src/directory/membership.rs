@@ -126,13 +126,21 @@ impl Membership {
     /// Whether only two failure domains are up, for want of no more nodes than the pool promises to
     /// carry on without.
     pub fn has_lost_third_domain(&self) -> bool {
-        let staying = || self.members.values().filter(|it| it.is_storage_node());
-        let up = staying().filter(|it| it.state == NodeState::Up);
-        let domains: BTreeSet<_> = up.map(|it| &it.domain).collect();
-        let elsewhere: Vec<_> = staying().filter(|it| !domains.contains(&it.domain)).collect();
+        self.lacks_third_domain(&BTreeSet::new())
+    }
+
+    /// Likewise, if the nodes `without_drive` count as down.
+    pub fn lacks_third_domain(&self, without_drive: &BTreeSet<NodeId>) -> bool {
+        let staying = self.members.iter().filter(|(_, it)| it.is_storage_node());
+        let staying = staying.map(|(&id, it)| {
+            (&it.domain, if without_drive.contains(&id) { NodeState::Down } else { it.state })
+        });
+        let up = staying.clone().filter(|&(_, state)| state == NodeState::Up);
+        let domains: BTreeSet<_> = up.map(|(domain, _)| domain).collect();
+        let elsewhere: Vec<_> = staying.filter(|(domain, _)| !domains.contains(domain)).collect();
         // One that is draining is not lost, and must keep its copies until a third domain can take them.
         domains.len() == 2
             && (1..=TOLERATED_LOSSES.into()).contains(&elsewhere.len())
-            && elsewhere.iter().all(|it| !it.state.serves())
+            && elsewhere.iter().all(|(_, state)| !state.serves())
     }
 }

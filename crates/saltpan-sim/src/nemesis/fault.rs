@@ -32,6 +32,8 @@ pub enum Fault {
     Rot,
     FillDisk,
     FailSyncs,
+    /// Its reads and its syncs all fail.
+    DeadDrive,
     SlowDisk,
     /// No call to its disk ends.
     HangDisk,
@@ -166,6 +168,13 @@ impl Strike<'_> {
             Fault::Rot => self.rot().await,
             Fault::FillDisk => self.during(|on| disk.set_full(on)).await,
             Fault::FailSyncs => self.during(|on| disk.set_failing_syncs(on)).await,
+            Fault::DeadDrive => {
+                self.during(|on| {
+                    disk.set_failing_syncs(on);
+                    disk.set_bad_reads(100 * u64::from(on), 0);
+                })
+                .await;
+            }
             Fault::SlowDisk => {
                 let (slow, usual) =
                     (0..[300, 3000, 20_000][rng.index(3)], &cluster.scenario.disk_latency_ms);

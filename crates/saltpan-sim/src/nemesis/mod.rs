@@ -76,6 +76,9 @@ impl Nemesis {
         if scenario.changes_domains && self.rng.percent(50) {
             return self.change_domains().await;
         }
+        if scenario.has_dead_drives && scenario.nodes >= 5 && self.rng.percent(30) {
+            return self.kill_drive_of_third_domain().await;
+        }
         if scenario.has_histories && self.rng.percent(50) {
             Histories { cluster: &self.cluster, rng: &self.rng }.strike(&self.first_images).await;
             return Ok(());
@@ -129,6 +132,9 @@ impl Nemesis {
             }
             if self.cluster.scenario.has_hung_flash && self.rng.percent(50) {
                 return self.strike(node, Fault::HangDisk, 2 * length).await;
+            }
+            if self.cluster.scenario.has_dead_drives && self.rng.percent(60) {
+                return self.strike(node, Fault::DeadDrive, 2 * length).await;
             }
             if self.cluster.scenario.has_slow_nodes && self.rng.percent(70) {
                 let fault = Fault::OF_SLOWNESS[self.rng.index(Fault::OF_SLOWNESS.len())];

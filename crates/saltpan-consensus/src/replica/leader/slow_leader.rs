@@ -37,7 +37,7 @@ const ROUND_EVERY_TICKS: u64 = 10;
 /// A hand-over needs the link that may be at fault. After this long the leader just steps down.
 const HAND_OVER_TICKS: u64 = 10;
 /// If all are equally slow, a new leader is no cure. So a node that has never seen a quick round
-/// in this leadership gives way only this often.
+/// in this leadership, or that only its peers find slow, gives way only this often.
 const RESPITE_TICKS: u64 = 600;
 
 /// Why a leader should give way.
@@ -203,7 +203,9 @@ impl SlowLeaderDetector {
         let keeps_stopping = self.stops.handle_tick(cx.now());
         let complaint = complaint.or((is_rested && keeps_stopping).then_some(Complaint::Stops));
         let complaint = complaint.filter(|_| self.has_been_quick || is_rested);
-        let Some(why) = complaint.or(is_named(cx.node()).then_some(Complaint::Named)) else {
+        let Some(why) =
+            complaint.or((is_rested && is_named(cx.node())).then_some(Complaint::Named))
+        else {
             return;
         };
         let mut successors = raft.successors(voter_set);

@@ -202,12 +202,18 @@ impl Candidates<'_> {
     }
 
     /// Those of `holders` that are in the failure domain of an earlier one, if enough domains are up to
-    /// keep all apart.
-    pub fn sharing(&self, holders: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    /// keep all apart. If only two are, likewise for holders that would not survive the loss of one.
+    pub fn sharing(&self, holders: &[NodeId], spare: u8) -> Vec<NodeId> {
         let (by_domain, mut taken) = (self.has_enough_domains(), BTreeSet::new());
-        let sharing: Vec<_> =
-            holders.filter(|&id| !taken.insert(self.domain(id, by_domain))).collect();
-        let is_avoidable = !sharing.is_empty() && self.layout(Protection::Saved, 1).is_some();
+        let domain = |&id: &NodeId| self.domain(id, by_domain);
+        let sharing =
+            Vec::from_iter(holders.iter().copied().filter(|id| !taken.insert(domain(id))));
+        let is_vital =
+            |id| holders.iter().filter(|it| domain(it) == domain(id)).count() > spare.into();
+        let is_avoidable = !sharing.is_empty()
+            && (self.layout(Protection::Saved, 1).is_some()
+                || (sharing.iter().any(is_vital)
+                    && self.membership.lacks_third_domain(self.avoid)));
         if is_avoidable { sharing } else { Vec::new() }
     }
 

@@ -53,6 +53,12 @@ impl OpenExtent {
         })
     }
 
+    /// Whether the pool, as it is now, would give it more holders or keep them further apart.
+    pub fn is_unspread(&self) -> bool {
+        self.lacks_spares()
+            || self.placed().is_some_and(|it| !it.sharing_holders(&self.txn.node).is_empty())
+    }
+
     async fn top_up(
         &self,
         mut placed: Placed,
