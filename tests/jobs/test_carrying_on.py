@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from history.network import isolating_command
-from jobs.launching import launched, python, report
+from jobs.launching import as_by_srun, launched, python, report
 from standins import COMMAND, wait_until
 
 
@@ -139,3 +139,32 @@ def test_jobs_start_while_a_node_is_cut_off_from_some(public_dir: Path, links: i
 @pytest.mark.parametrize("links", [2, 1], ids=["two", "control"])
 def test_a_job_leaves_the_node_that_is_cut_off_from_some(public_dir: Path, links: int) -> None:
     assert _run_beside_cut_links("running", public_dir, links) == 0
+
+
+@pytest.mark.open_bug("KN14", shows="often")
+@pytest.mark.parametrize("case", ["restarted", "control"])
+def test_a_team_that_is_forming_outlives_a_restart(
+    start_pool, usual_restart_wait: None, case: str
+) -> None:
+    stand_ins, code = start_pool(5), "print(team.allreduce(1))"
+    (first,) = as_by_srun(stand_ins, [1, None], code, SLURM_JOB_ID=7)
+    time.sleep(5)
+    if case == "restarted":
+        stand_ins.stop(1)
+        stand_ins.up()
+    (second,) = as_by_srun(stand_ins, [None, 2], code, SLURM_JOB_ID=7)
+    assert [first.finish(), second.finish()] == ["2", "2"]
+
+
+@pytest.mark.open_bug("KN17")
+@pytest.mark.parametrize("name", [".jobs-0", "other"], ids=["taken", "control"])
+def test_a_stranger_cannot_keep_a_user_from_running_jobs(
+    start_pool, second_user: int, name: str
+) -> None:
+    stand_ins = start_pool(3)
+    code = (
+        f"import contextlib\nwith contextlib.suppress(saltpan.Error): pool.create_group({name!r})"
+    )
+    stand_ins.run(0, code, uid=second_user)
+    with launched(stand_ins, 1, python("for step in team.steps(1): print('made')")) as job:
+        assert job.finish() == "made"

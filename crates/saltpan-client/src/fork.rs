@@ -244,6 +244,11 @@ pub(crate) fn register_span(span: Range<usize>, in_child: InChild) {
     fork_state().spans.insert(span.start, (span.end, in_child));
 }
 
+/// Whether some of these addresses are those of a view of any size.
+pub(crate) extern "C" fn has_view(start: usize, end: usize) -> bool {
+    fork_state().spans.range(..end).next_back().is_some_and(|(_, &(last, _))| start < last)
+}
+
 /// To be called before the span is unmapped.
 pub(crate) fn release_span(start: usize) {
     fork_state().spans.remove(&start);

@@ -1,8 +1,8 @@
 //! Finds `saltpan-preload` in this process, and tells it where the views are.
 //!
 //! A program that was not started by `saltpan exec` has it loaded when it connects. That is too late
-//! for system calls and `malloc`, but not for the C library's streams, which NumPy's files use,
-//! nor for MPI, which would otherwise lose bytes silently.
+//! for `malloc` and most system calls, but not for the C library's streams, which NumPy's files use,
+//! nor for `read` and MPI, which would otherwise lose bytes silently.
 
 use std::ffi::{CStr, CString, OsStr, OsString, c_void};
 use std::ops::Range;

@@ -32,6 +32,15 @@ pub fn is_preloaded() -> bool {
     CLIENT.get().is_none_or(|client| client.is_preloaded)
 }
 
+pub fn is_connected() -> bool {
+    CLIENT.get().is_some()
+}
+
+/// Whether some of these addresses are a view's, even one so small that it is no span.
+pub fn has_view(addresses: &Range<usize>) -> bool {
+    !addresses.is_empty() && clients().any(|it| (it.has_view)(addresses.start, addresses.end))
+}
+
 /// How much memory the process's copies of views may take, before they go to files.
 pub fn staging_bytes() -> usize {
     CLIENT.get().map_or(0, |client| client.node_memory_bytes / 16).clamp(16 << 20, 1 << 30)

@@ -34,7 +34,7 @@ mod writeback;
 use saltpan_proto::preload::{Client, Interface};
 
 /// What the client library looks up.
-#[unsafe(export_name = "saltpan_preload_6")]
+#[unsafe(export_name = "saltpan_preload_7")]
 pub static INTERFACE: Interface = Interface {
     connect,
     add_span,
@@ -50,6 +50,7 @@ pub static INTERFACE: Interface = Interface {
 extern "C" fn connect(client: Client) {
     if client::remember(client) {
         stdio::install();
+        syscalls::wrap_reads();
         advice::wrap_protection();
     }
     mpi::rebind();

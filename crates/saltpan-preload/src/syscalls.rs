@@ -7,9 +7,29 @@ use libc::{iovec, mmsghdr, msghdr, off_t, sockaddr, socklen_t, timespec};
 use crate::next::interpose;
 use crate::staging::PIECE_BYTES;
 use crate::support::{keeping_errno, pthread_testcancel, socket_option, uncancelled};
-use crate::{bounce, spans, writeback};
+use crate::{bounce, client, next, spans, writeback};
 
 type Buffer = *mut c_void;
+
+/// Leads the program's reads to the wrappers, if this library was loaded late. A read that meets a
+/// missing page is cut short as at the end of a file, and Fortran takes such a record for a whole one.
+pub fn wrap_reads() {
+    if !client::is_preloaded() {
+        next::wrap_late(&[
+            c"read",
+            c"pread",
+            c"pread64",
+            c"readv",
+            c"preadv",
+            c"preadv64",
+            c"preadv2",
+            c"preadv64v2",
+            c"__read_chk",
+            c"__pread_chk",
+            c"__pread64_chk",
+        ]);
+    }
+}
 
 /// The one part of a plain buffer, if it needs bouncing.
 pub fn in_view(iov_base: Buffer, iov_len: usize) -> Option<[iovec; 1]> {

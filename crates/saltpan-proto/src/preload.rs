@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_void};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
-pub const SYMBOL: &CStr = c"saltpan_preload_6";
+pub const SYMBOL: &CStr = c"saltpan_preload_7";
 
 /// Smaller allocations never spill, and are not counted one by one. A map of one degree is larger.
 pub const LARGE_BYTES: usize = 128 << 10;
@@ -34,6 +34,8 @@ pub struct Client {
     /// Does to some pages of a span what `MADV_DONTNEED` would: a spill's become zeros, and a view's
     /// keep their bytes, as a mapped file's do. It leaves another client's spans alone.
     pub discard: unsafe extern "C" fn(start: usize, end: usize),
+    /// Whether some of these addresses are a view's, even one so small that it is no span.
+    pub has_view: extern "C" fn(start: usize, end: usize) -> bool,
     /// The node's memory budget.
     pub node_memory_bytes: usize,
     /// False if the client has had to load the library itself.

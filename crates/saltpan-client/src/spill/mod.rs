@@ -28,7 +28,14 @@ type Address = *mut c_void;
 pub fn start(pool: &Pool) -> Result<()> {
     let (node_memory_bytes, is_preloaded) =
         (pool.memory_bytes() as usize, interposer::is_preloaded());
-    interposer::connect(Client { pin, unpin, discard, node_memory_bytes, is_preloaded })?;
+    interposer::connect(Client {
+        pin,
+        unpin,
+        discard,
+        has_view: crate::fork::has_view,
+        node_memory_bytes,
+        is_preloaded,
+    })?;
     claim::start(pool)?;
     malloc::install();
     fork::make_handlers_oldest();

@@ -9,7 +9,7 @@ use saltpan_proto::preload::MPI_SETTINGS;
 use super::abi::abi;
 use super::arguments::{Arguments, Part, hull};
 use super::binding::rebind;
-use super::lending::lend;
+use super::lending::{Loan, lend};
 use super::library::{self, Words, is_complete};
 use super::mirror::Mirror;
 use super::packer::has_few_good_handles;
@@ -19,8 +19,8 @@ use super::signature::{Action, Buffer, Report, Requests, Signature};
 use super::status::{self, Statuses};
 use super::windows::{self, Exposed};
 use crate::next::Next;
-use crate::spans;
 use crate::support::die;
+use crate::{client, spans};
 
 /// Stands for a buffer in a view that has nothing to move, so that any use of it would be loud.
 const UNMAPPED: usize = 4096;
@@ -44,7 +44,7 @@ impl Call {
         let arguments = Arguments(words);
         match self.action {
             Action::Initialize => self.initialize(&arguments),
-            _ if !spans::were_ever_added() => self.forward(&arguments),
+            _ if !(client::is_connected() || spans::were_ever_added()) => self.forward(&arguments),
             Action::Transfer(parameters) => {
                 let derive = || Signature::derive(self.next.name(), parameters);
                 self.transfer(arguments, self.signature.get_or_init(derive))
@@ -79,7 +79,9 @@ impl Call {
                 "{name} cannot be given a view or a spilled array; give it memory from MPI_Alloc_mem"
             ));
         }
-        let mut in_views = Vec::new();
+        let outlives_call =
+            signature.request.or(signature.split_file).is_some() || signature.window.is_some();
+        let (mut in_views, mut in_small_views) = (Vec::new(), Vec::new());
         for buffer in &signature.buffers {
             if arguments.is_for_nobody(buffer) {
                 continue;
@@ -93,19 +95,24 @@ impl Call {
                 }
             } else if parts.is_empty() && spans::end_of(arguments.0[buffer.address]).is_some() {
                 arguments.0[buffer.address] = UNMAPPED + buffer.address * size_of::<u128>();
+            } else if outlives_call
+                && buffer.is_received
+                && parts.iter().any(|part| client::has_view(&part.bounds()))
+            {
+                // MPI can reach it, but its commit must be refused until the message is there.
+                in_small_views.push(parts);
             }
         }
-        if in_views.is_empty() {
+        if in_views.is_empty() && in_small_views.is_empty() {
             return self.forward(&arguments);
         }
         pending::free_complete_orphans();
-        let outlives_call =
-            signature.request.or(signature.split_file).is_some() || signature.window.is_some();
         let may_be_bypassed = outlives_call && !super::entries::divert();
         let may_have_proxy = signature.request.is_some() && signature.window.is_none();
         let is_due_later =
             |buffer: &Buffer| may_be_bypassed && (buffer.is_received || signature.is_persistent);
-        let mut loans = Vec::new();
+        let note = |parts: &Vec<Part>| Loan::of_small_view(parts, !may_be_bypassed);
+        let mut loans = Vec::from_iter(in_small_views.iter().map(note));
         in_views.retain(|(buffer, parts)| {
             let lend = || lend(self.next.name(), parts, buffer.is_received, may_have_proxy);
             is_due_later(buffer).then(lend).flatten().map(|loan| loans.push(loan)).is_none()

@@ -1,5 +1,6 @@
 //! Gives MPI a view itself, where the call that starts or completes the operation may pass no
 //! wrapper, and so could not load or store a mirror. See journal/bug-CL21-code-that-stays.md.
+//! MPI also gets a view itself if that is small enough to be ordinary memory.
 
 use std::ops::Range;
 
@@ -16,10 +17,18 @@ pub struct Loan {
     is_received: bool,
     /// As far as the wrappers have seen.
     pub is_under_way: bool,
+    /// Whether every call that could complete it passes a wrapper.
+    pub is_watched: bool,
     _pins: Option<Vec<Pin>>,
 }
 
 impl Loan {
+    /// That of a view so small that it is ordinary memory, which MPI is to receive into.
+    pub fn of_small_view(parts: &[Part], is_watched: bool) -> Self {
+        let pieces = parts.iter().flat_map(places).collect();
+        Self { pieces, is_received: true, is_under_way: true, is_watched, _pins: None }
+    }
+
     pub fn is_receiving(&self, addresses: &Range<usize>) -> bool {
         let overlaps = |it: &Range<usize>| it.start < addresses.end && addresses.start < it.end;
         self.is_received && self.is_under_way && self.pieces.iter().any(overlaps)
@@ -48,5 +57,5 @@ pub fn lend(name: &str, parts: &[Part], is_received: bool, may_have_proxy: bool)
             pieces.iter().map(Range::len).sum::<usize>()
         ));
     }
-    Some(Loan { pieces, is_received, is_under_way: true, _pins: pins })
+    Some(Loan { pieces, is_received, is_under_way: true, is_watched: false, _pins: pins })
 }

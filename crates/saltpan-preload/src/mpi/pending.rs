@@ -118,11 +118,14 @@ pub fn is_empty() -> bool {
 
 pub extern "C" fn is_receiving(start: usize, end: usize) -> bool {
     let all = lock(&PENDING).clone();
-    let has_loan = |it: &Operation| lock(&it.loans).iter().any(|it| it.is_receiving(&(start..end)));
     all.iter().any(|(key, operations)| {
+        let counts = |loan: &&Loan| loan.is_watched || !matches!(key, Key::Window { .. });
         operations.iter().any(|it| {
             it.any(|mirror| mirror.is_receiving(&(start..end)))
-                || !matches!(key, Key::Window { .. }) && has_loan(it)
+                || lock(&it.loans)
+                    .iter()
+                    .filter(counts)
+                    .any(|loan| loan.is_receiving(&(start..end)))
         })
     })
 }

@@ -1,0 +1,82 @@
+"""Calls that pass no wrapper work as on ordinary memory, or fail."""
+
+# ruff: noqa: F811
+
+import pytest
+
+from standins import StandIns
+from views.test_own_memory import _PRELUDE
+from views.test_programs import only_on_x86_64, run_c  # noqa: F401 (a fixture)
+
+pytestmark = only_on_x86_64
+
+DROP = r"""
+    int main(int count, char **advice) {
+        start(16 * MIB), memset(spill, 1, 16 * MIB), evict(spill);
+        while (*++advice) if (bare(SYS_madvise, spill, 4096, atoi(*advice))) return puts("refused"), 0;
+        puts(*spill ? "old bytes" : "zeros");
+    }
+"""
+DONTNEED, GUARD_INSTALL, GUARD_REMOVE = "4", "102", "103"
+
+
+@pytest.mark.open_bug("CL20")
+@pytest.mark.parametrize("faults", ["signal", "user"], ids=["signal", "control"])
+def test_a_dropped_page_of_a_spill_has_no_old_bytes(run_c, faults: str) -> None:
+    settings = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": faults, "SALTPAN_SPILL": "always"}
+    source = _PRELUDE + DROP.replace(", evict(spill)", "")
+    assert run_c(source, DONTNEED, seconds=60, **settings) in ("zeros", "refused")
+
+
+# Kernels before 6.13 have no guards.
+@pytest.mark.open_bug("CL85", shows="often")
+@pytest.mark.parametrize("spill", [{"SALTPAN_SPILL": "always"}, {}], ids=["always", "control"])
+def test_a_guard_that_is_removed_leaves_no_old_bytes(run_c, spill: dict[str, str]) -> None:
+    settings = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "user", **spill}
+    printed = run_c(_PRELUDE + DROP, GUARD_INSTALL, GUARD_REMOVE, seconds=60, **settings)
+    assert printed in ("zeros", "refused")
+
+
+@pytest.mark.open_bug("CL51")
+@pytest.mark.parametrize("case", ["bare", "control"])
+def test_a_views_protection_lasts_or_is_refused(run_c, pool, case: str) -> None:
+    source = r"""
+        int main(int count, char **words) {
+            saltpan_array *array;
+            saltpan_txn *txn;
+            volatile char *view;
+            start(4096);
+            CHECK(saltpan_open(pool, "a", &array));
+            saltpan_range range = saltpan_update(array, 0, SALTPAN_END);
+            CHECK(saltpan_begin(pool, &range, 1, NULL, &txn));
+            CHECK(saltpan_view(txn, 0, &view, NULL));
+            int is_bare = words[1][0] == 'b';
+            if (is_bare ? bare(SYS_mprotect, view, 4096, PROT_READ) : mprotect(view, 4096, PROT_READ))
+                return puts("refused"), 0;
+            *view = 1;
+            puts(reported ? "lasted" : "lapsed");
+        }
+    """
+    pool.create("a", 64 << 20, "u1", mode=0o666)
+    assert run_c(_PRELUDE + source, case, SALTPAN_FAULTS="signal") in ("refused", "lasted")
+
+
+@pytest.mark.open_bug("ENV2")
+@pytest.mark.usefixtures("spills_by_signal")
+@pytest.mark.parametrize("case", ["unreadable", "control"])
+def test_a_client_does_not_go_on_without_its_wrappers(
+    stand_ins: StandIns, monkeypatch: pytest.MonkeyPatch, case: str
+) -> None:
+    code = """
+        import ctypes
+        array = np.zeros(400 << 20, "u1")
+        array[: 8 << 20] = 1
+        page = ctypes.c_void_p(array[2 << 20 :].ctypes.data)
+        ctypes.CDLL(None).madvise(page, ctypes.c_size_t(4096), 4)
+        print(array[2 << 20])
+    """
+    monkeypatch.setenv("SALTPAN_FAULTS", "signal")
+    lose = 'os.environ["SALTPAN_PRELOAD"] = "/nonexistent.so"\n' * (case == "unreadable")
+    monkeypatch.setattr("standins._PRELUDE", f"import os, numpy as np, saltpan\n{lose}")
+    printed, errors = stand_ins.start(0, code, preload=False).communicate()
+    assert printed == "0\n" or "nonexistent.so" in errors
