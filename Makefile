@@ -24,7 +24,7 @@ NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
-.PHONY: check check-rust check-python build-tests build-rust-tests build-planted build-last-release test test-rust test-python test-lowest test-hostile test-mpi test-planted test-rare lint lint-rust lint-python lint-deploy format demo docs install install-lowest wheel packages
+.PHONY: check check-rust check-python build-tests build-rust-tests build-planted build-last-release test test-rust test-python test-waiting test-lowest test-hostile test-mpi test-planted test-rare lint lint-rust lint-python lint-deploy format demo docs install install-lowest wheel packages
 
 check:
 	$(MAKE) -j --keep-going --output-sync=target lint-rust lint-python check-rust check-python
@@ -39,7 +39,7 @@ check-python: install
 # No compiler or simulation runs beside the pools, which it would starve into missing deadlines.
 test: packages
 	$(MAKE) -j --keep-going --output-sync=target build-tests
-	status=0; for suites in test-python "test-planted test-lowest" test-rust test-hostile; do \
+	status=0; for suites in "test-python test-waiting" "test-planted test-lowest" test-rust test-hostile; do \
 		$(MAKE) -j$(SUITES_AT_ONCE) $(BUILT) --keep-going --output-sync=target $$suites || status=$$?; \
 	done; exit $$status
 
@@ -67,7 +67,11 @@ test-rust:
 	$(APART) cargo test --locked --workspace --no-fail-fast $(NEED_ROOT)
 
 test-python: install build-last-release
-	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 $(TIMED_TESTS:%=--ignore %)
+	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 -m "not waits" $(TIMED_TESTS:%=--ignore %)
+
+# These mostly wait for the pool's timers, so they run beside the others.
+test-waiting: install
+	$(APART) $(BIN)/pytest -n 2 --dist worksteal -m waits
 
 # With the lowest versions of xarray and the others that pyproject.toml allows.
 test-lowest: install-lowest

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import sys
 import tempfile
@@ -84,6 +85,21 @@ def _expect_open_bug(item: pytest.Item) -> bool:
     reason = f"bug {mark.args[0]}"
     item.add_marker(pytest.mark.xfail(reason=reason, raises=raises, strict=shows == "always"))
     return shows == "rarely"
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _wrappers_for_every_user() -> Iterator[None]:
+    """A program that becomes another user must load them, wherever the package lies."""
+    wrappers = Path(saltpan.__file__).with_name("_preload.abi3.so")
+    with contextlib.ExitStack() as stack:
+        if not all(folder.stat().st_mode & 0o001 for folder in wrappers.parents):
+            dir = stack.enter_context(
+                tempfile.TemporaryDirectory(prefix="saltpan-test-", dir="/var/tmp")
+            )
+            os.chmod(dir, 0o755)
+            patch = stack.enter_context(pytest.MonkeyPatch.context())
+            patch.setenv("SALTPAN_PRELOAD", shutil.copy(wrappers, dir))
+        yield
 
 
 @pytest.fixture

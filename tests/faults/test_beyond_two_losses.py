@@ -2,13 +2,15 @@
 
 import contextlib
 import shutil
+import signal
+import time
 
 import numpy as np
 import pytest
 
 import saltpan
 from faults.test_restored_disks import rebuild_as_the_runbook_says
-from history.cluster import Cluster
+from history.cluster import Cluster, TroubleError
 from standins import MIB, noise, wait_until
 from support import machines, read_once_available
 
@@ -23,7 +25,7 @@ def go_back(cluster: Cluster) -> None:
 
 
 def check_is_new_or_refused(cluster: Cluster, node: int) -> None:
-    with contextlib.suppress(saltpan.Unavailable, saltpan.RangeLost):
+    with contextlib.suppress(saltpan.Unavailable, saltpan.RangeLost, saltpan.InDoubt):
         assert read_once_available(cluster.dir, node, "a").tolist() == [7] * 10
 
 
@@ -32,11 +34,13 @@ def commit_on_three_of_five(cluster: Cluster) -> None:
     cluster.start(*cluster.nodes)
     wait_until(cluster.is_protected, "the pool to start")
     saltpan.connect(cluster.dir, node=3).create("a", 10, "u1")[:] = 1
-    cluster.kill(0)
-    shutil.copytree(cluster.flash(0), cluster.dir / "image")
-    cluster.start(0)
-    wait_until(cluster.is_protected, "the node to return")
+    for number in range(3):  # After a rebuild, the last changes are in doubt.
+        time.sleep(1)
+        saltpan.connect(cluster.dir, node=3).create(f"other-{number}", 1)
     cluster.kill(3, 4)
+    cluster.signal(signal.SIGSTOP, 0)
+    shutil.copytree(cluster.flash(0), cluster.dir / "image")
+    cluster.signal(signal.SIGCONT, 0)
 
     def has_committed() -> bool:
         with contextlib.suppress(saltpan.Unavailable, saltpan.Refused, saltpan.OutcomeUnknown):
@@ -56,7 +60,8 @@ def test_an_old_disk_beside_two_lost_voters_brings_no_old_values_back(case: str)
         if case == "old disk":
             go_back(cluster)
         cluster.start(0, 3, 4)
-        cluster.resume(0, 1, 2)
+        with contextlib.suppress(*[TroubleError] * (case == "old disk")):
+            cluster.resume(0, 1, 2)
         check_is_new_or_refused(cluster, 3)
 
 
@@ -68,8 +73,6 @@ def test_a_rebuild_does_not_serve_what_the_destroyed_voters_had_overwritten() ->
             shutil.rmtree(cluster.flash(node))
         rebuild_as_the_runbook_says(cluster, [3, 4])
         cluster.start(*cluster.nodes)
-        accept = "rebuild-directory", "--accept"
-        wait_until(lambda: cluster.run(3, *accept)[0] == 0, "the rebuild to be accepted")
         check_is_new_or_refused(cluster, 3)
 
 

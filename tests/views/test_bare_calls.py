@@ -61,7 +61,6 @@ def test_a_views_protection_lasts_or_is_refused(run_c, pool, case: str) -> None:
     assert run_c(_PRELUDE + source, case, SALTPAN_FAULTS="signal") in ("refused", "lasted")
 
 
-@pytest.mark.open_bug("ENV2")
 @pytest.mark.usefixtures("spills_by_signal")
 @pytest.mark.parametrize("case", ["unreadable", "control"])
 def test_a_client_does_not_go_on_without_its_wrappers(

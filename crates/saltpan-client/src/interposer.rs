@@ -6,7 +6,7 @@
 
 use std::ffi::{CStr, CString, OsStr, OsString, c_void};
 use std::ops::Range;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -47,12 +47,16 @@ pub(crate) fn interface() -> Option<&'static Interface> {
     preloaded().or_else(|| *LOADED_LATE.get()?)
 }
 
-/// Fails if the program has MPI, and the library is neither to be found nor turned off.
+/// Fails if the library is there and cannot be loaded, or if the program has MPI and the library is
+/// neither to be found nor turned off.
 pub(crate) fn connect(client: Client) -> Result<()> {
     let chosen = trust::variable(PATH_VARIABLE);
     let is_off = chosen.as_ref().is_some_and(|path| path == "none");
-    let late = || *LOADED_LATE.get_or_init(|| (!is_off).then(|| load(chosen))?);
-    if let Some(interface) = preloaded().or_else(late) {
+    if preloaded().is_none() && LOADED_LATE.get().is_none() {
+        let loaded = if is_off { None } else { load(chosen)? };
+        LOADED_LATE.get_or_init(|| loaded);
+    }
+    if let Some(interface) = interface() {
         (interface.connect)(client);
     } else if !is_off && !symbol(c"PMPI_Comm_rank").is_null() {
         let remedy = "this program has MPI, which needs libsaltpan_preload.so to use views; start \
@@ -62,19 +66,31 @@ pub(crate) fn connect(client: Client) -> Result<()> {
     Ok(())
 }
 
-fn load(chosen: Option<OsString>) -> Option<&'static Interface> {
+fn load(chosen: Option<OsString>) -> Result<Option<&'static Interface>> {
     let installed = || {
         let own = own_path()?;
         let mut paths = NAMES.iter().map(|name| own.with_file_name(name));
-        paths.find(|path| trust::is_installed_with(path, &own))
+        paths.find(|path| trust::is_installed_with(path, &own)).map(Ok).or_else(|| {
+            own.try_exists().is_err().then(|| Err(unloadable(&own.with_file_name(NAMES[0]))))
+        })
     };
-    let path = chosen.map(PathBuf::from).or_else(installed)?;
-    let path = CString::new(path.into_os_string().into_vec()).ok()?;
+    let Some(path) = chosen.map(|it| Ok(PathBuf::from(it))).or_else(installed).transpose()? else {
+        return Ok(None);
+    };
+    let name = CString::new(path.as_os_str().as_bytes()).map_err(|_| unloadable(&path))?;
     // SAFETY: loading it changes nothing, except that this thread stops blocking SIGSEGV.
     unsafe {
-        libc::dlopen(path.as_ptr(), libc::RTLD_NOW | libc::RTLD_GLOBAL | libc::RTLD_NODELETE)
+        libc::dlopen(name.as_ptr(), libc::RTLD_NOW | libc::RTLD_GLOBAL | libc::RTLD_NODELETE)
     };
-    find()
+    find().map(Some).ok_or_else(|| unloadable(&path))
+}
+
+fn unloadable(path: &Path) -> Error {
+    Error::BadValue(format!(
+        "cannot load {}, without which some calls on views lose bytes; check that it is of this \
+         release, and that this user may read it",
+        path.display()
+    ))
 }
 
 /// The library that this code is in.
