@@ -63,6 +63,23 @@ def like(pool: Client, models: Sequence[_native.ArrayInfo]) -> dict[str, int | N
     }
 
 
+def no_more_open(
+    access: dict[str, int | None],
+    parent: _native.GroupInfo | None,
+    others: Sequence[_native.ArrayInfo],
+) -> dict[str, int | None]:
+    """A new array's `access`, closed to all to whom one of `others` is. If empty, it inherits."""
+    closed = [each for each in others if not each.mode & READ]
+    if not closed or parent is None:
+        return access
+    is_shared = parent.mode & 0o022 and not parent.mode & STICKY
+    inherited = 0o600 | parent.mode & (0o060 if is_shared else _native.default_mode())
+    mode = access.get("mode") or inherited
+    group = access.get("group", parent.group if parent.group in _groups() else None)
+    is_for_group = all(each.group == group and each.mode >> 3 & READ for each in closed)
+    return access | {"mode": mode & (0o660 if is_for_group else 0o600)}
+
+
 def passes_on_its_access(group: _native.GroupInfo, arrays: Sequence[_native.ArrayInfo]) -> bool:
     """Whether a group is shared, and none of these arrays has been closed or shared otherwise.
 

@@ -83,6 +83,11 @@ class Variable:
         """The size of its raw values."""
         return math.prod(self.shape) * self.dtype.itemsize
 
+    def local_name(self, path: str) -> str:
+        """What it calls something in its own group or in one above. Other paths stay."""
+        group, _, name = path.rpartition("/")
+        return name if self.path.startswith(f"{group}/") else path
+
     def axis(self, dim: object) -> int | None:
         """The axis that is this dimension, if it has one."""
         return next((axis for axis, name in enumerate(self.dims or ()) if name == dim), None)
@@ -118,7 +123,7 @@ class Dataset:
         """Give bounds what they would inherit from coordinates that were left out, by path."""
         variables = {each.path: each for each in self.variables}
         for path, attrs in dropped.items():
-            names = [attrs.get(key) for key in ("bounds", "climatology")]
+            names = [attrs.get(key) for key in _cf.BOUNDS]
             for name in (each for each in names if isinstance(each, str)):
                 found = resolve(name, path.rpartition("/")[0], variables).lstrip("/")
                 if bounds := variables.get(found):
@@ -132,21 +137,19 @@ class Dataset:
         return {
             resolve(name, each.group, paths).lstrip("/"): each
             for each in self.variables
-            for key in ("bounds", "climatology")
+            for key in _cf.BOUNDS
             if isinstance(name := each.attrs.get(key), str)
         }
 
-    def localise_dims(self) -> None:
-        """The inverse of `flat_dims`: the dimension `group/dim` becomes that group's own."""
+    def localise_names(self) -> None:
+        """Undo a flat view: in `group`, a dimension or variable `group/x` is called `x`."""
         for variable in self.variables:
-            dims = []
             for dim, length in zip(variable.dims or (), variable.shape, strict=False):
-                group, _, name = dim.rpartition("/")
-                is_own = bool(group) and variable.path.startswith(f"{group}/")
-                if is_own:
-                    self.groups.setdefault(group, GroupMetadata()).dims[name] = length
-                dims.append(name if is_own else dim)
-            variable.dims = variable.dims and tuple(dims)
+                if (name := variable.local_name(dim)) != dim:
+                    group = self.groups.setdefault(dim.rpartition("/")[0], GroupMetadata())
+                    group.dims[name] = length
+            variable.dims = variable.dims and (*map(variable.local_name, variable.dims),)
+            variable.attrs = _cf.renamed(variable.attrs, variable.local_name)
 
     def flat_dims(self) -> dict[str, tuple[str, ...]]:
         """Like `named_dims`, for one namespace: a group's own dimension is called `group/dim`."""

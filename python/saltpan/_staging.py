@@ -10,6 +10,7 @@ import os
 import secrets
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import BrokenExecutor
+from functools import cache
 from typing import Any
 
 from numpy.typing import NDArray
@@ -99,8 +100,7 @@ class Stage:
             self.revision.expect(blank.id, blank.name, version=blank.version)
         self._check_host()
         self.revision.rename({self.root: self._name}, replace=bool(blank), inherit=True)
-        if self._whole != self._name:
-            self._give_the_datasets_access(arrays)
+        self._give_the_datasets_access(arrays)
         try:
             self.revision.commit()
         except Conflict as error:
@@ -138,22 +138,25 @@ class Stage:
 
         Each new one gets the permissions of the array that had its name, or else those of the
         dataset's arrays. It keeps what it inherits if there are none, or if they follow a shared
-        group.
+        group. Either way it is no more open than the variables of the rest of its tree.
         """
         live = self.pool._tree(self._whole, with_attrs=False)
         groups, olds = {it.name: it for it in live.groups}, {it.name: it for it in live.arrays}
         models = [it for it in live.arrays if it.name.startswith(f"{self._name}/")] or live.arrays
-        by_parent: dict[str, dict[str, int | None] | None] = {}
-        for name in (self._final(each.name) for each in arrays if models):
+        others = [it for it in live.arrays if not it.name.startswith(f"{self._name}/")]
+        others += _variables_around(self.pool, self._whole)
+
+        @cache
+        def usual(parent: str) -> dict[str, int | None]:
+            inherits = not models or (
+                bool(parent) and _access.passes_on_its_access(groups[parent], models)
+            )
+            access = {} if inherits else _access.like(self.pool, models)
+            return _access.no_more_open(access, groups.get(parent, self._host), others)
+
+        for name in (self._final(each.name) for each in arrays):
             parent = next((at for at in reversed(lineage(name)[:-1]) if at in groups), "")
-            if name not in olds and parent not in by_parent:
-                inherits = bool(parent) and _access.passes_on_its_access(groups[parent], models)
-                by_parent[parent] = None if inherits else _access.like(self.pool, models)
-            if (
-                access := _access.like(self.pool, [olds[name]])
-                if name in olds
-                else by_parent[parent]
-            ):
+            if access := _access.like(self.pool, [olds[name]]) if name in olds else usual(parent):
                 self.revision.set_access(name, **access)
 
     def _final(self, hidden: str) -> str:
@@ -352,6 +355,27 @@ def _nearest_group(pool: Pool, name: str) -> _native.GroupInfo | None:
         with contextlib.suppress(NotFound):
             return pool._connection().open_group(above)
     return None
+
+
+def _variables_around(pool: Pool, name: str) -> list[_native.ArrayInfo]:
+    """Those of the dataset, if there is one, of which a name is a subgroup.
+
+    A group with no variables of its own only collects datasets. So does one that others write to,
+    as far as their arrays go.
+    """
+    if (root := _dataset.root_of(pool, name)) == name:
+        return []
+    live = pool._tree(root, with_attrs=False)
+    homes = {each.name.rpartition("/")[0] for each in live.arrays} & {*lineage(name)[:-1]}
+    if not homes:
+        return []
+    whole = min(homes)
+    owners = {os.geteuid(), *(each.owner for each in live.groups if each.name == whole)}
+    return [
+        each
+        for each in pool._arrays(whole, with_attrs=False)
+        if each.owner in owners and not each.name.startswith(f"{name}/")
+    ]
 
 
 def _hold_home(pool: Pool, name: str, stack: contextlib.ExitStack) -> _native.GroupInfo:

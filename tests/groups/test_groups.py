@@ -165,6 +165,27 @@ def test_a_closed_dataset_in_an_open_group_stays_closed(pool, mode):
     assert pool.open("d/salt").mode == 0o600
 
 
+@pytest.mark.parametrize("mode", [0o600, 0o640, 0o644], ids=["private", "team", "control"])
+@pytest.mark.parametrize("closed", ["d/temp", "d/obs/temp"])
+@pytest.mark.parametrize("has_a_coordinate", [False, True])
+@pytest.mark.parametrize("where", [{"name": "d/fc"}, {"name": "d", "group": "fc"}], ids=str)
+def test_a_subgroup_of_a_closed_dataset_is_closed(pool, where, has_a_coordinate, closed, mode):
+    write_dataset(OCEAN, "d", pool=pool)
+    write_dataset(OCEAN, "d/obs", pool=pool)
+    if has_a_coordinate:
+        pool.create("d/fc/lead", 1, dims=["lead"])
+    pool.chmod(closed, mode)
+    write_dataset(OCEAN, mode="a", pool=pool, **where)
+    assert pool.open("d/fc/temp").mode == mode
+
+
+def test_a_closed_dataset_closes_none_beside_it(pool):
+    write_dataset(OCEAN, "runs/a", pool=pool)
+    pool.chmod("runs/a/temp", 0o600)
+    write_dataset(OCEAN, "runs/b", pool=pool)
+    assert pool.open("runs/b/temp").mode == 0o644
+
+
 def test_a_whole_tree_is_deleted_at_once(pool):
     pool.create("d/g/a", 1), pool.create("d/b", 1), pool.create("d2/c", 1)
     pool.delete("d", recursive=True)

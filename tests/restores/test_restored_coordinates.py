@@ -339,3 +339,18 @@ def test_labels_that_were_not_saved_must_be_unchanged(pool, tmp_path, part, sour
     assert pool.open(variable)[:].tolist() == [0, 0]
     housekeeping.restore_snapshot(pool, "s", variable, to="aside")
     assert pool.open("aside")[:].tolist() == [1, 2]
+
+
+@pytest.mark.parametrize("to", ["d/old", "d/deep/old", "e/old", "control"])
+def test_labels_that_were_not_saved_count_under_a_new_name_too(pool, to):
+    write_dataset(_years("v", 2000), "d", pool=pool)
+    write_dataset(_years("v", 2050), "e", pool=pool)
+    pool.create_snapshot("s", "d/v")
+    if to == "control":
+        housekeeping.restore_snapshot(pool, "s", "d/v", to="d/old")
+        assert opened(pool).old.equals(opened(pool).v)
+        return
+    write_dataset(_years("v", 2050), "d", mode="w", pool=pool)
+    with pytest.raises(ValueError, match=r"/time' was not saved.*--to"):
+        housekeeping.restore_snapshot(pool, "s", "d/v", to=to)
+    assert to not in pool

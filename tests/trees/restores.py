@@ -45,7 +45,7 @@ def restored(live: Tree, saved: Tree, outer: Tree, asked: Request) -> tuple[Tree
     refuse_if(
         PermissionDenied=not all(_is_allowed(live, name, it, asked) for name, it in wanted.items()),
         ValueError=_relabels(live, saved, after, arrays)
-        or _may_relabel(saved, after, arrays, asked),
+        or _may_relabel(live, saved, after, arrays, asked),
     )
     return after, arrays
 
@@ -139,12 +139,18 @@ def _relabels(live: Tree, saved: Tree, after: Tree, arrays: dict[str, str]) -> b
     return False
 
 
-def _may_relabel(saved: Tree, after: Tree, arrays: dict[str, str], asked: Request) -> bool:
-    """Whether a variable gets its own name back, under a label that was not saved and is newer."""
-    labels = (
-        after.label_of(at) for at, old in arrays.items() if at == old and not saved.label_of(at)
-    )
-    return any(
-        label and parent(label) not in saved and after[label].changed > asked.saved_at
-        for label in labels
-    )
+def _may_relabel(
+    live: Tree, saved: Tree, after: Tree, arrays: dict[str, str], asked: Request
+) -> bool:
+    """Whether a variable gets a label that was not saved, and is newer or was never its own."""
+    for name, old in arrays.items():
+        if not (label := after.label_of(name)) or saved.label_of(old) or old.endswith("/t"):
+            continue
+        homes, steps = [*above(old)], [*above(name)].index(parent(label))
+        if all(home in saved for home in {*homes[steps : steps + 1], parent(label)} & {*homes}):
+            continue
+        indexes = (f"{home}/t" for home in homes)
+        own = next((it for it in indexes if it in live and not live[it].is_group), None)
+        if (name != old and label != own) or after[label].changed > asked.saved_at:
+            return True
+    return False

@@ -7,11 +7,10 @@ that it lists, and those that anything in its group lists, if it has all their d
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import cache
+from itertools import zip_longest
 from typing import Any
 
-import numpy as np
-
-from saltpan import _native
+from saltpan import _cf, _native
 from saltpan._access import STICKY
 from saltpan._revision import Revision
 from saltpan.array import Array
@@ -30,7 +29,8 @@ from saltpan.housekeeping._records import (
 )
 from saltpan.pool import Pool
 
-_MEANING = ("units", "calendar", "scale_factor", "add_offset")
+_DEFAULTED = ("units", "calendar", *_cf.PACKING)
+"""Labels differ even if only one side has one of these."""
 
 
 def write_zeros(nodes: Collection[Saved], copies: Iterable[tuple[SavedArray, Array]]) -> None:
@@ -153,11 +153,7 @@ class Relabelling:
                 return unchanged.commit()
             except Conflict as error:
                 name, problem = error.name or name, "it has been changed since"
-        raise ValueError(
-            f"the coordinate {name!r} was not saved, and {problem}, so the restored values might "
-            "get wrong labels; restore under a name outside the dataset with `--to`, and move "
-            "that into place if the labels are right"
-        )
+        raise _unsaved(name, problem)
 
     def _check_staying(self, name: str, label: str) -> None:
         old, new = self._now.find(label, name), self._after.find(label, name)
@@ -177,8 +173,10 @@ class Relabelling:
         then, now = self._then.find(label, saved.name), self._after.find(label, name)
         if now is None or now in self._restored:
             return
-        home = self._source.groups.get(parent_of(now))
-        if then is None and name == saved.name and (home is None or home.uncertain):
+        if then is None and self._may_have_had(saved.name, name, now):
+            seen = (f"{home}/{label}" for home in ancestors_of(saved.name))
+            if name != saved.name and next(filter(self._live.arrays.get, seen), None) != now:
+                raise _unsaved(now, f"{saved.name!r} did not have it")
             self._unsaved.add(now)
         if then is None or then == saved.name:
             return
@@ -187,6 +185,16 @@ class Relabelling:
                 f"{now!r} has other labels than {saved.name!r} had; restore the whole "
                 "dataset, or restore under a name outside it with `--to`"
             )
+
+    def _may_have_had(self, old_name: str, name: str, coordinate: str) -> bool:
+        """Whether the save lacks a group in which a variable could have had such a coordinate.
+
+        That is the coordinate's own, or the one that was as far above the variable.
+        """
+        home = parent_of(coordinate)
+        pairs = zip_longest(ancestors_of(old_name), ancestors_of(name))
+        groups = (self._source.groups.get(old) for old, new in pairs if old and home in (old, new))
+        return any(each is None or each.uncertain for each in groups)
 
     def _had(self, name: str, coordinate: str) -> bool:
         """Whether a live variable was saved with a coordinate that gets its old name back.
@@ -223,7 +231,7 @@ class Relabelling:
         old, new = decoded(saved.attrs), decoded(self._live.attrs(info.name))
         return (
             saved.dtype != info.dtype
-            or any(not _same(old.get(key, ""), new.get(key, "")) for key in _MEANING)
+            or bool(_cf.difference(old, new, _DEFAULTED) or _cf.conflict(old, new))
             or self._source.has_other_bytes(saved, Array(self._pool, info), shape)
         )
 
@@ -234,14 +242,18 @@ class Relabelling:
         return listed
 
 
+def _unsaved(coordinate: str, problem: str) -> ValueError:
+    return ValueError(
+        f"the coordinate {coordinate!r} was not saved, and {problem}, so the restored values might "
+        "get wrong labels; restore under a name outside the dataset with `--to`, and move "
+        "that into place if the labels are right"
+    )
+
+
 def _seeing(names: Iterable[str], others: Iterable[str]) -> list[str]:
     """Those of `names` that have one of `others` in their group, or in an outer one."""
     homes = {*map(parent_of, others)}
     return [name for name in names if not homes.isdisjoint(ancestors_of(name))]
-
-
-def _same(one: Any, other: Any) -> bool:
-    return repr(one) == repr(other) or np.array_equal(one, other)
 
 
 def _shared_rows(one: Sequence[int], other: Sequence[int]) -> tuple[int, ...] | None:

@@ -22,7 +22,7 @@ from saltpan._revision import Revision
 from saltpan.pool import Pool
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
 from saltpan.xarray._store import Mode, Region, SaltpanStore
-from saltpan.xarray._writer import Writer
+from saltpan.xarray._writer import End, Writer
 
 if TYPE_CHECKING:
     from saltpan.xarray._turns import Turn
@@ -61,8 +61,8 @@ def write_dataset(
         name: Where to write it, such as "ocean".
         mode: "w-" needs a free name, and "w" replaces what is there. "a" adds variables and
             overwrites those that exist, "a-" with `append_dim` leaves alone those that lack that
-            dimension, and "r+" only overwrites values. The default is "a" with `append_dim`, "r+"
-            with `region`, and otherwise "w-".
+            dimension (coordinates must still match), and "r+" only overwrites values. The default
+            is "a" with `append_dim`, "r+" with `region`, and otherwise "w-".
         group: A path under `name` to write at.
         encoding: How to encode new variables, by their names.
         append_dim: The dimension to add to. A variable of which it is not the first is rewritten.
@@ -87,28 +87,31 @@ def write_dataset(
     connection, root, name = to_pool(pool), group_name(name, None), group_name(name, group)
 
     def plan() -> Writer:
-        store = SaltpanStore(connection, name, mode, append_dim, region, root)
+        store = SaltpanStore(connection, name, mode, append_dim, region)
         writer = Writer(connection, name, store.mode, root)
         store.add(given, encoding, writer, unlimited_dims)
         return writer
 
-    def write(*, compute: bool, turn: Turn | None = None) -> Any:
+    def write(*, compute: bool, turn: Turn | None = None, ends: Mapping[str, End] = {}) -> Any:
         with Revision(connection) as revision, contextlib.ExitStack() as stack:
             if append_dim is not None:
                 stack.enter_context(_locks.append_lock(connection, name))
             if turn is not None:
                 turn.take()
                 revision.leave_receipt(turn.receipt.name)
-            rest = plan().commit(revision, compute=compute, template=template)
+            writer = plan()
+            if ends:
+                writer.follow(ends, revision)
+            rest = writer.commit(revision, compute=compute, template=template)
         if turn is not None:
             turn.place.has_landed = True
         return rest
 
-    def append_once(turn: Turn, lengths: Mapping[int, int], *_earlier: object) -> None:
+    def append_once(turn: Turn, ends: Mapping[str, End], *_earlier: object) -> None:
         turn.wait()
         with moving_off_a_dead_node(connection):
             turn.receipt.once(
-                lambda: write(compute=True, turn=turn), lambda: plan().lengths() == lengths
+                lambda: write(compute=True, turn=turn, ends=ends), lambda: plan().ends() == ends
             )
 
     if append_dim is not None and not (compute or template):
@@ -117,8 +120,8 @@ def write_dataset(
         turn = _turns.Turn(connection, name, append_dim)
         if turn.is_behind or any(each.chunks for each in given.variables.values()):
             given, encoding = _detached(given), copy.deepcopy(encoding)
-            lengths = plan().lengths()  # Raises now what can be known now.
-            return turn.delay(partial(append_once, turn, lengths))
+            ends = plan().ends()  # Raises now what can be known now.
+            return turn.delay(partial(append_once, turn, ends))
     elif append_dim is not None and "saltpan.xarray._turns" in sys.modules:
         from saltpan.xarray import _turns  # Another thread may be half way through importing it.
 
@@ -145,7 +148,7 @@ def write_datatree(
         raise ValueError(f"unexpected encoding group name(s) provided: {unknown}")
     writer = Writer(to_pool(pool), group_name(name, None), mode or "w-")
     for path, node in tree.subtree_with_keys:
-        store = SaltpanStore(writer.pool, group_name(name, path), mode, root=group_name(name, None))
+        store = SaltpanStore(writer.pool, group_name(name, path), mode)
         own, below = node.to_dataset(inherit=node is tree), _variables_below(node)
         # A stored group may have its own copy of an index that the tree has only further up.
         used = {dim for each in (*own.variables.values(), *below.values()) for dim in each.dims}

@@ -22,13 +22,12 @@ class Additions:
     Attributes:
         dataset: The new variables, and every group that the write names, as it is to be.
         has_new_nodes: Whether there is a new variable or group, which needs a stage.
-        changes_groups: Whether a stored group is to get other attributes.
     """
 
     def __init__(self, pool: Pool, name: str) -> None:
         self._pool, self._name = pool, name
         self.dataset = Dataset([], {})
-        self.has_new_nodes = self.changes_groups = False
+        self.has_new_nodes = False
         self._merges: dict[str, Merge] = {}
         self._stored_groups: set[str] = set()
         self._compared: list[Variable] = []
@@ -48,7 +47,6 @@ class Additions:
             return
         self._stored_groups.add(name)
         self._compared += stored.variables
-        self.changes_groups |= merge(old).texts() != old.texts()
 
     def replace_dataset(self, stage: _staging.Stage, arrays: Sequence[Array]) -> None:
         """Put them in place of all that has the name now. Groups that they have too stay."""

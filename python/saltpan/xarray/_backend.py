@@ -7,15 +7,15 @@ import itertools
 import os
 import sys
 from collections.abc import Iterable, Mapping
+from functools import partial
 from typing import Any
 
 import xarray as xr
-from xarray import conventions
 from xarray.backends import AbstractDataStore, BackendEntrypoint
 from xarray.backends.store import StoreBackendEntrypoint
 from xarray.core import indexing
 
-from saltpan import _dataset, _indexing
+from saltpan import _cf, _dataset, _indexing
 from saltpan.errors import NotFound
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
@@ -141,10 +141,9 @@ def flat_variables(dataset: _dataset.Dataset) -> dict[str, xr.Variable]:
     dims, variables = dataset.flat_dims(), {}
     for variable in dataset.variables:
         raw = variables[variable.path] = _raw_variable(variable, dims[variable.path])
-        for key in ("coordinates", *conventions.CF_RELATED_DATA):
-            if variable.group and isinstance(raw.attrs.get(key), str):
-                words = raw.attrs[key].split()
-                raw.attrs[key] = " ".join(_dataset.resolve(w, variable.group, dims) for w in words)
+        if variable.group:
+            flat_name = partial(_dataset.resolve, group=variable.group, paths=dims)
+            raw.attrs = _cf.renamed(raw.attrs, flat_name)
     return variables
 
 

@@ -41,7 +41,7 @@ class Target:
         write._is_fenced = True
         if self.batch is None:
             self.fence.attach(write)
-        self.array._assign(write, self.codec.encode(np.asarray(values)))
+        self.array._assign(write, self.codec.encode(np.asanyarray(values)))
 
 
 def store_chunks(chunked: Sequence[Write], batch: str | None) -> None:
@@ -55,7 +55,7 @@ def store_chunks(chunked: Sequence[Write], batch: str | None) -> None:
         each.expect(fence := Revision(each.array.pool))
         own_batch = None if each.is_staged else batch
         targets.append(Target(each.array, each.source.codec, fence, own_batch))
-    sources: Any = [each.source.variable.data for each in chunked]
+    sources: Any = [each.source.chunks() for each in chunked]
     regions: Any = [each.index or None for each in chunked]
     dask.array.store(sources, targets, lock=False, regions=regions)
 

@@ -8,7 +8,7 @@ they give is decoded again, as a reader would, and must equal what was given.
 from __future__ import annotations
 
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import pandas as pd
@@ -17,15 +17,21 @@ from numpy.typing import NDArray
 from xarray import conventions
 from xarray.core.common import contains_cftime_datetimes
 
+from saltpan import _cf
+from saltpan.transaction import may_be_masked
 from saltpan.xarray._compat import decoding_times
+from saltpan.xarray._limits import Limits
 
-_PACKING = ("scale_factor", "add_offset")
+Origin = Literal["stored", "asked", "leftover"]
+"""Of an encoding: a stored variable, the call's `encoding=`, or the file that values came from."""
+
 _NO_PACKING = {"scale_factor": 1, "add_offset": 0}
-_MISSING = ("_FillValue", "missing_value")
 _TIMES = ("units", "calendar")
-_CODING_ATTRS = (*_PACKING, *_MISSING, *_TIMES, "_Unsigned", "_Encoding", "dtype")
+_CODING_ATTRS = (*_cf.PACKING, *_cf.MARKS, *_TIMES, "_Unsigned", "_Encoding", "dtype")
 _MOST_TIME_ERROR_NS = 1e9
 """A float32 of days since 1850 would move an hour by minutes."""
+_MOST_LABEL_ERROR = 0.5
+"""A float32 would make the date 20000103, or a station of that number, the next one."""
 _CODING_ERRORS = (ArithmeticError, KeyError, TypeError, ValueError)
 
 
@@ -44,10 +50,16 @@ class Codec:
     marks: tuple[Any, ...] = ()
     """The given values that stand for missing ones, and so must not be packed."""
     is_given_packed: bool = False
+    is_whole: bool = False
+    """Whether its packing is no licence to round, since it only makes whole numbers of others."""
+    is_index: bool = False
+    known_marks: tuple[Any, ...] = ()
+    """Those that the given variable itself has for a missing value. Any other is a number."""
+    limits: Limits | None = None
 
     @classmethod
     def between(
-        cls, given: xr.Variable, stored: xr.Variable, path: str, *, may_round: bool = False
+        cls, given: xr.Variable, stored: xr.Variable, path: str, origin: Origin = "stored"
     ) -> Codec:
         """`given` may be undecoded in part, as from `mask_and_scale=False`."""
         attrs = {key: stored.attrs[key] for key in _CODING_ATTRS if key in stored.attrs}
@@ -59,21 +71,64 @@ class Codec:
                 raise ValueError(f"{path!r} is encoded with another {key}; decode it first")
         if not is_time(given):
             attrs = {key: value for key, value in attrs.items() if key not in _TIMES}
-        is_given_packed, marks = any(key in given.attrs for key in _PACKING), []
-        if packing := [key for key in _PACKING if key in attrs]:
+        is_given_packed, marks = any(key in given.attrs for key in _cf.PACKING), []
+        is_whole = False
+        if packing := [key for key in _cf.PACKING if key in attrs]:
             # Packing is one step, and comes before the others.
             has_effect = any(np.any(attrs[key] != _NO_PACKING[key]) for key in packing)
+            is_integral = all(np.all(np.round(attrs[key]) == attrs[key]) for key in packing)
+            is_whole = {"stored": not has_effect, "leftover": is_integral, "asked": False}[origin]
             if has_effect and (is_given_packed or "_Unsigned" in given.attrs):
                 raise ValueError(f"{path!r} is encoded with another {packing[0]}; decode it first")
-            for key in (key for key in _MISSING if key in given.attrs):
+            for key in (key for key in _cf.MARKS if key in given.attrs):
                 attrs[key] = stored.attrs[key]
                 marks += list(np.ravel(given.attrs[key]))
         is_spelled = stored.dtype == "S1" and stored.ndim == given.ndim + 1
         characters = stored.shape[-1] if is_spelled else None
-        return cls(path, stored.dtype, attrs, characters, may_round, tuple(marks), is_given_packed)
+        return cls(
+            path,
+            stored.dtype,
+            attrs,
+            characters,
+            may_round=origin == "asked",
+            marks=tuple(marks),
+            is_given_packed=is_given_packed,
+            is_whole=is_whole,
+            is_index=given.dims == (path,),
+            known_marks=_marks_of(given.encoding) + _marks_of(given.attrs),
+            limits=Limits.between(given, stored) if origin == "stored" else None,
+        )
 
     def encode(self, values: NDArray[Any]) -> NDArray[Any]:
         """The raw values. Raises `ValueError` if they would not read back as `values`."""
+        if may_be_masked(values):  # xarray leaves the masks of Dask's blocks alone.
+            return self._encode_masked(np.ma.asarray(values))
+        raw = self._encode(values)
+        if self.limits:
+            self.limits.check(self.path, values, raw)
+        return raw
+
+    def check_distinct(self, labels: NDArray[Any], last: NDArray[Any] | None = None) -> None:
+        """Raise if rounding makes one label of two. They may follow a raw one, the `last`."""
+        if self.dtype.kind != "f" and not self._is_packed():
+            return
+        raw = self.encode(labels := pd.unique(labels))
+        repeats = np.isin(raw, () if last is None else last)
+        if len(pd.unique(raw)) < len(labels) or (
+            repeats.any() and (self._decode(raw[repeats], labels.dtype) != labels[repeats]).any()
+        ):
+            raise self._misfit("these labels apart")
+
+    def _encode_masked(self, values: np.ma.MaskedArray[Any, Any]) -> NDArray[Any]:
+        raw = np.empty(values.shape + self._character_axis(), self.dtype)
+        mask = np.ma.getmaskarray(values)
+        raw[~mask] = self.encode(values.compressed())
+        if mask.any():
+            is_time = values.dtype.kind in "mM"
+            raw[mask] = self._encode(np.array(["NaT"], values.dtype) if is_time else np.r_[np.nan])
+        return raw
+
+    def _encode(self, values: NDArray[Any]) -> NDArray[Any]:
         if values.dtype == self.dtype and self._is_verbatim():
             return values
         if values.size == 0:
@@ -109,7 +164,7 @@ class Codec:
 
     def _is_verbatim(self) -> bool:
         return self.characters is None and all(
-            key in _MISSING and np.all(pd.isnull(value)) for key, value in self.attrs.items()
+            key in _cf.MARKS and np.all(pd.isnull(value)) for key, value in self.attrs.items()
         )
 
     def _character_axis(self) -> tuple[int, ...]:
@@ -130,7 +185,7 @@ class Codec:
             return values.astype(self.dtype)
         encoding = {key: value for key, value in self.attrs.items() if key != "dtype"}
         # xarray reads several missing values, but writes only if there is one.
-        marks = [np.ravel(encoding.pop(key))[0] for key in _MISSING if key in encoding]
+        marks = [np.ravel(encoding.pop(key))[0] for key in _cf.MARKS if key in encoding]
         encoding |= {"dtype": self.dtype, "_FillValue": marks[0] if marks else None}
         if values.dtype.kind in "iu" and self._is_packed():
             values = values.astype(float)
@@ -158,8 +213,8 @@ class Codec:
         agree[both] = self._are_close(values[both], read[both], raw[both])
         is_packed = self._is_packed() or self.is_given_packed
         if values.dtype.kind in "iuf" and not (is_packed or "_Unsigned" in self.attrs):
-            # Whoever writes the fill value itself means a missing value.
-            agree |= lost & (values.astype(raw.dtype) == raw) & np.isclose(values, raw)
+            is_mark = np.isclose(values[:, None], np.array(self.known_marks, float), atol=0).any(1)
+            agree |= lost & is_mark & (values.astype(raw.dtype) == raw) & np.isclose(values, raw)
         return agree
 
     def _agree_as_strings(self, values: NDArray[Any], raw: NDArray[Any]) -> NDArray[np.bool_]:
@@ -190,6 +245,8 @@ class Codec:
 
     def _are_close(self, values: NDArray[Any], read: NDArray[Any], raw: NDArray[Any]) -> Any:
         """Equal, but for the rounding that the stored type implies."""
+        if values.dtype.kind == "O" and read.dtype.kind == "f":
+            values = _as_python(values)
         equal = values == read
         if values.dtype.kind in "iu" and self.dtype.kind == read.dtype.kind == "f":
             with np.errstate(invalid="ignore"):  # They were compared as doubles, which round.
@@ -201,6 +258,10 @@ class Codec:
             return equal
         if self.dtype.kind in "fc":
             slack = step * np.spacing(np.abs(raw)).astype(float)
+            if self.is_index and values.dtype.kind == "f" and not self.may_round:
+                slack = np.minimum(slack, np.nextafter(_MOST_LABEL_ERROR, 0))
+        elif self.is_whole:
+            return equal
         elif self._is_packed() or (self.may_round and values.dtype.kind == "f"):
             slack = step * 0.501
         else:
@@ -218,7 +279,7 @@ class Codec:
         return equal | (error <= slack) & np.isfinite(read)
 
     def _is_packed(self) -> bool:
-        return any(key in self.attrs for key in _PACKING)
+        return any(key in self.attrs for key in _cf.PACKING)
 
 
 def is_time(variable: xr.Variable) -> bool:
@@ -234,6 +295,13 @@ def fixed_width(variable: xr.Variable, path: str) -> xr.Variable:
         raise ValueError(f"{path!r} mixes strings with other values; give it one type")
     fill = variable.encoding.get("_FillValue") or variable.attrs.get("_FillValue") or ""
     fixed = _without_gaps(values, fill) if True in kinds else np.array(values.tolist())
+    if fixed.dtype.kind == "f":
+        is_rounded = (_as_python(values.ravel()) != fixed.ravel()) & ~np.isnan(fixed.ravel())
+        if is_rounded.any():
+            raise ValueError(
+                f"{path!r} mixes floats or gaps with {values.ravel()[is_rounded][0]}, which no "
+                "float holds; give it an integer type and a `_FillValue`"
+            )
     fixed = np.full(values.shape, fill) if values.size == 0 else fixed
     encoding = {key: value for key, value in variable.encoding.items() if key != "dtype"}
     return xr.Variable(variable.dims, fixed, variable.attrs, encoding)
@@ -250,6 +318,16 @@ def _without_gaps(strings: NDArray[Any], fill: str | bytes) -> NDArray[Any]:
         raise TypeError("they are not all strings")
     strings[missing] = fill or (present[0][:0] if present.size else "")
     return np.array(strings.tolist())
+
+
+def _as_python(objects: NDArray[Any]) -> NDArray[Any]:
+    """Python compares an integer with a float exactly, where NumPy rounds it first."""
+    return np.array([int(it) if isinstance(it, np.integer) else it for it in objects], object)
+
+
+def _marks_of(attrs: _cf.Attrs) -> tuple[Any, ...]:
+    found = (np.ravel(attrs.get(key, ())) for key in _cf.MARKS)
+    return tuple(mark for each in found if each.dtype.kind in "iuf" for mark in each)
 
 
 def _same(one: Any, other: Any) -> bool:

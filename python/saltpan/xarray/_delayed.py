@@ -59,7 +59,7 @@ def delay(
         for it in chunked
     ]
     if chunked and all(each.is_staged for each in chunked):
-        sources = [each.source.variable.data for each in published]
+        sources = [each.source.chunks() for each in published]
         return _Steps(published, receipt, check_labels).graph(sources)
     # A batch ends in the process that opened it, so this is a single task.
     return delayed(partial(_store_once, published, receipt, check_labels, stripes), pure=False)()
@@ -224,7 +224,7 @@ class _Steps:
             home, revision = self._stages.new_name(since), Revision(self._pool)
             names = [f"{home}/{number}" for number in range(len(self._variables))]
             # What is sure to refuse the last task is raised before any chunk is computed.
-            self._check_labels_of_written(revision)
+            self._check_labels(revision)
             revision.edit("CreateGroup", name=home, mode=0o700)
             for name, variable in zip(names, self._variables, strict=True):
                 variable.expect(revision, since)
@@ -247,15 +247,10 @@ class _Steps:
                     variable.expect(revision, min(versions))
                     revision.move_bytes(_gather(variable, arrays)._id, variable.array._id)
                 with open_batch(self._pool, revision, (), [it.place for it in self._variables]):
-                    self._check_labels_of_written(revision)
+                    self._check_labels(revision)
                     revision.leave_receipt(self._receipt.name)
                     revision.commit()
             _wait_until_shown(self._variables[0].array)
-
-    def _check_labels_of_written(self, revision: Revision) -> None:
-        """A write that has relabelled the values of a new variable has written it too."""
-        if any(each.place.is_written() for each in self._variables):
-            self._check_labels(revision)
 
 
 def _store_chunk(
@@ -271,7 +266,7 @@ def _store_chunk(
     if attempt is None:
         return None
     hidden, index = attempt.arrays[number], variable.index_of(block_id)
-    raw = variable.codec.encode(np.asarray(values))
+    raw = variable.codec.encode(np.asanyarray(values))
     with _hidden_step(stages.pool, receipt):
         is_risky = attempt.is_doubtful and not _reverts_nothing(variable.array, index, raw)
         if is_risky and not receipt.exists():

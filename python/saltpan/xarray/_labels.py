@@ -1,21 +1,25 @@
-"""What a write assumes of the stored coordinates. Others may change those before it commits."""
+"""What a write assumes of stored coordinates and attributes, which others may change meanwhile."""
 
 from __future__ import annotations
 
+import contextlib
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
+from functools import cache
 from typing import Any
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from saltpan import _native
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import NotFound, Refused, Unavailable
 from saltpan.pool import Pool
 from saltpan.xarray._coding import Codec
+from saltpan.xarray._meaning import Meaning
 
 Slices = tuple[slice, ...]
 
@@ -56,6 +60,8 @@ class Given:
     codec: Codec
     stripes: Sequence[Place] = ()
     """If a tile replaces them, all that they label. That is locked, and must be unwritten."""
+    corners: Container[Hashable] = ()
+    """If they are bounds, the dimension that only they have."""
 
     @property
     def is_chunked(self) -> bool:
@@ -64,8 +70,9 @@ class Given:
 
     @property
     def dims(self) -> set[str]:
-        """As arrays name them, which is without their group."""
-        return {*(self.place.array.dims or ())[: self.variable.ndim]}
+        """Those of what they label. Arrays name them without their group."""
+        pairs = zip(self.place.array.dims or (), self.variable.dims, strict=False)
+        return {own for own, flat in pairs if flat not in self.corners}
 
     def labels(self, array: Array) -> bool:
         """Whether the array has all their dimensions."""
@@ -78,6 +85,13 @@ class Given:
         labels = np.asarray(stored[(*self.place.index, ...)])
         is_written = self._is_set(labels).all()
         return bool(is_written) and self.codec.matches(self.variable.values, labels)
+
+    def fills_gaps(self) -> bool:
+        """Whether they differ from the stored ones, but only where those are not written."""
+        labels = self.place.read()
+        if self._is_set(labels).all() or self.codec.matches(self.variable.values, labels):
+            return False
+        return not self.relabels()
 
     def may_relabel(self) -> bool:
         """Like `relabels`, but it spares Dask what work it can."""
@@ -115,17 +129,27 @@ class Labels:
     """The shapes of the arrays that the write was planned with, by id."""
     coordinates: set[str] = field(default_factory=set)
     """The names of the coordinates that it gives."""
+    meanings: dict[int, Meaning] = field(default_factory=dict)
+    """Of the arrays that it writes or compares, by id."""
+
+    def rely_on(self, array: Array, name: str | None = None) -> None:
+        """The write needs the array to keep its meaning. A staged one is to get `name`."""
+        self.meanings[array._id] = replace(Meaning.of(array._describe()), name=name or array.name)
 
     def keep(self, place: Place, slabs: Iterable[NDArray[Any]]) -> None:
         """The write needs these raw labels to stay."""
         self.kept.append((place, digest(slabs)))
 
-    def for_delayed_chunks(self, new: Iterable[Array]) -> Labels:
-        """The call itself has stored the other labels by then, and they must still be there."""
+    def for_delayed_chunks(self, new: Iterable[Array], done: Container[int]) -> Labels:
+        """The call itself has stored the other labels by then, and they must still be there.
+
+        `done` has the ids of the arrays that the call writes, and that label nothing.
+        """
         stored = [each for each in self.replaced if not each.is_chunked]
         rest = [replace(it, variable=it.variable.copy()) for it in self.replaced if it.is_chunked]
         seen = self.seen | {each._id: each.shape for each in new}
-        return Labels([*self.kept], self.filled + stored, rest, seen)
+        meanings = {id: each for id, each in self.meanings.items() if id not in done}
+        return Labels([*self.kept], self.filled + stored, rest, seen, meanings=meanings)
 
     def stripes(self) -> list[Place]:
         """What the write must lock beside its own values, as one range of each array."""
@@ -146,6 +170,7 @@ class Labels:
         It must hold its locks by now. A later change to the labels of its values waits for those.
         """
         try:
+            self._check_meanings(revision, pool)
             changed = [
                 at for at, old in self.kept if at.has_changed() and digest([at.read()]) != old
             ]
@@ -159,6 +184,18 @@ class Labels:
                 self._check_replaced(revision, pool, name)
         except NotFound as error:
             raise _crossed(f"a coordinate of {name!r} was moved or deleted") from error
+
+    def _check_meanings(self, revision: Revision, pool: Pool) -> None:
+        """They are compared, so that a `chmod` or a new `history` since the plan is no obstacle."""
+        since = pool._connection().version()
+        names = cache(lambda: {it.id: it.name for it in pool._arrays("", with_attrs=False)})
+        for id, then in self.meanings.items():
+            now = _look_up(pool, then.name, id) or _look_up(pool, names().get(id, then.name), id)
+            if now is None:
+                raise _crossed(f"{then.name!r} was replaced or deleted")
+            if key := then.change(Meaning.of(now)):
+                raise _crossed(f"the `{key}` of {now.name!r} changed")
+            revision.expect(id, entry=since)
 
     def _check_replaced(self, revision: Revision, pool: Pool, name: str) -> None:
         with pool.snapshot(name) as now:
@@ -180,6 +217,14 @@ class Labels:
             return True
         sizes = zip(array.dims or (), self.seen[array._id], array.shape, strict=False)
         return any(new > old for dim, old, new in sizes if dim not in but_along)
+
+
+def _look_up(pool: Pool, name: str, id: int) -> _native.ArrayInfo | None:
+    """An array, unless it has been moved or deleted."""
+    with contextlib.suppress(NotFound):
+        if (info := pool._connection().open(name)).id == id:
+            return info
+    return None
 
 
 def _crossed(what: str) -> Refused:

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import contextlib
-import re
 import warnings
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
+from itertools import product
 from typing import Any, Literal, get_args
 
 import numpy as np
@@ -22,7 +22,7 @@ from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import Error, NotFound, PermissionDenied
 from saltpan.pool import Pool
-from saltpan.xarray import _coding
+from saltpan.xarray import _coding, _meaning
 from saltpan.xarray._backend import flat_variables
 from saltpan.xarray._coding import Codec, is_time
 from saltpan.xarray._labels import Given, Labels, Place
@@ -42,9 +42,6 @@ _FILE_ENCODING = {
     *("_FillValue", "dtype", "fill_value", "char_dim_name", "_Encoding"),
 }
 """What may be left of an encoding once it has been applied. The pool has its own compression."""
-_LAST_JULIAN_YEAR = 1582
-_DEGREES = re.compile(r"degrees?_?(?:(N)|(n)orth|(E)|(e)ast)")
-"""CF's spellings of the units of latitude and longitude."""
 
 
 class SaltpanStore(WritableCFDataStore):
@@ -57,7 +54,6 @@ class SaltpanStore(WritableCFDataStore):
         mode: Mode | None = None,
         append_dim: Hashable | None = None,
         region: Region | None = None,
-        root: str | None = None,
     ) -> None:
         mode = mode or ("a" if append_dim is not None else "w-" if region is None else "r+")
         if mode not in get_args(Mode):
@@ -67,16 +63,19 @@ class SaltpanStore(WritableCFDataStore):
         if region is not None and (mode in ("w", "w-") or append_dim is not None):
             raise ValueError("cannot set region together with append_dim, or mode 'w' or 'w-'")
         self.pool, self.name, self.mode = pool, name, mode
-        self._root = root or name
         self._append_dim, self._asked_region = append_dim, region
         self._region: dict[Hashable, slice] = {}
         self._stored: dict[Any, xr.Variable] = {}
+        self._visible: dict[Any, tuple[_dataset.Variable, xr.Variable]] = {}
+        """The stored variables, and those of the groups above that label them."""
+        self._coords: set[Hashable] = set()
         self._context: dict[Hashable, xr.Variable] = {}
         self._uses: dict[Hashable, _Use | None] = {}
         self._stripes: dict[Hashable, list[Place]] = {}
         self._shapes: dict[int, Sequence[int]] = {}
         self._exists = self._is_outdated = False
         self._layout = _dataset.Dataset([], {"": _dataset.GroupMetadata()})
+        self._inherited = _dataset.Dataset([], {})
         if mode == "r+" or append_dim is not None:
             self._read_layout()
         elif mode in ("a", "a-"):
@@ -148,14 +147,38 @@ class SaltpanStore(WritableCFDataStore):
     def _read_layout(self) -> None:
         self._layout, self._exists = _dataset.read(self.pool.snapshot(self.name), self.name), True
         self._shapes = {each.data._id: each.shape for each in self._layout.variables}
-        self._stored, self._is_outdated = flat_variables(self._layout), False
-        for each in self._layout.variables:
-            raw = self._stored[each.path]
-            raw.attrs = raw.attrs | self._layout.attrs_in_force(each)
+        self._visible, self._is_outdated = _as_read(self._layout), False
+        self._stored = {path: raw for path, (_, raw) in self._visible.items()}
+
+    def _read_inherited(self, dataset: xr.Dataset) -> None:
+        """Find those of the given labels that the stored variables have from a group above."""
+        wanted = (self._coords & dataset.variables.keys()) - self._stored.keys()
+        if not (wanted and self._stored):
+            return
+        root = _dataset.root_of(self.pool, self.name)
+        found: dict[str, tuple[_dataset.Variable, xr.Variable]] = {}
+        for group, name in product(_dataset.lineage(self.name)[root.count("/") : -1], wanted):
+            with contextlib.suppress(NotFound, PermissionDenied):
+                if (path := f"{group}/{name}") in self.pool:
+                    found |= _as_read(_dataset.read(self.pool.snapshot(path), path))
+        sizes = {size for each in self._stored.values() for size in each.sizes.items()}
+        own_dims = self._layout.groups[""].dims
+        used = [name for each in self._stored.values() for name in _cf.named(each.attrs)]
+        for name, (_, raw) in found.items():
+            used += [name] * ((name, raw.sizes.get(name)) in sizes and name not in own_dims)
+        inherited = []
+        for name in used:  # It grows, as by the bounds of a coordinate.
+            if name in wanted and name in found:
+                inherited.append(found.pop(name)[0])
+                used += _cf.named(inherited[-1].attrs)
+        self._inherited = _dataset.Dataset(inherited, {})
+        self._visible |= _as_read(self._inherited)
 
     def _without_context(
         self, dataset: xr.Dataset, below: _Variables, labels: Labels
     ) -> xr.Dataset:
+        self._coords = self._find_labels(dataset)
+        self._read_inherited(dataset)
         self._region = self._find_region(dataset)
         dataset = dataset.assign(self._decoded_bounds(dataset))
         context = self._check_context(dataset, below, labels)
@@ -163,6 +186,20 @@ class SaltpanStore(WritableCFDataStore):
         if any(name in dataset.coords and name not in dataset.dims for name in context):
             dataset = self._naming_coordinates(dataset)
         return dataset.drop_vars(context)
+
+    def _find_labels(self, dataset: xr.Dataset) -> set[Hashable]:
+        """The names of the variables that say where the values of others lie.
+
+        Some, such as a surface pressure, are fields as well. They may be overwritten as such, by a
+        write that has nothing which names them.
+        """
+        keys = ["coordinates"] if self._append_dim is None else _cf.NAMING_LABELS
+        stored = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
+        return {
+            *dataset.coords,
+            *(name for each in stored for name in _cf.named(each, keys)),
+            *(name for it in dataset.variables.values() for name in _cf.named(_meaning.naming(it))),
+        }
 
     def _naming_coordinates(self, dataset: xr.Dataset) -> xr.Dataset:
         """A copy whose new variables list their coordinates, also those that are to be dropped."""
@@ -183,7 +220,7 @@ class SaltpanStore(WritableCFDataStore):
         decoded = {}
         for time in filter(is_time, dataset.variables.values()):
             for name in (time.attrs.get("climatology"), time.attrs.get("bounds")):
-                if name not in self._stored or name not in dataset.variables:
+                if name not in self._visible or name not in dataset.variables:
                     continue
                 raw = dataset.variables[name].copy(deep=False)
                 if raw.dtype.kind == "m" and "units" in time.encoding:
@@ -214,11 +251,11 @@ class SaltpanStore(WritableCFDataStore):
     def _locate(self, dataset: xr.Dataset, dim: Hashable) -> slice:
         if dim not in dataset.indexes:
             return slice(None)  # Its length must then be the stored one. Anything else is a guess.
-        if dim not in self._stored:
+        if dim not in self._visible:
             raise KeyError(f"coordinate {dim!r} is not stored, so give its region as a slice")
         wanted = dataset.indexes[dim]
         is_encoded = wanted.dtype.kind in "iuf"
-        stored = conventions.decode_cf_variable(dim, self._stored[dim], decode_times=not is_encoded)
+        stored = conventions.decode_cf_variable(dim, self._raw(dim), decode_times=not is_encoded)
         found = stored.to_index_variable().to_index().get_indexer(wanted)
         if (found < 0).any():
             raise KeyError(f"not all values of coordinate {dim!r} are among the stored ones")
@@ -230,10 +267,7 @@ class SaltpanStore(WritableCFDataStore):
         self, dataset: xr.Dataset, below: _Variables, labels: Labels
     ) -> list[Hashable]:
         """Names the variables that only say where the others belong. They must be as stored."""
-        context = []
-        attrs = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
-        listed = " ".join(str(each.get("coordinates", "")) for each in attrs)
-        coords = {*dataset.coords, *listed.split()}
+        context, coords = [], self._coords
         labels.coordinates |= {f"{self.name}/{name}" for name in coords}
         labels.seen |= self._shapes
         self._uses = {
@@ -242,31 +276,43 @@ class SaltpanStore(WritableCFDataStore):
             if name in self._stored and name in coords and not self._is_outside(variable)
         }
         for name, variable in dataset.variables.items():
-            if name not in self._stored:
+            if name in self._stored:
+                if self._is_outside(variable) or self._uses.get(name) == "keep":
+                    context.append(name)
+                    self._keep(name, variable, labels)
+            elif name in self._visible:
+                context += [name] * bool(self._region)
+                if not self._may_hide(dataset, below, name):
+                    self._keep(name, variable, labels)
+            else:
                 context += [name] * (self._is_outside(variable) and name in dataset.coords)
-                if self._would_hide(dataset, below, name) and (above := self._above(name)):
-                    above._keep(name, variable, labels)
                 self._keep_indexes_of_group(dataset, str(name), variable, labels)
-            elif self._is_outside(variable) or self._uses.get(name) == "keep":
-                context.append(name)
-                self._keep(name, variable, labels if name in coords else None)
         return context
 
-    def _keep(self, name: Hashable, variable: xr.Variable, labels: Labels | None) -> None:
-        """Raise unless it is as stored. A coordinate, which has `labels`, must also stay so."""
-        given = self._given(name, variable)
-        _check_units(name, variable, self._stored[name])
+    def _keep(self, name: Hashable, variable: xr.Variable, labels: Labels) -> None:
+        """Raise unless it is as stored. A coordinate must also stay so."""
+        given, is_label = self._given(name, variable), name in (*self._coords, *variable.dims)
+        self._check_meaning(name, variable, labels)
         if variable.dims == (name,):
-            _check_calendar(name, variable, self._stored[name])
-        raw = self._stored[name][given.place.index].values
+            _meaning.check_calendar(name, variable, self._raw(name))
+        if not variable.ndim and "grid_mapping_name" in variable.attrs:
+            return  # Its value means nothing.
+        raw = self._raw(name)[given.place.index].values
         if not given.codec.matches(given.variable.values, raw):
             raise ValueError(
-                f"{'coordinate' if labels else 'variable'} {name!r} differs from the stored one, "
+                f"{'coordinate' if is_label else 'variable'} {name!r} differs from the stored one, "
                 "in its values or its shape, and this write would not change it; reindex the "
-                "dataset, or drop it"
+                f"dataset, or drop it{', or write it alone to relabel what is stored' * is_label}"
             )
-        if labels:
+        if is_label:
             labels.keep(given.place, [np.asarray(raw, self._array(name).dtype)])
+
+    def _check_meaning(self, name: Hashable, variable: xr.Variable, labels: Labels) -> None:
+        """Raise unless it means what the stored one does. That must also stay so."""
+        stored, _ = self._visible[name]
+        _meaning.check_given(name, variable, stored)
+        for each in filter(None, (stored, self._bounded_by(name))):
+            labels.rely_on(each.data)
 
     def _keep_indexes_of_group(
         self, dataset: xr.Dataset, name: str, variable: xr.Variable, labels: Labels
@@ -278,48 +324,47 @@ class SaltpanStore(WritableCFDataStore):
                 index = dataset[dim]
                 self._keep(own, xr.Variable(own, index.values, index.attrs), labels)
 
-    def _would_hide(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> bool:
-        """Whether a new index would stand in for an inherited one, at values that are to stay."""
-        if name not in dataset.indexes or name in (*self._region, self._append_dim):
+    def _may_hide(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> bool:
+        """Whether the group may get other labels than it inherits, as if it replaced its own."""
+        if self._append_dim in dataset[name].dims:
+            raise ValueError(
+                f"{self.name!r} has {name!r} from a group above it, so that cannot be appended to "
+                "from here; append to the whole dataset"
+            )
+        if self._region or self._append_dim is not None:
             return False
-        given = _having({name}, {**dataset.variables, **below})
-        stored = _having({name}, self._stored)
-        if not stored or name in self._layout.groups[""].dims:
-            return False
-        is_in_part = bool(self._region) or self._append_dim is not None
-        return is_in_part or not (_is_alone(dataset, below, name) or stored <= given)
+        dims = {*dataset[name].dims} - self._corners(name)
+        is_whole = _having(dims, self._stored) <= {*dataset.variables, *below}
+        return is_whole or self._is_alone(dataset, below, name)
 
-    def _above(self, dim: Hashable) -> SaltpanStore | None:
-        """The index that this group inherits, alone."""
-        whole = [] if self._root == self.name else self.pool._arrays(self._root, with_attrs=False)
-        lengths = {it.name: it.shape[:1] for it in whole}
-        path = _dataset.resolve(str(dim), self.name, lengths)
-        if any(lengths.get(path) == [it.sizes.get(dim)] for it in self._stored.values()):
-            with contextlib.suppress(NotFound, PermissionDenied):
-                above = SaltpanStore(self.pool, path, "r+")
-                return above if dim in _having({dim}, above._stored) else None
-        return None
+    def _bounded_by(self, name: Hashable) -> _dataset.Variable | None:
+        stored, _ = self._visible[name]
+        return self._layout.bounded_by(stored) or self._inherited.bounded_by(stored)
+
+    def _corners(self, name: Hashable) -> set[Hashable]:
+        """The dimension that bounds have, and that the values which they label lack."""
+        parent = self._bounded_by(name)
+        return {*self._raw(name).dims} - {*self._raw(parent.path).dims} if parent else set()
 
     def _is_outside(self, variable: xr.Variable) -> bool:
         return bool(self._region) and self._region.keys().isdisjoint(variable.dims)
 
     def _use_of(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> _Use | None:
         """A coordinate is kept if changing it would put old or new values in the wrong places."""
-        is_index, dims = name in dataset.indexes, set(dataset[name].dims)
         if self._append_dim is not None:
-            is_kept = self._append_dim not in dims and (is_index or self.mode != "a-")
-            return "keep" if is_kept else None
+            is_appended = self._append_dim in dataset[name].dims
+            return None if is_appended else self._keep_or_fill(dataset, name)
+        is_index, dims = name in dataset.indexes, {*dataset[name].dims} - self._corners(name)
         given, stored = _having(dims, {**dataset.variables, **below}), _having(dims, self._stored)
         if self._region and is_index:
             is_blank = self._is_unwritten(name, dataset[name].variable)
             return "fill" if is_blank and not self._labels_any(name, stored - given) else "keep"
-        others = {*dataset.data_vars, *_having(dims, below)} - {name}
-        if _is_alone(dataset, below, name) if is_index else not others:
+        if self._is_alone(dataset, below, name):
             return None
         in_part = {each for each in stored if not self._spans(self._stored[each], dims)}
         is_whole = stored <= given and not in_part
         if not self._region:
-            return "replace" if is_whole else "keep"
+            return "replace" if is_whole else self._keep_or_fill(dataset, name)
         labels = self._given(name, dataset[name].variable)
         # Writing them again would refuse others' appends and new variables.
         if labels.are_in(self._array(name)):
@@ -334,6 +379,24 @@ class SaltpanStore(WritableCFDataStore):
             return "fill"
         self._stripes[name] = stripes
         return "replace" if is_blank else "keep"
+
+    def _is_alone(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> bool:
+        """Whether the write is meant to relabel.
+
+        Beside any values a coordinate may be a leftover, and xarray takes it along with any other
+        coordinate that has all its dimensions. A data variable is never taken along.
+        """
+        if values := {*dataset.data_vars, *below}:
+            return name in values and values <= self._coords & self._visible.keys()
+        return _having({*dataset[name].dims}, dataset.variables) == {name}
+
+    def _keep_or_fill(self, dataset: xr.Dataset, name: Hashable) -> _Use:
+        """A template or a delayed write may have left it unwritten."""
+        if name not in dataset.indexes:
+            with contextlib.suppress(ValueError):  # `_keep` says what does not fit.
+                if self._given(name, dataset[name].variable).fills_gaps():
+                    return "fill"
+        return "keep"
 
     def _stripe(self, name: Hashable, along: set[Hashable]) -> Place:
         """All of a variable that lies in the region as far as these dimensions go."""
@@ -367,13 +430,17 @@ class SaltpanStore(WritableCFDataStore):
         return bool(now.tobytes() == self._array(dim)[index].tobytes())
 
     def _array(self, name: Hashable) -> Array:
-        array: Array = next(each.data for each in self._layout.variables if each.path == name)
+        array: Array = self._visible[name][0].data
         return array
+
+    def _raw(self, name: Hashable) -> xr.Variable:
+        return self._visible[name][1]
 
     def _given(self, name: Any, variable: xr.Variable) -> Given:
         (source, index), array = self._fit(name, variable), self._array(name)
         place = Place(Array(self.pool, array._describe()), index, array.version or 0)
-        return Given(place, source.variable, source.codec, self._stripes.get(name, ()))
+        stripes = self._stripes.get(name, ())
+        return Given(place, source.variable, source.codec, stripes, self._corners(name))
 
     def _is_unwritten(self, dim: Hashable, given: xr.Variable) -> bool:
         """Whether the region's writers are to fill in this coordinate too."""
@@ -407,11 +474,11 @@ class SaltpanStore(WritableCFDataStore):
                     "give times, or numbers that have those `units`"
                 )
             if not (is_kept or (parent is not None and "calendar" in parent.attrs)):
-                _check_calendar(stored.path, variable, self._stored[stored.path])
+                _meaning.check_calendar(stored.path, variable, self._stored[stored.path])
 
     def _fit(self, name: str, variable: xr.Variable) -> tuple[Source, tuple[slice, ...]]:
         """A variable in the order of the stored one's axes, and its place there."""
-        stored = self._stored[name]
+        stored = self._raw(name)
         codec = Codec.between(variable, stored, name)
         dims = stored.dims if codec.characters is None else stored.dims[:-1]
         if variable.dims != dims:
@@ -477,7 +544,10 @@ class SaltpanStore(WritableCFDataStore):
                 for each in (raw, bounded[name]):
                     each.attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
             # A variable's own encoding may be left over from the file that it was computed from.
-            codec = Codec.between(variable, bounded[name], name, may_round=name in asked)
+            origin: Any = "asked" if name in asked else "leftover"
+            codec = Codec.between(variable, bounded[name], name, origin)
+            if variable.dims == (name,) and name not in asked:
+                codec.check_distinct(variable.values)
             dims = tuple(map(str, variable.dims))
             fill = raw.encoding.get("fill_value") if name in asked else None
             fill = missing_element(raw.dtype, bounded[name].attrs) if fill is None else fill
@@ -489,11 +559,14 @@ class SaltpanStore(WritableCFDataStore):
     def _change(self, name: str, variable: xr.Variable, plan: Writer) -> None:
         source, index = self._fit(name, variable)
         stored = next(each for each in self._layout.variables if each.path == name)
+        if variable.dims == (name,):
+            last = self._raw(name)[-1:].values if name == self._append_dim else None
+            source.codec.check_distinct(variable.values, last)
         if self._append_dim in variable.dims:
-            _check_units(name, variable, self._stored[name])
+            self._check_meaning(name, variable, plan.labels)
             plan.append(stored, source, source.variable.dims.index(self._append_dim))
         elif self.mode != "a-" or self._append_dim is None:
-            _check_units(name, variable, self._stored[name])
+            self._check_meaning(name, variable, plan.labels)
             if self.mode != "r+" and self._append_dim is None and not self._region:
                 _access.check_recipient(self.pool, stored.data._describe())
             plan.overwrite(stored, source, index)
@@ -513,41 +586,19 @@ def _having(dims: set[Hashable], variables: _Variables) -> set[Hashable]:
     return {name for name, each in variables.items() if dims <= set(each.dims)}
 
 
-def _is_alone(dataset: xr.Dataset, below: _Variables, index: Hashable) -> bool:
-    """Whether the write is meant to relabel. Beside any values, an index may be a leftover."""
-    return not (dataset.data_vars or below) and _having({index}, dataset.variables) == {index}
+def _as_read(dataset: _dataset.Dataset) -> dict[str, tuple[_dataset.Variable, xr.Variable]]:
+    """Each variable with the attributes that are in force, and as xarray has it undecoded."""
+    raws = flat_variables(dataset)
+    for each in dataset.variables:
+        coordinate = dataset.bounded_by(each)
+        raws[each.path].attrs |= _cf.units_and_calendar(each.attrs, (coordinate or each).attrs)
+    return {
+        it.path: (replace(it, attrs=raws[it.path].attrs), raws[it.path]) for it in dataset.variables
+    }
 
 
 def _is_monotonic(labels: Any) -> bool:
     return bool((labels[1:] > labels[:-1]).all() or (labels[1:] < labels[:-1]).all())
-
-
-def _check_calendar(name: Hashable, given: xr.Variable, stored: xr.Variable) -> None:
-    """Numbers that name no calendar count days of the standard one."""
-    since = re.search(r" since\s+(-?\d+)", str(given.attrs.get("units")))
-    calendar = str(stored.attrs.get("calendar", "standard")).lower()
-    if since is None or "calendar" in given.attrs or calendar in ("standard", "gregorian"):
-        return
-    if calendar != "proleptic_gregorian" or int(since[1]) <= _LAST_JULIAN_YEAR:
-        raise ValueError(
-            f"{name!r} is stored in the calendar {calendar!r}; "
-            "give times, or numbers that have that `calendar`"
-        )
-
-
-def _check_units(name: Hashable, given: xr.Variable, stored: xr.Variable) -> None:
-    """A stored variable keeps its attributes, so values in other units would be mislabelled."""
-    new, old = given.attrs.get("units"), stored.attrs.get("units")
-    if isinstance(new, str) and isinstance(old, str) and _spelled(new) != _spelled(old):
-        raise ValueError(
-            f"{name!r} is stored in units of {old!r}, not {new!r}; convert the values and their "
-            "`units`, or delete the stored variable first"
-        )
-
-
-def _spelled(units: str) -> str:
-    degrees = _DEGREES.fullmatch(units)
-    return f"degrees_{''.join(degrees.groups('')).upper()}" if degrees else units
 
 
 def _array_name(name: object) -> str:

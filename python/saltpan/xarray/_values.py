@@ -4,8 +4,10 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
+import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
@@ -30,6 +32,11 @@ class Source:
     def is_chunked(self) -> bool:
         """Whether Dask is to compute and write it."""
         return self.variable.chunks is not None and self.variable.size > 0
+
+    def chunks(self) -> Any:
+        """Its Dask array. Dask takes a function's word for the shapes of its blocks."""
+        data, check = self.variable.data, partial(_checked_block, self.codec.path)
+        return data.map_blocks(check, dtype=data.dtype, meta=data._meta)
 
     def slabs(self) -> Iterator[NDArray[Any]]:
         """Its raw values, in order."""
@@ -57,3 +64,12 @@ class Write:
     def is_untouched(self) -> bool:
         """Whether its place is as it was found."""
         return not self.array._has_changed(self.index, self.seen_at)
+
+
+def _checked_block(path: str, block: Any, block_info: Any = None) -> Any:
+    if np.shape(block) != (declared := block_info[None]["chunk-shape"]):
+        raise ValueError(
+            f"a block of {path!r} has the shape {np.shape(block)}, but its Dask array says "
+            f"{declared}; correct the function that computes it, or its `chunks=`"
+        )
+    return block

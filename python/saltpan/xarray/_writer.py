@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
@@ -14,12 +14,21 @@ import xarray as xr
 from saltpan import _dataset, _locks, _staging
 from saltpan._revision import Revision
 from saltpan.array import Array
-from saltpan.errors import AlreadyExists, Conflict
+from saltpan.errors import AlreadyExists, Conflict, Refused
 from saltpan.pool import Pool
 from saltpan.xarray._additions import Additions
 from saltpan.xarray._chunks import open_batch, store_chunks
 from saltpan.xarray._labels import Given, Labels, Place, Slices
 from saltpan.xarray._values import Source, Write
+
+
+@dataclass(frozen=True)
+class End:
+    """Where an append found a variable to end."""
+
+    id: int
+    length: int
+    seen_at: int = field(compare=False)
 
 
 class Writer:
@@ -42,9 +51,22 @@ class Writer:
         """Lengthen a stored variable."""
         self._appends.append((stored, source, axis))
 
-    def lengths(self) -> dict[int, int]:
-        """Of the stored variables that are to be lengthened, by their arrays' ids."""
-        return {old.data._id: old.shape[axis] for old, _, axis in self._appends}
+    def ends(self) -> dict[str, End]:
+        """Of the stored variables that are to be lengthened, by path."""
+        return {
+            old.path: End(old.data._id, old.shape[axis], old.data.version)
+            for old, _, axis in self._appends
+        }
+
+    def follow(self, ends: Mapping[str, End], revision: Revision) -> None:
+        """Make an append that was planned anew depend on the rows that its call found.
+
+        Another append may have rewritten a variable, so it need not be the same array.
+        """
+        for path, now in self.ends().items():
+            if path not in ends or now.length < ends[path].length:
+                raise Refused(f"{self._name!r} was truncated or replaced meanwhile; append again")
+            revision.expect(now.id, truncation=ends[path].seen_at)
 
     def commit(self, revision: Revision, *, compute: bool, template: bool = False) -> Any:
         """Write it all in one commit. If not `compute`, leaves the Dask arrays to the result."""
@@ -78,7 +100,7 @@ class Writer:
             stack.enter_context(self._writing(revision, appends, extended, compute=compute))
             if stage and self._mode == "w-":
                 stage.publish_new(new)
-            elif stage or self._appends or self.additions.changes_groups:
+            elif stage or self._appends or self._new.groups:
                 self._publish(revision, stage, new)
             else:
                 self.labels.check(revision, self.pool, self._name)
@@ -140,9 +162,14 @@ class Writer:
         """The delayed chunks. They need the labels, including those of new coordinates."""
         from saltpan.xarray._delayed import delay  # It needs Dask.
 
-        labels = self.labels.for_delayed_chunks(new)
+        eager = (each.array for each in self._writes if not each.source.is_chunked)
+        done = {each._id for each in eager if each.name not in self.labels.coordinates}
+        labels = self.labels.for_delayed_chunks(new, done)
         for array, each in zip(new, self._new.variables, strict=True):
-            if f"{self._name}/{each.path}" in self.labels.coordinates and not each.data.is_chunked:
+            name = f"{self._name}/{each.path}"
+            if each.data.is_chunked or name in self.labels.coordinates:
+                labels.rely_on(array, name)
+            if name in self.labels.coordinates and not each.data.is_chunked:
                 labels.keep(Place(array, tuple(map(slice, each.shape)), 0), each.data.slabs())
         check = partial(labels.check, pool=self.pool, name=self._name)
         return delay(self.pool, self._writes, check, labels.stripes())
@@ -160,7 +187,7 @@ class Writer:
             self.labels.expect_kept(revision, seen_at)
 
     def _stage_new(self, stage: _staging.Stage) -> list[Array]:
-        self._new.localise_dims()
+        self._new.localise_names()
         arrays = stage.create(self._new) if self.additions.has_new_nodes else []
         for array, variable in zip(arrays, self._new.variables, strict=True):
             self._writes.append(Write(array, variable.data, is_staged=True))

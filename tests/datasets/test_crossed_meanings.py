@@ -1,0 +1,134 @@
+"""All that a write's plan has read is a condition of its commit."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from datasets.test_crossed_labels import cross, opened
+from saltpan import housekeeping
+from saltpan.xarray import _labels, write_dataset
+
+PACKED = {"v": {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -1}}
+
+
+def days(*numbers, value=1.0):
+    values = np.full((len(numbers), 2, 2), value)
+    return xr.Dataset(
+        {"v": (("time", "y", "x"), values, {"units": "K"})},
+        {"time": np.array(numbers, "M8[D]").astype("M8[ns]"), "x": ("x", [1, 2], {"units": "m"})},
+    )
+
+
+def setting(name, **attrs):
+    return lambda pool: pool.open(f"d/{name}").attrs.update(attrs)
+
+
+def harmless(pool):
+    pool.open("d/v").attrs.update(history="checked", standard_name="air_temperature")
+    pool.chmod("d/v", 0o640)
+
+
+CHANGES = {
+    "units": setting("v", units="degC"),
+    "packing": setting("v", scale_factor=0.05),
+    "offset": setting("v", add_offset=1.0),
+    "mark": setting("v", _FillValue=np.int16(4)),
+    "origin": setting("time", units="days since 1900-01-01"),
+    "calendar": setting("time", calendar="360_day"),
+    "label's units": setting("x", units="km"),
+    "dims": lambda pool: setattr(pool.open("d/v"), "dims", ["time", "x", "y"]),
+    "control": harmless,
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("kind", ["append", "region", "delayed region", "delayed variable"])
+def test_no_value_is_committed_under_other_attributes(pool, monkeypatch, kind, change):
+    def make_change():
+        CHANGES[change](pool)
+        between.append(opened(pool))
+
+    given, between = days(0, value=2.0), []
+    if kind == "delayed variable":
+        later = write_dataset(given.chunk(), "d", encoding=PACKED, compute=False, pool=pool)
+    else:
+        write_dataset(days(0), "d", encoding=PACKED, pool=pool)
+    if kind == "delayed region":
+        later = write_dataset(given.chunk(), "d", region="auto", compute=False, pool=pool)
+
+    def write():
+        if kind.startswith("delayed"):
+            make_change()
+            return later.compute()
+        cross(monkeypatch, make_change)
+        how = {"append_dim": "time"} if kind == "append" else {"region": "auto"}
+        return write_dataset(given, "d", pool=pool, **how)
+
+    if change == "control":
+        write()
+        assert (opened(pool).v[-1] == 2).all()
+        return
+    with pytest.raises(saltpan.Refused, match="meanwhile"):
+        write()
+    xr.testing.assert_identical(opened(pool), between[0])
+
+
+def test_the_attributes_must_stay_until_the_commit(pool, monkeypatch):
+    write_dataset(days(0), "d", pool=pool)
+    cross(monkeypatch, lambda: CHANGES["units"](pool), _labels.Labels, "check", is_after=True)
+    with pytest.raises(saltpan.Refused):
+        write_dataset(days(0, value=2.0), "d", region="auto", pool=pool)
+
+
+def test_a_delayed_write_finds_the_attributes_of_a_dataset_that_has_moved(pool):
+    later = write_dataset(days(0).chunk(), "e", compute=False, pool=pool)
+    pool.move("e", "d")
+    CHANGES["units"](pool)
+    with pytest.raises(saltpan.Refused, match="`units` of 'd/v'"):
+        later.compute()
+    setting("v", units="K")(pool)
+    later.compute()
+    assert opened(pool).identical(days(0))
+
+
+def test_a_delayed_variable_that_nobody_has_written_needs_its_labels(pool):
+    write_dataset(days(0), "d", pool=pool)
+    later = write_dataset(days(0).rename(v="w").chunk(), "d", mode="a", compute=False, pool=pool)
+    pool.open("d/x")[:] = [2, 1]
+    with pytest.raises(saltpan.Refused, match="other labels"):
+        later.compute()
+    pool.open("d/x")[:] = [1, 2]
+    later.compute()
+    assert (opened(pool).w == 1).all()
+
+
+@pytest.mark.parametrize("change", ["truncated", "regrown", "restored", "control"])
+def test_a_delayed_append_needs_the_rows_that_its_call_found(pool, change):
+    write_dataset(days(0), "d", pool=pool)
+    pool.create_snapshot("s")
+    write_dataset(days(1), "d", append_dim="time", pool=pool)
+    later = write_dataset(days(2).chunk(), "d", append_dim="time", compute=False, pool=pool)
+    if change == "control":
+        later.compute()
+        assert opened(pool).identical(days(0, 1, 2))
+        return
+    if change == "restored":
+        housekeeping.restore_snapshot(pool, "s")
+    else:
+        housekeeping.truncate(pool, "d", 1, along="time")
+    if change == "regrown":
+        with pool.transaction(*(pool.open(f"d/{name}").append(1) for name in ("v", "time"))) as new:
+            new[1][:] = 1
+    before = opened(pool)
+    with pytest.raises(saltpan.Refused):
+        later.compute()
+    assert opened(pool).identical(before)
+
+
+def test_a_write_sets_the_global_attributes_that_it_found_as_given(pool, monkeypatch):
+    ours, theirs = days(0).assign_attrs(source="A"), days(0, value=2.0).assign_attrs(source="B")
+    write_dataset(ours, "d", pool=pool)
+    cross(monkeypatch, lambda: write_dataset(theirs, "d", mode="a", pool=pool))
+    write_dataset(ours, "d", mode="a", pool=pool)
+    xr.testing.assert_identical(opened(pool), ours)
