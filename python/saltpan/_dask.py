@@ -24,6 +24,8 @@ _TRIES = 3
 _UNFINISHED = ("waiting", "queued", "no-worker", "processing")
 _LEAVING: weakref.WeakSet[Any] = weakref.WeakSet()
 """The workers of this process that have decided to close."""
+_SCHEDULER_IDS: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
+_GIVEN_UP = "this Dask worker has lost its scheduler, so its task has written no more"
 _forking = threading.local()
 """Its `worker` was responsible for this thread when it last forked."""
 
@@ -119,58 +121,93 @@ def check_not_given_up() -> None:
     """
     worker = _responsible_worker()
     if worker is not None and not (_ask_in_loop if is_in_a_task() else _ask_apart)(worker):
-        raise Unavailable(
-            "this Dask worker has lost its scheduler, so its task has written no more"
-        )
+        raise Unavailable(_GIVEN_UP)
+
+
+def cluster_of_task() -> tuple[str, str]:
+    """The id of the scheduler for which this thread works, and the address of its worker."""
+    if (worker := _responsible_worker()) not in _SCHEDULER_IDS:
+        _SCHEDULER_IDS[worker] = _call(worker, "identity")["id"]
+    return _SCHEDULER_IDS[worker], worker.address
+
+
+def workers_of_cluster() -> list[str]:
+    """The addresses of the workers that this thread's scheduler has not given up."""
+    return [*_call(_responsible_worker(), "ncores")]
+
+
+def is_released() -> bool:
+    """Whether this is a task whose result nobody wants any more, as after a failure of another."""
+    if not is_in_a_task():
+        return False
+    worker = _current_worker()
+    states = _call(worker, "get_task_status", keys=[worker.get_current_task()])
+    return not any(each in (*_UNFINISHED, "memory") for each in states.values())
+
+
+def _call(worker: Any, method: str, **arguments: object) -> Any:
+    answer = (_call_in_loop if is_in_a_task() else _call_apart)(worker, method, **arguments)
+    if answer is None:
+        raise Unavailable(_GIVEN_UP)
+    return answer
 
 
 def _ask_in_loop(worker: Any) -> bool:
-    """Whether the scheduler has a worker, by the worker's own connections."""
+    """Whether the scheduler has a worker."""
+    return bool(_call_in_loop(worker, "ncores", workers=[worker.address]))
+
+
+def _ask_apart(worker: Any) -> bool:
+    return bool(_call_apart(worker, "ncores", workers=[worker.address]))
+
+
+def _call_in_loop(worker: Any, method: str, **arguments: object) -> Any:
+    """The scheduler's answer, if it gives one, by the worker's own connections."""
     import asyncio
 
-    async def is_known() -> bool:
+    async def call() -> Any:
         for _ in range(_TRIES):  # An idle connection may have been closed.
             with contextlib.suppress(OSError):
-                return bool(await worker.scheduler.ncores(workers=[worker.address]))
-        return False
+                return await getattr(worker.scheduler, method)(**arguments)
+        return None
 
     def is_closing() -> bool:
         return worker.status.name in ("closing", "closed", "failed")
 
     if is_closing():
-        return False
-    answer = asyncio.run_coroutine_threadsafe(is_known(), worker.loop.asyncio_loop)
+        return None
+    answer = asyncio.run_coroutine_threadsafe(call(), worker.loop.asyncio_loop)
     while not (wait([answer], _HOLD_THREAD_S).done or is_closing()):
         pass
-    return answer.done() and not answer.cancelled() and answer.result()
+    return answer.result() if answer.done() and not answer.cancelled() else None
 
 
-def _ask_apart(worker: Any) -> bool:
+def _call_apart(worker: Any, method: str, **arguments: object) -> Any:
     """The same without the worker's event loop, which a child lacks and the caller may hold up."""
     import asyncio
 
     distributed, address = sys.modules["distributed"], worker.scheduler.address
     for scheduler in list(distributed.Scheduler._instances):  # It may share that loop.
         if scheduler.status.name == "running" and scheduler.address == address:
-            return worker.address in scheduler.workers
+            return scheduler.handlers[method](**arguments)
 
     class Loop(asyncio.SelectorEventLoop):
         async def getaddrinfo(self, *args: Any, **options: Any) -> Any:
             return socket.getaddrinfo(*args, **options)  # Not through an executor.
 
-    async def is_known() -> bool:
+    async def call() -> Any:
         numeric = distributed.comm.resolve_address(address)  # Nor must Dask use its own.
         async with distributed.rpc(numeric, connection_args=worker.connection_args) as scheduler:
-            return bool(await scheduler.ncores(workers=[worker.address]))
+            return await getattr(scheduler, method)(**arguments)
 
     with contextlib.suppress(OSError):
         # Executors take no work once the process has begun to exit, and waits for its threads.
         if asyncio._get_running_loop() is None:
             with asyncio.Runner(loop_factory=Loop) as runner:
-                return runner.run(is_known())
+                return runner.run(call())
         with ThreadPoolExecutor(1) as thread:
-            return thread.submit(asyncio.run, is_known()).result()
-    return False
+            return thread.submit(asyncio.run, call()).result()
+    return None
 
 
 def without_holding_a_thread(

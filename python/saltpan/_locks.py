@@ -6,7 +6,7 @@ the conditions of each commit.
 
 import contextlib
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -30,6 +30,7 @@ class _Lockable:
     _id: int
     dtype: np.dtype[Any] = np.dtype("u1")  # noqa: RUF009 (it is immutable)
     version: None = None
+    attrs: dict[str, Any] = field(default_factory=dict)
 
 
 def append_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[bool]:

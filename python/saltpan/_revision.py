@@ -8,22 +8,23 @@ from __future__ import annotations
 import contextlib
 import json
 import operator
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, Self
 
 from saltpan import _encoding, _native
 from saltpan._client import Client
 from saltpan._fencing import unless_given_up
+from saltpan._hidden import STAGING_PREFIX as STAGING_PREFIX
+from saltpan._hidden import marker
 from saltpan.batch import Batch
 from saltpan.errors import Error, OutcomeUnknown, Unavailable
 from saltpan.transaction import Transaction
 
-STAGING_PREFIX = ".staging"
-"""Where datasets are built until they are complete. `Pool.list` leaves out what is there."""
-
 Cuts = Sequence[tuple[str, int]]
 """Arrays, each with the number of rows that it is to keep."""
+Gate = Callable[[], contextlib.AbstractContextManager[object]]
+"""A commit is sent within it, and so not at all if entering it raises."""
 
 
 class Revision:
@@ -36,8 +37,8 @@ class Revision:
     so before the commit `OutcomeUnknown` becomes `Unavailable`. After it, nothing may be raised.
     """
 
-    def __init__(self, pool: Client) -> None:
-        self._pool = pool
+    def __init__(self, pool: Client, gate: Gate = contextlib.nullcontext) -> None:
+        self._pool, self._gate = pool, gate
         self._fields: dict[str, Any] = {}
         self._carrier: Transaction[Any] | Batch | None = None
         self._is_sent = False
@@ -121,9 +122,7 @@ class Revision:
 
     def leave_receipt(self, name: str, **attrs: object) -> None:
         """Make an empty array, so that a repeat can tell, and cannot commit."""
-        spec = {"name": name, "shape": [0], "dtype": "|u1", "item_bytes": 1, "scratch": False}
-        spec |= {"attrs": _encoding.encode_attrs(attrs), "fill": []}
-        self.edit("CreateArray", spec=spec, mode=0o600)
+        self.edit("CreateArray", spec=marker(name, _encoding.encode_attrs(attrs)), mode=0o600)
 
     @contextlib.contextmanager
     def attempt(self) -> Iterator[None]:
@@ -162,7 +161,8 @@ class Revision:
             raise ValueError("a length cannot be negative, or 2**63 or more")
         send = partial(self._send, cuts)
         if self.is_carried or not all(map(_is_hidden, self._edited_names(cuts))):
-            unless_given_up(self._pool, send, may_repeat=not self.is_carried)
+            with self._gate():
+                unless_given_up(self._pool, send, may_repeat=not self.is_carried)
         else:  # A write that was given up still clears its hidden arrays away.
             send(None)
 

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from saltpan import _access, _dataset, _locks, _native
 from saltpan._dataset import Dataset, Variable, lineage, reopen
+from saltpan._hidden import RESUMABLE_PREFIX as RESUMABLE_PREFIX
 from saltpan._indexing import slabs
 from saltpan._revision import Revision
 from saltpan.array import Array
@@ -36,8 +37,6 @@ from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
 
 _COPIED_BYTES = 4 << 20
-RESUMABLE_PREFIX = f"{STAGING_PREFIX}/import-"
-"""The directory keeps homes and receipts of such names for a day."""
 _DEAD_BUILDER_S = 12
 """By then the pool has freed the locks of a builder that died with its node."""
 _HOME_MODE = 0o700

@@ -14,7 +14,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _encoding, _html, _indexing, _memory, _native
+from saltpan import _encoding, _html, _indexing, _masks, _memory, _native
 from saltpan._client import Client
 from saltpan._dask import (
     may_be_given_up,
@@ -26,7 +26,7 @@ from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Edit
 from saltpan.errors import Error, NoSpace, Refused, Unavailable
-from saltpan.transaction import Intent, Range, Transaction, checked_scalar, may_be_masked
+from saltpan.transaction import Intent, Range, Transaction
 
 # "random" is off by default, since a sweep needs blocks fetched ahead and the pager finds most
 # orders by itself. It saves fetching blocks that are never used, and on a large node it maps cached
@@ -238,19 +238,10 @@ class Array(Node[_native.ArrayInfo]):
     def __setitem__(self, index: Any, values: Any) -> None:
         """Replace a range in a transaction of its own, broadcasting and casting as NumPy does.
 
-        Masked values become its `_FillValue`, if it has one, as in netCDF4.
+        Masked values become its `_FillValue` or `missing_value`, as in netCDF4, or else NaN.
         """
         write = self.write(index)
-        attrs: Mapping[str, Any] = {}
-        if may_be_masked(values) and np.ma.is_masked(values):
-            with moving_off_a_dead_node(self._client):
-                attrs = self.attrs
-        if "_FillValue" in attrs:
-            values = np.ma.filled(values.astype(self.dtype), attrs["_FillValue"])
-        elif isinstance(values, np.generic | np.ndarray):
-            values = checked_scalar(values, self.dtype)
-        else:
-            values = np.asarray(values, self.dtype)
+        values = _masks.plain(values, self.dtype, self._attrs_in_a_task)
         if values.nbytes <= _SMALL_WRITE_BYTES and not may_be_given_up():
             # Nobody sees this transaction open, so its commit may take the lock: one log entry.
             # That is refused if the lock is held for long, and may use a shape that is out of date.
@@ -328,6 +319,10 @@ class Array(Node[_native.ArrayInfo]):
         parsed = _indexing.parse(index, self.ndim)
         declared = Range(self, intent, parsed, sweeps=sweeps, random=pattern == "random")
         return Transaction(self._client, [declared], timeout, single=True)
+
+    def _attrs_in_a_task(self) -> Mapping[str, Any]:
+        with moving_off_a_dead_node(self._client):
+            return self.attrs
 
     def _gather(self, index: Any) -> Any:
         with moving_off_a_dead_node(self._client), self.read().copying() as transaction:

@@ -98,7 +98,7 @@ class Batch(_native.Scope):
                 raise Unavailable("a forked child cannot commit its parent's batch")
         elif commit:
             # Its parts may have got their locks long after this process was given up.
-            self._result.commit(native, self._revision, must_ask=True)
+            self._result.commit(native, self._revision, must_ask=True, pool=self._pool)
         else:
             native.abort()
         self._open = None

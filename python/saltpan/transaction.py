@@ -7,7 +7,7 @@ import os
 import random
 import threading
 import weakref
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Any, Generic, Literal, Protocol, TypeVar, cast
@@ -15,11 +15,12 @@ from typing import Any, Generic, Literal, Protocol, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _memory, _native
+from saltpan import _masks, _memory, _native
 from saltpan._client import Client
 from saltpan._dask import check_not_given_up, without_holding_a_thread
 from saltpan._indexing import Axis, Index
 from saltpan._points import Points
+from saltpan._worker_tokens import worker_condition
 from saltpan.errors import Unavailable
 
 Views_co = TypeVar("Views_co", covariant=True)
@@ -37,6 +38,9 @@ class _Array(Protocol):
 
     @property
     def version(self) -> int | None: ...
+
+    @property
+    def attrs(self) -> Mapping[str, Any]: ...
 
 
 @dataclass(frozen=True)
@@ -100,10 +104,21 @@ class CommitResult:
     def __init__(self) -> None:
         self._answers: list[tuple[int, list[int]]] = []
 
-    def commit(self, native: _native.Transaction, revision: str | None, *, must_ask: bool) -> None:
-        """Make the call. If it `must_ask`, it aborts instead in a Dask task that was given up."""
+    def commit(
+        self,
+        native: _native.Transaction,
+        revision: str | None,
+        *,
+        must_ask: bool,
+        pool: Client | None,
+    ) -> None:
+        """Make the call. If it `must_ask`, it aborts instead in a Dask task that was given up.
+
+        Given its `pool`, it is also refused if that happens later, and another worker takes over.
+        """
         if must_ask and revision is None:  # A `Revision` has just asked.
             try:
+                revision = None if pool is None else worker_condition(pool)
                 check_not_given_up()
             except BaseException:
                 native.abort()
@@ -231,8 +246,8 @@ class Transaction(_native.Scope, Generic[Views_co]):
 
     def write_from(self, values: Any, *, start: int = 0, range: int = 0) -> None:
         """Copy `values` into a range, beginning at its element `start`, counted in C order."""
-        dtype = self._ranges[range].array.dtype
-        data = np.ascontiguousarray(checked_scalar(values, dtype), dtype)
+        dtype = (array := self._ranges[range].array).dtype
+        data = np.ascontiguousarray(_masks.plain(values, dtype, lambda: array.attrs), dtype)
         # A cast to no unit keeps the values' own, which would be recorded nowhere.
         if dtype.kind in "mM" and np.datetime_data(data.dtype) != np.datetime_data(dtype):
             raise ValueError(f"the array's dtype has no unit; create it as {str(data.dtype)!r}")
@@ -340,7 +355,8 @@ class Transaction(_native.Scope, Generic[Views_co]):
         elif commit:
             # An append holds no lock, so the scheduler is asked as late as it can be.
             is_append = any(declared.intent == "append" for declared in self._ranges)
-            self._result.commit(opened.native, self._revision, must_ask=is_append)
+            pool = None if self._batch else self._pool  # A part is fenced by its batch's end.
+            self._result.commit(opened.native, self._revision, must_ask=is_append, pool=pool)
         else:
             opened.native.abort()
 
@@ -360,20 +376,6 @@ class _Copying(_native.Scope, Generic[Views_co]):
             self._transaction._abandon_own()
             raise
         return self._transaction
-
-
-def may_be_masked(values: Any) -> bool:
-    """Ask before `np.ma`, whose first use imports it. A child that is forked then would hang."""
-    return hasattr(values, "_mask")
-
-
-def checked_scalar(values: Any, dtype: np.dtype[Any]) -> Any:
-    """A cast lets a NumPy scalar wrap round, where assigning it to an element raises."""
-    if not (isinstance(values, np.generic) or (may_be_masked(values) and values is np.ma.masked)):
-        return values
-    element = np.zeros(1, dtype)
-    element[0] = values
-    return element[0, ...]
 
 
 def _sample(values: NDArray[Any], dtype: np.dtype[Any]) -> bytes:

@@ -41,6 +41,7 @@ class Worker:
         if can_ask:
             monkeypatch.setattr(_dask, "_responsible_worker", lambda: self._is_task() or None)
             monkeypatch.setattr(_dask, "_ask_apart", self._answer)
+            monkeypatch.setattr(_dask, "cluster_of_task", lambda: ("scheduler", "worker"))
 
     def _is_task(self):
         return threading.get_ident() == self._thread

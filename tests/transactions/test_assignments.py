@@ -3,6 +3,7 @@
 import threading
 import time
 
+import dask.array
 import numpy as np
 import pytest
 
@@ -72,3 +73,36 @@ def test_no_value_is_changed_where_numpy_or_netcdf4_would_keep_it_or_raise(pool)
     assert array[:].tolist() == [-9, 2, -9, 4]
     with pytest.raises(TypeError, match="handle"):
         np.where(array != 0, 1, 0)
+
+
+@pytest.mark.parametrize("way", ["array", "dask", "rows", "elements", "write_from"])
+@pytest.mark.parametrize(
+    ("dtype", "attrs", "mark"),
+    [
+        ("i2", {"_FillValue": -9}, -9),
+        ("i2", {"missing_value": -8}, -8),
+        ("f4", {}, np.nan),
+        ("i2", {}, None),
+    ],
+)
+def test_a_masked_value_never_reads_as_what_was_under_its_mask(pool, way, dtype, attrs, mark):
+    def assign(values):
+        if way == "write_from":
+            with array.write().copying() as transaction:
+                transaction.write_from(values)
+            return
+        array[:] = {
+            "array": values,
+            "dask": dask.array.from_array(values, chunks=1),
+            "rows": [*values],
+            "elements": [[*row] for row in values],
+        }[way]
+
+    array = pool.create("a", (1, 2), dtype, attrs=attrs)
+    assign(np.ma.masked_greater([[3, 4]], 10))
+    if mark is None:
+        with pytest.raises(ValueError, match="masked"):
+            assign(np.ma.masked_greater([[1, 30]], 10))
+    else:
+        assign(np.ma.masked_greater([[1, 30]], 10))
+    np.testing.assert_array_equal(array[0], [3, 4] if mark is None else [1, mark])

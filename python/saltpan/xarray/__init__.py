@@ -18,7 +18,7 @@ import xarray as xr
 
 from saltpan import _locks
 from saltpan._dask import moving_off_a_dead_node
-from saltpan._revision import Revision
+from saltpan._revision import Gate, Revision
 from saltpan.pool import Pool
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
 from saltpan.xarray._store import Mode, Region, SaltpanStore
@@ -92,8 +92,14 @@ def write_dataset(
         store.add(given, encoding, writer, unlimited_dims)
         return writer
 
-    def write(*, compute: bool, turn: Turn | None = None, ends: Mapping[str, End] = {}) -> Any:
-        with Revision(connection) as revision, contextlib.ExitStack() as stack:
+    def write(
+        revision: Revision,
+        *,
+        compute: bool,
+        turn: Turn | None = None,
+        ends: Mapping[str, End] | None = None,
+    ) -> Any:
+        with revision, contextlib.ExitStack() as stack:
             if append_dim is not None:
                 stack.enter_context(_locks.append_lock(connection, name))
             if turn is not None:
@@ -107,11 +113,12 @@ def write_dataset(
             turn.place.has_landed = True
         return rest
 
-    def append_once(turn: Turn, ends: Mapping[str, End], *_earlier: object) -> None:
+    def append_once(turn: Turn, ends: Mapping[str, End], gate: Gate) -> None:
         turn.wait()
         with moving_off_a_dead_node(connection):
             turn.receipt.once(
-                lambda: write(compute=True, turn=turn, ends=ends), lambda: plan().ends() == ends
+                lambda: write(Revision(connection, gate), compute=True, turn=turn, ends=ends),
+                lambda: plan().ends() == ends,
             )
 
     if append_dim is not None and not (compute or template):
@@ -128,9 +135,9 @@ def write_dataset(
         turn = _turns.Turn(connection, name, append_dim)
         if turn.shares_a_dim:  # It goes ahead of delayed appends, which must not land behind it.
             turn.queue_up()
-            write(compute=not template, turn=turn)
+            write(Revision(connection), compute=not template, turn=turn)
             return None
-    rest = write(compute=compute and not template)
+    rest = write(Revision(connection), compute=compute and not template)
     return None if template else rest
 
 

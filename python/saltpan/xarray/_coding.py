@@ -18,7 +18,7 @@ from xarray import conventions
 from xarray.core.common import contains_cftime_datetimes
 
 from saltpan import _cf
-from saltpan.transaction import may_be_masked
+from saltpan._masks import may_be_masked
 from saltpan.xarray._compat import decoding_times
 from saltpan.xarray._limits import Limits
 

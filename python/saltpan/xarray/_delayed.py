@@ -34,6 +34,7 @@ from saltpan._staging import RESUMABLE_PREFIX
 from saltpan.array import Array
 from saltpan.errors import Error, NoSpace, NotFound, PermissionDenied, Refused
 from saltpan.pool import Pool
+from saltpan.xarray import _computation
 from saltpan.xarray._chunks import open_batch, store_chunks
 from saltpan.xarray._coding import Codec
 from saltpan.xarray._labels import Place, Slices
@@ -52,6 +53,7 @@ def delay(
     pool: Pool, writes: Sequence[Write], check_labels: CheckLabels, stripes: Sequence[Place]
 ) -> Any:
     """A `dask.delayed` that writes the Dask arrays once, after the new arrays have their names."""
+    _computation.watch()
     chunked, receipt = [each for each in writes if each.source.is_chunked], Receipt(pool)
     # The caller may go on to change its Dask arrays in place.
     published = [
@@ -73,7 +75,7 @@ def _store_once(
     pool = writes[0].array.pool
 
     def store() -> None:
-        with Revision(pool) as revision, open_batch(pool, revision, writes, stripes) as batch:
+        with Revision(pool, gate) as revision, open_batch(pool, revision, writes, stripes) as batch:
             store_chunks(writes, batch)
             for each in writes:
                 each.expect(revision)
@@ -81,7 +83,7 @@ def _store_once(
             revision.leave_receipt(receipt.name)
             revision.commit()
 
-    with moving_off_a_dead_node(pool):
+    with _computation.task() as gate, moving_off_a_dead_node(pool):
         receipt.once(store, lambda: all(each.is_untouched() for each in writes))
         _wait_until_shown(writes[0].array)
 
@@ -235,8 +237,8 @@ class _Steps:
 
     def finish(self, _attempt: object, places: Sequence[Sequence[int | None]]) -> None:
         """The last task. `places` has what each chunk's task gave, by variable."""
-        with moving_off_a_dead_node(self._pool):
-            with _unless_made(self._receipt), Revision(self._pool) as revision:
+        with _computation.task() as gate, moving_off_a_dead_node(self._pool):
+            with _unless_made(self._receipt), Revision(self._pool, gate) as revision:
                 hidden = self._stages.arrays()
                 if any(id not in hidden for ids in places for id in ids):
                     raise Refused(_GONE)

@@ -5,12 +5,9 @@ import secrets
 import time
 from collections.abc import Callable, Iterator
 
-from saltpan._staging import RESUMABLE_PREFIX
+from saltpan._hidden import KEPT_S, RESUMABLE_PREFIX
 from saltpan.errors import AlreadyExists, Error, NotFound, Refused, Unavailable
 from saltpan.pool import Pool
-
-_KEPT_S = 23 * 3600
-"""The directory keeps a receipt for a day. The rest is for clocks that differ."""
 
 
 class Receipt:
@@ -18,7 +15,7 @@ class Receipt:
 
     def __init__(self, pool: Pool, id: str | None = None) -> None:
         self.name = RESUMABLE_PREFIX + (id or secrets.token_hex(16))
-        self._pool, self._expires_at = pool, time.time() + _KEPT_S
+        self._pool, self._expires_at = pool, time.time() + KEPT_S
 
     def once(self, write: Callable[[], object], is_harmless: Callable[[], bool]) -> None:
         """Make a write that commits only while the receipt is absent. If it is there, all is done.

@@ -13,8 +13,10 @@ from dask.delayed import Delayed, optimize
 from dask.task_spec import Task, TaskRef
 
 from saltpan._dask import wait_for_submitted
+from saltpan._revision import Gate
 from saltpan.errors import Error
 from saltpan.pool import STAGING_PREFIX, Pool
+from saltpan.xarray import _computation
 from saltpan.xarray._receipt import Receipt
 
 _KEY = "saltpan-append-"
@@ -36,11 +38,12 @@ class _Place:
 class _Job:
     """An append that knows its task's key, which Dask forgets when it fuses tasks."""
 
-    def __init__(self, key: str, append: Callable[..., None]) -> None:
+    def __init__(self, key: str, append: Callable[[Gate], None]) -> None:
         self.key, self._append = key, append
 
     def __call__(self, *_earlier: object) -> None:
-        self._append()
+        with _computation.task() as gate:
+            self._append(gate)
 
 
 class Turn:
@@ -77,10 +80,11 @@ class Turn:
                 "compute them in one `dask.compute`, or in order"
             )
 
-    def delay(self, append: Callable[..., None]) -> Delayed:
+    def delay(self, append: Callable[[Gate], None]) -> Delayed:
         """A task that waits for those earlier ones that are computed with it, and for no others."""
         self.queue_up()
         Callback.active.add(_CHAIN_AT_START)
+        _computation.watch()
         key = self._task(self.place.number)
         return _Append(key, {key: (_Job(key, append),)})  # type: ignore[no-untyped-call]
 

@@ -1,0 +1,65 @@
+"""Turning what a program assigns into plain values. A cast would drop their masks. No I/O."""
+
+import sys
+from collections.abc import Callable, Mapping
+from functools import cache
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from saltpan._encoding import missing_element
+
+_SCALARS = (int, float, complex, str, bytes, np.generic)
+
+
+def plain(
+    values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, Any]]
+) -> NDArray[Any]:
+    """The values for an array of this type, with its mark in place of those that are masked.
+
+    A NumPy array may keep its own type, since it may be too large to cast at once.
+    """
+    if isinstance(values, np.generic):  # A cast lets it wrap round, where an assignment raises.
+        element = np.zeros(1, dtype)
+        element[0] = values
+        return element[0, ...]
+    if type(values) is np.ndarray:
+        return values
+    values = _filled(values, dtype, cache(attrs))
+    return values if isinstance(values, np.ndarray) else np.asarray(values, dtype)
+
+
+def may_be_masked(values: Any) -> bool:
+    """Ask before `np.ma`, whose first use imports it. A child that is forked then would hang."""
+    return isinstance(values, np.ndarray) and hasattr(values, "_mask")
+
+
+def _filled(values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, Any]]) -> Any:
+    if isinstance(values, list | tuple):
+        if "numpy.ma" not in sys.modules or dtype.names:
+            return values
+        if all(issubclass(kind, _SCALARS) for kind in {*map(type, values)}):
+            return values
+        return [_filled(each, dtype, attrs) for each in values]
+    if hasattr(values, "__dask_graph__") and values.__dask_graph__() is not None:
+        values = values.compute()  # Its `__array__` drops the mask.
+    if not isinstance(values, np.ndarray | np.generic) and hasattr(values, "__array__"):
+        values = np.asanyarray(values)
+    if not (may_be_masked(values) and np.ma.is_masked(values)):
+        return values
+    filled = np.empty(values.shape, dtype)
+    filled[...] = _mark(dtype, attrs())
+    np.copyto(filled, values.data, "unsafe", where=~values.mask)
+    return filled
+
+
+def _mark(dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> Any:
+    mark = attrs.get("_FillValue", missing_element(dtype, attrs))
+    mark = {"c": np.nan, "m": "NaT", "M": "NaT"}.get(dtype.kind) if mark is None else mark
+    if mark is None:
+        raise ValueError(
+            f"some values are masked, and an array of {dtype} has no mark for those; set its "
+            "`attrs['_FillValue']`, or assign `values.filled(...)`"
+        )
+    return mark

@@ -1,0 +1,115 @@
+"""A task that outlasts its computation, or its worker's place in the cluster, commits nothing."""
+
+import contextlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import dask
+import dask.array as da
+import distributed
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from datasets.test_dask_clusters import give_up, two_workers
+from saltpan.xarray import write_dataset
+from standins import wait_until
+
+WAYS = {
+    "append": ({"append_dim": "t"}, [0, 1]),
+    "region": ({"region": {"t": slice(1)}}, [1]),
+}
+
+
+@contextlib.contextmanager
+def threads():
+    """Gives what waits until the scheduler knows of a failure, and until all tasks have ended."""
+    with ThreadPoolExecutor(4) as executor, dask.config.set(pool=executor):
+        submit, futures = executor.submit, []
+        executor.submit = lambda *task: futures.append(future := submit(*task)) or future
+        yield lambda: True, lambda: all(each.done() for each in futures)
+
+
+@contextlib.contextmanager
+def cluster():
+    options = {"processes": False, "n_workers": 1, "threads_per_worker": 4}
+    with distributed.Client(dashboard_address=":0", **options) as client:
+        tasks, worker = client.cluster.scheduler.tasks, client.cluster.workers[0]
+        yield lambda: "plot" not in tasks, lambda: not worker.active_threads
+
+
+@pytest.mark.parametrize("scheduler", [threads, cluster])
+@pytest.mark.parametrize("way", WAYS)
+def test_a_delayed_write_does_not_land_after_its_computation_has_failed(
+    pool, tmp_path, way, scheduler
+):
+    begun, go = tmp_path / "begun", tmp_path / "go"
+
+    def slowly(block):
+        begun.touch()
+        wait_until(go.exists, "the failure")
+        return block
+
+    def plot():
+        wait_until(begun.exists, "the chunk")
+        raise OSError("no plot")
+
+    write_dataset(xr.Dataset({"v": ("t", [0.0])}), "d", pool=pool)
+    given = xr.Dataset({"v": ("t", da.ones(1).map_blocks(slowly, meta=np.ones(0)))})
+    how, written = WAYS[way]
+    with scheduler() as (has_failed, has_ended):
+        later = write_dataset(given, "d", compute=False, pool=pool, **how)
+        for _attempt in range(2):
+            begun.unlink(missing_ok=True), go.unlink(missing_ok=True)
+            with pytest.raises(OSError, match="no plot"):
+                dask.compute(later, dask.delayed(plot)(dask_key_name="plot"))
+            wait_until(has_failed, "the scheduler to hear of it")
+            go.touch()
+            wait_until(has_ended, "the task's end")
+            assert pool.open("d/v")[:].tolist() == [0]
+        later.compute()
+    assert pool.open("d/v")[:].tolist() == written
+
+
+@pytest.mark.parametrize("is_given_up", [True, False], ids=["given up", "control"])
+def test_a_worker_that_froze_after_it_asked_does_not_append_behind_its_repeat(
+    stand_ins, pool, tmp_path, is_given_up
+):
+    def append(name, may_pause):
+        def pause_after_answer(worker):
+            answer = ask(worker)
+            if threading.get_ident() == thread:
+                (tmp_path / name).touch()
+                while not (tmp_path / "wake").exists():
+                    time.sleep(0.02)
+            return answer
+
+        thread = threading.get_ident()
+        try:
+            with contextlib.ExitStack() as stack:
+                batch = stack.enter_context(pool.batch()) if name == "batch" else None
+                transaction = pool.transaction(pool.open(name).append(1), batch=batch)
+                with contextlib.ExitStack() as part:
+                    (part if batch else stack).enter_context(transaction)[0][:] = 1
+                if may_pause:
+                    ask = saltpan._dask._ask_in_loop
+                    saltpan._dask._ask_in_loop = pause_after_answer
+        finally:
+            (tmp_path / f"{name} {may_pause}").touch()
+
+    names = [pool.create(name, 0, "i4").name for name in ("plain", "batch")]
+    with two_workers(stand_ins, threads=2) as client:
+        frozen, other = sorted(client.cluster.scheduler.workers)
+        try:
+            for name in names:
+                distributed.fire_and_forget(client.submit(append, name, True, workers=[frozen]))
+                wait_until((tmp_path / name).exists, "the task to pause")
+            if is_given_up:
+                give_up(client, frozen)
+            client.gather([client.submit(append, name, False, workers=[other]) for name in names])
+        finally:
+            (tmp_path / "wake").touch()
+        wait_until(lambda: all((tmp_path / f"{it} True").exists() for it in names), "their ends")
+    assert [len(pool.open(name)) for name in names] == [1 if is_given_up else 2] * 2
