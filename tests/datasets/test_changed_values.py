@@ -65,7 +65,8 @@ def test_a_block_must_have_the_shape_that_dask_gives_it(pool, way, compute):
 @pytest.mark.parametrize("way", WAYS)
 def test_the_masked_values_of_a_block_are_missing(pool, way, compute):
     write_dataset(series([5.0, 5]), "d", pool=pool)
-    write_chunks(pool, da.ma.masked_equal(da.arange(2.0), 1), way, compute)
+    values = da.arange(2.0).map_blocks(np.ma.masked_equal, 1, meta=np.ones(0))
+    write_chunks(pool, values, way, compute)
     assert_array_equal(opened(pool).v[-2:], [0, np.nan])
 
 

@@ -52,9 +52,10 @@ def test_a_group_that_is_named_by_its_path_keeps_what_it_inherits(pool, label, n
 
 
 def test_a_variable_that_is_named_alone_keeps_its_labels(pool, write):
-    write(whole := xr.Dataset({"v": ("x", [1.0, 2.0])}, {"x": [1, 2]}))
+    write(whole := xr.Dataset({"v": (GRID, LAT)}, {"x": [1, 2]}))
     with refused(pool, "'x'"):
-        write(whole.sortby("x", ascending=False), name="d/v", region={"x": slice(2)})
+        write(whole.sortby("x", ascending=False), name="d/v", region={"y": slice(3)})
+    write(whole, name="d/v", region={"y": slice(3)})
 
 
 def test_a_region_finds_its_place_by_an_inherited_index(pool, write):

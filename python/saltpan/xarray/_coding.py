@@ -101,7 +101,7 @@ class Codec:
 
     def encode(self, values: NDArray[Any]) -> NDArray[Any]:
         """The raw values. Raises `ValueError` if they would not read back as `values`."""
-        if may_be_masked(values):  # xarray leaves the masks of Dask's blocks alone.
+        if may_be_masked(values):  # xarray sees only the masks that Dask has been told of.
             return self._encode_masked(np.ma.asarray(values))
         raw = self._encode(values)
         if self.limits:
