@@ -91,8 +91,7 @@ def test_a_set_group_id_program_loads_nothing_that_its_caller_names(
     if os.statvfs(public_dir).f_flag & os.ST_NOSUID:
         pytest.skip("this file system has no such programs")
     program = program_with_a_copy_of_the_library(public_dir / "mine", public_dir / "mine")
-    wrappers = Path(saltpan.__file__).with_name("_preload.abi3.so")
-    options = "-shared", "-fPIC", "-Wl,--no-as-needed", wrappers
+    options = "-shared", "-fPIC", f"-Wl,--no-as-needed,{PACKAGE}/_preload.abi3.so"
     env = {"SALTPAN_PRELOAD": compile_to(public_dir / "a.so", PLANTED, *options)}
     assert printed(program, stand_ins.dir, "/", env=env) == ["planted", "connected"]
     os.chown(program, 0, second_user)
