@@ -61,6 +61,10 @@ class History:
         self.last: dict[int, Node] = {}
         """By id, every node as it is now, or was when it was deleted."""
         self.positions: dict[int, int] = {}
+        self.newest: dict[int, int] = {}
+        """By the id of an array that has been replaced, that of its successor."""
+        self.overwritten: dict[tuple[str, int], Node] = {}
+        """By a save's name and an id, the array as it was when it was first written after that."""
 
     def begin(self):
         """With a dataset, and a snapshot of it, so that few steps have nothing to work on."""
@@ -171,10 +175,11 @@ class History:
         def call(pool):
             pool.open(name)[0] = value
 
-        if not node.is_group:
-            self.attempt(
-                f"write {name} {value}", uid, lambda: self.tree.write(uid, name, value), call
-            )
+        if not node.is_group and self.attempt(
+            f"write {name} {value}", uid, lambda: self.tree.write(uid, name, value), call
+        ):
+            for _, save, *_ in self.saves:
+                self.overwritten.setdefault((save, node.id), replace(node))
 
     def chmod(self):
         node = self.tree[name := self.some_name()]
@@ -232,7 +237,15 @@ class History:
             self.positions[name, node.id] = self.positions[node.id]
 
     def can_read(self, uid, tree) -> bool:
-        return all(it.is_group or uid in self.last[it.id].readers for it in tree.values())
+        arrays = [it.id for it in tree.values() if not it.is_group]
+        return all(uid in self.last[id].readers & self.now(id).readers for id in arrays)
+
+    def now(self, id: int) -> Node:
+        """An array's newest form."""
+        return self.now(self.newest[id]) if id in self.newest else self.last[id]
+
+    def is_live(self, id: int) -> bool:
+        return any(it.id == id for it in self.tree.values())
 
     def restore(self):
         choice = self.random.choice
@@ -248,13 +261,14 @@ class History:
         uid = choice([ROOT, *users, *owners[:3]])
         overwrite = not to if kind == "snapshot" else self.random.random() < 0.8
         author = maker if kind == "backup" and uid == ROOT != maker else None
+        nodes, attributes = (outer | saved).items(), choice([None] * 6 + ["saved", "present"])
+        guards = {it.id: self.guards(kind, name, at, it) for at, it in nodes}
         asked = Request(
-            uid, prefix, to, overwrite, choice([None] * 6 + ["saved", "present"]), author, saved_at
+            uid, prefix, to, overwrite, attributes, author, saved_at, guards, kind == "snapshot"
         )
+        held = {it.id for each in self.saves if each[0] == "snapshot" for it in each[3].values()}
+        deleted = {id for id in held if not (to or self.is_live(self.now(id).id))}
         is_swapping = uid == ROOT and self.random.random() < 0.4
-        if kind == "snapshot":
-            saved = Tree({at: self.as_closed_as_now(it) for at, it in saved.items()})
-            outer = Tree({at: self.as_closed_as_now(it) for at, it in outer.items()})
         before, arrays = self.tree, {}
 
         def predict():
@@ -286,20 +300,27 @@ class History:
                     self.counts["swapped", "success"] + 1,
                 )
         self.compare()
+        for at, old in arrays.items():
+            ids = {saved[old].id} & deleted | ({before[at].id} if at in before else set())
+            for each in map(self.now, ids):
+                if each.owner == self.tree[at].owner and each.id != self.tree[at].id:
+                    self.newest[each.id] = self.tree[at].id
         # The root is not restored as a group, so its arrays keep the places that they have now.
         variables = [at for at in arrays if parent(arrays[at]) or (to and to not in before)]
         then = {at: (parent(at), self.positions[name, saved[arrays[at]].id]) for at in variables}
         now = {at: (parent(at), self.positions[self.tree[at].id]) for at in variables}
         assert sorted(variables, key=then.get) == sorted(variables, key=now.get)
 
-    def as_closed_as_now(self, node: Node) -> Node:
-        """Closing an array closes its snapshots."""
-        last = self.last[node.id]
-        if node.is_group and not any(it.id == node.id for it in self.tree.values()):
-            return node
-        anyone = last.mode & last.mode >> 3 & 0o7
-        allowed = last.mode if last.group == node.group else anyone * 0o11
-        return replace(node, mode=node.mode & (allowed | 0o1700))
+    def guards(self, kind: str, save: str, name: str, node: Node) -> list[Node]:
+        """Closing an array closes its snapshots, those of what it replaced, and its backups."""
+        last, is_live = self.last[node.id], self.is_live(node.id)
+        if node.is_group:
+            return [last if is_live else node]
+        if kind == "snapshot":
+            return [self.now(node.id), last, self.overwritten.get((save, node.id), last)]
+        namesake = self.tree.get(name, node)
+        is_same = namesake.owner == node.owner and not namesake.is_group
+        return [last if is_live else namesake if is_same else node, node]
 
     def check_snapshots(self):
         for _, name, _, saved, *_ in (each for each in self.saves if each[0] == "snapshot"):

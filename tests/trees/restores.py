@@ -1,6 +1,6 @@
 """What a restore does to the model tree, as the guide and the runbook state it."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from trees.model import ROOT, STICKY, UMASK, Node, Tree, above, gids_of, is_under, parent, refuse_if
 
@@ -15,6 +15,9 @@ class Request:
     author: int | None
     """The user whose backup an operator restores."""
     saved_at: int
+    guards: dict[int, list[Node]] = field(repr=False)
+    """By a saved node's id, all that guards its values now. The first is the node as it is now."""
+    is_snapshot: bool
 
     def target(self, name: str) -> str:
         if not self.to:
@@ -89,8 +92,7 @@ def _merged(live: Tree, wanted: Tree, sources: dict[str, str], asked: Request) -
         if name not in live and (parent(name) in live or parent(name) not in wanted):
             added.append(name)
         after.make_parents(asked.uid, name)
-        is_trusted = name in live and live[name].owner in (node.owner, asked.uid)
-        after[name] = _copy(node, live[name] if is_trusted else node, asked.uid)
+        after[name] = _copy(node, _most(node, live.get(name), asked), asked.uid)
     owners = {(after[name].owner, after[name].group) for name in added}
     is_mixed = len({owner for owner, _ in owners}) > 1
     for name in after.keys() - live.keys() - wanted.keys():
@@ -106,6 +108,24 @@ def _takes_saved_attrs(group: Node, asked: Request) -> bool:
     may = group.may_describe(author, {author}) if author else group.may_describe(asked.uid)
     is_due = asked.overwrite or not group.attrs
     return may and {"saved": True, "present": False, None: is_due}[asked.attributes]
+
+
+def _most(node: Node, replaced: Node | None, asked: Request) -> Node:
+    """No copy has a reader who may not read its source now."""
+
+    def gives(guard: Node, group: int) -> int:
+        return guard.mode if guard.group == group else (guard.mode & guard.mode >> 3 & 0o7) * 0o11
+
+    now = (guards := asked.guards[node.id])[0]
+    if replaced and replaced.owner in (node.owner, now.owner, asked.uid):
+        most = replace(replaced)
+    else:
+        most = replace(node, mode=node.mode & (gives(now, node.group) | 0o1700))
+        most.owner = now.owner if asked.is_snapshot else node.owner
+    for bits in (0o070, 0o007):
+        if any(most.mode & bits & 0o044 & ~gives(it, most.group) for it in guards):
+            most.mode &= ~bits
+    return most
 
 
 def _copy(node: Node, model: Node, uid: int) -> Node:

@@ -140,12 +140,17 @@ impl Pool {
         }
     }
 
-    /// The permissions that these arrays have now, or had when they were deleted, if any version is kept.
+    /// See [`Query::Accesses`](saltpan_proto::directory::Query::Accesses).
     #[doc(hidden)]
-    pub fn accesses(&self, arrays: &[ArrayId]) -> Result<Vec<Option<Access>>> {
+    pub fn accesses(
+        &self,
+        arrays: &[ArrayId],
+        version: Version,
+        is_kept: bool,
+    ) -> Result<Vec<Vec<Access>>> {
         let mut found = Vec::new();
         for some in arrays.chunks(MAX_ACCESSES) {
-            let reply = self.call(Call::Accesses { arrays: some.into() })?;
+            let reply = self.call(Call::Accesses { arrays: some.into(), version, is_kept })?;
             found.extend(unpack!(reply, Reply::Accesses(it) => it)?);
         }
         Ok(found)

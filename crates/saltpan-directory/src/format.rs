@@ -11,6 +11,7 @@ use saltpan_proto::directory::Rules;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use crate::Directory;
+use crate::arrays::Successions;
 
 /// The state that format 8 did not have. It is stored as MessagePack with named fields, and one that
 /// is missing gets its default. The fields that these are copies of are marked `#[serde(skip)]`.
@@ -18,22 +19,24 @@ use crate::Directory;
 #[serde(default, deny_unknown_fields)]
 struct Additions {
     rules: Rules,
+    successions: Successions,
 }
 
 impl Default for Additions {
     fn default() -> Self {
-        Self { rules: Rules::Format8 }
+        Self { rules: Rules::Format8, successions: Successions::default() }
     }
 }
 
 impl Additions {
     fn of(directory: &Directory) -> Self {
-        Self { rules: directory.rules }
+        Self { rules: directory.rules, successions: directory.arrays.successions.clone() }
     }
 
     /// Completes a directory that has only its first part.
     fn add_to(self, mut directory: Directory) -> Directory {
-        let Self { rules } = self;
+        let Self { rules, successions } = self;
+        directory.arrays.successions = successions;
         directory.rules = rules;
         // A snapshot has the failure domains only in the membership.
         directory.series.set_liveness(directory.nodes.liveness());
@@ -49,6 +52,9 @@ impl Directory {
     }
 
     pub(crate) fn adopt_rules(&mut self, rules: Rules) {
+        if !self.follows(Rules::Format9) && rules >= Rules::Format9 {
+            self.find_successors_of_format_8();
+        }
         self.rules = self.rules.max(rules);
     }
 }

@@ -31,6 +31,7 @@ mod tree;
 mod usage;
 
 pub use budget::{first_allowance, next_allowance};
+pub use commands::planting::Overflow;
 pub use directory::{Directory, Effects, Frozen, Topic};
 pub use doubts::Replay;
 pub use format::Format8;

@@ -325,11 +325,16 @@ impl Engine {
     }
 
     /// See [`Query::Accesses`].
-    pub async fn accesses(&self, arrays: Vec<ArrayId>) -> Result<Vec<Option<Access>>> {
+    pub async fn accesses(
+        &self,
+        arrays: Vec<ArrayId>,
+        version: Version,
+        is_kept: bool,
+    ) -> Result<Vec<Vec<Access>>> {
         if arrays.len() > MAX_ACCESSES {
             return Err(Error::BadValue(format!("ask about at most {MAX_ACCESSES} arrays")));
         }
-        unpack!(self.0.ask(Query::Accesses(arrays)).await?, Answer::Accesses(it) => it)
+        unpack!(self.0.ask(Query::Accesses { arrays, version, is_kept }).await?, Answer::Accesses(it) => it)
     }
 
     /// See [`Query::Doubts`].

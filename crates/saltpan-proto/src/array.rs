@@ -12,6 +12,8 @@ pub const MAX_NAME_BYTES: usize = 512;
 const STAGE_NAME_BYTES: usize = 128;
 pub(crate) const MAX_AXES: usize = 32;
 const MAX_ATTRS_BYTES: usize = 1 << 20;
+/// An upgrade may set all of an array's attributes aside in its storage, and quoting can double them.
+const MAX_STORAGE_BYTES: usize = 2 * MAX_ATTRS_BYTES + 4096;
 const MAX_DIM_BYTES: usize = 1024;
 const MAX_DTYPE_BYTES: usize = 4096;
 const MAX_FILL_BYTES: u64 = 4096;
@@ -173,7 +175,7 @@ impl ArraySpec {
             format!("shape {:?} is too large: an array has at most 1 EiB", self.shape)
         } else if self.fill.0.len() as u64 > self.item_bytes.min(MAX_FILL_BYTES) {
             "its fill value must be one element, of at most 4 KiB".into()
-        } else if self.attrs.len().max(self.storage.len()) > MAX_ATTRS_BYTES {
+        } else if self.attrs.len() > MAX_ATTRS_BYTES || self.storage.len() > MAX_STORAGE_BYTES {
             "its attributes are over 1 MiB; store large values as arrays".into()
         } else {
             return self.dims.iter().try_for_each(|dims| check_dims(dims, self.shape.len()));

@@ -278,7 +278,7 @@ pub enum Call {
     ReserveCopies { bytes: u64 },
     /// See [`Query::Accesses`](crate::directory::Query::Accesses). It takes at most
     /// [`MAX_ACCESSES`]. Answers `Accesses`.
-    Accesses { arrays: Vec<ArrayId> },
+    Accesses { arrays: Vec<ArrayId>, version: Version, is_kept: bool },
     /// See [`Query::Purged`](crate::directory::Query::Purged). Answers `Purged`.
     Purged { snapshot: String, after: String },
     /// Answers `Group`.
@@ -408,7 +408,7 @@ pub enum Reply {
     Salvaged {
         packed: Range<u64>,
     },
-    Accesses(Vec<Option<Access>>),
+    Accesses(Vec<Vec<Access>>),
     Purged(Vec<String>),
     Group(GroupInfo),
     Doubts(Vec<Doubt>),

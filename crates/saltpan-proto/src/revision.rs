@@ -118,6 +118,10 @@ pub enum Edit {
     SetStorage { name: String, storage: String },
     /// Changes who may use an array or a group. Only an operator may give it away.
     SetAccess { name: String, owner: Option<u32>, group: Option<u32>, mode: Option<u16> },
+    /// Makes an array the newest form of a deleted one, so that `chmod` and `purge` reach that too. It
+    /// does nothing if that is another owner's, is in no snapshot, or has a form that still exists.
+    /// One that is renamed over another of the same owner needs no such edit.
+    Succeed { name: String, predecessor: ArrayId },
 }
 
 fn empty_object() -> String {
@@ -147,6 +151,7 @@ impl Edit {
             | Self::SetLayout { name, .. }
             | Self::SetDims { name, .. }
             | Self::SetStorage { name, .. }
+            | Self::Succeed { name, .. }
             | Self::SetAccess { name, .. } => (std::slice::from_ref(name), &[][..]),
         };
         names.iter().chain(pairs.iter().flat_map(|(from, to)| [from, to]))

@@ -11,6 +11,8 @@ use crate::call::{self, bad_value, waiting};
 use crate::catalog::{ArrayInfo, GroupInfo, Listing};
 use crate::transaction::{AxisArg, RangeArg, Transaction, index};
 
+type Accesses = Vec<(u32, u32, u16)>;
+
 /// A connection to a node. It does not survive a fork.
 #[pyclass(frozen, module = "saltpan._native")]
 pub struct Connection {
@@ -120,11 +122,18 @@ impl Connection {
         Ok(waiting(py, || self.pool.stamp(prefix))?.0)
     }
 
-    /// The owner, group and mode of each.
-    fn accesses(&self, py: Python<'_>, arrays: Vec<u64>) -> PyResult<Vec<Option<(u32, u32, u16)>>> {
+    /// For each array, every owner, group and mode that guards this version of it.
+    fn accesses(
+        &self,
+        py: Python<'_>,
+        arrays: Vec<u64>,
+        version: u64,
+        is_kept: bool,
+    ) -> PyResult<Vec<Accesses>> {
         let arrays = Vec::from_iter(arrays.into_iter().map(ArrayId));
-        let found = waiting(py, || self.pool.accesses(&arrays))?;
-        Ok(found.iter().map(|it| it.map(|it| (it.owner, it.group, it.mode))).collect())
+        let found =
+            waiting(py, || self.pool.accesses(&arrays, Version(version), is_kept))?.into_iter();
+        Ok(found.map(|all| all.iter().map(|it| (it.owner, it.group, it.mode)).collect()).collect())
     }
 
     /// As JSON, with the transactions' ids as text.

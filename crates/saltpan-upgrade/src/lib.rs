@@ -10,6 +10,7 @@ mod choice;
 mod document;
 mod plan;
 mod replica;
+mod room;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,7 @@ use saltpan_consensus::implant::{self, Point};
 use saltpan_directory::Frozen;
 use saltpan_proto::{NodeId, PoolId};
 
-use crate::{Checkpoint, Evidence, state};
+use crate::{Checkpoint, Evidence, room, state};
 
 /// The new directory for the voters among some nodes.
 pub struct Plan {
@@ -30,6 +30,7 @@ impl Plan {
             return Ok(Self { state: None, lines });
         };
         let (directory, catalog) = state::convert(&chosen.directory, pool)?;
+        room::check(&directory, catalog.groups.len())?;
         let summary = format!(
             "The directory goes on from version {}. Arrays: {}. Groups: {}. Snapshots: {}. No shard moves.",
             chosen.point.position.index,

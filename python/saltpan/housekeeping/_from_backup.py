@@ -3,15 +3,16 @@
 import os
 import warnings
 from dataclasses import replace
+from functools import cached_property
 from pathlib import Path
 from typing import TypeVar
 
 from saltpan import _access
 from saltpan.array import Array
-from saltpan.errors import NotFound
+from saltpan.errors import InDoubt, NotFound
 from saltpan.housekeeping import _manifest, _npy_files
 from saltpan.housekeeping._group_records import Choice
-from saltpan.housekeeping._records import Access, Saved, SavedArray, is_under
+from saltpan.housekeeping._records import Access, Saved, SavedArray, accesses_to, is_under
 from saltpan.housekeeping._restore import Restore
 from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
@@ -48,7 +49,7 @@ def restore_backup(
     for note in manifest.notes:
         warnings.warn(f"an older release wrote this backup: {note}", stacklevel=2)
     author = User.listed(uid) if os.geteuid() in operators and uid not in operators else None
-    source = _FromBackup(pool, folder, manifest, uid, jobs)
+    source = _FromBackup(pool, folder, manifest, prefix, uid, jobs)
     return Restore(
         pool, source, prefix, to, overwrite=overwrite, attributes=attributes, author=author
     ).run()
@@ -57,9 +58,18 @@ def restore_backup(
 class _FromBackup:
     """A `Source`, whose files must belong to the user `uid`."""
 
+    is_in_pool = False
+
     def __init__(
-        self, pool: Pool, folder: Path, manifest: _manifest.Manifest, uid: int, jobs: int
+        self,
+        pool: Pool,
+        folder: Path,
+        manifest: _manifest.Manifest,
+        prefix: str,
+        uid: int,
+        jobs: int,
     ) -> None:
+        self._pool, self._prefix = pool, prefix
         self._folder, self._files, self._uid, self._jobs = folder, manifest.files, uid, jobs
 
         def known(nodes: dict[str, _Node]) -> dict[str, _Node]:
@@ -87,5 +97,22 @@ class _FromBackup:
         with _npy_files.open_file(self._folder, stored.file, self._uid) as file:
             return _npy_files.has_other_rows(live, shape, file, stored.offset)
 
-    def accesses(self, nodes: list[Saved]) -> list[Access]:
-        return [*map(Access.of, nodes)]
+    def accesses(self, nodes: list[Saved]) -> list[list[Access]]:
+        if self.version is None:
+            return [[] for _ in nodes]
+        found = accesses_to(self._pool, nodes, self.version, is_kept=False)
+        return [known or self._of_namesake(it) for it, known in zip(nodes, found, strict=True)]
+
+    def _of_namesake(self, saved: Saved) -> list[Access]:
+        """The pool forgets what replaced an array once no snapshot has it, so this goes by name."""
+        if isinstance(saved, SavedArray) and (live := self._live.get(saved.name)):
+            return [live] if live.owner == saved.owner else []
+        return []
+
+    @cached_property
+    def _live(self) -> dict[str, Access]:
+        try:
+            arrays = self._pool._connection().list_tree(self._prefix, False).arrays
+        except InDoubt:
+            return {at: Access(it.owner, it.group, 0o600) for at, it in self.arrays.items()}
+        return {each.name: Access.of(each) for each in arrays}

@@ -10,7 +10,14 @@ from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import PermissionDenied, RangeLost
 from saltpan.housekeeping._group_records import Choice
-from saltpan.housekeeping._records import Access, LeftOutError, Saved, SavedArray, SavedGroup
+from saltpan.housekeeping._records import (
+    Access,
+    LeftOutError,
+    Saved,
+    SavedArray,
+    SavedGroup,
+    accesses_to,
+)
 from saltpan.housekeeping._restore import Restore
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
@@ -67,6 +74,8 @@ def restore_snapshot(
 class _FromSnapshot:
     """A `Source`. It notes the scratch arrays that it found lost, by their new names."""
 
+    is_in_pool = True
+
     def __init__(self, pool: Pool, fixed: Snapshot) -> None:
         self._pool, self._fixed = pool, fixed
         self.version: int | None = fixed.version
@@ -105,20 +114,13 @@ class _FromSnapshot:
                 return True
         return False
 
-    def accesses(self, nodes: list[Saved]) -> list[Access]:
-        """Closing an array closes its snapshots, so a copy must not be more open than it is now."""
-        lasts = self._pool._connection().accesses([each.id or 0 for each in nodes])
-        return [_narrowed(saved, last) for saved, last in zip(nodes, lasts, strict=True)]
-
-
-def _narrowed(saved: Saved, last: tuple[int, int, int] | None) -> Access:
-    if last is None and isinstance(saved, SavedGroup):
-        return Access.of(saved)
-    # If the pool has let an array go meanwhile, nothing tells who may read it.
-    _, group, mode = last or (saved.owner, saved.group, 0)
-    anyone = mode & mode >> 3 & 0o7
-    allowed = mode if group == saved.group else anyone << 3 | anyone
-    return Access(saved.owner, saved.group, saved.mode & (allowed | 0o1700))
+    def accesses(self, nodes: list[Saved]) -> list[list[Access]]:
+        found = accesses_to(self._pool, nodes, self._fixed.version, is_kept=True)
+        for saved, accesses in zip(nodes, found, strict=True):
+            # If the pool has let an array go meanwhile, nothing tells who may read it.
+            if not accesses and isinstance(saved, SavedArray):
+                accesses.append(Access(saved.owner, saved.group, 0o600))
+        return found
 
 
 def _check_not_lost(copy: Array, name: str) -> None:

@@ -6,7 +6,6 @@ Formats 1 and 2 have only arrays, whose attributes carry all that. They are conv
 
 import hashlib
 import json
-import os
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -14,7 +13,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from saltpan._encoding import MALFORMED
-from saltpan.housekeeping import _old_manifests
+from saltpan.housekeeping import _authors, _old_manifests
 from saltpan.housekeeping._npy_files import Stored
 from saltpan.housekeeping._records import Saved, SavedArray, SavedGroup
 
@@ -64,12 +63,13 @@ def most_bytes(nodes: Iterable[Saved], left_out: Iterable[str]) -> int:
 def read(folder: Path, operators: Collection[int]) -> tuple[Manifest, int]:
     """A folder's manifest in any format, and the user who owns that file."""
     with open(folder / _NAME, "rb") as file:
+        author = _authors.author_of(file, operators)
         try:
             contents = json.load(file)
             if contents["format"] > _FORMAT:
                 raise OSError(f"{file.name} is damaged, or a later release wrote it")
             if _is_sound(contents):
-                return _parsed(contents, operators), os.fstat(file.fileno()).st_uid
+                return _parsed(contents, operators), author
         except MALFORMED:
             pass
     raise OSError(f"{file.name}, the list of the backup's arrays, is damaged")

@@ -25,6 +25,11 @@ class Access(NamedTuple):
         """Those of an array or a group, saved or live."""
         return cls(node.owner, node.group, node.mode)
 
+    def mode_for(self, group: int) -> int:
+        """The most that it gives to any member of that Unix group, and to anyone else."""
+        anyone = self.mode & self.mode >> 3 & 0o7
+        return self.mode & 0o77 if group == self.group else anyone << 3 | anyone
+
 
 @dataclass(frozen=True, kw_only=True)
 class Saved:
@@ -85,6 +90,8 @@ class Source(Protocol):
     """The groups above those, and above its arrays, if it recorded them. Without attributes."""
     version: int | None
     """The version of this pool that it shows. None if it was not recorded, or is another pool's."""
+    is_in_pool: bool
+    """Whether the pool has kept its bytes, and so knows how open they were when replaced."""
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         """Give an empty array the saved bytes, or raise `LeftOutError`."""
@@ -92,8 +99,8 @@ class Source(Protocol):
     def has_other_bytes(self, saved: SavedArray, live: Array, shape: tuple[int, ...]) -> bool:
         """Whether they differ within a shape that both have. Only `live` may raise `RangeLost`."""
 
-    def accesses(self, nodes: list[Saved]) -> list[Access]:
-        """The most that copies of these may allow."""
+    def accesses(self, nodes: list[Saved]) -> list[list[Access]]:
+        """For each, all that guards its saved bytes in the pool now. The first is its own."""
 
 
 class Live:
@@ -127,6 +134,14 @@ class Live:
         with contextlib.suppress(NotFound):
             return opening(name).attrs
         return "{}"
+
+
+def accesses_to(
+    pool: Pool, nodes: Iterable[Saved], version: int, *, is_kept: bool
+) -> list[list[Access]]:
+    """All that a user must pass to read each at that version. Nothing, if the pool lacks it."""
+    found = pool._connection().accesses([each.id or 0 for each in nodes], version, is_kept)
+    return [[*map(Access._make, each)] for each in found]
 
 
 def decoded(text: str) -> dict[str, Any]:

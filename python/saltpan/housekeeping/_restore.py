@@ -10,7 +10,7 @@ from saltpan import _access, _native, _staging
 from saltpan._access import STICKY
 from saltpan._revision import Revision
 from saltpan.errors import AlreadyExists, NoSpace, NotFound
-from saltpan.housekeeping import _labels, _rights
+from saltpan.housekeeping import _copy_rights, _labels, _rights
 from saltpan.housekeeping._group_records import Choice, Records, Rule
 from saltpan.housekeeping._hidden_tree import HiddenTree
 from saltpan.housekeeping._placement import Placement, too_many
@@ -132,7 +132,7 @@ class Restore:
         for name in self._homes_of_changes(live) if self._caller else ():
             _access.check_may_add(pool, live.groups[name])
         records = self._rule.settle(self._whole, live, wanted)
-        accesses = _rights.accesses(pool, self._source, wanted, live)
+        accesses = _copy_rights.accesses(pool, self._source, wanted, live)
         coordinates = _labels.Relabelling(pool, self._source, live, wanted, accesses).check()
 
         def may_swap(name: str) -> bool:
@@ -184,7 +184,11 @@ class Restore:
         swapped, merged = plan.placement.swapped, {*plan.placement.merged}
         accesses = {name: it for name, it in plan.accesses.items() if name not in merged}
         accesses |= {name: Access.of(plan.live.groups[name]) for name in swapped}
-        hidden.finish({name: plan.records.texts[name] for name in swapped}, accesses)
+        # The directory sees for itself which live array a copy replaces, but not which deleted one.
+        live_ids = {each.id for each in plan.live.arrays.values()}
+        saved_ids = {} if self._to else {at: self._wanted[at].id for at in self._array_names()}
+        deleted = {at: id for at, id in saved_ids.items() if id is not None and id not in live_ids}
+        hidden.finish({name: plan.records.texts[name] for name in swapped}, accesses, deleted)
 
     def _revise(self, revision: Revision, hidden: HiddenTree, plan: _Plan) -> None:
         live, merged = plan.live, {*plan.placement.merged}
@@ -231,6 +235,15 @@ class Restore:
             advice = "they may no longer fit the restored coordinates"
             message = f"{', '.join(newer[:10])} stayed as they were; {advice}"
             warnings.warn(message, stacklevel=_STACK_LEVEL)
+        replaced = plan.live.arrays.keys() & plan.accesses.keys()
+        lost_bits = {at: plan.live.arrays[at].mode & ~plan.accesses[at].mode for at in replaced}
+        if closed := sorted(name for name, bits in lost_bits.items() if bits & 0o044):
+            warnings.warn(
+                f"{closed[0]!r} now has mode {plan.accesses[closed[0]].mode:o} ({len(closed)} in "
+                "all), since the restored values were closed to some of its readers; `saltpan "
+                "chmod` opens them",
+                stacklevel=_STACK_LEVEL,
+            )
         if kept := plan.records.kept:
             message = f"{kept[0]!r} keeps its present attributes ({len(kept)} in all)"
             warnings.warn(f"{message}; the saved ones differ", stacklevel=_STACK_LEVEL)

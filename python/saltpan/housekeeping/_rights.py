@@ -1,4 +1,4 @@
-"""Whose arrays a restore takes, where it may put them, and who owns the copies.
+"""Whose arrays a restore takes, and where it may put them.
 
 The directory checks the caller's rights. An operator passes all its checks, so the rules that keep
 a user from steering an operator's restore are here.
@@ -8,26 +8,21 @@ import os
 import pwd
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
-from functools import cache
 from typing import Any, Self
 
 from saltpan import _access, _native
 from saltpan._access import STICKY, WRITE, Info
 from saltpan.errors import AlreadyExists, PermissionDenied
 from saltpan.housekeeping._records import (
-    Access,
     Live,
     Saved,
     SavedArray,
-    SavedGroup,
     Source,
     groups_above,
     is_under,
     parent_of,
 )
 from saltpan.pool import Pool
-
-_SEARCH = 0o111
 
 
 @dataclass(frozen=True)
@@ -130,31 +125,3 @@ def check_author(author: User, wanted: Mapping[str, Saved], live: Live, to: str 
                 f"this backup belongs to uid {author.uid}, who could not have made {name!r} as it "
                 "says; if you trust the folder, `chown -R` it to yourself"
             )
-
-
-def accesses(
-    pool: Pool, source: Source, wanted: Mapping[str, Saved], live: Live
-) -> dict[str, Access]:
-    """What each copy gets: the permissions of what it replaces, or else those that were saved."""
-
-    @cache
-    def like(model: Any, is_group: bool) -> Access:
-        found = _access.like(pool, [model])
-        owner, group, mode = found["owner"], found["group"], found["mode"] or 0
-        if is_group:
-            mode |= model.mode & (STICKY | mode >> 2 & _SEARCH)
-        owner, group = (
-            os.geteuid() if owner is None else owner,
-            os.getegid() if group is None else group,
-        )
-        return Access(owner, group, mode)
-
-    found = {}
-    for (name, saved), model in zip(
-        wanted.items(), source.accesses([*wanted.values()]), strict=True
-    ):
-        # Anyone can take the name of an array that was deleted.
-        is_trusted = name in live.arrays and live.arrays[name].owner in (saved.owner, os.geteuid())
-        present = Access.of(live.arrays[name]) if is_trusted else model
-        found[name] = like(present, isinstance(saved, SavedGroup))
-    return found

@@ -402,7 +402,7 @@ impl Array {
     }
 
     /// What its owner pays for.
-    pub(super) fn owners_cost(&self) -> Cost {
+    pub fn owners_cost(&self) -> Cost {
         let is_kept_for_others = self.is_deleted() && !self.pinners.is_empty();
         let description_bytes = if is_kept_for_others { 0 } else { self.description_bytes() };
         let maps_bytes: u64 = self.layers().iter().map(|map| map.unparked_memory_bytes()).sum();

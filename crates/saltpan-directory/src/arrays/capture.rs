@@ -30,13 +30,23 @@ pub(crate) struct SavedRecord {
 }
 
 impl Capture {
+    /// Whether the snapshot has this array, or is going to.
+    pub fn has(&self, record: &Array) -> bool {
+        record.snapshots.contains_key(&self.version)
+            || (self.is_unsaved(record.id) && record.may_read(&self.user))
+    }
+
+    /// Whether a record has yet to be listed, and has not changed.
+    fn is_unsaved(&self, id: ArrayId) -> bool {
+        let is_ahead = |key: String| key > self.listed_to;
+        !self.saved.contains_key(&id)
+            && self.tree.sort_key_under(&self.prefix, id).is_some_and(is_ahead)
+    }
+
     /// Call it before any change to a record. One that has yet to be listed is saved, and from then
     /// on keeps the snapshot's version.
     pub fn save(&mut self, record: &mut Array) {
-        let is_ahead = |key: String| key > self.listed_to;
-        if self.saved.contains_key(&record.id)
-            || !self.tree.sort_key_under(&self.prefix, record.id).is_some_and(is_ahead)
-        {
+        if !self.is_unsaved(record.id) {
             return;
         }
         let saved =

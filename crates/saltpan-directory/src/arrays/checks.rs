@@ -1,6 +1,7 @@
 //! Whether a user may do something with an array's bytes. A refusal gives the array's present name.
 
-use saltpan_proto::{Access, Error, Intent, Result, User, Version};
+use itertools::Itertools;
+use saltpan_proto::{Access, ArrayId, Error, Intent, Result, STAGING_PREFIX, User, Version};
 
 use super::{Array, Arrays, Epoch};
 use crate::budget::{StepBudget, VISIT_STEPS};
@@ -48,8 +49,34 @@ impl Arrays {
         }
     }
 
+    /// Its permissions, or if it has been replaced, those of its newest form.
+    pub fn access_now(&self, array: &Array) -> Access {
+        match self.successions.newest(array.id).filter(|_| array.is_deleted()) {
+            Some((newest, last)) => {
+                let has_name =
+                    |it: &&Array| !it.is_deleted() && !self.name(it.id).starts_with(STAGING_PREFIX);
+                self.get(newest).filter(has_name).map_or(last, |it| it.access)
+            }
+            None => array.access,
+        }
+    }
+
+    /// A successor closes an array, but never opens it: any colleague can rename one over another.
     pub fn check_may_read(&self, array: &Array, user: &User) -> Result<()> {
-        if array.may_read(user) { Ok(()) } else { Err(self.denied(array, user, "read")) }
+        let may_read = array.may_read(user) && self.access_now(array).may_read(user);
+        if may_read { Ok(()) } else { Err(self.denied(array, user, "read")) }
+    }
+
+    /// See [`Query::Accesses`](saltpan_proto::directory::Query::Accesses). These are what
+    /// [`Self::check_may_read`] and [`Self::check_may_read_past`] ask of a user who is not the owner.
+    pub fn accesses_to(&self, id: ArrayId, version: Version, is_kept: bool) -> Vec<Access> {
+        // What nothing keeps lasts only until the next collection, and the answer must not depend on that.
+        let counts = |it: &&Array| (is_kept && !it.is_group) || self.existing(id).is_ok();
+        let Some(array) = self.get(id).filter(counts) else { return Vec::new() };
+        let now = self.access_now(array);
+        let replaced = array.epoch(version).and_then(|it| it.last_access).filter(|_| is_kept);
+        let purged = (version < array.purged_at).then_some(Access { mode: 0o600, ..now });
+        [now, array.access].into_iter().chain(replaced).chain(purged).dedup().collect()
     }
 
     pub fn check_may_write(&self, array: &Array, user: &User) -> Result<()> {
@@ -71,7 +98,7 @@ impl Arrays {
         epoch: Epoch,
     ) -> Result<()> {
         let may_read = |access: Access| access.may_read(user) || access.may_manage(user);
-        let why = if version < array.purged_at && !array.access.may_manage(user) {
+        let why = if version < array.purged_at && !self.access_now(array).may_manage(user) {
             "its owner has purged the old versions"
         } else if !epoch.last_access.is_none_or(may_read) {
             "that version was replaced while it was closed to this user"
@@ -105,7 +132,7 @@ impl Arrays {
             user.uid,
             array.kind(),
             self.name(array.id),
-            array.access.owner
+            self.access_now(array).owner
         ))
     }
 

@@ -15,6 +15,7 @@ mod metadata;
 mod mosaic;
 mod retired;
 mod segment;
+mod successions;
 mod tiles;
 mod unjoined;
 
@@ -38,6 +39,7 @@ pub(crate) use self::map_at::MapAt;
 pub(crate) use self::metadata::Metadata;
 pub(crate) use self::mosaic::{Adjoining, MAX_MEMBERS, Member, Mosaic, Mosaics, adjoining};
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
+pub(crate) use self::successions::Successions;
 pub(crate) use self::tiles::TileSegment;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
 use crate::doubts::records::Doubts;
@@ -83,6 +85,8 @@ pub(crate) struct Arrays {
     #[serde(skip)]
     pub copies: Copies,
     pub doubts: Doubts,
+    #[serde(skip)]
+    pub successions: Successions,
     /// Those that an entry has made or updated, while a rebuild wants to know.
     #[serde(skip)]
     pub touched: Option<BTreeSet<ArrayId>>,
@@ -181,6 +185,10 @@ impl Arrays {
         self.copies.remove(array);
         change(array);
         self.copies.add(array);
+        let newest = self.successions.newest(id);
+        if newest.is_some_and(|it| it != (id, array.access)) && self.tree.is_visible(id) {
+            self.successions.set_newest(id, array.access);
+        }
         if before != (array.last_write, array.is_deleted()) {
             array.modified_s = self.unix_s;
             self.changed.push(id);
@@ -199,6 +207,7 @@ impl Arrays {
         );
         if array.has_no_versions() {
             self.by_id.remove(&id);
+            self.successions.remove(id, |form| self.tree.is_visible(form));
         } else {
             self.description_bytes += array.description_bytes();
             self.usage.recharge(owner_of(array), Cost::default(), array.owners_cost());

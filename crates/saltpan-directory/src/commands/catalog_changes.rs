@@ -101,6 +101,9 @@ impl Directory {
     fn free(&mut self, id: ArrayId) {
         let (name, published_at) = (self.arrays.name(id), self.arrays.published_at(id));
         let version = self.version;
+        if self.follows(Rules::Format9) {
+            self.note_successor(id, &name);
+        }
         self.arrays.tree.free(id);
         self.arrays.update(id, |array| {
             array.map.clear(version);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
+use saltpan_proto::directory::Rules;
 use saltpan_proto::{ArrayId, Conflict, Result, User, Version, check_name};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,7 @@ pub(crate) struct Purge {
 impl Directory {
     /// Removes the array `name` from other users' snapshots, and closes to them every version before
     /// this one. Deleted arrays that had the name are purged too: they are the usual reason. So are those
-    /// that a snapshot has under this name, which may have been renamed since.
+    /// that a snapshot has under this name, which may have been renamed since, and all the forms of each.
     pub(crate) fn purge(
         &mut self,
         user: &User,
@@ -54,23 +55,33 @@ impl Directory {
             .filter(|it| it.is_deleted() && it.spec.name == name && it.target.is_none());
         let snapshots = self.catalog.snapshots.values();
         let listed = snapshots.filter_map(|snapshot| Some(snapshot.arrays.named(name)?.id));
-        let captured = self.arrays.capture.as_ref().and_then(|it| it.tree.find(name));
+        let captured = self.arrays.capture.as_ref().and_then(|capture| {
+            let array = self.arrays.get(capture.tree.find(name)?)?;
+            (capture.has(array) || !self.follows(Rules::Format9)).then_some(array.id)
+        });
         let others = listed.chain(captured).chain(self.arrays.tree.find_deleted(name));
-        let found: Vec<&Array> = (self.names().named(name).into_iter().chain(deleted))
-            .chain(others.filter_map(|id| self.arrays.get(id)))
-            .filter(|it| !it.is_group)
-            .collect();
+        let named = self.names().named(name).into_iter().chain(deleted).map(|it| it.id);
+        let (mut found, successions) =
+            (BTreeSet::from_iter(named.chain(others)), &self.arrays.successions);
+        let keys = found.iter().filter_map(|&id| successions.key_of(id));
+        let keys = BTreeSet::from_iter(keys.chain(successions.last_named(name)));
+        found.extend(keys.into_iter().flat_map(|key| successions.forms(key)));
+        let found = found.into_iter().filter_map(|id| self.arrays.get(id));
+        let found = Vec::from_iter(found.filter(|it| !it.is_group));
         let Some(any) = found.first() else {
             return self.names().named(name).map(|_| Purge::default());
         };
-        let managed = || found.iter().filter(|array| array.access.may_manage(user));
-        let owners = BTreeMap::from_iter(managed().map(|array| (array.id, array.access.owner)));
+        let managed =
+            || found.iter().filter(|array| self.arrays.access_now(array).may_manage(user));
+        let owners = BTreeMap::from_iter(
+            managed().map(|array| (array.id, self.arrays.access_now(array).owner)),
+        );
         let last_change = |array: &&Array| {
             let last_snapshot = array.snapshots.keys().next_back().copied().unwrap_or_default();
             array.last_write.max(last_snapshot).max(self.names().entry_version(array.id))
         };
         if owners.is_empty() {
-            return Err(not_owned("array", name, any.access.owner));
+            return Err(not_owned("array", name, self.arrays.access_now(any).owner));
         } else if managed().any(|array| is_later(last_change(array), unchanged_since)) {
             return Err(Conflict::Changed.of(name));
         }
@@ -89,9 +100,10 @@ impl Directory {
     pub(crate) fn apply_purge(&mut self, purge: &Purge) {
         let mut removed: BTreeMap<(Version, u32), Vec<ArrayId>> = BTreeMap::new();
         for (&id, &owner) in &purge.owners {
+            let Some(array) = self.arrays.get(id) else { continue };
+            let owners = [owner, self.arrays.access_now(array).owner];
             self.arrays.update(id, |array| {
                 array.purged_at = array.purged_at.max(purge.version);
-                let owners = [owner, array.access.owner];
                 for snapshot in
                     array.snapshots.extract_if(..purge.version, |_, uid| !owners.contains(uid))
                 {

@@ -81,12 +81,9 @@ impl Directory {
             Query::Bloated { user, coding } => {
                 Answer::Bloated(self.bloat(*coding).map_or(0, |it| it.left_for(user)))
             }
-            Query::Accesses(ids) => {
-                // A deleted group's record lasts only until the next collection.
-                let kept = |id| self.arrays.get(id).filter(|it| !it.is_group);
-                let access = |&id| Some(self.arrays.existing(id).ok().or_else(|| kept(id))?.access);
-                Answer::Accesses(ids.iter().map(access).collect())
-            }
+            Query::Accesses { arrays, version, is_kept } => Answer::Accesses(
+                arrays.iter().map(|&id| self.arrays.accesses_to(id, *version, *is_kept)).collect(),
+            ),
             Query::Purged { snapshot, after } => Answer::Purged(self.purged_from(snapshot, after)?),
             Query::Landed { txn, arrays, since } => {
                 Answer::Landed(self.landed(*txn, arrays, *since))

@@ -564,6 +564,19 @@ impl Shares<'_> {
         reached.into_iter().filter_map(|(limit, is_reached)| is_reached.then_some(limit)).collect()
     }
 
+    /// Whether every user could add a little, and an operator then take a snapshot of all.
+    pub fn has_memory_for_all(self) -> bool {
+        let (Arrays { copies, usage, .. }, operators) = (self.arrays, &self.catalog.operators);
+        let taken = operators.iter().map(|&it| usage.of(it, Account::Snapshots).memory_bytes);
+        let backup_bytes = copies.total_bytes().saturating_sub(taken.sum());
+        self.footprint_bytes() + backup_bytes <= self.room_bytes(Level::Reserve)
+            && usage.users().all(|uid| {
+                let added_bytes = usage.total_of(uid).memory_bytes / 8;
+                let grown = Self { added_to_backup: copies.bytes_of(uid) / 8, ..self };
+                grown.has_memory(uid, operators.contains(&uid), added_bytes, Level::Ordinary)
+            })
+    }
+
     fn has_memory(self, uid: u32, is_operator: bool, added_bytes: u64, level: Level) -> bool {
         let (mut held_bytes, mut total_bytes) = (0, self.footprint_bytes() + added_bytes);
         if !is_operator {

@@ -295,6 +295,7 @@ fn a_batch_whose_outline_is_half_made_survives_snapshots_and_can_be_refused() {
     }
     let half_made = pool.directory.clone();
     pool.must(Command::Refuse { txn: batch });
+    // The outliners are the first of the three tables with which this part ends.
     let stored = codec::encode(&saltpan_directory::Format8(pool.directory.clone()));
     assert!(stored.ends_with(&[0; 3]), "its outliner is left behind");
     assert!(all(&pool) == before);

@@ -179,7 +179,9 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Written { array, index } => {
             engine.is_written(user, array, index).await.map(Reply::Written)
         }
-        Call::Accesses { arrays } => engine.accesses(arrays).await.map(Reply::Accesses),
+        Call::Accesses { arrays, version, is_kept } => {
+            engine.accesses(arrays, version, is_kept).await.map(Reply::Accesses)
+        }
         Call::Doubts { after } => engine.doubts(after).await.map(Reply::Doubts),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),
         Call::Jobs { name } => {

@@ -64,8 +64,10 @@ pub enum Query {
     /// Zero unless an array that `user` may write is to be rewritten because flash is short. The figure
     /// changes as that gets on.
     Bloated { user: User, coding: Coding },
-    /// The permissions that these arrays or groups have now. A deleted array has its last ones, if any version is kept.
-    Accesses(Vec<ArrayId>),
+    /// For each array or group, all the permissions that a user must pass to read it at this version.
+    /// The first are those that it has now, or had last. There are none if nothing of it is kept.
+    /// Unless that version `is_kept`, as by a snapshot, only what exists now is taken into account.
+    Accesses { arrays: Vec<ArrayId>, version: Version, is_kept: bool },
     /// The next few names of arrays that were purged from a snapshot, scratch arrays apart. None at the end.
     Purged { snapshot: String, after: String },
     /// The versions of these arrays to pin, so as to keep what a decided transaction put there after `since`:
@@ -109,7 +111,7 @@ pub enum Answer {
     /// From where to go on, unless all of the range has been checked.
     Losses(Option<LossCursor>),
     Bloated(u64),
-    Accesses(Vec<Option<Access>>),
+    Accesses(Vec<Vec<Access>>),
     Purged(Vec<String>),
     Landed(Vec<(ArrayId, Version)>),
     Group(GroupInfo),

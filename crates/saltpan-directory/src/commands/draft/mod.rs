@@ -2,6 +2,7 @@
 
 mod moves;
 mod nodes;
+mod replacing;
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use crate::footprint::{weight_of_array, weight_of_text};
 use crate::rules::names::{check_kind, missing, not_owned};
 use crate::rules::permissions::{Creator, check_builder, check_handover, check_mode, may_describe};
 use crate::tree::{PUBLIC_FOLDER, Tree};
+use crate::usage::Cost;
 
 /// For a revision that gives none.
 const PRIVATE_UMASK: u16 = 0o077;
@@ -23,6 +25,8 @@ pub(crate) struct Plan {
     pub tree: Tree,
     created: BTreeMap<ArrayId, Array>,
     entries: BTreeMap<ArrayId, Entry>,
+    /// Deleted arrays, each with its new form.
+    successors: Vec<[ArrayId; 2]>,
     /// The tops of the subtrees that are deleted.
     pub deleted: Vec<ArrayId>,
     /// A batch that is sure to commit has yet to show its writes to an array that is deleted.
@@ -49,6 +53,8 @@ pub(crate) struct Draft<'a> {
     vacated: BTreeMap<(ArrayId, String), u64>,
     /// Whether it deletes a group that is not empty.
     deletes_trees: bool,
+    /// By owner, what the rewrites of other users' arrays add.
+    handed_over: BTreeMap<u32, Cost>,
     plan: Plan,
 }
 
@@ -64,6 +70,7 @@ impl<'a> Draft<'a> {
             tree: directory.arrays.tree.clone(),
             created: BTreeMap::new(),
             entries: BTreeMap::new(),
+            successors: Vec::new(),
             deleted: Vec::new(),
             must_wait: false,
         };
@@ -78,6 +85,7 @@ impl<'a> Draft<'a> {
             seed,
             vacated,
             deletes_trees: false,
+            handed_over: BTreeMap::new(),
             plan,
         };
         revision.edits.iter().try_for_each(|edit| draft.edit(edit))?;
@@ -123,6 +131,7 @@ impl<'a> Draft<'a> {
             &Edit::SetAccess { ref name, owner, group, mode } => {
                 self.set_access(name, owner, group, mode)
             }
+            Edit::Succeed { name, predecessor } => self.succeed(name, *predecessor),
         }
     }
 
@@ -225,6 +234,9 @@ impl<'a> Draft<'a> {
             *new_bytes += weight_of_text(entry.name.len() + entry.metadata.text_bytes());
         }
         let shares = self.directory.shares();
+        for (&owner, &Cost { data_bytes, memory_bytes, .. }) in &self.handed_over {
+            shares.check_room_to_publish(self.user, owner, data_bytes.into(), memory_bytes)?;
+        }
         weights.into_iter().try_for_each(|(owner, (old_bytes, new_bytes))| {
             shares.check_room_to_describe(self.user, owner, old_bytes, new_bytes)
         })
@@ -234,7 +246,7 @@ impl<'a> Draft<'a> {
 impl Directory {
     /// The tree must not have changed since the plan was made.
     pub(crate) fn apply_plan(&mut self, user: &User, plan: Plan) {
-        let Plan { tree, created, entries, deleted, .. } = plan;
+        let Plan { tree, created, entries, successors, deleted, .. } = plan;
         if user.operator && !created.is_empty() {
             self.catalog.operators.insert(user.uid);
         }
@@ -246,6 +258,10 @@ impl Directory {
                 (record.spec.name, record.access, record.metadata) = (name, access, metadata);
                 record.last_catalog_change = version;
             });
+        }
+        for ids @ [old, _] in successors {
+            let access = self.arrays.get(old).map(|it| self.arrays.access_now(it));
+            access.into_iter().for_each(|access| self.arrays.successions.join(ids, access));
         }
         self.free_deleted(deleted);
     }

@@ -53,7 +53,7 @@ impl Draft<'_> {
             self.attach(id, place, (place.0 == parent).then_some(position));
             self.entry(id)?.name.clone_from(to);
             self.check_names_under(id, from, to)?;
-            if inherits {
+            if inherits && !(replaces && self.hand_over_rewrite(id, to)?) {
                 self.inherit(id)?;
             }
         }

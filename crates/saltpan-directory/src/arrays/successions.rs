@@ -1,0 +1,112 @@
+//! Arrays that have replaced each other, as rewrites and restores do. To their users they are one array.
+//!
+//! Each of its *forms* has an id and a record of its own, and a snapshot names the form that it saw.
+//! What `chmod`, `chown` and `purge` do to the newest form holds for them all.
+
+use imbl::{OrdMap, OrdSet};
+use saltpan_proto::{Access, ArrayId};
+use serde::{Deserialize, Serialize};
+
+/// The id of one of a succession's forms, which may have been collected since.
+type Key = ArrayId;
+
+/// An array that has no other form is in none of these.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Successions {
+    keys: OrdMap<ArrayId, Key>,
+    forms: OrdSet<(Key, ArrayId)>,
+    shared: OrdMap<Key, Shared>,
+}
+
+/// What the forms of one array share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Shared {
+    /// The form that joined last. A restore's copy joins while it is hidden, and may never get its name.
+    newest: ArrayId,
+    /// Those of the last form that had a name, for when `newest` has none.
+    access: Access,
+    /// The name under which a form was last deleted.
+    last_name: String,
+    count: u64,
+}
+
+impl Successions {
+    /// The newest form of an array that has several, and the permissions if that has no name.
+    pub fn newest(&self, id: ArrayId) -> Option<(ArrayId, Access)> {
+        self.shared.get(self.keys.get(&id)?).map(|it| (it.newest, it.access))
+    }
+
+    /// The same for all forms of one array.
+    pub fn key_of(&self, id: ArrayId) -> Option<Key> {
+        self.keys.get(&id).copied()
+    }
+
+    pub fn forms(&self, key: Key) -> impl Iterator<Item = ArrayId> {
+        self.forms.range((key, ArrayId(0))..=(key, ArrayId(u64::MAX))).map(|&(_, id)| id)
+    }
+
+    /// Those that last lost a form under this name. That form itself may have been collected.
+    pub fn last_named(&self, name: &str) -> impl Iterator<Item = Key> {
+        self.shared.iter().filter(move |(_, it)| it.last_name == name).map(|(&key, _)| key)
+    }
+
+    /// Makes an old array and a new one, with all their forms, into one.
+    pub fn join(&mut self, ids: [ArrayId; 2], access: Access) {
+        let mut keys = ids.map(|id| self.key_of(id).unwrap_or_else(|| self.start(id, access)));
+        keys.sort_by_key(|key| self.shared.get(key).map(|it| it.count));
+        let [smaller, larger] = keys;
+        if smaller != larger {
+            self.dissolve(smaller).into_iter().for_each(|id| self.add(larger, id));
+        }
+        self.set_newest(ids[1], access);
+    }
+
+    pub fn set_newest(&mut self, id: ArrayId, access: Access) {
+        self.shared_mut(id).into_iter().for_each(|it| (it.newest, it.access) = (id, access));
+    }
+
+    pub fn note_deletion(&mut self, id: ArrayId, name: &str, access: Access) {
+        if let Some(shared) = self.shared_mut(id) {
+            (shared.last_name, shared.access) = (name.into(), access);
+        }
+    }
+
+    /// Forgets a form of which no version is left. A last form that `exists` speaks for itself, but a
+    /// deleted one must stay as closed as its successors were.
+    pub fn remove(&mut self, id: ArrayId, exists: impl Fn(ArrayId) -> bool) {
+        let Some(key) = self.keys.remove(&id) else { return };
+        self.forms.remove(&(key, id));
+        let Some(shared) = self.shared.get_mut(&key) else { return };
+        shared.count -= 1;
+        if shared.count <= 1 && self.forms(key).all(exists) {
+            self.dissolve(key);
+        }
+    }
+
+    fn shared_mut(&mut self, id: ArrayId) -> Option<&mut Shared> {
+        self.shared.get_mut(self.keys.get(&id)?)
+    }
+
+    fn start(&mut self, id: ArrayId, access: Access) -> Key {
+        self.shared.insert(id, Shared { newest: id, access, last_name: String::new(), count: 0 });
+        self.add(id, id);
+        id
+    }
+
+    fn add(&mut self, key: Key, id: ArrayId) {
+        self.keys.insert(id, key);
+        self.forms.insert((key, id));
+        self.shared_mut(id).into_iter().for_each(|it| it.count += 1);
+    }
+
+    /// Returns the forms that it had.
+    fn dissolve(&mut self, key: Key) -> Vec<ArrayId> {
+        let ids = Vec::from_iter(self.forms(key));
+        self.shared.remove(&key);
+        for &id in &ids {
+            self.keys.remove(&id);
+            self.forms.remove(&(key, id));
+        }
+        ids
+    }
+}

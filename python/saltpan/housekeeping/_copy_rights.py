@@ -1,0 +1,63 @@
+"""Who owns what a restore makes, and who may use it.
+
+No copy is more open than its source is now. Within that, it gets the permissions of the array that
+it replaces, or else those that were saved.
+"""
+
+import os
+from collections.abc import Iterable, Mapping
+from functools import cache
+from typing import Any
+
+from saltpan import _access
+from saltpan._access import STICKY
+from saltpan.housekeeping._records import Access, Live, Saved, SavedGroup, Source
+from saltpan.pool import Pool
+
+_SEARCH = 0o111
+_OWNERS_BITS = STICKY | 0o700
+
+
+def accesses(
+    pool: Pool, source: Source, wanted: Mapping[str, Saved], live: Live
+) -> dict[str, Access]:
+    """What each copy gets, by its new name."""
+    is_operator = _access.is_operator(pool)
+
+    @cache
+    def own(model: Any, is_group: bool) -> Access:
+        """Only an operator may give a copy to another user."""
+        found = _access.like(pool, [model])
+        group, mode = found["group"], found["mode"] or 0
+        if is_group:
+            mode |= model.mode & (STICKY | mode >> 2 & _SEARCH)
+        return Access(os.geteuid(), os.getegid() if group is None else group, mode)
+
+    found, all_guards = {}, source.accesses([*wanted.values()])
+    for (name, saved), guards in zip(wanted.items(), all_guards, strict=True):
+        replaced = Access.of(live.arrays[name]) if name in live.arrays else None
+        most = _most(saved, replaced, guards, is_in_pool=source.is_in_pool)
+        found[name] = most if is_operator else own(most, isinstance(saved, SavedGroup))
+    return found
+
+
+def _most(
+    saved: Saved, replaced: Access | None, guards: list[Access], *, is_in_pool: bool
+) -> Access:
+    then = Access.of(saved)
+    now = guards[0] if guards else then
+    # Anyone can take the name of an array that was deleted.
+    if replaced and replaced.owner in (then.owner, now.owner, os.geteuid()):
+        return _closed_like(replaced, guards if is_in_pool else [*guards, then])
+    # A manifest may name any id, so it does not choose an owner by that.
+    owner = now.owner if is_in_pool else then.owner
+    mode = then.mode & (_OWNERS_BITS | now.mode_for(then.group))
+    return _closed_like(Access(owner, then.group, mode), guards)
+
+
+def _closed_like(access: Access, guards: Iterable[Access]) -> Access:
+    """Whoever of its readers may be refused by a guard loses all rights."""
+    refused = 0
+    for each in guards:
+        refused |= access.mode & 0o044 & ~each.mode_for(access.group)
+    return access._replace(mode=access.mode & ~(refused | refused >> 1 | refused >> 2))
