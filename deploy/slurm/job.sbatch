@@ -29,8 +29,15 @@ if before=$(nodes); then
     fi
 fi
 # Slurm requeues a job whose machine dies, but to it a dead node is only a program that failed.
-if [ "${SLURM_RESTART_COUNT:-0}" -lt $most_restarts ]; then
+job=$SLURM_JOB_ID
+if [ "${SLURM_ARRAY_JOB_ID:-}" = "$job" ]; then
+    # An array's last task has the array's id, which to scontrol means every task.
+    job=${job}_$SLURM_ARRAY_TASK_ID
+fi
+# SLURM_RESTART_COUNT may be that of the job that submitted this one.
+restarts=$(scontrol show job "$job" | sed -n 's/.* Restarts=\([0-9]*\) .*/\1/p')
+if [ "$restarts" -lt $most_restarts ]; then
     echo "a saltpan node of this job is down or was restarted; requeueing the job" >&2
-    scontrol requeue "$SLURM_JOB_ID"
+    scontrol requeue "$job"
 fi
 exit $status

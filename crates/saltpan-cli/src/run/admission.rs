@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use saltpan_client::team::record::{Phase, Plan, Record, digest};
+use saltpan_client::team::record::{Phase, Plan, Record, digest, folder_digest};
 use saltpan_client::{Error, Pool, Reason, limit_restart_wait};
 use saltpan_proto::team::{TeamCall, TeamReply};
 
@@ -44,7 +44,8 @@ fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
         let changed = match Record::read(pool, name)? {
             None => {
                 let (command, launch) = (command.clone(), launch.id.clone());
-                Record::create(pool, name, &Plan { command, ranks, launch, ..Plan::default() })
+                let folder = Some(folder_digest());
+                Record::create(pool, name, &Plan { command, folder, ranks, launch, ..Plan::default() })
             }
             Some(record) => {
                 let mut plan = record.plan.clone();
@@ -53,6 +54,9 @@ fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
                 ensure!(plan.ranks == ranks, "job {name} had {} ranks; {advice}", plan.ranks);
                 match plan.phase {
                     _ if plan.launch == launch.id => return Ok(plan),
+                    _ if plan.folder.as_ref().is_some_and(|it| *it != folder_digest()) => {
+                        bail!("job {name} was started in another folder; run it there, {advice}")
+                    }
                     Phase::Finished => bail!("job {name} has finished; {advice}"),
                     Phase::Starting | Phase::Running if is_running(pool, &plan)? => {
                         bail!("job {name} is running; stop it first, or choose another --name")

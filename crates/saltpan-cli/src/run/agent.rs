@@ -1,6 +1,6 @@
 //! The thread that follows a job's plan on one node.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
@@ -28,13 +28,24 @@ pub struct Job {
     /// The newest plan that any has read, and when that read began.
     newest: Mutex<(Plan, Instant)>,
     uses_steps: AtomicBool,
+    /// The last line of each of this process's ranks that has failed, by the words for its failure.
+    quotes: Mutex<BTreeMap<String, String>>,
 }
 
 impl Job {
     pub fn new(launch: Launch, plan: Plan) -> Self {
         let output = Arc::new(Output::new(launch.is_alone));
         let uses_steps = (plan.uses_steps || launch.args.uses_steps).into();
-        Self { launch, output, newest: Mutex::new((plan, Instant::now())), uses_steps }
+        let newest = Mutex::new((plan, Instant::now()));
+        Self { launch, output, newest, uses_steps, quotes: Mutex::default() }
+    }
+
+    /// Why the job has stopped, with the last line of the rank that failed, if that ran here.
+    pub fn quoting(&self, why: String) -> String {
+        match self.quotes.lock().get(&why).filter(|quote| !quote.is_empty()) {
+            Some(quote) => format!("{why}: {quote}"),
+            None => why,
+        }
     }
 
     /// With its age.
@@ -246,6 +257,8 @@ impl Agent {
         }
         let ranks =
             ranks.as_ref().map(|it| it.standing(report.broken.as_ref())).unwrap_or_default();
+        let quotes = ranks.failure.iter().map(|it| (it.words.clone(), it.quote.clone()));
+        self.job.quotes.lock().extend(quotes);
         Ok(Status {
             attempt,
             is_disrupted: memory.following != Some((attempt, report.nonce))

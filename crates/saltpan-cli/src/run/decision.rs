@@ -332,7 +332,8 @@ mod tests {
     }
 
     fn fail(status: &mut Status) {
-        let failure = Failure { status: 7, words: "failed".into(), is_culprit: true, age_ms: 0 };
+        let (words, quote) = ("failed".into(), String::new());
+        let failure = Failure { status: 7, words, quote, is_culprit: true, age_ms: 0 };
         status.ranks = Standing { failure: Some(failure), ..Standing::default() };
     }
 

@@ -95,7 +95,7 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
         match plan.phase {
             Phase::Finished => return Ok(()),
             Phase::Stopped { status, why } => {
-                return Err(stopped(name, plan.uses_steps, status, why));
+                return Err(stopped(name, plan.uses_steps, status, job.quoting(why)));
             }
             // An agent whose node is frozen cannot see to this itself.
             _ => agents.iter().for_each(|agent| agent.kill_ranks_before(plan.attempt)),

@@ -49,6 +49,9 @@ pub struct Failure {
     /// As a shell gives it.
     pub status: u8,
     pub words: String,
+    /// The rank's last line of errors. It may hold secrets, so it stays with this launcher.
+    #[serde(skip)]
+    pub quote: String,
     /// Its rank broke the team, which then made others fail.
     pub is_culprit: bool,
     pub age_ms: u64,
@@ -133,13 +136,15 @@ impl Ranks {
         let is_culprit = |rank: &Rank| broken == Some(&Break::RankLeft(rank.number));
         let failure = |rank: &Rank| {
             let (at, exit) = rank.exit.filter(|(_, exit)| !exit.success())?;
-            let (status, words) = describe(rank, exit);
+            let (status, words) = describe(rank.number, exit);
+            let was_killed = exit.signal() == Some(libc::SIGKILL);
+            let quote = if was_killed { String::new() } else { rank.relay.last_error_line() };
             let age_ms = at.elapsed().as_millis() as u64;
-            Some(Failure { status, words, is_culprit: is_culprit(rank), age_ms })
+            Some(Failure { status, words, quote, is_culprit: is_culprit(rank), age_ms })
         };
         let unstarted = self.cannot_start.iter().map(|error| {
             let words = format!("cannot start a rank: {error}");
-            Failure { status: 1, words, is_culprit: true, age_ms: u64::MAX }
+            Failure { status: 1, words, quote: String::new(), is_culprit: true, age_ms: u64::MAX }
         });
         let failures = self.ranks.iter().filter_map(failure).chain(unstarted);
         Standing {
@@ -157,18 +162,16 @@ impl Ranks {
     }
 }
 
-fn describe(rank: &Rank, exit: ExitStatus) -> (u8, String) {
-    let (number, last_line) = (rank.number, rank.relay.last_error_line());
-    let said = if last_line.is_empty() { last_line } else { format!(": {last_line}") };
+fn describe(number: u32, exit: ExitStatus) -> (u8, String) {
     match (exit.signal(), exit.code().unwrap_or(1)) {
         (Some(libc::SIGKILL), _) => {
             (137, format!("rank {number} was killed (SIGKILL), as happens when memory runs out"))
         }
         (Some(signal), _) => {
             let name = signal_hook::low_level::signal_name(signal).unwrap_or("a signal");
-            (128 + signal as u8, format!("rank {number} died of {name}{said}"))
+            (128 + signal as u8, format!("rank {number} died of {name}"))
         }
-        (None, code) => (code as u8, format!("rank {number} exited with status {code}{said}")),
+        (None, code) => (code as u8, format!("rank {number} exited with status {code}")),
     }
 }
 

@@ -67,6 +67,11 @@ impl Checkpoint {
         self.0.version()
     }
 
+    /// The record's name in the pool.
+    pub fn path(&self) -> &str {
+        &self.0.ranges()[0].array.spec.name
+    }
+
     pub fn progress(&self) -> Result<Progress> {
         self.words(0).map(|[loops, steps, total_steps]| Progress { loops, steps, total_steps })
     }

@@ -1,6 +1,9 @@
 //! Which rank of which team a process is, by the variables that its launcher has set.
+//!
+//! `sbatch` passes all variables on to the job that it submits, so any of them may be another job's.
 
 use std::os::fd::BorrowedFd;
+use std::process::{Command, Stdio};
 use std::str::FromStr;
 
 use saltpan_proto::team::TeamSpec;
@@ -17,15 +20,15 @@ const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
 pub(super) enum Keeping {
     /// Nothing can start the job again.
     Nowhere,
-    /// In the record that `saltpan run` has claimed.
-    Launcher(Fence),
+    /// In the record that `saltpan run` has claimed, for the team with this key.
+    Launcher { fence: Fence, team: String },
     /// In a record that rank 0 claims, since Slurm may requeue the job.
-    Slurm { job: String, requeues: u32 },
+    Slurm { job: String, may_be_requeued: bool },
 }
 
 impl Keeping {
     pub fn has_launcher(&self) -> bool {
-        matches!(self, Self::Launcher(_))
+        matches!(self, Self::Launcher { .. })
     }
 }
 
@@ -36,7 +39,7 @@ pub(super) struct Origin {
 }
 
 /// What `saltpan run` gives a rank.
-pub fn rank_variables(team: &TeamSpec, rank: u32, fence: Fence) -> [(&'static str, String); 4] {
+pub fn rank_variables(team: &TeamSpec, rank: u32, fence: Fence) -> [(&'static str, String); 5] {
     let Fence { pool, record, version, is_restart } = fence;
     let fence = format!("{}:{}:{}:{}", pool.0, record.0, version.0, u8::from(is_restart));
     [
@@ -44,13 +47,52 @@ pub fn rank_variables(team: &TeamSpec, rank: u32, fence: Fence) -> [(&'static st
         ("SALTPAN_RANK", rank.to_string()),
         ("SALTPAN_RANKS", team.size.to_string()),
         ("SALTPAN_FENCE", fence),
+        ("SALTPAN_ALLOCATION", allocation().unwrap_or("none".into())),
     ]
+}
+
+fn allocation() -> Option<String> {
+    text("SLURM_JOB_ID").or_else(|| text("PBS_JOBID"))
+}
+
+/// Whether a rank's variables have come from a job that submitted this one.
+fn is_inherited() -> bool {
+    text("SALTPAN_ALLOCATION").zip(allocation()).is_some_and(|(then, now)| then != now)
+}
+
+/// The name that `saltpan run`, or else the user, has given this run.
+pub(crate) fn label() -> Option<String> {
+    // A launcher's team is named after its job.
+    let is_submitters = |label: &String| {
+        is_inherited() && text("SALTPAN_TEAM").is_some_and(|it| it.starts_with(&format!("{label}/")))
+    };
+    text("SALTPAN_JOB").filter(|label| !is_submitters(label))
+}
+
+/// How often Slurm has requeued a job, and whether that is sure. Slurm sets its variable at a requeue
+/// and never clears it, so only a count of zero can be believed without asking.
+pub(super) fn requeues(job: &str) -> Result<(u32, bool)> {
+    let ask = || {
+        let mut scontrol = Command::new("scontrol");
+        scontrol.args(["--oneliner", "show", "job", job]).stdin(Stdio::null());
+        restarts_shown(&String::from_utf8_lossy(&scontrol.output().ok()?.stdout), job)
+    };
+    Ok(match number("SLURM_RESTART_COUNT")?.unwrap_or(0) {
+        0 => (0, true),
+        said => ask().map_or((said, false), |count| (count, true)),
+    })
+}
+
+/// For the id of an array's last task, `scontrol` shows all its tasks.
+fn restarts_shown(shown: &str, job: &str) -> Option<u32> {
+    let own = shown.lines().find(|line| line.starts_with(&format!("JobId={job} ")))?;
+    own.split(' ').find_map(|field| field.strip_prefix("Restarts="))?.parse().ok()
 }
 
 /// That of a process under `saltpan run`, whether or not it has joined the team.
 pub(super) fn fence() -> Option<Fence> {
     let numbers: Option<Vec<u64>> =
-        text("SALTPAN_FENCE")?.split(':').map(|it| it.parse().ok()).collect();
+        text("SALTPAN_FENCE").filter(|_| !is_inherited())?.split(':').map(|it| it.parse().ok()).collect();
     let [pool, record, version, is_restart] = numbers?.try_into().ok()?;
     let (pool, record, version) = (PoolId(pool), ArrayId(record), Version(version));
     Some(Fence { pool, record, version, is_restart: is_restart != 0 })
@@ -65,15 +107,15 @@ impl Origin {
     pub fn of_this_process() -> Result<Self> {
         if let (Some(key), Some(fence)) = (text("SALTPAN_TEAM"), fence()) {
             let (rank, size) = place("SALTPAN_RANK", "SALTPAN_RANKS")?;
-            let team = TeamSpec { key, size, join_timeout_ms: None };
-            return Ok(Self { rank, team, keeping: Keeping::Launcher(fence) });
+            let team = TeamSpec { key: key.clone(), size, join_timeout_ms: None };
+            return Ok(Self { rank, team, keeping: Keeping::Launcher { fence, team: key } });
         }
         let ((rank, size), key) = from_scheduler()?;
         let wait_s: u64 = number("SALTPAN_JOIN_WAIT")?.unwrap_or(JOIN_WAIT_S);
         let team = TeamSpec { key, size, join_timeout_ms: Some(wait_s.saturating_mul(1000)) };
-        let requeues = number("SLURM_RESTART_COUNT")?.unwrap_or(0);
+        let may_be_requeued = number("SLURM_RESTART_COUNT")?.unwrap_or(0_u32) > 0;
         let keeping =
-            text("SLURM_JOB_ID").map_or(Keeping::Nowhere, |job| Keeping::Slurm { job, requeues });
+            text("SLURM_JOB_ID").map_or(Keeping::Nowhere, |job| Keeping::Slurm { job, may_be_requeued });
         Ok(Self { rank, team, keeping })
     }
 }
@@ -89,9 +131,11 @@ fn from_scheduler() -> Result<((u32, u32), String)> {
     }
     if text("PMI_RANK").is_some() {
         let (rank, size) = place("PMI_RANK", "PMI_SIZE")?;
-        let proxy = proxy_pid().filter(|_| number("MPI_LOCALNRANKS") == Ok(Some(size)));
+        let proxy = proxy_key(number("MPI_LOCALNRANKS") == Ok(Some(size)));
         let key = values(&["PMI_JOBID", "PMI_KVSNAME", "PBS_JOBID", "SALTPAN_JOB"]);
-        if key.is_empty() && proxy.is_none() && size > 1 {
+        // An allocation's id is not enough: runs that share it would mix their ranks.
+        let is_named = text("PMI_JOBID").or(text("PMI_KVSNAME")).or(label()).is_some();
+        if !is_named && proxy.is_none() && slurm_step()?.is_none() && size > 1 {
             let problem =
                 "this mpiexec does not name its job; set SALTPAN_JOB to a name of its own";
             return Err(Error::BadValue(problem.into()));
@@ -115,18 +159,24 @@ pub fn slurm_step() -> Result<Option<((u32, u32), String)>> {
 
 /// Those of Slurm's variables and of these that are set, joined.
 fn values(names: &[&str]) -> String {
-    let slurm = ["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"];
+    // A requeued job numbers its steps from 0 again, and its count may equal an inherited one.
+    let slurm = ["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID", "SLURM_SRUN_COMM_PORT"];
     Vec::from_iter(slurm.iter().chain(names).filter_map(|name| text(name))).join(".")
 }
 
-/// Names the process of MPICH that started the ranks on this machine.
-fn proxy_pid() -> Option<String> {
+/// Names a run of MPICH, by the process that has started its ranks on this machine.
+fn proxy_key(has_all_ranks: bool) -> Option<String> {
     let descriptor = number::<u16>("PMI_FD").ok()??;
     // SAFETY: the call only reads an option, and fails if the number is not an open socket.
     let socket = unsafe { BorrowedFd::borrow_raw(descriptor.into()) };
-    let pid = rustix::net::sockopt::socket_peercred(socket).ok()?.pid;
+    let pid = rustix::net::sockopt::socket_peercred(socket).ok()?.pid.as_raw_pid();
+    if !has_all_ranks {
+        // Every proxy of a run is given the address at which its `mpiexec` listens.
+        let line = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+        return line.split('\0').skip_while(|&it| it != "--control-port").nth(1).map(Into::into);
+    }
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(format!("{}.{}", boot.trim(), pid.as_raw_pid()))
+    Some(format!("{}.{pid}", boot.trim()))
 }
 
 fn place(rank: &str, size: &str) -> Result<(u32, u32)> {

@@ -6,25 +6,31 @@
 use std::ffi::OsString;
 use std::time::SystemTime;
 
-use saltpan_proto::team::{Break, JOBS_PREFIX, Progress, TeamSpec};
+use saltpan_proto::team::{JOBS_PREFIX, Progress, TeamSpec};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use super::checkpoint::{self, Checkpoint};
 pub use super::fence::Fence;
 use super::guard::exempt;
-use crate::{ArrayInfo, ArraySpec, Edit, Error, NodeId, Pool, Reason, Result, Revision};
+use crate::{ArrayInfo, ArraySpec, Edit, Error, NodeId, Pool, Result, Revision};
 
 /// A user keeps this many records. Beyond that, the oldest go if they are finished or [`STALE_S`] old.
 const KEPT_RECORDS: usize = 256;
 const STALE_S: u64 = 30 * 86_400;
 const KEPT_RESTARTS: usize = 32;
 
-/// A job, and who runs it where.
+/// A job, and who runs it where. Every user can read this, so it quotes nothing of the program's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// The [`digest`] of its command, whose arguments may be secret.
     pub command: String,
+    /// The [`folder_digest`] of where it was started. Older records have none.
+    #[serde(default)]
+    pub folder: Option<String>,
+    /// Without a launcher: the [`digest`] of its `SALTPAN_JOB`, if it had one.
+    #[serde(default)]
+    pub label: Option<String>,
     /// How many ranks it has.
     pub ranks: u32,
     /// Names the launchers that were started together, and that now own the job.
@@ -99,6 +105,11 @@ pub fn digest(words: impl IntoIterator<Item = OsString>) -> String {
     format!("{:016x}", XxHash3_128::oneshot(&words.join(&0)) as u64)
 }
 
+/// Stands for the working folder, in which the same command line may mean another program.
+pub fn folder_digest() -> String {
+    digest([std::env::current_dir().unwrap_or_default().into()])
+}
+
 /// A job's record, as it was when it was read.
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -120,6 +131,18 @@ impl Record {
             Err(Error::NotFound(_) | Error::BadValue(_)) => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Those of this user's whose names begin so.
+    pub(super) fn list(pool: &Pool, start: &str) -> Result<Vec<Self>> {
+        let arrays = pool.list_tree(&format!("{JOBS_PREFIX}{}", own_uid()), false)?.arrays;
+        let names = arrays.iter().map(|it| name_of(&it.spec.name));
+        let names = names.filter(|name| name.starts_with(start));
+        names.filter_map(|name| Self::read(pool, name).transpose()).collect()
+    }
+
+    pub(super) fn parse_own(array: ArrayInfo) -> Result<Self> {
+        Self::parse(array, own_uid())
     }
 
     fn parse(array: ArrayInfo, uid: u32) -> Result<Self> {
@@ -160,6 +183,10 @@ impl Record {
         &self.array.spec.name
     }
 
+    pub(super) fn name(&self) -> &str {
+        name_of(self.path())
+    }
+
     /// Fails if the plan is no longer the one that was read.
     pub fn replace(&self, pool: &Pool, plan: &Plan) -> Result<()> {
         let ArraySpec { name, attrs, .. } = self.array.spec.clone();
@@ -177,56 +204,12 @@ impl Record {
 
     /// What the job has committed.
     pub fn progress(&self, pool: &Pool) -> Result<Progress> {
-        Checkpoint::open(pool, self.array.id)?.progress()
+        exempt(|| Checkpoint::open(pool, self.array.id))?.progress()
     }
 }
 
-/// Claims the record of a program that Slurm has started with no launcher. After a requeue, the first
-/// run of a command carries on the first from before. If that had ended, nothing says whether the script
-/// repeats it or has gone on to another run of the same command, so it is refused.
-pub(super) fn claim(pool: &Pool, job: &str, requeues: u32, ranks: u32) -> Result<Fence> {
-    let line = std::fs::read("/proc/self/cmdline")
-        .map_err(|error| crate::system_error("read the command line", error))?;
-    let folder = std::env::current_dir().unwrap_or_default();
-    let line = std::os::unix::ffi::OsStringExt::from_vec(line);
-    let label = crate::trust::variable("SALTPAN_JOB").unwrap_or_default();
-    let command = digest([line, folder.into(), label, ranks.to_string().into()]);
-    let prefix = format!("{job}.{command}");
-    let name_of = |run: u32| format!("{prefix}.{run}");
-    let (mut run, phase) = (0, Phase::Running);
-    let mut plan = Plan { command, ranks, requeues, uses_steps: true, phase, ..Plan::default() };
-    loop {
-        let name = name_of(run);
-        run += 1;
-        let found = Record::read(pool, &name)?;
-        plan.attempt = found.as_ref().map_or(1, |it| it.plan.attempt + 1);
-        let claimed = match found {
-            Some(record) if record.plan.requeues >= requeues => continue,
-            Some(record)
-                if record.plan.has_ended || Record::read(pool, &name_of(run))?.is_some() =>
-            {
-                return Err(Error::BadValue(
-                    "before the job was requeued, this command had finished or had run several times, so \
-                     it is not clear which run to carry on; have the script skip finished runs, and \
-                     give each run its own name in SALTPAN_JOB".into(),
-                ));
-            }
-            Some(record) => record.replace(pool, &plan),
-            None => Record::create(pool, &name, &plan),
-        };
-        if !matches!(
-            claimed,
-            Err(Error::AlreadyExists(_) | Error::Because { reason: Reason::Conflict(_), .. })
-        ) {
-            claimed?;
-            let record = Record::read(pool, &name)?.filter(|it| it.plan == plan);
-            let record = record.ok_or(Break::Superseded)?;
-            let fence = record.fence(pool)?.ok_or(Break::Superseded)?;
-            let (pool, ended) = (pool.clone(), Plan { has_ended: true, ..plan });
-            super::exit::set_last_duty(Box::new(move || record.replace(&pool, &ended)));
-            return Ok(fence);
-        }
-    }
+fn name_of(path: &str) -> &str {
+    path.split_once('/').map_or(path, |(_, name)| name)
 }
 
 fn prune(pool: &Pool, folder: &str) -> Result<()> {

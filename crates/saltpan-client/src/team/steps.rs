@@ -11,7 +11,8 @@ use super::channel::Channel;
 use super::checkpoint::{self, Checkpoint, MAX_STATE_BYTES, State};
 use super::environment::Keeping;
 use super::overtaking::{self, Report, Watch};
-use super::record::{self, Fence};
+use super::record::{Fence, Phase, Record};
+use super::requeue::Run;
 use super::{exit, guard};
 use crate::interrupt::WaitLimit;
 use crate::{
@@ -69,7 +70,6 @@ pub(super) struct Steps {
 
 impl Steps {
     pub fn new(channel: &mut Channel, keeping: Keeping) -> Result<Self> {
-        let may_have_run = !matches!(keeping, Keeping::Slurm { requeues: 0, .. });
         let mut steps = Self {
             state: State::new(),
             committed_state: State::new(),
@@ -82,34 +82,47 @@ impl Steps {
             batch: None,
             watch: Watch::default(),
         };
-        if may_have_run {
-            steps.open_record(channel)?;
+        let fence = match &steps.keeping {
+            Keeping::Launcher { fence, .. } => Some(*fence),
+            Keeping::Slurm { job, may_be_requeued: true } => {
+                for_run(channel, job, |run| run.resume())?
+            }
+            _ => None,
+        };
+        if let Some(fence) = fence {
+            steps.open_record(channel, fence)?;
             steps.state = steps.committed_state.clone();
         }
         Ok(steps)
     }
 
-    fn open_record(&mut self, channel: &mut Channel) -> Result<()> {
-        let fence = match &self.keeping {
-            _ if self.fence.is_some() => return Ok(()),
-            Keeping::Nowhere => return Ok(()),
-            Keeping::Launcher(fence) => *fence,
-            Keeping::Slurm { job, requeues } => {
-                let (pool, size) = (channel.pool()?, channel.size);
-                let claim = || record::claim(&pool, job, *requeues, size);
-                from_rank_0(channel, Op::Broadcast { root: 0 }, claim)?
-            }
-        };
-        guard::set_fence(fence);
-        let mut version = fence.version;
-        if fence.is_restart {
-            let pool = channel.pool()?;
-            let checkpoint = guard::exempt(|| Checkpoint::open(&pool, fence.record))?;
-            (self.progress, version) = (checkpoint.progress()?, checkpoint.version());
-            self.committed_state = checkpoint.state(channel.rank)?;
-            self.watch = overtaking::restore(checkpoint.reads()?, self.progress)?;
+    /// A run under Slurm gets its record at its first loop, since it may have none.
+    fn claim_record(&mut self, channel: &mut Channel) -> Result<()> {
+        if let (Keeping::Slurm { job, .. }, None) = (&self.keeping, self.fence) {
+            let fence = for_run(channel, job, |run| run.claim())?;
+            self.open_record(channel, fence)?;
         }
-        self.fence = Some((fence, version));
+        Ok(())
+    }
+
+    /// The checkpoint alone says where the job starts, and only while the fence holds.
+    fn open_record(&mut self, channel: &mut Channel, mut fence: Fence) -> Result<()> {
+        let pool = channel.pool()?;
+        let checkpoint = guard::exempt(|| Checkpoint::open(&pool, fence.record))?;
+        let progress = checkpoint.progress()?;
+        fence.is_restart |= progress.total_steps > 0;
+        guard::set_fence(fence);
+        if progress.total_steps > 0 {
+            if let Keeping::Launcher { team, .. } = &self.keeping {
+                let plan = Record::parse_own(pool.open(checkpoint.path())?)?.plan;
+                if plan.team().key != *team || plan.phase != Phase::Running {
+                    return Err(Break::Superseded.into());
+                }
+            }
+            self.committed_state = checkpoint.state(channel.rank)?;
+            self.watch = overtaking::restore(checkpoint.reads()?, progress)?;
+        }
+        (self.progress, self.fence) = (progress, Some((fence, checkpoint.version())));
         Ok(())
     }
 
@@ -133,7 +146,7 @@ impl Steps {
         if self.loops == 0 && count > 0 {
             // If the team is broken, the next round says so.
             let _ = channel.note(Note::UsesSteps);
-            self.open_record(channel)?;
+            self.claim_record(channel)?;
         }
         let is_over = count == 0 || self.loops < self.progress.loops;
         let has_run = count > 0 && (is_over || self.progress.steps > 0);
@@ -334,6 +347,15 @@ fn from_rank_0<T: Serialize + serde::de::DeserializeOwned>(
 ) -> Result<T> {
     let own = if channel.rank == 0 { codec::encode(&work()) } else { Default::default() };
     codec::decode(&channel.exchange(op, &own)?.remove(&0).unwrap_or_default())?
+}
+
+fn for_run<T: Serialize + serde::de::DeserializeOwned>(
+    channel: &mut Channel,
+    job: &str,
+    work: impl FnOnce(Run<'_>) -> Result<T>,
+) -> Result<T> {
+    let (pool, size) = (channel.pool()?, channel.size);
+    from_rank_0(channel, Op::Broadcast { root: 0 }, || work(Run::of_this_process(&pool, job, size)?))
 }
 
 fn no_step() -> Error {
