@@ -55,6 +55,7 @@ int main(int argc, char **argv) {
     MPI_Finalize();
 #else
     int64_t step;
+    OK(saltpan_declare_restartable(team));
     OK(saltpan_steps(team, rounds));
     while (OK(saltpan_next_step(team, &step)), step >= 0) {}
     if (rank == 0) printf(", empty step %.2f ms", (now_ms() - summed) / rounds);

@@ -22,6 +22,7 @@ int main(int argc, char **argv) {
     int rank = saltpan_team_rank(team), size = saltpan_team_size(team);
     int64_t lo = 1 + (n - 2) * rank / size, hi = 1 + (n - 2) * (rank + 1) / size;
 
+    CHECK(saltpan_declare_restartable(team)); /* One step passes only the plate to the next. */
     CHECK(saltpan_steps(team, atoll(argv[2])));
     while (CHECK(saltpan_next_step(team, &step)), step >= 0) {
         saltpan_range ranges[] = {saltpan_read(plate, lo - 1, hi + 1), saltpan_write(plate, lo, hi)};

@@ -27,11 +27,20 @@ class Pin:
     def __init__(self, version: int, transactions: Sequence[_native.Transaction] = ()) -> None:
         self.version = version
         self.transactions = transactions
+        if transactions:
+            _native.note_pin(version)
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self.transactions:
             keep_while_submitted(self)
+            return _kept_elsewhere, (self.version,)
         return Pin, (self.version,)
+
+
+def _kept_elsewhere(version: int) -> Pin:
+    """A copy of a nameless snapshot's pin, whose reads a job must watch as it does its own."""
+    _native.note_pin(version)
+    return Pin(version)
 
 
 class Node(Generic[InfoT]):

@@ -3,16 +3,22 @@
 A program may hold another name for a value, as in `total = state["total"] = np.zeros(3)`, and
 change it through that. So a value that the steps have only changed in place is put back in place.
 One that a step has replaced is replaced, since the program may still need the first as it was.
-Both hold inside dicts, lists and tuples too, and what was one object in several places stays one.
+Both hold inside containers and plain objects too, and what was one object in several places stays
+one. `_restarts.variables` then checks that every such name did get its value.
 """
 
+import array
+import contextlib
+import functools
 import pickle
 from collections import deque
 from collections.abc import Iterable
+from types import MemberDescriptorType
 from typing import Any
 
 import numpy as np
 
+from saltpan._restarts.fingerprint import Fingerprints
 from saltpan._watched_dict import WatchedDict
 
 _Path = tuple[Any, ...]
@@ -60,6 +66,10 @@ class State:
         self.values.update(values)
         self._saved = _objects(values)
 
+    def objects(self) -> Iterable[Any]:
+        """Its values, and what those hold."""
+        return _objects(self.values.plain()).values()
+
     def _origin(self, path: _Path, value: Any) -> int | None:
         given, loop = self._given.get(path, (None, None))
         return loop if given is value else None
@@ -94,8 +104,11 @@ def _put_back(
         home = tuple.__new__(type(new), items) if changed else new
     else:
         for key, item in changed.items():
-            new[key] = item
-        if home is not new and not _copy_contents(home, new):
+            if isinstance(new, dict | list):
+                new[key] = item
+            else:
+                _set_attribute(new, key, item)
+        if home is not new and not (_copy_contents(home, new) and _are_equal(home, new)):
             home = new
     done[id(new)] = new, home
     return home
@@ -107,7 +120,7 @@ def _copy_contents(old: Any, new: Any) -> bool:
         old.clear()
         for key, value in new.items():
             old[key] = value
-    elif isinstance(old, list | bytearray):
+    elif isinstance(old, list | bytearray | array.array):
         old[:] = new
     elif isinstance(old, set):
         old.clear()
@@ -126,6 +139,14 @@ def _copy_contents(old: Any, new: Any) -> bool:
 
 def _copy_attributes(old: Any, new: Any) -> bool:
     """Restore an instance of any other class, if it is of a kind that can be changed."""
+    if (ours := attributes(old)) is not None and (theirs := attributes(new)) is not None:
+        in_dict = getattr(old, "__dict__", {})
+        for name in ours.keys() - in_dict.keys():
+            object.__delattr__(old, name)
+        in_dict.clear()
+        for name, value in theirs.items():
+            _set_attribute(old, name, value)
+        return True
     hashing: object = type(old).__hash__
     is_value = hashing not in (None, object.__hash__)
     if old is new or is_value or callable(old):
@@ -143,6 +164,37 @@ def _copy_attributes(old: Any, new: Any) -> bool:
     return True
 
 
+def _are_equal(old: Any, new: Any) -> bool:
+    """A subclass may have more to it than `_copy_contents` knows of."""
+    prints = Fingerprints(lambda _: False)
+    return type(old) in (dict, list, np.ndarray) or prints.of(old) == prints.of(new)
+
+
+def attributes(value: Any) -> dict[str, Any] | None:
+    """Those in an object's dict and slots, if they are all that there is to it."""
+    if _is_plain(type(value)):  # type: ignore[arg-type]
+        with contextlib.suppress(TypeError):
+            state = object.__reduce_ex__(value, pickle.DEFAULT_PROTOCOL)[2]
+            own, slots = state if isinstance(state, tuple) else (state, None)
+            return {**(own or {}), **(slots or {})}
+    return None
+
+
+@functools.cache
+def _is_plain(kind: type) -> bool:
+    hooks = "__reduce_ex__", "__reduce__", "__getstate__", "__setstate__", "__getnewargs__"
+    is_usual = all(getattr(kind, it, None) is getattr(object, it, None) for it in hooks)
+    return is_usual and not issubclass(kind, dict | list | type)
+
+
+def _set_attribute(value: Any, name: str, item: Any) -> None:
+    """As unpickling does, past a frozen class's refusal."""
+    if isinstance(getattr(type(value), name, None), MemberDescriptorType):
+        object.__setattr__(value, name, item)
+    else:
+        vars(value)[name] = item
+
+
 def _copy_pickled_state(old: Any, new: Any) -> bool:
     """With no `__getstate__` of its own, a class may keep a part in its constructor's arguments."""
     getting: object = type(old).__getstate__
@@ -157,7 +209,7 @@ def _copy_pickled_state(old: Any, new: Any) -> bool:
 
 
 def _objects(values: Any, path: _Path = ()) -> dict[_Path, Any]:
-    """The values of a dict, and of the dicts, lists and tuples in it."""
+    """The values of a dict, and of the containers and plain objects in it."""
     found = {}
     for key, value in _items(values):
         found[*path, key] = value
@@ -170,4 +222,4 @@ def _items(value: Any) -> Iterable[tuple[Any, Any]]:
     """What a container holds. A sequence's numbers and strings are many, and cannot change."""
     if isinstance(value, list | tuple):
         return (it for it in enumerate(value) if not isinstance(it[1], _SCALARS))
-    return value.items() if isinstance(value, dict) else ()
+    return (value if isinstance(value, dict) else attributes(value) or {}).items()

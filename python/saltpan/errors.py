@@ -99,4 +99,4 @@ class TeamBroken(Error):
 
 
 class NotRepeatable(Error):
-    """A restart of the job would make this change twice, or lose it. Make it in a step."""
+    """A restart of the job would change its answer. The message names the cause and the remedy."""

@@ -6,8 +6,9 @@ import operator
 import os
 import pickle
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
+from types import FrameType
 from typing import Any, Literal, TypeVar
 
 import numpy as np
@@ -15,6 +16,8 @@ from numpy.typing import NDArray
 
 from saltpan import _native
 from saltpan._repeatable import repeatable
+from saltpan._restarts.stack import Maker, Stack
+from saltpan._restarts.variables import Variables
 from saltpan._team_state import State
 from saltpan.pool import Pool, _connected
 from saltpan.transaction import Transaction
@@ -23,6 +26,8 @@ _T = TypeVar("_T")
 
 _WIDEST = {"b": "int64", "i": "int64", "u": "uint64", "f": "float32"}
 _NATIVE = {np.dtype(name): name for name in ("int32", "int64", "uint64", "float32", "float64")}
+
+_STATE_KEY = "python"
 
 _joined: dict[int, Team] = {}
 """By process id, since a forked child is not its parent's rank."""
@@ -38,6 +43,12 @@ def team() -> Team:
     if pid not in _joined:
         _joined.setdefault(pid, Team(_native.Team(_connection())))
     return _joined[pid]
+
+
+def _caller() -> Maker:
+    """The call of the function that calls this."""
+    frame = sys._getframe(2)
+    return Maker(id(frame), frame.f_code, frame.f_lasti)
 
 
 def _connection() -> _native.Connection | None:
@@ -58,7 +69,10 @@ class Team:
 
     def __init__(self, native: _native.Team) -> None:
         self._native = native
-        self._state = State(native.state())
+        self._state = State(None)
+        self._unloaded_state = native.state(_STATE_KEY)
+        self._variables = Variables(native, self._state) if native.may_be_restarted() else None
+        native.set_variables("checked")
         self.rank, self.size = native.rank, native.size
 
     @property
@@ -69,6 +83,7 @@ class Team:
         loop that has committed a step. So a key that one step sets and a later loop changes may be
         read between the two only inside `repeatable`.
         """
+        self._load_state()
         return self._state.values
 
     def barrier(self) -> None:
@@ -123,11 +138,11 @@ class Team:
         """
         if not 0 <= operator.index(count) < 2**64:
             raise ValueError(f"a loop cannot have {count} steps")
-        return self._loop(count)
+        return self._loop(count, _caller())
 
     def once(self) -> Iterator[Step]:
         """A loop of one step, for set-up or results. It is skipped once it has been committed."""
-        return self.steps(1)
+        return self._loop(1, _caller())
 
     def repeatable(self) -> AbstractContextManager[None]:
         """Allow writes and changes to the catalog that are no part of a step. Give it to `with`.
@@ -137,32 +152,92 @@ class Team:
         """
         return repeatable()
 
+    def transient(self, *names: str) -> None:
+        """Say that the answer does not depend on what one step leaves in these variables.
+
+        A restart raises `NotRepeatable` if steps have changed a variable that may be read again.
+        This exempts timers, caches and work buffers. A name stands for every variable or attribute
+        that is so called: `"self.elapsed"` and `"elapsed"` mean the same. Call it before the loop.
+        """
+        if not all(isinstance(name, str) for name in names):
+            raise TypeError('give the variables\' names, as in team.transient("elapsed")')
+        if self._variables:
+            self._variables.transient.update(name.rpartition(".")[2] for name in names)
+
+    def declare_restartable(self) -> None:
+        """Say that steps pass nothing to later code but in arrays and in `state`.
+
+        The program's variables are then not checked at all. Call it before the first loop.
+        """
+        self._native.set_variables("declared")
+        self._variables = None
+
     def __repr__(self) -> str:
         return f"<saltpan.Team: rank {self.rank} of {self.size}>"
 
-    def _loop(self, count: int) -> Iterator[Step]:
-        has_run = self._native.begin_loop(_connection(), count)
+    def _loop(self, count: int, maker: Maker) -> Iterator[Step]:
         is_interactive, at_start = self.size == 1 and hasattr(sys, "ps1"), None
+        is_checked = self._native.may_be_restarted() and not is_interactive
+        stack = Stack(sys._getframe(), maker) if is_checked else None
+        has_run = self._native.begin_loop(_connection(), count, stack.identity() if stack else 0)
+        is_committed = False
+
+        def finish(frame: FrameType) -> None:
+            nonlocal is_committed
+            self._hand_over_state()
+            if stack and self._variables and not is_committed:
+                self._variables.commit(stack, is_last=True, finish=frame)
+            self._native.finish()
+            is_committed = True
+
         try:
+            self._load_state()
+            if stack and self._variables:
+                self._variables.enter(stack)
             self._state.enter_loop()
             if has_run:
-                self._state.restore(self._native.state())
-            while begun := self._native.next_step():
-                step = Step(self, *begun)
+                self._state.restore(self._native.state(_STATE_KEY))
+            begun = self._native.next_step()
+            if stack and self._variables:
+                self._variables.check(stack, is_done=begun is None)
+            while begun:
+                step = Step(finish, *begun)
                 at_start = self._state.dumps() if is_interactive else None
                 try:
+                    self._state.values.is_in_step = True
                     yield step
                 finally:
-                    step._is_current = False
+                    step._finish, self._state.values.is_in_step = None, False
                     self._hand_over_state()
+                if stack and self._variables and not is_committed:
+                    self._variables.commit(stack, is_last=step.number + 1 == count)
+                begun = self._native.next_step()
+            is_committed = True
         finally:
+            if stack and self._variables and is_committed and self._is_own():
+                self._variables.leave(stack)
             self._native.leave_loop()
             if is_interactive and self._native.drop_loop() and at_start:
                 self._state.restore(at_start)
 
+    def _load_state(self) -> None:
+        """As late as possible, since it may hold instances of classes that the program defines."""
+        if self._unloaded_state:
+            try:
+                self._state.restore(self._unloaded_state)
+            except AttributeError as error:
+                self._native.refuse_restart(
+                    f"the job cannot be restarted, because its state does not load ({error}); "
+                    "define the program's classes before it first uses `team.state` or a loop"
+                )
+            self._unloaded_state = None
+
+    def _is_own(self) -> bool:
+        return _joined.get(os.getpid()) is self
+
     def _hand_over_state(self) -> None:
-        if _joined.get(os.getpid()) is self:
-            self._native.set_state(self._state.dumps())
+        if self._is_own():
+            self._native.set_state(_STATE_KEY, self._state.dumps())
 
 
 class Step:
@@ -173,8 +248,8 @@ class Step:
         batch: The id of its batch, for other processes that add parts.
     """
 
-    def __init__(self, team: Team, number: int, batch: str) -> None:
-        self._team, self._is_current = team, True
+    def __init__(self, finish: Callable[[FrameType], None], number: int, batch: str) -> None:
+        self._finish: Callable[[FrameType], None] | None = finish
         self.number, self.batch = number, batch
 
     def transaction(
@@ -191,11 +266,13 @@ class Step:
         return pool.transaction(*ranges, timeout=timeout, batch=self.batch)
 
     def finish(self) -> None:
-        """Commit this step, and end its loop for good. One rank's call ends it for all."""
-        if not self._is_current:
+        """Commit this step, and end its loop for good. One rank's call ends it for all.
+
+        A restart skips the rest of the loop's body. So save results after the loop, not there.
+        """
+        if self._finish is None:
             raise ValueError(f"step {self.number} has ended")
-        self._team._hand_over_state()
-        self._team._native.finish()
+        self._finish(sys._getframe())
 
     def __repr__(self) -> str:
         return f"<saltpan.Step {self.number}>"

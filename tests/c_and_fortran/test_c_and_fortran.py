@@ -231,6 +231,24 @@ def test_a_team_carries_on_from_its_last_step(build, stand_ins, pool, tmp_path, 
     assert pool.open("sums").attrs["done"] == 1
 
 
+@pytest.mark.parametrize("source", ["team.c", "team.f90"])
+def test_a_team_is_carried_on_only_once_it_is_declared_restartable(
+    build, stand_ins, pool, tmp_path, monkeypatch, source
+):
+    program = build(f"tests/native/{source}")
+    command = "run", "--ranks", 3, "--name", f"un-{source}", "--", program, tmp_path / "pass"
+    monkeypatch.setenv("UNDECLARED", "1")
+    assert "`saltpan_declare_restartable`" in stand_ins.command(*command, check=False).stderr
+    (tmp_path / "pass").touch()
+    refused = stand_ins.command(*command, check=False)
+    assert refused.returncode != 0
+    assert "`saltpan_declare_restartable`" in refused.stderr
+    assert pool.open("sums")[:].tolist() == [3 + 9] * 3
+    monkeypatch.delenv("UNDECLARED")
+    stand_ins.command(*command)
+    assert pool.open("sums")[:].tolist() == [3 + 9 + 18 + 30] * 3
+
+
 def test_the_c_example_of_a_team(build, stand_ins, pool):
     stand_ins.command("run", "--ranks", 4, "--", build("examples/heat_team.c"), 101, 30)
     np.testing.assert_array_equal(pool.open("heat/plate")[:], heated_plate(101, 30))

@@ -85,6 +85,7 @@ for step in team.steps(6):
         f"total {step.number}", victim=step.number // 4, after_s=0.001 * 2 ** (step.number % 4 + 1)
     )
 
+team.transient("step.finish")  # Only a `point` follows it.
 for step in team.steps(100):
     with step.transaction(field.read(), field.update(own)) as (before, f):
         f += 0.9 * (before.mean() - f)

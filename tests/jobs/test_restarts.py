@@ -131,6 +131,20 @@ def test_a_drain_waits_for_the_step_and_repeats_nothing(start_pool, tmp_path):
     assert (restart["after_steps"], restart["why"]) == (2, "node 0 was drained")
 
 
+def test_a_drain_waits_for_a_job_that_a_restart_would_end(start_pool, tmp_path):
+    stand_ins = start_pool(5)
+    code = "\n    day = 0" + COUNTING.replace("y += 1", "day += team.rank; y += day")
+    with launched(stand_ins, 3, [*python(code), tmp_path / "go"], "--name", "stays") as job:
+        until_step_1(job, 3)
+        stand_ins.command("drain", 0, "--no-wait")
+        wait_until(lambda: _refuses_writes(stand_ins, 0), "node 0 to hear of its drain")
+        (tmp_path / "go").touch()
+        errors = job.communicate(timeout=120)[1]
+    assert (job.returncode, errors.count("because steps change `day`")) == (0, 1), errors
+    assert stand_ins.connect(1).open("counts")[:].tolist() == [0, 10, 20]
+    assert report(stand_ins, "stays")["restarts"] == 0
+
+
 def _refuses_writes(stand_ins, node):
     code = "saltpan.team(); pool.create('probe', 1)[0] = 1"
     return "drain" in failure(stand_ins.start(node, code))[1]

@@ -30,6 +30,7 @@ int main(int argc, char **argv) {
     saltpan_txn *txn;
     int64_t step, total = 0;
     OK(saltpan_get_state(team, "total", &total, sizeof total, NULL));
+    if (!getenv("UNDECLARED")) OK(saltpan_declare_restartable(team));
     OK(saltpan_steps(team, 10));
     for (;;) {
         OK(saltpan_next_step(team, &step));

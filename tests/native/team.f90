@@ -37,6 +37,8 @@ program team_calls
   own = saltpan_update(sums, team%rank + 1_int64, team%rank + 1_int64)
   total = 0
   call saltpan_get_state(team, "total", total)
+  call get_environment_variable("UNDECLARED", status=stat)
+  if (stat == 1) call saltpan_declare_restartable(team)
   call saltpan_steps(team, 10)
   do while (saltpan_next_step(team, step))
     more = step

@@ -155,6 +155,7 @@ static void sum_in_team(int64_t *words, int64_t count) {
 team *join_launched(const char *job) {
     static team member;
     must(saltpan_team_join(pool, &launched));
+    must(saltpan_declare_restartable(launched));
     member = (team){job, saltpan_team_rank(launched), saltpan_team_size(launched), gather_in_team,
                     sum_in_team};
     return &member;

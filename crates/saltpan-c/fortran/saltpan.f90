@@ -24,7 +24,7 @@ module saltpan
   public :: saltpan_team_join, saltpan_barrier, saltpan_broadcast, saltpan_allreduce
   public :: saltpan_allgather, saltpan_steps, saltpan_once, saltpan_next_step, saltpan_step_id
   public :: saltpan_finish, saltpan_set_state, saltpan_get_state
-  public :: saltpan_begin_repeatable, saltpan_end_repeatable
+  public :: saltpan_begin_repeatable, saltpan_end_repeatable, saltpan_declare_restartable
 
   integer, parameter, public :: saltpan_ok = 0, saltpan_range_lost = 1, saltpan_unavailable = 2, &
     saltpan_refused = 3, saltpan_no_space = 4, saltpan_outcome_unknown = 5, &

@@ -406,6 +406,12 @@ module saltpan_c
       integer(c_int) :: found
     end function
 
+    integer(c_int) function c_declare_restartable(team) &
+        bind(c, name="saltpan_declare_restartable")
+      import
+      type(c_ptr), value :: team
+    end function
+
     subroutine c_begin_repeatable(team) &
         bind(c, name="saltpan_begin_repeatable")
       import

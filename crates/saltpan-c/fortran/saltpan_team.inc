@@ -15,6 +15,13 @@
     call check(c_barrier(team%handle), stat)
   end subroutine
 
+  ! Lets the job be carried on from a committed step. saltpan.h says what this promises.
+  subroutine saltpan_declare_restartable(team, stat)
+    type(saltpan_team), intent(in) :: team
+    integer, intent(out), optional :: stat
+    call check(c_declare_restartable(team%handle), stat)
+  end subroutine
+
   ! Enters a loop: `do while (saltpan_next_step(team))`.
   subroutine saltpan_steps(team, count, stat)
     type(saltpan_team), intent(in) :: team

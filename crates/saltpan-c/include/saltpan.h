@@ -305,6 +305,15 @@ saltpan_status saltpan_allreduce(saltpan_team *team, void *values, size_t count,
 /* Fills `all` with every rank's `own`, in order. Each gives the same number of `bytes`. */
 saltpan_status saltpan_allgather(saltpan_team *team, const void *own, size_t bytes, void *all);
 
+/* Says that the job may be carried on from a committed step. A restart runs the program from its
+ * first line, so this promises that:
+ *   - all that a step passes to later code is in arrays or in the state, and in no other variable;
+ *   - the program enters the same loops each time;
+ *   - nothing that matters follows saltpan_finish in a loop's body.
+ * Call it before the first loop. Without it a drain waits for the job, and after a crash
+ * saltpan_steps is SALTPAN_NOT_REPEATABLE. */
+saltpan_status saltpan_declare_restartable(saltpan_team *team);
+
 /* Enters a loop of `count` steps, or of one. It begins at the first that the job has not committed:
  *
  *     saltpan_steps(team, 30);

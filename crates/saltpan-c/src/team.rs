@@ -4,7 +4,7 @@ use std::ffi::{CString, c_char, c_int};
 use std::sync::{Mutex, PoisonError};
 
 use saltpan_client::Pool;
-use saltpan_client::team::{self, Element, Reduction, Team};
+use saltpan_client::team::{self, Element, Reduction, Team, Variables};
 use saltpan_proto::{Error, Result};
 
 use crate::argument::{Out, buffer, give, items, required, text, unsigned};
@@ -61,10 +61,14 @@ unsafe extern "C" fn saltpan_broadcast(
     root: c_int,
 ) -> c_int {
     status(|| {
+        let (team, root) = (required(team, "team")?, unsigned(root, "root")?);
+        let bytes = product(bytes, 1)?;
+        if team.rank() == root {
+            // SAFETY: the header's contract. The root's data may be read-only.
+            return team.broadcast(unsafe { items(data, bytes, "data") }?, root).map(drop);
+        }
         // SAFETY: the header's contract.
-        let data = unsafe { buffer(data, product(bytes, 1)?, "data") }?;
-        let given = required(team, "team")?.broadcast(data, unsigned(root, "root")?)?;
-        receive(data, &given)
+        receive(unsafe { buffer(data, bytes, "data") }?, &team.broadcast(&[], root)?)
     })
 }
 
@@ -122,8 +126,13 @@ unsafe extern "C" fn saltpan_allgather(
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn saltpan_declare_restartable(team: Option<&Team>) -> c_int {
+    status(|| required(team, "team")?.set_variables(Variables::Declared))
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn saltpan_steps(team: Option<&Team>, count: i64) -> c_int {
-    status(|| required(team, "team")?.begin_loop(None, unsigned(count, "count")?).map(drop))
+    status(|| required(team, "team")?.begin_loop(None, unsigned(count, "count")?, 0).map(drop))
 }
 
 #[unsafe(no_mangle)]

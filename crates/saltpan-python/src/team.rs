@@ -1,5 +1,6 @@
 //! This process's team.
 
+use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::{PyOverflowError, PyValueError};
 use pyo3::prelude::*;
 use saltpan_client::team::{self, Element, Number, Reduction};
@@ -8,9 +9,6 @@ use serde::de::{DeserializeOwned, IntoDeserializer, value};
 
 use crate::call::{finishing, waiting};
 use crate::connection::Connection;
-
-/// The key under which Python keeps its whole pickled state.
-const STATE_KEY: &str = "python";
 
 /// The calls of `saltpan.Team`, on bytes.
 #[pyclass(frozen, module = "saltpan._native")]
@@ -24,7 +22,7 @@ enum NumberArg {
 
 fn named<T: DeserializeOwned>(name: &str) -> PyResult<T> {
     T::deserialize(name.into_deserializer())
-        .map_err(|error: value::Error| PyValueError::new_err(format!("bad reduction: {error}")))
+        .map_err(|error: value::Error| PyValueError::new_err(format!("bad argument: {error}")))
 }
 
 #[pymethods]
@@ -80,8 +78,26 @@ impl Team {
         py: Python<'_>,
         connection: Option<&Connection>,
         count: u64,
+        place: u64,
     ) -> PyResult<bool> {
-        waiting(py, || self.0.begin_loop(connection.map(|it| &it.pool), count))
+        waiting(py, || self.0.begin_loop(connection.map(|it| &it.pool), count, place))
+    }
+
+    fn may_be_restarted(&self, py: Python<'_>) -> PyResult<bool> {
+        finishing(py, || self.0.may_be_restarted())
+    }
+
+    fn set_variables(&self, py: Python<'_>, known: &str) -> PyResult<()> {
+        let known = named(known)?;
+        finishing(py, || self.0.set_variables(known))
+    }
+
+    fn warn_of_restart(&self, py: Python<'_>, problem: &str) -> PyResult<()> {
+        finishing(py, || self.0.warn_of_restart(problem))
+    }
+
+    fn refuse_restart(&self, py: Python<'_>, problem: &str) -> PyResult<()> {
+        finishing(py, || Err(self.0.refuse_restart(problem)))
     }
 
     /// The step's number, and the id of its batch.
@@ -102,14 +118,12 @@ impl Team {
         self.0.drop_loop().unwrap_or(false)
     }
 
-    fn state(&self, py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
-        finishing(py, || self.0.with_state(|state| state.get(STATE_KEY).cloned()))
+    fn state(&self, py: Python<'_>, key: &str) -> PyResult<Option<Vec<u8>>> {
+        finishing(py, || self.0.with_state(|state| state.get(key).cloned()))
     }
 
-    fn set_state(&self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
-        finishing(py, || {
-            self.0.with_state(|state| drop(state.insert(STATE_KEY.into(), data.into())))
-        })
+    fn set_state(&self, py: Python<'_>, key: &str, data: &[u8]) -> PyResult<()> {
+        finishing(py, || self.0.with_state(|state| drop(state.insert(key.into(), data.into()))))
     }
 }
 
@@ -129,6 +143,26 @@ pub fn admit_length_read(py: Python<'_>, array: u64, name: &str, at: Option<u64>
 #[pyfunction]
 pub fn admit_key_read(py: Python<'_>, key: &str, is_set: bool) -> PyResult<bool> {
     finishing(py, || team::admit_key_read(key, is_set))
+}
+
+/// The program has taken a nameless snapshot, or has been given one.
+#[pyfunction]
+pub fn note_pin(version: u64) {
+    team::note_pin(Version(version));
+}
+
+/// A hash of contiguous bytes, which is the same in every process.
+#[pyfunction]
+pub fn hash_bytes(bytes: PyBuffer<u8>, seed: u64) -> PyResult<u64> {
+    let bytes: &[u8] = match bytes.len_bytes() {
+        0 => &[],
+        // SAFETY: the buffer has this many bytes, and is kept until the function returns.
+        len if bytes.is_c_contiguous() => unsafe {
+            std::slice::from_raw_parts(bytes.buf_ptr().cast(), len)
+        },
+        _ => return Err(PyValueError::new_err("the bytes are not contiguous")),
+    };
+    Ok(twox_hash::XxHash3_128::oneshot_with_seed(seed, bytes) as u64)
 }
 
 /// The open step changes a key of the state.

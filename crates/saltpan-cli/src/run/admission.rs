@@ -45,7 +45,11 @@ fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
             None => {
                 let (command, launch) = (command.clone(), launch.id.clone());
                 let folder = Some(folder_digest());
-                Record::create(pool, name, &Plan { command, folder, ranks, launch, ..Plan::default() })
+                Record::create(
+                    pool,
+                    name,
+                    &Plan { command, folder, ranks, launch, ..Plan::default() },
+                )
             }
             Some(record) => {
                 let mut plan = record.plan.clone();

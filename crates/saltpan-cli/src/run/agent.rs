@@ -210,7 +210,13 @@ impl Agent {
         };
         let heard = posts.into_iter().map(hear).collect::<Result<_, _>>()?;
         let now = (Instant::now(), crate::words::now_s());
-        let Some(plan) = memory.decider.decide(&record.plan, &heard, now) else { return Ok(false) };
+        let Some(mut plan) = memory.decider.decide(&record.plan, &heard, now) else {
+            return Ok(false);
+        };
+        if plan.phase == Phase::Finished && record.progress(&pool)?.steps > 0 {
+            let why = "the program exited although a loop of its job has steps left".into();
+            plan.phase = Phase::Stopped { status: 1, why };
+        }
         record.replace(&pool, &plan)?;
         self.job.output.announce(&plan);
         Ok(true)

@@ -2,13 +2,18 @@
 //!
 //! They are little-endian `u64`s: the three counts of [`Progress`], and then the offset and the length
 //! of the reads and of each rank's state, which follow. All zeros is a job that has committed nothing.
+//! The reads end with the steps' [`Changes`], and a state with its rank's [`Trail`]. Older releases
+//! wrote neither.
 
 use std::collections::BTreeMap;
 
 use saltpan_proto::codec;
 use saltpan_proto::team::Progress;
+use serde::de::DeserializeOwned;
 
 use super::overtaking::PastReads;
+use super::pins::Changes;
+use super::trail::Trail;
 use crate::{
     ArrayId, Axis, BeginOptions, Declared, Error, Hints, Index, Intent, Pool, Result, Transaction,
     TxnId, Version,
@@ -32,10 +37,10 @@ pub(super) fn stage(
     pool: &Pool,
     (array, batch): (ArrayId, TxnId),
     progress: Progress,
-    reads: &PastReads,
+    reads: (&PastReads, &Changes),
     states: &[&[u8]],
 ) -> Result<()> {
-    let reads = codec::encode(reads);
+    let reads = codec::encode(&reads);
     let states = &[&[&reads[..]], states].concat();
     let mut words = vec![progress.loops, progress.steps, progress.total_steps];
     let mut end = HEAD_BYTES + ENTRY_BYTES * states.len() as u64;
@@ -76,22 +81,30 @@ impl Checkpoint {
         self.words(0).map(|[loops, steps, total_steps]| Progress { loops, steps, total_steps })
     }
 
-    pub fn state(&self, rank: u32) -> Result<State> {
+    pub fn state(&self, rank: u32) -> Result<(State, Option<Trail>)> {
         self.entry(u64::from(rank) + 1)
     }
 
-    pub fn reads(&self) -> Result<PastReads> {
+    pub fn reads(&self) -> Result<(PastReads, Option<Changes>)> {
         self.entry(0)
     }
 
-    fn entry<T: Default + serde::de::DeserializeOwned>(&self, number: u64) -> Result<T> {
+    fn entry<T: Default + DeserializeOwned, U: DeserializeOwned>(
+        &self,
+        number: u64,
+    ) -> Result<(T, Option<U>)> {
+        let overwritten = || Error::BadValue("the job's record has been overwritten".into());
         let [start, len] = self.words(HEAD_BYTES + ENTRY_BYTES * number)?;
         if len > MAX_STATE_BYTES as u64 {
-            return Err(Error::BadValue("the job's record has been overwritten".into()));
+            return Err(overwritten());
         }
         let mut bytes = vec![0; len as usize];
         self.0.read_into(0, start, &mut bytes)?;
-        if bytes.is_empty() { Ok(T::default()) } else { codec::decode(&bytes) }
+        if bytes.is_empty() {
+            return Ok((T::default(), None));
+        }
+        let (first, rest) = postcard::take_from_bytes(&bytes).map_err(|_| overwritten())?;
+        Ok((first, (!rest.is_empty()).then(|| codec::decode(rest)).transpose()?))
     }
 
     fn words<const N: usize>(&self, at: u64) -> Result<[u64; N]> {

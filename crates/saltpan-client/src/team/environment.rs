@@ -64,7 +64,8 @@ fn is_inherited() -> bool {
 pub(crate) fn label() -> Option<String> {
     // A launcher's team is named after its job.
     let is_submitters = |label: &String| {
-        is_inherited() && text("SALTPAN_TEAM").is_some_and(|it| it.starts_with(&format!("{label}/")))
+        is_inherited()
+            && text("SALTPAN_TEAM").is_some_and(|it| it.starts_with(&format!("{label}/")))
     };
     text("SALTPAN_JOB").filter(|label| !is_submitters(label))
 }
@@ -91,8 +92,11 @@ fn restarts_shown(shown: &str, job: &str) -> Option<u32> {
 
 /// That of a process under `saltpan run`, whether or not it has joined the team.
 pub(super) fn fence() -> Option<Fence> {
-    let numbers: Option<Vec<u64>> =
-        text("SALTPAN_FENCE").filter(|_| !is_inherited())?.split(':').map(|it| it.parse().ok()).collect();
+    let numbers: Option<Vec<u64>> = text("SALTPAN_FENCE")
+        .filter(|_| !is_inherited())?
+        .split(':')
+        .map(|it| it.parse().ok())
+        .collect();
     let [pool, record, version, is_restart] = numbers?.try_into().ok()?;
     let (pool, record, version) = (PoolId(pool), ArrayId(record), Version(version));
     Some(Fence { pool, record, version, is_restart: is_restart != 0 })
@@ -114,8 +118,8 @@ impl Origin {
         let wait_s: u64 = number("SALTPAN_JOIN_WAIT")?.unwrap_or(JOIN_WAIT_S);
         let team = TeamSpec { key, size, join_timeout_ms: Some(wait_s.saturating_mul(1000)) };
         let may_be_requeued = number("SLURM_RESTART_COUNT")?.unwrap_or(0_u32) > 0;
-        let keeping =
-            text("SLURM_JOB_ID").map_or(Keeping::Nowhere, |job| Keeping::Slurm { job, may_be_requeued });
+        let keeping = text("SLURM_JOB_ID")
+            .map_or(Keeping::Nowhere, |job| Keeping::Slurm { job, may_be_requeued });
         Ok(Self { rank, team, keeping })
     }
 }

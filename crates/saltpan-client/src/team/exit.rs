@@ -1,5 +1,5 @@
-//! Makes a process fail that would exit with success although it left a step uncommitted, or
-//! could not record its end.
+//! Makes a process fail that would exit with success although it left a step uncommitted, did
+//! not resume its job, or could not record its end.
 
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
@@ -8,6 +8,8 @@ use std::sync::{Once, OnceLock};
 /// The process that has such a step, or zero. A forked child has none.
 static PROCESS: AtomicU32 = AtomicU32::new(0);
 static STEP: AtomicU64 = AtomicU64::new(0);
+/// The process that has been restarted and has yet to resume its job, or zero.
+static BEHIND: AtomicU32 = AtomicU32::new(0);
 
 /// What must be done at a successful exit, and by which process.
 static LAST_DUTY: OnceLock<(u32, Duty)> = OnceLock::new();
@@ -19,16 +21,26 @@ unsafe extern "C" {
     fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
 }
 
-pub(super) fn set_uncommitted(step: Option<u64>) {
+fn register() {
     static REGISTER: Once = Once::new();
     // SAFETY: the handler ignores its argument, and the library is never unloaded.
     REGISTER.call_once(|| _ = unsafe { on_exit(check, std::ptr::null_mut()) });
+}
+
+pub(super) fn set_behind(is_behind: bool) {
+    register();
+    BEHIND.store(if is_behind { std::process::id() } else { 0 }, Ordering::SeqCst);
+}
+
+pub(super) fn set_uncommitted(step: Option<u64>) {
+    register();
     STEP.store(step.unwrap_or(0), Ordering::SeqCst);
     PROCESS.store(step.map_or(0, |_| std::process::id()), Ordering::SeqCst);
 }
 
 /// Has a process that uses steps do this before it exits with success.
 pub(super) fn set_last_duty(duty: Duty) {
+    register();
     LAST_DUTY.get_or_init(|| (std::process::id(), duty));
 }
 
@@ -63,6 +75,11 @@ extern "C" fn check(status: c_int, _: *mut c_void) {
 fn conclude() -> Option<String> {
     if PROCESS.load(Ordering::SeqCst) == std::process::id() {
         return Some(abandoned(STEP.load(Ordering::SeqCst)));
+    }
+    if BEHIND.load(Ordering::SeqCst) == std::process::id() {
+        let problem = "NotRepeatable: after its restart, the program ended without resuming the loop \
+                       that the job had reached; it must enter the same loops each time";
+        return Some(problem.into());
     }
     let (_, duty) = LAST_DUTY.get().filter(|(process, _)| *process == std::process::id())?;
     // The exiting thread has lost its thread-local variables already.

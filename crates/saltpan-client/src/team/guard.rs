@@ -12,7 +12,7 @@ use saltpan_proto::team::{Note, TeamCall};
 
 use super::fence::Fence;
 use super::seat::Seat;
-use super::{environment, overtaking};
+use super::{environment, overtaking, pins};
 use crate::per_process::PerProcess;
 use crate::{
     ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Pool, Reason, Result,
@@ -126,7 +126,22 @@ fn watches_reads(at: Option<Version>) -> bool {
 
 /// The program asks for an array's length. Fails if a restart has made that a later one.
 pub fn admit_length_read(array: ArrayId, name: &str, at: Option<Version>) -> Result<()> {
+    if let Some(at) = watched_pin(at) {
+        pins::note_read(at, array, name, &[overtaking::WHOLE])?;
+    }
     if watches_reads(at) { overtaking::note_length_read(array, name) } else { Ok(()) }
+}
+
+/// The program has taken a nameless snapshot, or has been given one.
+pub fn note_pin(version: Version) {
+    if watches_reads(None) {
+        pins::note_pin(version, overtaking::loops());
+    }
+}
+
+/// The version of a read in a snapshot, unless the read has leave to see newer values.
+fn watched_pin(at: Option<Version>) -> Option<Version> {
+    at.filter(|_| REPEATABLE_DEPTH.load(SeqCst) == 0 && HAS_TEAM.load(SeqCst))
 }
 
 /// The program looks up a key of its state that a step has set, or that has no value. Fails if a
@@ -170,6 +185,12 @@ pub(crate) fn begin(
     }
     if !writes {
         let txn = call(options).map_err(report)?;
+        if let Some(at) = watched_pin(options.at) {
+            for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
+                let spans = overtaking::spans_read(&range.intent, opened);
+                pins::note_read(at, opened.array.id, &opened.array.spec.name, &spans)?;
+            }
+        }
         if watches_reads(options.at) {
             for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
                 overtaking::note_range_read(&range.intent, opened)?;

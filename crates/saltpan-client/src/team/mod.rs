@@ -3,7 +3,8 @@
 //! A step is a batch. Rank 0 commits it together with a `checkpoint`: the job's progress and every
 //! rank's state. That commit is conditional on the job's `record`, which a launcher changes before it
 //! starts the ranks again. So the ranks of an earlier attempt can commit nothing. The `guard` refuses
-//! what a restart would do twice, and reads that it would answer otherwise (`overtaking`).
+//! what a restart would do twice, and reads that it would answer otherwise (`overtaking`, `pins`). A
+//! restart must also enter the same loops (`trail`), and have the same [`Variables`].
 
 mod channel;
 mod checkpoint;
@@ -12,11 +13,13 @@ mod exit;
 mod fence;
 pub(crate) mod guard;
 mod overtaking;
+mod pins;
 pub mod record;
 mod requeue;
 mod seat;
 mod steps;
 mod table;
+mod trail;
 
 use std::sync::{Mutex, MutexGuard, TryLockError};
 
@@ -29,10 +32,12 @@ pub use self::checkpoint::{MAX_STATE_BYTES, State};
 use self::environment::Origin;
 pub(crate) use self::environment::label;
 pub use self::environment::{rank_variables, slurm_step};
-pub use self::guard::{admit_key_read, admit_length_read, begin_repeatable, end_repeatable};
+pub use self::guard::{
+    admit_key_read, admit_length_read, begin_repeatable, end_repeatable, note_pin,
+};
 pub use self::overtaking::note_key_change;
-pub use self::steps::Step;
 use self::steps::Steps;
+pub use self::steps::{Step, Variables};
 use crate::per_process::PerProcess;
 use crate::wire::unpack;
 use crate::{Error, Pool, Result, lock};
@@ -107,10 +112,31 @@ impl Team {
 
     /// Enters the program's next loop, of `count` steps. True if the job has been in it before: the
     /// state is then the committed one again. `pool` is for a team of one that had none when it joined.
-    pub fn begin_loop(&self, pool: Option<&Pool>, count: u64) -> Result<bool> {
+    /// `place` stands for where in the program the loop is, and must be the same after a restart.
+    pub fn begin_loop(&self, pool: Option<&Pool>, count: u64, place: u64) -> Result<bool> {
         let (channel, steps) = &mut *self.calls()?;
         channel.offer(pool);
-        steps.begin_loop(channel, count)
+        steps.begin_loop(channel, count, place)
+    }
+
+    /// Whether a launcher or Slurm may start the job again.
+    pub fn may_be_restarted(&self) -> Result<bool> {
+        Ok(self.calls()?.1.may_be_restarted())
+    }
+
+    /// Says what is known of the program's variables.
+    pub fn set_variables(&self, variables: Variables) -> Result<()> {
+        self.calls().map(|mut calls| calls.1.variables = variables)
+    }
+
+    /// The binding expects to refuse a restart. Rank 0 prints each reason once for the whole team.
+    pub fn warn_of_restart(&self, problem: &str) -> Result<()> {
+        self.calls().map(|mut calls| calls.1.warn(self.rank, problem))
+    }
+
+    /// The binding has found that this restart would give another answer. Gives the error to raise.
+    pub fn refuse_restart(&self, problem: &str) -> Error {
+        self.calls().map_or_else(|error| error, |mut calls| calls.1.refuse(problem))
     }
 
     /// Commits the open step, if any, and begins the next. `None` ends the loop.

@@ -10,15 +10,15 @@ use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
 use rangemap::{RangeMap, RangeSet};
-use saltpan_proto::codec;
 use saltpan_proto::team::Progress;
 use serde::{Deserialize, Serialize};
 
+use super::pins::{self, Changes};
 use crate::per_process::PerProcess;
 use crate::{ArrayId, Axis, Intent, Opened, Reason, Result, lock};
 
 /// Stands for an array's length, and for all of a key's value.
-const WHOLE: Range<u64> = u64::MAX - 1..u64::MAX;
+pub(super) const WHOLE: Range<u64> = u64::MAX - 1..u64::MAX;
 /// Beyond this many spans of one array, a rank reports one that covers them all.
 const MAX_SPANS: usize = 256;
 
@@ -105,7 +105,13 @@ fn note_spans_read(subject: Subject, name: &str, spans: &[Range<u64>]) -> Result
 
 /// A range is read outside the steps.
 pub(super) fn note_range_read(intent: &Intent, opened: &Opened) -> Result<()> {
-    let (Intent::Read(index) | Intent::Update(index)) = intent else { return Ok(()) };
+    let spans = spans_read(intent, opened);
+    note_spans_read(Subject::Array(opened.array.id), &opened.array.spec.name, &spans)
+}
+
+/// The bytes that a range reads, and the array's length if it depends on that.
+pub(super) fn spans_read(intent: &Intent, opened: &Opened) -> [Range<u64>; 2] {
+    let (Intent::Read(index) | Intent::Update(index)) = intent else { return [0..0, 0..0] };
     let rows = opened.array.spec.shape.first().map_or(0, |&rows| rows as i64);
     let follows_length = match index.0.first().copied().unwrap_or(Axis::ALL) {
         Axis::At(row) => row < 0,
@@ -113,8 +119,7 @@ pub(super) fn note_range_read(intent: &Intent, opened: &Opened) -> Result<()> {
             start.is_some_and(|row| row < 0) || !stop.is_some_and(|row| (0..=rows).contains(&row))
         }
     };
-    let spans = [opened.selection.span(), if follows_length { WHOLE } else { 0..0 }];
-    note_spans_read(Subject::Array(opened.array.id), &opened.array.spec.name, &spans)
+    [opened.selection.span(), if follows_length { WHOLE } else { 0..0 }]
 }
 
 /// An array's length is read outside the steps.
@@ -151,19 +156,24 @@ pub fn note_key_change(key: &str) {
     add(&mut local().changes, Subject::Key(key.into()), WHOLE);
 }
 
+pub(super) fn loops() -> u64 {
+    local().loops
+}
+
 pub(super) fn set_loops(loops: u64) {
     local().loops = loops;
 }
 
 /// Takes in what the checkpoint says. Fails if the process has made such a read already.
-pub(super) fn restore(past: PastReads, progress: Progress) -> Result<Watch> {
+pub(super) fn restore(past: PastReads, changes: Changes, progress: Progress) -> Result<Watch> {
+    pins::restore(changes.clone());
     let mut local = local();
     local.overtaken = past.overtaken.clone();
     local.begun_loops = progress.loops + u64::from(progress.steps > 0);
     local.names.iter().try_for_each(|(subject, name)| local.check(subject, name))?;
     let read =
         |(key, &loops): (&Subject, _)| (key.clone(), (String::new(), [(WHOLE, loops)].into()));
-    Ok(Watch { reads: past.keys.iter().map(read).collect(), past })
+    Ok(Watch { reads: past.keys.iter().map(read).collect(), past, changes, ..Watch::default() })
 }
 
 /// What a rank adds to its vote.
@@ -171,8 +181,8 @@ pub(super) fn restore(past: PastReads, progress: Progress) -> Result<Watch> {
 pub(super) struct Report {
     reads: SentSpans,
     names: BTreeMap<Subject, String>,
-    /// Encoded [`SentSpans`], which rank 0 seldom needs.
-    changes: Vec<u8>,
+    changes: SentSpans,
+    pinned: pins::Reads,
 }
 
 impl Report {
@@ -183,8 +193,13 @@ impl Report {
             each.map(|(subject, spans)| (subject, Vec::from_iter(spans))).collect()
         };
         let local = &mut *local();
-        let changes = codec::encode(&sent(&mut local.changes)).to_vec();
-        Self { reads: sent(&mut local.reads), names: std::mem::take(&mut local.names), changes }
+        let (reads, changes) = (sent(&mut local.reads), sent(&mut local.changes));
+        Self {
+            reads,
+            names: std::mem::take(&mut local.names),
+            changes,
+            pinned: pins::Reads::take(),
+        }
     }
 }
 
@@ -194,9 +209,17 @@ pub(super) struct Watch {
     /// With the subject's name, and after how many loops each span was last read.
     reads: BTreeMap<Subject, (String, RangeMap<u64, u64>)>,
     pub past: PastReads,
+    pub changes: Changes,
+    pinned: pins::Reads,
+    is_pin_overtaken: bool,
 }
 
 impl Watch {
+    /// Whether a restart would refuse one of the reads that have been made.
+    pub fn forbids_restart(&self) -> bool {
+        self.is_pin_overtaken || !self.past.overtaken.is_empty()
+    }
+
     /// Takes in the reports of a round in the loop that follows `loops` others.
     pub fn hear(&mut self, loops: u64, reports: &[&Report]) -> Result<()> {
         for report in reports {
@@ -209,13 +232,16 @@ impl Watch {
                 }
             }
         }
-        if self.reads.is_empty() {
-            return Ok(());
-        }
-        for report in reports {
-            for (subject, spans) in codec::decode::<SentSpans>(&report.changes)? {
-                self.note_change(subject, &spans);
+        for (subject, spans) in reports.iter().flat_map(|report| &report.changes) {
+            if let Subject::Array(array) = subject {
+                self.changes.add(*array, spans, loops);
             }
+            self.note_change(subject.clone(), spans);
+        }
+        if !self.is_pin_overtaken {
+            reports.iter().for_each(|report| self.pinned.merge(&report.pinned));
+            let problem = self.pinned.problem(&self.changes);
+            self.is_pin_overtaken = problem.inspect(|it| crate::background::warn(it)).is_some();
         }
         Ok(())
     }

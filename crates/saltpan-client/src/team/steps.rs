@@ -1,6 +1,7 @@
 //! Loops of steps. Between two steps every rank sends rank 0 its vote; rank 0 commits the one batch,
 //! opens the next, and announces that.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use saltpan_proto::codec;
@@ -13,6 +14,7 @@ use super::environment::Keeping;
 use super::overtaking::{self, Report, Watch};
 use super::record::{Fence, Phase, Record};
 use super::requeue::Run;
+use super::trail::Trail;
 use super::{exit, guard};
 use crate::interrupt::WaitLimit;
 use crate::{
@@ -21,6 +23,7 @@ use crate::{
 
 /// How long ranks wait for their launcher to move them off a draining node.
 const MOVED_WITHIN: Duration = Duration::from_secs(60);
+const MAX_WARNINGS: usize = 8;
 
 /// A step that has begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +33,28 @@ pub struct Step {
     /// Its transactions are parts of this batch.
     pub batch: TxnId,
 }
+
+/// What is known of a program's own variables, which a restart gives their first values again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Variables {
+    /// Nothing, so the job is not carried on from a committed step.
+    #[default]
+    Unseen,
+    /// The binding compares them after a restart, and expects them to match.
+    Checked,
+    /// The binding expects to refuse a restart, so a drain waits for the job.
+    Changed,
+    /// The program has said that its steps keep all that they pass on in the pool or the state.
+    Declared,
+}
+
+const UNSEEN: &str = "the job cannot be restarted, because its program has not called \
+    `saltpan_declare_restartable`; keep all that one step passes to later code in arrays or in \
+    `saltpan_set_state`, and call that before the first loop";
+const UNRECORDED: &str = "the job cannot be restarted, because an older release made its steps and did \
+    not record its variables; if no step changes one that is used later, call \
+    `team.declare_restartable()` before the first loop";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Position {
@@ -48,13 +73,27 @@ struct Vote {
     /// The loop's number and length, and the job's progress. All ranks must agree on these.
     place: (u64, u64, Progress),
     finishes: bool,
+    may_restart: bool,
+    warning: Option<String>,
+    /// With the rank's trail.
     state: Vec<u8>,
     report: Report,
 }
 
 pub(super) struct Steps {
     pub state: State,
+    pub variables: Variables,
     committed_state: State,
+    /// As it was when the loop was entered, until its first step commits.
+    entered_state: State,
+    trail: Trail,
+    /// That of the checkpoint from which this process started.
+    first_trail: Option<Trail>,
+    /// Why this process may not carry the job on.
+    refusal: Option<Error>,
+    /// What this rank has yet to have rank 0 say, and what rank 0 has said.
+    warning: Option<String>,
+    warned: BTreeSet<String>,
     progress: Progress,
     keeping: Keeping,
     /// With the version of the checkpoint that this rank last read or, as rank 0, wrote.
@@ -72,7 +111,14 @@ impl Steps {
     pub fn new(channel: &mut Channel, keeping: Keeping) -> Result<Self> {
         let mut steps = Self {
             state: State::new(),
+            variables: Variables::default(),
             committed_state: State::new(),
+            entered_state: State::new(),
+            trail: Trail::default(),
+            first_trail: Some(Trail::default()),
+            refusal: None,
+            warning: None,
+            warned: BTreeSet::new(),
             progress: Progress::default(),
             keeping,
             fence: None,
@@ -119,8 +165,10 @@ impl Steps {
                     return Err(Break::Superseded.into());
                 }
             }
-            self.committed_state = checkpoint.state(channel.rank)?;
-            self.watch = overtaking::restore(checkpoint.reads()?, progress)?;
+            exit::set_behind(true);
+            (self.committed_state, self.first_trail) = checkpoint.state(channel.rank)?;
+            let (reads, changes) = checkpoint.reads()?;
+            self.watch = overtaking::restore(reads, changes.unwrap_or_default(), progress)?;
         }
         (self.progress, self.fence) = (progress, Some((fence, checkpoint.version())));
         Ok(())
@@ -128,14 +176,60 @@ impl Steps {
 
     /// The value of a key of the state, for the program.
     pub fn value(&self, key: &str) -> Result<Option<Vec<u8>>> {
-        let value = self.state.get(key);
-        if value == self.committed_state.get(key) {
-            guard::admit_key_read(&format!("{key:?}"), value.is_some())?;
-        }
-        Ok(value.cloned())
+        let (value, committed) = (self.state.get(key), self.committed_state.get(key));
+        let is_outside = self.position == Position::Outside;
+        // The program copies the value, so even one that it has just assigned may be out of date.
+        let is_watched = (value == committed || is_outside)
+            && guard::admit_key_read(&format!("{key:?}"), value.is_some())?;
+        let wants_newest = !is_watched && is_outside && self.is_behind();
+        Ok(committed.filter(|_| wants_newest).or(value).cloned())
     }
 
-    pub fn begin_loop(&mut self, channel: &mut Channel, count: u64) -> Result<bool> {
+    /// Whether the job has committed a step of a loop that this process has yet to enter.
+    fn is_behind(&self) -> bool {
+        self.loops < self.progress.loops + u64::from(self.progress.steps > 0)
+    }
+
+    /// Whether a launcher or Slurm may start the job again.
+    pub fn may_be_restarted(&self) -> bool {
+        self.keeping != Keeping::Nowhere
+    }
+
+    pub fn warn(&mut self, rank: u32, problem: &str) {
+        if rank > 0 {
+            self.warning = Some(problem.into());
+        } else if self.warned.len() < MAX_WARNINGS && self.warned.insert(problem.into()) {
+            crate::background::warn(problem);
+        }
+    }
+
+    /// From now on the process enters no loop, and fails even if the program ignores the error.
+    pub fn refuse(&mut self, problem: &str) -> Error {
+        exit::set_behind(true);
+        self.refusal.insert(Reason::NotRepeatable.error(problem)).clone()
+    }
+
+    /// Fails unless a restart may skip what the job has committed of the loop just entered.
+    fn check_restart(&mut self) -> Result<()> {
+        let problem = match (self.variables, &self.first_trail) {
+            (Variables::Unseen, _) => UNSEEN.into(),
+            (Variables::Checked | Variables::Changed, None) => UNRECORDED.into(),
+            (_, Some(first)) if !self.trail.may_lead_to(first) => format!(
+                "the job cannot be restarted, because up to its loop {} the program has entered other \
+                 loops than before, or loops of other lengths; enter every loop each time, with the \
+                 same length, and leave it to the team to skip what is committed",
+                self.loops
+            ),
+            _ => {
+                exit::set_behind(self.is_behind());
+                return Ok(());
+            }
+        };
+        Err(self.refuse(&problem))
+    }
+
+    pub fn begin_loop(&mut self, channel: &mut Channel, count: u64, place: u64) -> Result<bool> {
+        self.refusal.clone().map_or(Ok(()), Err)?;
         match self.position {
             Position::Outside => {}
             Position::Ended => self.end_loop()?,
@@ -155,6 +249,16 @@ impl Steps {
         }
         (self.loops, self.count) = (self.loops + u64::from(count > 0), count);
         overtaking::set_loops(self.loops);
+        self.entered_state = self.state.clone();
+        if count > 0 {
+            self.trail.enter(place, count);
+        }
+        let is_first = count > 0 && self.loops == 1 && channel.rank == 0;
+        if has_run {
+            self.check_restart()?;
+        } else if is_first && self.variables == Variables::Unseen && self.may_be_restarted() {
+            self.warn(0, UNSEEN);
+        }
         self.position = if is_over { Position::Ended } else { Position::Entered };
         Ok(has_run)
     }
@@ -234,6 +338,7 @@ impl Steps {
         })?;
         if verdict.progress != self.progress {
             (self.progress, self.committed_state) = (verdict.progress, self.state.clone());
+            self.entered_state.clear();
         }
         let step = verdict.batch.map(|batch| Step { number: self.progress.steps, batch });
         self.position = step.map_or(Position::Ended, Position::Open);
@@ -250,8 +355,8 @@ impl Steps {
         Ok(())
     }
 
-    fn vote(&self, finishes: bool) -> Result<Vote> {
-        let state = codec::encode(&self.state).to_vec();
+    fn vote(&mut self, finishes: bool) -> Result<Vote> {
+        let state = codec::encode(&(&self.state, &self.trail)).to_vec();
         let problem = match self.position {
             Position::Outside => return Err(no_step()),
             Position::Abandoned(step) => exit::abandoned(step),
@@ -262,13 +367,16 @@ impl Steps {
                 "a rank's state may take 1 MiB; keep larger things in an array".into()
             }
             _ => {
-                for (key, value) in &self.committed_state {
+                for (key, value) in self.committed_state.iter().chain(&self.entered_state) {
                     if self.state.get(key) != Some(value) {
                         overtaking::note_key_change(&format!("{key:?}"));
                     }
                 }
                 let place = (self.loops, self.count, self.progress);
-                return Ok(Vote { place, finishes, state, report: Report::take() });
+                let may_restart =
+                    matches!(self.variables, Variables::Checked | Variables::Declared);
+                let (warning, report) = (self.warning.take(), Report::take());
+                return Ok(Vote { place, finishes, may_restart, warning, state, report });
             }
         };
         Err(Error::BadValue(problem))
@@ -282,6 +390,7 @@ impl Steps {
                 votes[0].place.1, votes[rank].place.1
             )));
         }
+        votes.iter().flat_map(|vote| &vote.warning).for_each(|problem| self.warn(0, problem));
         let reports = Vec::from_iter(votes.iter().map(|vote| &vote.report));
         self.watch.hear(self.loops - 1, &reports)?;
         let (mut progress, mut is_over) = (self.progress, false);
@@ -298,6 +407,9 @@ impl Steps {
                 self.count
             )));
         }
+        // A drain waits for a job that a restart would end.
+        let may_restart = votes.iter().all(|it| it.may_restart) && !self.watch.forbids_restart();
+        let must_leave = must_leave && (may_restart || progress.total_steps == 0);
         if !is_over && !must_leave {
             self.batch = Some(pool.batch()?.into());
         }
@@ -319,7 +431,7 @@ impl Steps {
                 pool,
                 (fence.record, batch.id()),
                 progress,
-                &self.watch.past,
+                (&self.watch.past, &self.watch.changes),
                 &states,
             )?;
             // The last attempt's last commit may have been decided before the restart, and have
@@ -355,7 +467,9 @@ fn for_run<T: Serialize + serde::de::DeserializeOwned>(
     work: impl FnOnce(Run<'_>) -> Result<T>,
 ) -> Result<T> {
     let (pool, size) = (channel.pool()?, channel.size);
-    from_rank_0(channel, Op::Broadcast { root: 0 }, || work(Run::of_this_process(&pool, job, size)?))
+    from_rank_0(channel, Op::Broadcast { root: 0 }, || {
+        work(Run::of_this_process(&pool, job, size)?)
+    })
 }
 
 fn no_step() -> Error {

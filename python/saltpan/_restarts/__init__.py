@@ -1,0 +1,5 @@
+"""Checks that a restarted job's variables are as an undisturbed run would have them.
+
+`variables` makes the check. It finds them with `stack`, which asks `flow` which of them may still
+be read, and compares them by their `fingerprint`.
+"""

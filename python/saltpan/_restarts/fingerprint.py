@@ -1,0 +1,295 @@
+"""Digests of Python objects, which are equal in two processes if the contents are.
+
+Pickles are not: they depend on the order of sets, and on which equal strings are one object.
+"""
+
+import copyreg
+import functools
+import gc
+import io
+import marshal
+import secrets
+import types
+import warnings
+import weakref
+from collections.abc import Callable, Collection, Iterable, MappingView
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from saltpan._native import hash_bytes
+from saltpan._node import Node, Pin
+from saltpan.transaction import Transaction
+
+UNKNOWN = -1
+"""The digest of what cannot be seen, or is too large. It counts as changed."""
+
+MAX_BYTES = 1 << 30
+_OBJECT_BYTES = 4096
+"""A visit to an object counts as much as this."""
+_SMALL_BYTES = 1 << 16
+
+_SCALARS = frozenset([type(None), type(...), bool, int, float, complex, str, bytes])
+_HANDLES = (
+    *("saltpan._native", "saltpan._watched_dict", "saltpan.batch", "saltpan.pool", "saltpan.teams"),
+    *("_struct", "_thread", "asyncio", "concurrent", "logging", "socket", "sqlite3", "threading"),
+    *("multiprocessing.pool", "multiprocessing.synchronize", "distributed", "mpi4py", "numba.core"),
+    *("h5netcdf", "h5py", "netCDF4", "zarr", "matplotlib", "rich", "tqdm"),
+)
+"""Modules whose objects stand for connections, files, locks or displays, and hold no results."""
+
+_identities: dict[int, tuple[weakref.ref[Any], int]] = {}
+
+
+@functools.cache
+def is_of_handles(module: str | None) -> bool:
+    """Whether a restarted program makes this module's objects anew, with no harm."""
+    return any(f"{module}.".startswith(f"{name}.") for name in _HANDLES)
+
+
+@dataclass
+class _Unloaded:
+    """A lazy array of xarray's, with its digest, and the one that it has once it is only loaded."""
+
+    holder: Any
+    source: Any
+    digest: int
+    loaded: int | None = None
+
+
+_unloaded: dict[int, _Unloaded] = {}
+
+
+def forget_lazy_arrays() -> None:
+    """Let go of those that have been seen. Digests from before must not be compared with later."""
+    _unloaded.clear()
+
+
+class _UnknownError(Exception):
+    pass
+
+
+class Fingerprints:
+    """Digests objects at one moment. All that it digests may take `MAX_BYTES` together."""
+
+    def __init__(self, is_own: Callable[[str], bool], in_state: Collection[int] = ()) -> None:
+        """`is_own` tells the program's modules from libraries. `in_state` is from `reach`."""
+        self._is_own, self._in_state = is_own, in_state
+        self._room_bytes = MAX_BYTES
+        self._arrays: dict[int, tuple[Any, int]] = {}
+        self._seen: dict[int, tuple[Any, int]] = {}
+        """With the objects, so that no id is used again."""
+        self._shared, self._hides_state = 0, False
+
+    def of(self, value: Any, *, hides_state: bool = False) -> tuple[int, int]:
+        """Its digest, and how many of its changeable parts are in the state.
+
+        With `hides_state`, such parts count by their identity, and not by their contents.
+        """
+        self._seen, self._shared, self._hides_state = {}, 0, hides_state
+        room_bytes = self._room_bytes
+        try:
+            return self._digest(value), self._shared
+        except Exception:  # An object's own methods may raise anything.
+            self._room_bytes = room_bytes
+            return UNKNOWN, 0
+
+    def reach(self, value: Any) -> dict[int, Any]:
+        """The objects in it that can be changed in place, by their ids."""
+        self.of(value)
+        return {key: it for key, (it, _) in self._seen.items() if _is_changeable(it)}
+
+    def _spend(self, size_bytes: int) -> None:
+        self._room_bytes -= size_bytes
+        if self._room_bytes < 0:
+            raise _UnknownError
+
+    def _hash(self, plain: Any) -> int:
+        # Later versions of the format refer back to objects that occur twice.
+        data = marshal.dumps(plain, 2)
+        self._spend(len(data))
+        return hash_bytes(data, 0)
+
+    def _digest(self, value: Any) -> int:
+        self._spend(_OBJECT_BYTES)
+        kind = type(value)
+        if kind in _SCALARS:
+            return self._hash(value)
+        if seen := self._seen.get(id(value)):
+            return seen[1]
+        owner = _owner(value) if issubclass(kind, np.ndarray) else value
+        if id(value) in self._in_state or id(owner) in self._in_state:
+            self._shared += 1
+            if self._hides_state:
+                return id(value)
+        self._seen[id(value)] = value, 0
+        digest = self._hash((kind.__name__, self._contents(value, kind)))
+        self._seen[id(value)] = value, digest
+        return digest
+
+    def _each(self, values: Iterable[Any]) -> Any:
+        values = list(values)
+        self._spend(len(values) * _OBJECT_BYTES // 32)
+        if _SCALARS.issuperset(map(type, values)):
+            return values
+        return tuple(map(self._digest, values))
+
+    def _contents(self, value: Any, kind: type) -> Any:
+        """Plain data that stand for it."""
+        if kind in (list, tuple):
+            return self._each(value)
+        if kind in (dict, types.MappingProxyType):
+            return self._each(value), self._each(value.values())
+        if kind in (set, frozenset):
+            return sorted(map(self._digest, value))
+        if kind is types.FunctionType:
+            return self._function(value)
+        if issubclass(kind, types.ModuleType):
+            return value.__name__
+        if issubclass(kind, type):
+            return self._class(value)
+        if issubclass(kind, np.ndarray):
+            extra = None if kind is np.memmap else getattr(value, "__dict__", None)
+            # A masked array sets its default fill value when it is first asked for it.
+            fill = value.fill_value if issubclass(kind, np.ma.MaskedArray) and value.ndim else None
+            return self._array(value), self._each([fill, extra])
+        if issubclass(kind, np.generic) and not value.dtype.hasobject:
+            return value.dtype.str, value.tobytes()
+        if kind in (bytearray, memoryview):
+            return self._array(np.asarray(value))
+        if issubclass(kind, Node):
+            return value.name, value.version
+        if issubclass(kind, Pin):
+            return value.version
+        if issubclass(kind, Transaction):
+            return self._each(value._ranges)
+        if is_of_handles(kind.__module__) or issubclass(kind, property | weakref.ref):
+            return None
+        return self._other(value, kind)
+
+    def _other(self, value: Any, kind: type) -> Any:
+        if issubclass(kind, MappingView):
+            return self._each(value)
+        if kind in (staticmethod, classmethod):
+            return self._digest(value.__func__)
+        if kind is types.GeneratorType:
+            return self._generator(value)
+        if issubclass(kind, io.IOBase) and not issubclass(kind, io.StringIO | io.BytesIO):
+            return _position(value)
+        if kind.__module__.startswith("dask.") and hasattr(kind, "__dask_graph__"):
+            return str(value.__dask_tokenize__())  # Computing it changes its graph.
+        if kind.__module__.startswith("pandas") and hasattr(kind, "asi8"):
+            return str(value.dtype), self._array(value.asi8)  # A pickle of times has their caches.
+        with warnings.catch_warnings(action="ignore"):
+            reduce = copyreg.dispatch_table.get(kind)
+            parts: Any = reduce(value) if reduce else value.__reduce_ex__(4)
+        if isinstance(parts, str):
+            return parts
+        if kind.__module__.startswith("xarray.core.") and isinstance(parts[2], tuple):
+            return self._xarray(value, parts[2][-1])
+        items = [list(it or ()) for it in parts[3:5]]
+        # The program's own class may leave attributes out of its pickles.
+        own = object.__getstate__(value) if self._is_own(kind.__module__) else None
+        return self._each([*parts[:3], *items, own])
+
+    def _xarray(self, value: Any, slots: dict[str, Any]) -> Any:
+        """Mere reads make an xarray object fill in its empty dicts, and load its values."""
+        slots = {k: v for k, v in slots.items() if v is not None and (type(v) is not dict or v)}
+        slots.pop("_cache", None)
+        digest = self._digest(slots)
+        if type(value).__name__ != "MemoryCachedArray":
+            return digest
+        if isinstance(value.array, np.ndarray) or "Numpy" in type(value.array).__name__:
+            lazy = _unloaded.get(id(value))
+            if lazy and lazy.loaded is None:
+                fresh = type(value)(lazy.source)
+                fresh.get_duck_array()
+                lazy.loaded = Fingerprints(self._is_own).of({"array": fresh.array})[0]
+            return lazy.digest if lazy and digest == lazy.loaded else digest
+        _unloaded[id(value)] = _Unloaded(value, value.array, digest)
+        return digest
+
+    def _function(self, function: types.FunctionType) -> Any:
+        name, cells = function.__qualname__, function.__closure__ or ()
+        if "<locals>" not in name and not self._is_own(function.__module__):
+            return name
+        parts = [function.__defaults__, function.__kwdefaults__, function.__dict__ or None]
+        parts += map(_cell_contents, cells)
+        return name, "<lambda>" in name and function.__code__.co_code, self._each(parts)
+
+    def _class(self, kind: type) -> Any:
+        if not self._is_own(kind.__module__):
+            return kind.__qualname__
+        members = {k: v for k, v in vars(kind).items() if not k.startswith(("__", "_abc_"))}
+        return kind.__qualname__, self._each([members, *kind.__bases__])
+
+    def _generator(self, generator: Any) -> Any:
+        frame = generator.gi_frame
+        if frame is None or generator.gi_running or is_of_handles(frame.f_globals.get("__name__")):
+            return None
+        # Only the collector sees the iterators of its open `for` statements.
+        held = gc.get_referents(generator)
+        parts = (it for it in held if not isinstance(it, types.CodeType | types.FrameType))
+        return frame.f_lasti, self._each(map(_cell_contents, parts))
+
+    def _array(self, array: NDArray[Any]) -> Any:
+        if id(array) not in self._arrays:
+            self._arrays[id(array)] = array, self._elements(array)
+        return array.shape, array.dtype.str, self._arrays[id(array)][1]
+
+    def _elements(self, array: NDArray[Any]) -> int:
+        owner = _owner(array)
+        memory = getattr(owner.base, "obj", owner.base)
+        is_elsewhere = isinstance(owner, np.memmap) or is_of_handles(type(memory).__module__)
+        is_fixed = not (array.flags.writeable or owner.flags.writeable)
+        if is_elsewhere or (is_fixed and array.nbytes > _SMALL_BYTES):
+            start = array.__array_interface__["data"][0] - owner.__array_interface__["data"][0]
+            return self._hash((_identity(owner), start, array.strides))
+        plain = array.view(np.ndarray)
+        plain = plain[(*(slice(None if stride else 1) for stride in plain.strides), ...)]
+        self._spend(plain.nbytes)
+        if plain.dtype.hasobject:
+            return self._hash(self._each(plain.flat))
+        digest, plain = 0, plain.T if plain.flags.fnc else plain
+        pieces: Iterable[Any] = [plain]
+        if not plain.flags.c_contiguous:
+            pieces = np.nditer(plain, ["external_loop", "buffered"], buffersize=_SMALL_BYTES)
+        for piece in pieces:
+            digest = hash_bytes(piece.ravel().view(np.uint8).data, digest)
+        return digest
+
+
+def _cell_contents(cell: Any) -> Any:
+    try:
+        return cell.cell_contents if isinstance(cell, types.CellType) else cell
+    except ValueError:
+        return ...
+
+
+def _is_changeable(value: Any) -> bool:
+    hashing: object = type(value).__hash__
+    is_code = isinstance(value, type | types.FunctionType | types.ModuleType)
+    return hashing in (None, object.__hash__) and not is_code
+
+
+def _owner(array: NDArray[Any]) -> NDArray[Any]:
+    while isinstance(array.base, np.ndarray):
+        array = array.base
+    return array
+
+
+def _identity(array: NDArray[Any]) -> int:
+    """A number that no other array gets, in any process."""
+    key, identities = id(array), _identities
+    if key not in identities:
+        identities[key] = weakref.ref(array, lambda _: identities.pop(key)), secrets.randbits(64)
+    return identities[key][1]
+
+
+def _position(file: Any) -> int | None:
+    """How far a file has been read or written, if a restart would open it at its start again."""
+    if file.closed or not file.seekable() or "a" in str(getattr(file, "mode", "")):
+        return None
+    return None if getattr(file, "name", "") in ("<stdout>", "<stderr>") else int(file.tell())

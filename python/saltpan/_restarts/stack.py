@@ -1,0 +1,256 @@
+"""The frames that run a loop of steps: their variables, and which of those may still be read."""
+
+import functools
+import gc
+import inspect
+import itertools
+import random
+import sys
+import sysconfig
+from collections.abc import Collection, Iterator
+from datetime import date
+from pathlib import PurePath
+from types import CodeType, FrameType, GeneratorType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from saltpan._native import hash_bytes
+from saltpan._node import Node
+from saltpan._restarts.fingerprint import is_of_handles
+from saltpan._restarts.flow import Flow, Reads, Site, flow_of
+
+Key = tuple[str, ...]
+"""A variable: its scope, its name, and any attributes."""
+Place = tuple[tuple[str, Site], ...]
+"""Where a loop is: the scope and the site of each frame, from the outermost."""
+
+HIDDEN = "<hidden>"
+"""The scope of what a loop keeps in no variable, as `enumerate` does its count."""
+_SEVERAL = "several statements"
+
+_STANDARD_LIBRARY = f"{sysconfig.get_path('stdlib')}/"
+_own_packages = {"__main__"}
+"""Those that have a loop of steps, even if they are installed."""
+
+
+def is_own(module: str | None) -> bool:
+    """Whether a module is the program's, and not a library's."""
+    return str(module).partition(".")[0] in _own_packages or _is_loose(module)
+
+
+@functools.cache
+def _is_loose(module: str) -> bool:
+    file = _namespace(module).get("__file__")
+    if not isinstance(file, str) or module.partition(".")[0] == "saltpan":
+        return False
+    return file.endswith(".py") and not ("-packages/" in file or file.startswith(_STANDARD_LIBRARY))
+
+
+def _namespace(module: str) -> dict[str, Any]:
+    try:
+        # `vars` would make a lazy module load.
+        return dict(object.__getattribute__(sys.modules[module], "__dict__"))
+    except (KeyError, AttributeError):
+        return {}
+
+
+@functools.lru_cache(1)
+def _own_modules(_imported: int, _packages: int) -> list[str]:
+    return [name for name in list(sys.modules) if is_own(name) and name != "__mp_main__"]
+
+
+class Maker(NamedTuple):
+    """The call that has made a loop, which may be run elsewhere."""
+
+    frame_id: int
+    code: CodeType
+    offset: int
+
+
+class _Frame(NamedTuple):
+    frame: FrameType | None
+    flow: Flow
+    at: int
+
+    @classmethod
+    def of(cls, frame: FrameType) -> "_Frame":
+        flow = flow_of(frame.f_code)
+        return cls(frame, flow, flow.index(frame.f_lasti))
+
+    def variables(self) -> dict[str, Any]:
+        assert self.frame is not None
+        given = self.frame.f_locals
+        found, is_function = dict(given), self.frame.f_code.co_flags & inspect.CO_OPTIMIZED
+        if is_function and sys.version_info < (3, 13) and not self.flow.looks_names_up:
+            given.clear()  # This copy would keep the values alive until the next step.
+        return found
+
+
+class Liveness(NamedTuple):
+    """Which variables the program may read before it assigns them."""
+
+    frames: dict[str, Reads]
+    has_hidden: bool
+    has_others: bool
+
+    def may_read(self, key: Key) -> bool:
+        """Whether its value may matter."""
+        if key[0] in self.frames:
+            return key[1] in self.frames[key[0]].possible
+        return self.has_hidden if key[0] == HIDDEN else self.has_others
+
+    def needs(self, key: Key) -> bool:
+        """Whether it matters that it is bound."""
+        if key == (HIDDEN, _SEVERAL):  # A restart has yet to reach the second.
+            return True
+        return key[0] in self.frames and key[1] in self.frames[key[0]].needed
+
+
+class Stack:
+    """The program's frames, at the moment when it asks a loop for a step.
+
+    Attributes:
+        place: Where the loop is.
+    """
+
+    def __init__(self, loop: FrameType, maker: Maker) -> None:
+        """`loop` is the loop's own frame."""
+        frames = list(_callers(loop))
+        count = next((n + 1 for n, it in enumerate(frames) if not _is_iterator(it)), len(frames))
+        drivers = [it for it in frames[:count] if not is_of_handles(_module(it))]
+        _own_packages.update({_module(it).partition(".")[0] for it in drivers} - {"saltpan"})
+        own = [*drivers, *(it for it in frames[count:] if is_own(_module(it)))]
+        self._frames = {_scope(it, depth): _Frame.of(it) for depth, it in enumerate(own[::-1])}
+        self.place: Place = tuple((k, it.flow.site(it.at)) for k, it in self._frames.items())
+        self._modules = _own_modules(len(sys.modules), len(_own_packages))
+
+        driving = list(self._frames.values())[len(own) - len(drivers) :]
+        flow = flow_of(maker.code)
+        made_at = maker.code.co_qualname, flow.site(flow.index(maker.offset))
+        self._origin = *self.place[: len(own) - len(drivers)], made_at
+        collectors = {name for it in driving if (name := it.flow.collector(it.at))}
+        is_bare = count == 1 and any(
+            id(it.frame) == maker.frame_id and it.flow.source(it.at) == it.flow.index(maker.offset)
+            for it in driving
+        )
+        wrappers = set() if is_bare else _wrappers([loop, *frames[:count]])
+        self._hidden = collectors | {f"`{it.__name__}`" for it in wrappers - {itertools.chain}}
+        self._is_direct = [it.flow.is_for(it.at) for it in driving] == [True]
+        self._is_direct &= itertools.chain not in wrappers
+        """Whether the `for` statement ends with this loop."""
+        self._is_chained = itertools.chain in wrappers
+        self._collects = bool(collectors)
+
+    def identity(self) -> int:
+        """Stands for the loop's place, and for the turn of each `for` statement around it."""
+        turns: list[Any] = []
+        for it in self._frames.values():
+            if names := it.flow.loop_targets(it.at):
+                turns += map(_label, map(it.variables().get, names))
+        return hash_bytes(repr((self._origin, turns)).encode(), 0)
+
+    def variables(self) -> Iterator[tuple[Key, Any]]:
+        """Those of the frames and of the program's modules, and the global random generators."""
+        scopes = {name: _namespace(name) for name in self._modules if name not in self._frames}
+        scopes |= {scope: it.variables() for scope, it in self._frames.items()}
+        for scope, values in scopes.items():
+            for name, value in values.items():
+                if name.isidentifier() and not (name.startswith("__") and name.endswith("__")):
+                    yield (scope, name), value
+        yield ("", "random"), hash(random.getstate()[1])
+        if "numpy.random" in sys.modules:
+            yield ("", "numpy.random"), np.random.get_state(legacy=False)  # noqa: NPY002
+
+    def hidden(self, *, is_asking: bool = False) -> list[Key]:
+        """What the loop's wrappers keep from step to step.
+
+        With `is_asking`, the program wants its next step now, and must be where it got the first.
+        """
+        for frame, flow, at in self._frames.values() if is_asking else ():
+            if frame and frame.f_code.co_name != "__next__" and flow.has_left(at, frame.f_lasti):
+                self._hidden.add(_SEVERAL)
+                self._collects = True
+        return [(HIDDEN, name) for name in sorted(self._hidden)]
+
+    def liveness(self, *, is_done: bool | None = None) -> Liveness:
+        """From the start of the next step, or else from the loop's end, or from either."""
+        reads = {k: it.flow.reads(it.flow.after(it.at)) for k, it in self._frames.items()}
+        if not self._is_chained:
+            for scope, it in list(self._frames.items())[-1:]:
+                reads[scope] = it.flow.reads(it.flow.after(it.at, is_done=is_done))
+        return Liveness(reads, not is_done or self._collects or not self._is_direct, True)
+
+    def liveness_until(self, places: Collection[Place]) -> Liveness:
+        """From the loop's end until the next loop, which is at one of these places."""
+        if self._is_direct:
+            *outer, (scope, last) = self._frames.items()
+            is_near = all(it[:-1] == self.place[:-1] and it[-1][0] == scope for it in places)
+            if is_near and not any(it.flow.may_recur(it.at) for _, it in outer):
+                until = last.flow.find(frozenset(it[-1][1] for it in places))
+                reads = last.flow.reads(last.flow.after(last.at, is_done=True), until)
+                whole = self.liveness(is_done=True)
+                others = whole.frames if reads.calls else {}
+                return Liveness(others | {scope: reads}, whole.has_hidden, reads.calls)
+        return self.liveness(is_done=True)
+
+    def release(self) -> None:
+        """Let the frames go, which would keep their variables alive. Liveness stays known."""
+        self._frames = {scope: it._replace(frame=None) for scope, it in self._frames.items()}
+
+    def rest_of_step(self, callee: FrameType) -> list[Key] | None:
+        """The variables that the loop's body assigns after a call. None if it does more."""
+        driving = {it.frame: (scope, it.at) for scope, it in self._frames.items()}
+        for frame, flow, at in map(_Frame.of, _callers(callee)):
+            scope, loop = driving.get(frame, (None, None))
+            if (names := flow.rest(at, loop)) is None:
+                break
+            if scope is not None:
+                return [(scope, name) for name in names]
+        return None
+
+
+def _callers(callee: FrameType) -> Iterator[FrameType]:
+    frame = callee.f_back
+    while frame is not None:
+        yield frame
+        frame = frame.f_back
+
+
+def _module(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__", "__main__"))
+
+
+def _scope(frame: FrameType, depth: int) -> str:
+    is_module = frame.f_globals is getattr(sys.modules.get(_module(frame)), "__dict__", None)
+    is_module = is_module and frame.f_code.co_name == "<module>"
+    return _module(frame) if is_module else f"{frame.f_code.co_qualname} {depth}"
+
+
+def _is_iterator(frame: FrameType) -> bool:
+    return bool(frame.f_code.co_flags & inspect.CO_GENERATOR) or frame.f_code.co_name == "__next__"
+
+
+def _wrappers(frames: list[FrameType]) -> set[type]:
+    """The kinds of iterator, such as `zip`, that hold the generators of these frames."""
+    held: list[Any] = [it for it in gc.get_referrers(*frames) if type(it) is GeneratorType]
+    held, found = [it for it in held if it.gi_frame in frames], set[type]()
+    # `chain` holds an iterator over a tuple of them, and may be wrapped itself.
+    for _ in range(3):
+        arguments = tuple(held)
+        holders = [it for it in gc.get_referrers(*arguments) if it is not arguments] if held else []
+        found |= {type(it) for it in holders if hasattr(type(it), "__next__")}
+        held = [it for it in holders if type(it) in (tuple, itertools.chain)]
+    # An iterator that is written in Python has a frame, whose variables show.
+    return {
+        it for it in found - {GeneratorType} if not inspect.isfunction(vars(it).get("__next__"))
+    }
+
+
+def _label(value: Any) -> Any:
+    """What tells one turn of a `for` from another, if it is plain enough to be sure of."""
+    if isinstance(value, tuple):
+        return list(map(_label, value))
+    if isinstance(value, Node):
+        return value.name
+    return str(value) if isinstance(value, int | float | str | np.generic | date | PurePath) else ""

@@ -1,0 +1,308 @@
+"""Records what steps do to the program's variables, and holds a restart to that.
+
+A restart runs the code outside the steps again, so a variable that no step has changed gets its
+value again. One that a step has changed must come back through the state. Where the job resumes,
+and after each loop that it skips, every such variable that may be read must be as it was then.
+"""
+
+import pickle
+import sys
+from argparse import Namespace
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from types import FrameType, SimpleNamespace
+from typing import Any, NamedTuple
+
+from saltpan import _native
+from saltpan._restarts.fingerprint import UNKNOWN, Fingerprints, forget_lazy_arrays
+from saltpan._restarts.stack import HIDDEN, Key, Liveness, Place, Stack, is_own
+from saltpan._team_state import State, attributes
+
+_STATE_KEY = "variables"
+_ATTRIBUTE_DEPTH = 3
+_MAX_PARTS = 256
+_MAX_NAMED = 5
+_ABSENT = -2
+
+_AFTER_FINISH = (
+    "code follows `step.finish()` in a loop's body, and a restart skips that; move it after the "
+    'loop, or call `team.transient("step.finish")` if it may be left out'
+)
+
+_Mark = tuple[int, int]
+"""A value's digest, and how many of its changeable parts are in the state."""
+
+
+class _Sight(NamedTuple):
+    mark: _Mark
+    private: int
+    """The digest of all of it but those parts."""
+
+
+_UNBOUND, _UNSEEN = _Sight((_ABSENT, 0), _ABSENT), _Sight((UNKNOWN, 0), UNKNOWN)
+
+
+@dataclass
+class _Record:
+    """What a rank commits with each step. Its size is bounded by that of the program's text."""
+
+    loops: int = 0
+    """How many loops had been entered."""
+    latest: dict[Key, _Mark] = field(default_factory=dict)
+    """The variables that the last of those has changed."""
+    earlier: dict[Key, tuple[int, int, _Mark]] = field(default_factory=dict)
+    """For the others: the first and the last loop that changed it, and what that left."""
+    successors: dict[Place, set[Place]] = field(default_factory=dict)
+    drops_code: bool = False
+    """Whether code that matters has followed `Step.finish`."""
+
+
+class Variables:
+    """Follows one rank through its loops.
+
+    Attributes:
+        transient: The names that the program has said may start afresh.
+    """
+
+    def __init__(self, native: _native.Team, state: State) -> None:
+        self.transient: set[str] = set()
+        self._native, self._state = native, state
+        self._record, self._loops = _Record(), 0
+        self._resumes_at: int | None = None
+        """The last loop that an earlier attempt committed a step of."""
+        self._at_entry: dict[Key, _Sight] = {}
+        self._at_exit: dict[Key, _Sight] = {}
+        self._last: Stack | None = None
+        self._astray: dict[Key, _Mark] = {}
+        """What an undisturbed run would have by now, where this one has something else."""
+        self._parted: list[tuple[Key, Any, int]] = []
+        """Objects that were one before the restart and are equal copies now, with digests."""
+        self._born: set[Key] = set()
+        """The variables that only steps have assigned, which a restart finds unbound."""
+        self._read_between: dict[Key, int] = {}
+        """Names for parts of the state that may be read between loops, with digests."""
+        self._warned: set[str] = set()
+        self._is_lost_for_good = False
+
+    def enter(self, stack: Stack) -> None:
+        """The program has reached a loop, whose committed state has yet to be restored."""
+        self._loops += 1
+        self._at_entry = {}
+        self._at_entry = now = self._look(stack)
+        self._born = {key for key in self._born if self._at_exit.get(key) in (now.get(key), None)}
+        if self._last is not None:
+            self._record.successors.setdefault(self._last.place, set()).add(stack.place)
+            if shared := [key for key, it in self._at_exit.items() if it.mark[1]]:
+                read = filter(self._last.liveness_until([stack.place]).may_read, shared)
+                digests = {key: self._at_exit[key].mark[0] for key in read if key not in self._born}
+                self._read_between = digests | self._read_between
+
+    def check(self, stack: Stack, *, is_done: bool) -> None:
+        """Before the loop's first step: raise `NotRepeatable` unless the program may go on."""
+        if self._resumes_at is None and (saved := self._native.state(_STATE_KEY)):
+            self._record = _Record(**pickle.loads(saved))
+            self._resumes_at = self._record.loops
+        self._at_exit = self._at_entry
+        if self._resumes_at is None or self._loops > self._resumes_at:
+            return
+        if self._record.drops_code and "finish" not in self.transient:
+            self._native.refuse_restart(_refusal(_AFTER_FINISH))
+        expected, now = self._expected(), self._look(stack)
+        live = ahead = stack.liveness(is_done=is_done)
+        if self._loops < self._resumes_at:
+            ahead = stack.liveness_until(self._record.successors.get(stack.place, ()))
+        self._astray = {
+            key: mark
+            for key, mark in expected.items()
+            if live.may_read(key) and not self._is_transient(key)
+            if mark[0] == UNKNOWN or not _is_as_good(now.get(key, _UNBOUND).mark, mark)
+        }
+        equal = {
+            key for key, it in now.items() if UNKNOWN != it.mark[0] == expected.get(key, (0,))[0]
+        }
+        lost = [key for key in self._astray if key not in equal and ahead.may_read(key)]
+        if lost := [key for key in lost if key[:2] in now or ahead.needs(key)]:
+            self._native.refuse_restart(_refusal(_describe(lost, now)))
+        self._born |= {key for key in expected if key[:2] not in now}
+        if self._loops == self._resumes_at:
+            self._watch_copies(stack, equal & self._astray.keys())
+        self._at_entry = self._at_exit = now
+
+    def commit(self, stack: Stack, *, is_last: bool, finish: FrameType | None = None) -> None:
+        """Give the open step its record. If `Step.finish` ends it, `finish` is that frame."""
+        self._check_copies()
+        stack.hidden(is_asking=finish is None)
+        record, before, now = self._record, self._at_entry, self._look(stack)
+        if finish is not None and "finish" not in self.transient:
+            assigned = stack.rest_of_step(finish)
+            now |= {key: _UNSEEN for key in assigned or () if not self._is_transient(key)}
+            if assigned is None:
+                record.drops_code = self._is_lost_for_good = True
+                self._warn(_AFTER_FINISH)
+        for key in before.keys() | now.keys() | record.latest.keys():
+            old, new = before.get(key, _UNBOUND).mark, now.get(key, _UNBOUND).mark
+            if old != new or new[0] == UNKNOWN or key in record.latest:
+                # A program that gets a changed value back by itself may as well get a copy.
+                record.latest[key] = new if old[1] or old[0] == new[0] else (new[0], 0)
+        self._born |= {key for key in now if key[:2] not in before}
+        record.loops, self._at_exit = self._loops, now
+        self._resumes_at = self._resumes_at or 0
+        self._native.set_state(_STATE_KEY, pickle.dumps(vars(record)))
+        self._forecast(None if is_last else stack.liveness(is_done=False))
+
+    def leave(self, stack: Stack) -> None:
+        """The loop has ended."""
+        record, live, self._last = self._record, stack.liveness(is_done=True), stack
+        stack.release()
+        forget_lazy_arrays()
+        if self._loops == record.loops:
+            self._is_lost_for_good = self._forecast(live)
+            for key, mark in record.latest.items():
+                if live.may_read(key):
+                    first = record.earlier.get(key, (self._loops,))[0]
+                    record.earlier[key] = first, self._loops, mark
+            record.latest = {}
+        self._born = set(filter(live.may_read, self._born))
+
+    def _expected(self) -> dict[Key, _Mark]:
+        """What an undisturbed run has after the committed steps of this loop."""
+        expected = {key: it.mark for key, it in self._at_entry.items() if it != _UNSEEN}
+        expected |= self._astray
+        for key, (first, last, mark) in self._record.earlier.items():
+            if first <= self._loops <= last:
+                expected[key] = mark if self._loops == last else _UNSEEN.mark
+        return expected | self._record.latest if self._loops == self._resumes_at else expected
+
+    def _is_transient(self, key: Key) -> bool:
+        return any(name.rpartition(".")[2].strip("`") in self.transient for name in key[1:])
+
+    def _values(self, stack: Stack) -> Iterator[tuple[Key, Any, list[Any]]]:
+        """The variables that may be read and their attributes, with the objects that hold each."""
+        live = stack.liveness()
+        waiting: list[tuple[Key, Any, list[Any]]]
+        waiting = [(key, value, []) for key, value in stack.variables() if live.may_read(key)]
+        for key, value, holders in waiting:
+            if not (self.transient and self._is_transient(key)):
+                yield key, value, holders
+                parts = _parts(key, value) or {}
+                waiting += (((*key, name), it, [*holders, value]) for name, it in parts.items())
+
+    def _look(self, stack: Stack) -> dict[Key, _Sight]:
+        in_state = Fingerprints(is_own).reach(self._state.values.plain())
+        prints = Fingerprints(is_own, in_state)
+        seen = {key: _UNSEEN for key in stack.hidden() if not self._is_transient(key)}
+        for key, value, holders in self._values(stack):
+            if self._at_entry.get(key) == _UNSEEN:
+                seen[key] = _UNSEEN
+                continue
+            is_held = bool(in_state) and any(id(it) in in_state for it in holders)
+            if _parts(key, value) is not None:
+                is_held, value = is_held or id(value) in in_state, type(value)
+            digest, shared = prints.of(value)
+            private = prints.of(value, hides_state=True)[0] if shared else digest
+            seen[key] = _Sight((digest, shared + is_held), _ABSENT if is_held else private)
+        return seen
+
+    def _watch_copies(self, stack: Stack, keys: set[Key]) -> None:
+        prints = Fingerprints(is_own)
+        for key, value, _ in self._values(stack) if keys else ():
+            if key in keys:
+                digest = prints.of(value)[0]
+                copies = (it for it in self._state.objects() if prints.of(it)[0] == digest)
+                self._parted += ((key, it, digest) for it in (value, *copies))
+
+    def _check_copies(self) -> None:
+        for key, value, digest in self._parted:
+            if Fingerprints(is_own).of(value)[0] != digest:
+                problem = (
+                    f"{_name(key)} was a part of `team.state`, and is only a copy of it now; put "
+                    "it there before the loops, or use it through `team.state`"
+                )
+                self._native.refuse_restart(_refusal(problem))
+
+    def _forecast(self, live: Liveness | None) -> bool:
+        """Warn, and have a drain wait, if a restart from here is likely to be refused."""
+        before, now = self._at_entry, self._at_exit
+        changed = [
+            key
+            for key in self._record.latest
+            if live is not None and (live.needs if key in self._born else live.may_read)(key)
+            if not self._is_transient(key)
+            if (new := now.get(key, _UNBOUND).private) == UNKNOWN
+            or new != before.get(key, _UNBOUND).private
+        ]
+        if changed:
+            prints = Fingerprints(is_own)
+            fetched = {prints.of(it)[0] for it in _pieces(self._state.values.fetched())}
+            changed = [key for key in changed if now.get(key, _UNBOUND).mark[0] not in fetched]
+        overtaken = [
+            key
+            for key, digest in self._read_between.items()
+            if self._record.latest.get(key, (digest,))[0] != digest
+        ]
+        self._is_lost_for_good |= bool(overtaken)
+        if lost := changed + overtaken:
+            self._warn(_describe(lost, now))
+        is_lost = bool(lost) or self._is_lost_for_good
+        self._native.set_variables("changed" if is_lost else "checked")
+        return is_lost
+
+    def _warn(self, problem: str) -> None:
+        if problem not in self._warned:
+            self._warned.add(problem)
+            self._native.warn_of_restart(_refusal(problem))
+
+
+def _is_as_good(found: _Mark, expected: _Mark) -> bool:
+    return found[0] == expected[0] and found[1] >= expected[1]
+
+
+def _parts(key: Key, value: Any) -> dict[str, Any] | None:
+    """The attributes of one of the program's objects, if each counts as a variable."""
+    kind = type(value)
+    is_record = kind in (SimpleNamespace, Namespace) or is_own(kind.__module__)
+    if not is_record or len(key) - 2 >= _ATTRIBUTE_DEPTH:
+        return None
+    parts = vars(value) if kind is SimpleNamespace else attributes(value)
+    return parts if parts is not None and len(parts) <= _MAX_PARTS else None
+
+
+def _pieces(values: Iterable[Any], depth: int = _ATTRIBUTE_DEPTH) -> Iterator[Any]:
+    """The values, and what a program may unpack from them."""
+    for value in values:
+        yield from (value, type(value))
+        parts = attributes(value) or value
+        if depth and isinstance(parts, dict | list | tuple) and len(parts) <= _MAX_PARTS:
+            yield from _pieces(parts.values() if isinstance(parts, dict) else parts, depth - 1)
+
+
+def _name(key: Key) -> str:
+    is_imported = key[0] != "__main__" and key[0] in sys.modules
+    return f"`{'.'.join(key if is_imported else key[1:])}`"
+
+
+def _listed(keys: Iterable[Key]) -> str:
+    names = sorted(set(map(_name, keys)))
+    return ", ".join(names[:_MAX_NAMED]) + " and more" * (len(names) > _MAX_NAMED)
+
+
+def _describe(keys: list[Key], now: dict[Key, _Sight]) -> str:
+    if hidden := [key[1] for key in keys if key[0] == HIDDEN]:
+        return (
+            f"its loop is run by {hidden[0]}, which would start afresh; use a plain `for` with "
+            "`step.number`, and keep results in `team.state` or in an array"
+        )
+    way = f'call `team.transient("{min(keys)[-1]}")` before the loop'
+    if changed := [key for key in keys if now.get(key) != _UNSEEN]:
+        return (
+            f"steps change {_listed(changed)}, which a restart does not bring back; keep such "
+            f"values in `team.state` or in an array, or {way} if the answer does not depend on it"
+        )
+    return (
+        f"it cannot tell whether steps change {_listed(keys)}; make a large array read-only, or "
+        f"{way} if no step passes anything on in it"
+    )
+
+
+def _refusal(problem: str) -> str:
+    return f"the job cannot be restarted, because {problem}"

@@ -1,0 +1,319 @@
+"""A restarted program gives an undisturbed run's answer, or is refused with the cause."""
+
+import pytest
+
+from jobs.restarting import trials
+
+
+def loop(before: str, body: str, after: str, head: str = "step in team.steps(3)") -> str:
+    lines = "".join(f"    {line}\n" for line in body.splitlines())
+    return f"{before}\nfor {head}:\n    moment()\n{lines}moment()\nresult({after})"
+
+
+def adding(before: str, body: str, value: str, head: str = "step in team.steps(3)") -> str:
+    """Its answer is in the state, so only `value` can make that wrong."""
+    body += f"\nteam.state['sum'] = team.state.get('sum', 0) + {value}"
+    return loop(before, body, "team.state['sum']", head)
+
+
+ARRAYS = "u, v = (pool.create(f'{home}/{it}', 2, 'f8', dims=['x']) for it in 'uv')\n"
+SWEEP = "with step.transaction(u.read(), v.write()) as (x, y):\n    y[:] = x + 1\n"
+GROW = "with step.transaction(u.update()) as (y,):\n    y += 1\n"
+THING = "class Thing:\n    count = 0\n    def __init__(self): self.sums = np.zeros(2)\n"
+ALIAS = "total = team.state['total'] = np.zeros(2)\n"
+
+# Each has what its refusal must name.
+REFUSED = {
+    "counter": ("`day`", adding("day = 0", "day += 1", "day")),
+    "swapped arrays": ("`u`", loop(ARRAYS, SWEEP + "u, v = v, u", "u[:]")),
+    "one cell": ("`a`", adding("a = np.zeros((999, 999))[::2]", "a[77, 5] += 1", "a.sum()")),
+    "list": ("`seen`", loop("seen = []", "seen.append(1)", "seen")),
+    "read after the loop": ("`last`", loop("last = 0", "last = step.number", "last")),
+    "only a step binds it": ("`last`", loop("", "last = step.number", "last")),
+    "probed": ("`n`", adding("", "try: n += 1\nexcept NameError: n = 0", "n")),
+    "looked up": ("`n`", adding("n = 0", "globals()['n'] += 1", "globals()['n']")),
+    "new attribute": (
+        "`t.n`",
+        adding(THING + "t = Thing()", "t.n = getattr(t, 'n', 0) + 1", "t.n"),
+    ),
+    "class attribute": ("`Thing`", adding(THING, "Thing.count += 1", "Thing.count")),
+    "module": ("`model.day`", adding("import model", "model.advance()", "model.day")),
+    "global": ("`n`", adding("n = 0\ndef f():\n global n\n n += 1\n return n", "", "f()")),
+    "closure": ("`f`", adding("f = (lambda s: lambda: s.append(1) or len(s))([])", "", "f()")),
+    "generator": ("`g`", adding("g = (2**n for n in range(9))", "", "next(g)")),
+    "random generator": ("`r`", adding("r = np.random.default_rng(1)", "", "r.random()")),
+    "np.random": ("`numpy.random`", adding("np.random.seed(1)", "", "np.random.rand()")),
+    "random": ("`random`", adding("import random as r; r.seed(1)", "", "r.random()")),
+    "file": ("`f`", adding("f = open('forcing.txt')", "", "int(f.readline())")),
+    "opaque": (
+        "`h`",
+        adding("import hashlib; h = hashlib.md5()", "h.update(b'a')", "h.digest()[0]"),
+    ),
+    "too large": ("`a`; make", adding("a = np.zeros(2**27 + 1)", "a[5] += 1", "a[5]")),
+    "enumerate": ("`enumerate`", adding("", "", "n", "n, step in enumerate(team.steps(3))")),
+    "zip": ("`zip`", adding("", "", "n", "step, n in zip(team.steps(3), [1, 2, 4])")),
+    "own wrapper": (
+        "`n`",
+        adding(
+            "def counted(steps, n=0):\n for step in steps:\n  yield (n := n + 1), step",
+            "",
+            "k",
+            "k, step in counted(team.steps(3))",
+        ),
+    ),
+    "round several loops": (
+        "`enumerate`",
+        adding(
+            "def months():\n for year in range(3):\n  yield from team.once()",
+            "",
+            "n",
+            "n, step in enumerate(months())",
+        ),
+    ),
+    "comprehension": ("a comprehension", "result([moment() for step in team.steps(3)])"),
+    "sum": ("`sum`", "result(sum(moment() or 1 for step in team.steps(3)))"),
+    "first step apart": (
+        "several statements",
+        adding(
+            "steps = team.steps(3); next(steps); team.state['sum'] = 5", "", "1", "step in steps"
+        ),
+    ),
+    "method": (
+        "`self.day`",
+        """
+        class Model:
+            day = 0
+            def run(self):
+                for step in team.steps(3):
+                    moment()
+                    self.day += 1
+                return self.day
+        result(Model().run())
+        """,
+    ),
+    "caller's variable": (
+        "`seen`",
+        """
+        def run(call):
+            for step in team.once():
+                call(1)
+        def main():
+            seen = []
+            run(seen.append)
+            moment()
+            result(seen)
+        main()
+        """,
+    ),
+    "state is not read back": ("`n`", adding("n = 0", "n = team.state['n'] = n + 1", "n")),
+    "deep name": (
+        "`a`",
+        loop("a = np.zeros(1); team.state['x'] = [[[[[[a]]]]]]", "a += 1", "[a, team.state['x']]"),
+    ),
+    "put in by a step": (
+        "`a`",
+        loop(
+            "a = [0]\nfor step in team.once(): team.state['a'] = a", "a[0] += 1", "team.state['a']"
+        ),
+    ),
+    "spin-up": (
+        "`total`",
+        loop(
+            ALIAS + "for step in team.once(): pass\nfirst = total.copy()",
+            "total += 1",
+            "total - first",
+        ),
+    ),
+    "years": (
+        "`total`",
+        """
+        sums = []
+        for year in range(3):
+            total = team.state["total"] = np.zeros(2)
+            for step in team.steps(2):
+                moment()
+                total += year + 1
+            sums.append(total[0])
+        result(sums)
+        """,
+    ),
+    "write after finish": (
+        "`step.finish()`",
+        loop(ARRAYS, "step.finish()\nmoment()\nwith team.repeatable(): v[:] = 1", "v[:]"),
+    ),
+    "flag after finish": ("`done`", loop("done = False", "step.finish()\ndone = True", "done")),
+    "else after finish": (
+        "`step.finish()`",
+        """
+        answer = "converged"
+        for step in team.steps(3):
+            step.finish()
+            break
+        else:
+            answer = "diverged"
+        moment()
+        result(answer)
+        """,
+    ),
+    "snapshot": (
+        "in a snapshot",
+        loop(ARRAYS + "first = pool.snapshot(home)[u.name]", GROW, "u[:] - first[:]"),
+    ),
+    "dataset in a step": (
+        "in a snapshot or dataset",
+        adding(
+            ARRAYS + "import xarray; first = xarray.open_dataset(home, engine='saltpan')",
+            GROW,
+            "float(first['u'][0])",
+        ),
+    ),
+    "key that goes": (
+        "'x' with `in`",
+        loop(
+            "for step in team.once(): team.state['x'] = 1\nhad = 'x' in team.state",
+            "team.state.pop('x', 0)",
+            "had",
+        ),
+    ),
+    "count of keys": (
+        "key names",
+        adding("for step in team.once(): team.state['x'] = 1\nn = len(team.state)", "", "n"),
+    ),
+}
+UNFORESEEN = ["deep name", "snapshot"]
+
+# An undisturbed run cannot know that a restart will take another way.
+OTHER_LOOPS = {
+    "set-up by name": adding(
+        "new = home not in pool.list_groups()\n"
+        + ARRAYS
+        + "if new:\n for step in team.once(): pass",
+        "",
+        "1",
+    ),
+    "set-up by key": adding(
+        "if 'dt' not in team.state:\n for step in team.once(): team.state['dt'] = 1", "", "1"
+    ),
+    "same length": adding(
+        "if not team.state.get('dt'):\n for step in team.steps(3): team.state['dt'] = 1", "", "1"
+    ),
+    "shrinking": adding("", "", "1", "step in team.steps(4 - team.state.get('sum', 0))"),
+    "years that are left": """
+        for year in [it for it in range(3) if it not in team.state]:
+            for step in team.once():
+                moment()
+                team.state[year] = 1
+        result(sorted(team.state))
+        """,
+    "early exit": """
+        if "began" not in team.state:
+            for step in team.steps(3):
+                moment()
+                team.state["began"] = step.number
+        result(team.state["began"])
+        """,
+}
+
+CARRIED_ON = {
+    "control": loop(ARRAYS, GROW, "u[:]"),
+    "temporaries": adding("i = t = 7", "t = time.time()\nfor i in range(3): pass", "1"),
+    "set in a transaction": adding(ARRAYS + "top = 0", GROW + "    top = y.max()", "top"),
+    "clock before the loop": loop("t = time.time()", "assert time.time() >= t", "1"),
+    "declared timer": adding(
+        THING + "t, busy = Thing(), 0; team.transient('busy', 't.sums')",
+        "busy += time.time(); t.sums[:] = step.number",
+        "t.sums[0]",
+    ),
+    "all declared": adding("team.declare_restartable(); calls = []", "calls.append(1)", "1"),
+    "constants": adding(
+        "import logging, pathlib, re, threading\n"
+        "c = [logging.getLogger(), pathlib.Path('a'), re.compile('a'), threading.Lock(),"
+        " {'a', 'b'}, np.ma.masked_less([1.0, 2], 2), np.datetime64(1, 's'),"
+        " open('log', 'a'), np.add]",
+        "print(c, str(c[1]), c[5].filled(), file=c[7])",
+        "1",
+    ),
+    "large and read-only": adding("a = np.zeros(2**27 + 1); a.flags.writeable = False", "", "a[5]"),
+    "progress bar": adding("from tqdm import tqdm", "", "1", "step in tqdm(team.steps(3))"),
+    "next": "steps = team.steps(3)\nwhile step := next(steps, None): moment()\nresult(1)",
+    "read back": loop("n = team.state.get('n', 0)", "n = team.state['n'] = n + 1", "n"),
+    "read back as a copy": loop(
+        "a = np.array(team.state.get('a', [0]))", "a += 1; team.state['a'] = a", "a"
+    ),
+    "names for the state": loop(
+        THING
+        + ALIAS
+        + "t = team.state['t'] = Thing()\n"
+        + "sums, half, both = t.sums, total[1:], [total]",
+        "sums += 1; half += 1; both[0] += 1; t.count += 1",
+        "[total, half, sums, t.count, team.state['t'].sums]",
+    ),
+    "classes in the state": loop(
+        "import array, dataclasses, xarray\n"
+        "@dataclasses.dataclass(slots=True)\nclass Slots: n: int = 0\n"
+        "@dataclasses.dataclass(frozen=True)\nclass Frozen: sums: list\n"
+        "class Model:\n    n = 0\n    def __call__(self): return self.n\n"
+        "a, b, c, d, e, f = team.state['all'] = [xarray.DataArray([0]), xarray.Dataset({'t': 0}),"
+        " Slots(), Frozen([]), Model(), array.array('d')]",
+        "a += 1; b += 1; c.n += 1; d.sums.append(1); e.n += 1; f.append(1)",
+        "[(int(a[0]), int(b.t), c, d, e(), f)"
+        " for a, b, c, d, e, f in [(a, b, c, d, e, f), team.state['all']]]",
+    ),
+    "one name in two loops": loop(
+        ALIAS + "def add(): total[:] += 1\nfor step in team.steps(2): add()", "add()", "total"
+    ),
+    "print after finish": adding("", "", "1").replace(
+        "\nmoment", "\n    if step.number:\n        step.finish(); print(end=str()); break\nmoment"
+    ),
+    "finish in a function": """
+        def stop(step):
+            step.finish()
+        def run():
+            for step in team.steps(3):
+                moment()
+                team.state["n"] = step.number
+                if step.number:
+                    stop(step)
+                    return
+        for _ in range(2):
+            run()
+        moment()
+        result(team.state["n"])
+        """,
+    "snapshot of an input": adding(
+        ARRAYS + "given = pool.snapshot(home)[v.name]", GROW, "given[0]"
+    ),
+    "snapshot in a step": adding(
+        ARRAYS + "pool.snapshot(home)", GROW, "pool.snapshot(home)[u.name][0]"
+    ),
+    "snapshot at the end": loop(ARRAYS, GROW, "pool.snapshot(home)[u.name][:]"),
+    "dataset of an input": adding(
+        ARRAYS + "import xarray; given = xarray.open_dataset(home, engine='saltpan')",
+        GROW,
+        "float(given['v'].isel(x=0))",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", REFUSED)
+def test_what_a_restart_would_lose_is_named_in_a_warning_and_refused(stand_ins, pool, case):
+    named, program = REFUSED[case]
+    [trial] = trials(stand_ins, program)
+    refusals = trial.refusals()
+    assert refusals
+    assert all(named in refusal for refusal in refusals), refusals
+    assert named in trial.warnings or case in UNFORESEEN
+
+
+@pytest.mark.parametrize("case", OTHER_LOOPS)
+def test_a_restart_must_enter_the_same_loops(stand_ins, pool, case):
+    refusals = trials(stand_ins, OTHER_LOOPS[case])[0].refusals()
+    assert refusals
+    assert all("each time" in refusal for refusal in refusals), refusals
+
+
+@pytest.mark.parametrize("case", CARRIED_ON)
+def test_a_program_that_loses_nothing_is_carried_on_from_every_step(stand_ins, pool, case):
+    [trial] = trials(stand_ins, CARRIED_ON[case])
+    assert trial.refusals() == []
+    assert "cannot be restarted" not in trial.warnings
