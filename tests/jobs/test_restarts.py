@@ -81,6 +81,7 @@ def test_a_job_outlives_the_leader_and_the_node_of_rank_0(start_pool, tmp_path):
 def test_a_node_that_is_back_soon_after_a_crash_gets_its_ranks_again(start_pool, tmp_path):
     code = """
         last = None
+        team.transient("last")
         for step in team.steps(10**6):
             nodes = len(set(team.allgather(pool.node)))
             if team.rank == 0 and nodes != last:

@@ -21,6 +21,9 @@ SWEEP = "with step.transaction(u.read(), v.write()) as (x, y):\n    y[:] = x + 1
 GROW = "with step.transaction(u.update()) as (y,):\n    y += 1\n"
 THING = "class Thing:\n    count = 0\n    def __init__(self): self.sums = np.zeros(2)\n"
 ALIAS = "total = team.state['total'] = np.zeros(2)\n"
+OPENED = """import xarray
+xarray.Dataset({"v": ("time", [1.0])}, {"time": np.zeros(1, "M8[ns]")}).to_netcdf("given.nc")
+given = xarray.open_dataset("given.nc")"""
 
 # Each has what its refusal must name.
 REFUSED = {
@@ -45,6 +48,10 @@ REFUSED = {
     "np.random": ("`numpy.random`", adding("np.random.seed(1)", "", "np.random.rand()")),
     "random": ("`random`", adding("import random as r; r.seed(1)", "", "r.random()")),
     "file": ("`f`", adding("f = open('forcing.txt')", "", "int(f.readline())")),
+    "loaded, then changed": (
+        "`given`",
+        adding(OPENED, "given['v'].values[0] += 1", "given['v'].values[0]"),
+    ),
     "opaque": (
         "`h`",
         adding("import hashlib; h = hashlib.md5()", "h.update(b'a')", "h.digest()[0]"),
@@ -224,6 +231,9 @@ CARRIED_ON = {
         "busy += time.time(); t.sums[:] = step.number",
         "t.sums[0]",
     ),
+    "no seed": adding("import random; np.random.seed()", "random.random(), np.random.rand()", "1"),
+    "replaced in the state": adding("one = team.state['sum'] = np.ones(1)", "", "one"),
+    "netCDF input": adding(OPENED, "", "float(given['v'].values[0] + given.isel(time=0)['v'])"),
     "all declared": adding("team.declare_restartable(); calls = []", "calls.append(1)", "1"),
     "constants": adding(
         "import logging, pathlib, re, threading\n"

@@ -73,6 +73,7 @@ def test_a_job_outlives_its_first_launcher_and_another_machines_node(stand_ins, 
 def test_a_team_leaves_a_machine_after_its_step_once_slurm_says_drain(stand_ins, slurm):
     code = """
         counts, is_first = pool.create(sys.argv[1], team.size, "i8"), True
+        team.transient("is_first")
         for step in team.steps(10**6):
             with step.transaction(counts.update(np.s_[team.rank : team.rank + 1])) as (y,):
                 y += 1

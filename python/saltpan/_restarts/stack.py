@@ -27,6 +27,8 @@ Place = tuple[tuple[str, Site], ...]
 
 HIDDEN = "<hidden>"
 """The scope of what a loop keeps in no variable, as `enumerate` does its count."""
+GENERATORS = "<random>"
+"""That of the global random generators."""
 _SEVERAL = "several statements"
 
 _STANDARD_LIBRARY = f"{sysconfig.get_path('stdlib')}/"
@@ -158,9 +160,8 @@ class Stack:
             for name, value in values.items():
                 if name.isidentifier() and not (name.startswith("__") and name.endswith("__")):
                     yield (scope, name), value
-        yield ("", "random"), hash(random.getstate()[1])
-        if "numpy.random" in sys.modules:
-            yield ("", "numpy.random"), np.random.get_state(legacy=False)  # noqa: NPY002
+        yield (GENERATORS, "random"), hash(random.getstate()[1])
+        yield (GENERATORS, "numpy.random"), np.random.get_state(legacy=False)  # noqa: NPY002
 
     def hidden(self, *, is_asking: bool = False) -> list[Key]:
         """What the loop's wrappers keep from step to step.

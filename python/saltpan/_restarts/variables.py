@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 from saltpan import _native
 from saltpan._restarts.fingerprint import UNKNOWN, Fingerprints, forget_lazy_arrays
-from saltpan._restarts.stack import HIDDEN, Key, Liveness, Place, Stack, is_own
+from saltpan._restarts.stack import GENERATORS, HIDDEN, Key, Liveness, Place, Stack, is_own
 from saltpan._team_state import State, attributes
 
 _STATE_KEY = "variables"
@@ -53,6 +53,8 @@ class _Record:
     earlier: dict[Key, tuple[int, int, _Mark]] = field(default_factory=dict)
     """For the others: the first and the last loop that changed it, and what that left."""
     successors: dict[Place, set[Place]] = field(default_factory=dict)
+    seeds: dict[Key, tuple[int, int]] = field(default_factory=dict)
+    """For each global random generator: the first loop that used it, and its digest before."""
     drops_code: bool = False
     """Whether code that matters has followed `Step.finish`."""
 
@@ -81,6 +83,8 @@ class Variables:
         """The variables that only steps have assigned, which a restart finds unbound."""
         self._read_between: dict[Key, int] = {}
         """Names for parts of the state that may be read between loops, with digests."""
+        self._unseeded: set[Key] = set()
+        """The generators that start differently in each run, so that any numbers will do."""
         self._warned: set[str] = set()
         self._is_lost_for_good = False
 
@@ -107,6 +111,9 @@ class Variables:
             return
         if self._record.drops_code and "finish" not in self.transient:
             self._native.refuse_restart(_refusal(_AFTER_FINISH))
+        for key, (loop, digest) in self._record.seeds.items():
+            if loop == self._loops and self._at_entry.get(key, _UNBOUND).mark[0] != digest:
+                self._unseeded.add(key)
         expected, now = self._expected(), self._look(stack)
         live = ahead = stack.liveness(is_done=is_done)
         if self._loops < self._resumes_at:
@@ -144,6 +151,8 @@ class Variables:
             if old != new or new[0] == UNKNOWN or key in record.latest:
                 # A program that gets a changed value back by itself may as well get a copy.
                 record.latest[key] = new if old[1] or old[0] == new[0] else (new[0], 0)
+                if key[0] == GENERATORS:
+                    record.seeds.setdefault(key, (self._loops, old[0]))
         self._born |= {key for key in now if key[:2] not in before}
         record.loops, self._at_exit = self._loops, now
         self._resumes_at = self._resumes_at or 0
@@ -174,7 +183,8 @@ class Variables:
         return expected | self._record.latest if self._loops == self._resumes_at else expected
 
     def _is_transient(self, key: Key) -> bool:
-        return any(name.rpartition(".")[2].strip("`") in self.transient for name in key[1:])
+        names = (name.rpartition(".")[2].strip("`") for name in key[1:])
+        return key in self._unseeded or not self.transient.isdisjoint(names)
 
     def _values(self, stack: Stack) -> Iterator[tuple[Key, Any, list[Any]]]:
         """The variables that may be read and their attributes, with the objects that hold each."""
@@ -182,7 +192,7 @@ class Variables:
         waiting: list[tuple[Key, Any, list[Any]]]
         waiting = [(key, value, []) for key, value in stack.variables() if live.may_read(key)]
         for key, value, holders in waiting:
-            if not (self.transient and self._is_transient(key)):
+            if not self._is_transient(key):
                 yield key, value, holders
                 parts = _parts(key, value) or {}
                 waiting += (((*key, name), it, [*holders, value]) for name, it in parts.items())
@@ -228,8 +238,7 @@ class Variables:
             for key in self._record.latest
             if live is not None and (live.needs if key in self._born else live.may_read)(key)
             if not self._is_transient(key)
-            if (new := now.get(key, _UNBOUND).private) == UNKNOWN
-            or new != before.get(key, _UNBOUND).private
+            if _has_changed_apart(before.get(key, _UNBOUND), now.get(key, _UNBOUND))
         ]
         if changed:
             prints = Fingerprints(is_own)
@@ -251,6 +260,11 @@ class Variables:
         if problem not in self._warned:
             self._warned.add(problem)
             self._native.warn_of_restart(_refusal(problem))
+
+
+def _has_changed_apart(old: _Sight, new: _Sight) -> bool:
+    """Whether a value has changed otherwise than in its parts that are in the state."""
+    return new == _UNSEEN or (new.private != old.private and new.mark[0] != old.mark[0])
 
 
 def _is_as_good(found: _Mark, expected: _Mark) -> bool:
