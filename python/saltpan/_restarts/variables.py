@@ -81,8 +81,9 @@ class Variables:
         """Objects that were one before the restart and are equal copies now, with digests."""
         self._born: set[Key] = set()
         """The variables that only steps have assigned, which a restart finds unbound."""
-        self._read_between: dict[Key, int] = {}
-        """Names for parts of the state that may be read between loops, with digests."""
+        self._must_stay: dict[Key, int] = {}
+        """The digests of names for parts of the state, which a restart cannot take if they change:
+        those that may be read between loops, and those that a step has put there."""
         self._unseeded: set[Key] = set()
         """The generators that start differently in each run, so that any numbers will do."""
         self._warned: set[str] = set()
@@ -99,7 +100,7 @@ class Variables:
             if shared := [key for key, it in self._at_exit.items() if it.mark[1]]:
                 read = filter(self._last.liveness_until([stack.place]).may_read, shared)
                 digests = {key: self._at_exit[key].mark[0] for key in read if key not in self._born}
-                self._read_between = digests | self._read_between
+                self._must_stay = digests | self._must_stay
 
     def check(self, stack: Stack, *, is_done: bool) -> None:
         """Before the loop's first step: raise `NotRepeatable` unless the program may go on."""
@@ -151,6 +152,8 @@ class Variables:
             if old != new or new[0] == UNKNOWN or key in record.latest:
                 # A program that gets a changed value back by itself may as well get a copy.
                 record.latest[key] = new if old[1] or old[0] == new[0] else (new[0], 0)
+                if old[0] == new[0] and new[1] > old[1]:
+                    self._must_stay.setdefault(key, new[0])
                 if key[0] == GENERATORS:
                     record.seeds.setdefault(key, (self._loops, old[0]))
         self._born |= {key for key in now if key[:2] not in before}
@@ -246,7 +249,7 @@ class Variables:
             changed = [key for key in changed if now.get(key, _UNBOUND).mark[0] not in fetched]
         overtaken = [
             key
-            for key, digest in self._read_between.items()
+            for key, digest in self._must_stay.items()
             if self._record.latest.get(key, (digest,))[0] != digest
         ]
         self._is_lost_for_good |= bool(overtaken)
