@@ -231,7 +231,6 @@ CARRIED_ON = {
         "busy += time.time(); t.sums[:] = step.number",
         "t.sums[0]",
     ),
-    "no seed": adding("import random; np.random.seed()", "random.random(), np.random.rand()", "1"),
     "replaced in the state": adding("one = team.state['sum'] = np.ones(1)", "", "one"),
     "netCDF input": adding(OPENED, "", "float(given['v'].values[0] + given.isel(time=0)['v'])"),
     "all declared": adding("team.declare_restartable(); calls = []", "calls.append(1)", "1"),
@@ -327,3 +326,9 @@ def test_a_program_that_loses_nothing_is_carried_on_from_every_step(stand_ins, p
     [trial] = trials(stand_ins, CARRIED_ON[case])
     assert trial.refusals() == []
     assert "cannot be restarted" not in trial.warnings
+
+
+def test_global_generators_with_no_seed_may_start_afresh(stand_ins, pool):
+    """Only a restart shows that they have none, so the first run still warns."""
+    program = adding("import random; np.random.seed()", "random.random(), np.random.rand()", "1")
+    assert trials(stand_ins, program)[0].refusals() == []
