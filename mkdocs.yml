@@ -70,7 +70,6 @@ nav:
       - docs/promises.md
       - docs/results.md
       - docs/limits.md
-      - docs/known-issues.md
       - docs/benchmarks.md
   - For developers:
       - docs/design.md

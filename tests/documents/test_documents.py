@@ -137,7 +137,7 @@ def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     marked = set()
     for file in [*ROOT.glob("tests/**/*.py"), *ROOT.glob("crates/**/*.rs")]:
         marked |= set(re.findall(r'(?:open_bug\(\s*"|Known issue )([A-Z]+\d+)', file.read_text()))
-    known_issues = (ROOT / "docs/known-issues.md").read_text()
+    known_issues = README.read_text().partition("\n## Known issues")[2]
     assert set(re.findall(r"(?m)^\| ([A-Z]+\d+) \|", known_issues)) == marked
 
 

@@ -86,7 +86,7 @@ def test_a_stranger_keeps_an_owner_from_nothing(be, public_dir, mode):
     with be(OWNER) as pool:
         write_dataset(OCEAN, "d", mode="w", pool=pool)
         write_dataset(OCEAN, "d", append_dim="depth", pool=pool)
-        import_files(pool, [public_dir / "in.nc"], "d", along="depth", append=True)
+        import_files(pool, [public_dir / "in.nc"], "d", along="depth", append=True, start=4)
         assert housekeeping.truncate(pool, "d", 3, along="depth") == ["d/temp"]
         write_dataset(xr.Dataset({"new": 1}), "d", mode="a", pool=pool)
         assert (pool.open("d/new").mode, pool.open("d/temp").mode) == (0o644, 0o644)
