@@ -299,3 +299,22 @@ def test_a_groups_own_dimension_is_not_truncated_with_its_namesake(pool):
     pool.create("d/daily/time", 365, dims=["time"])
     with pytest.raises(ValueError, match="of its own"):
         housekeeping.truncate(pool, "d", 6, along="time")
+
+
+@pytest.mark.parametrize("own", ["labels", "units", "no index", "control"])
+def test_a_groups_own_dimension_is_not_truncated_for_being_as_long(pool, own):
+    for group in ("d", "d/clim"):
+        pool.create(f"{group}/v", 12, dims=["time"])
+        pool.create(f"{group}/time", 12, dims=["time"])[:] = np.arange(12)
+    if own == "control":
+        assert len(housekeeping.truncate(pool, "d", 6, along="time")) == 4
+        return
+    if own == "labels":
+        pool.open("d/time")[:] += 100
+    elif own == "units":
+        pool.open("d/time").attrs["units"] = "days since 2000-01-01"
+    else:
+        pool.delete("d/time")
+    with pytest.raises(ValueError, match="of its own"):
+        housekeeping.truncate(pool, "d", 6, along="time")
+    assert len(pool.open("d/clim/v")) == 12

@@ -7,6 +7,9 @@ import contextlib
 import pytest
 import xarray as xr
 
+import saltpan
+from datasets.test_crossed_labels import cross
+from datasets.test_meanings import step
 from saltpan import housekeeping
 from saltpan.xarray import write_dataset
 from security.test_strangers import COLLEAGUE, OWNER, PROJECT, STRANGER, be, opened  # noqa: F401
@@ -354,3 +357,74 @@ def test_labels_that_were_not_saved_count_under_a_new_name_too(pool, to):
     with pytest.raises(ValueError, match=r"/time' was not saved.*--to"):
         housekeeping.restore_snapshot(pool, "s", "d/v", to=to)
     assert to not in pool
+
+
+@pytest.mark.parametrize("change", ["overwrite", "control"])
+def test_a_coordinate_that_stays_must_keep_its_labels_until_the_commit(pool, monkeypatch, change):
+    def meanwhile():
+        time = pool.open("d/time")
+        with time.append(1) if change == "control" else time.write() as labels:
+            labels[:] = 2050
+
+    write_dataset(_years("v", 2000), "d", pool=pool)
+    pool.create_snapshot("s")
+    cross(monkeypatch, meanwhile, housekeeping._restore.Restore, "_revise")
+    with pytest.warns(match="stayed") if change == "control" else pytest.raises(saltpan.Refused):
+        housekeeping.restore_snapshot(pool, "s", "d/v")
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("why", ["scratch", "purged", "purged before the backup"])
+def test_a_coordinate_that_was_left_out_must_be_unchanged(stand_ins, pool, tmp_path, request, why):
+    def restore():
+        if why == "purged":
+            return housekeeping.restore_snapshot(pool, "s", "d")
+        return housekeeping.restore_backup(pool, tmp_path / "b", overwrite=True)
+
+    lat = pool.create("d/lat", 2, dims=["lat"], scratch=why == "scratch")
+    lat[:] = pool.create("d/v", 2, dims=["lat"])[:] = [1, 2]
+    if why != "scratch":
+        lat.chown(request.getfixturevalue("second_user"))
+    pool.create_snapshot("s")
+    if why != "scratch":
+        stand_ins.run(0, "pool.purge('d/lat')", uid=lat.owner)
+    with contextlib.suppress(OSError):  # It says what it lacks.
+        housekeeping.back_up(pool, "d", tmp_path / "b", snapshot="s")
+    restore()
+    lat[:] = pool.open("d/v")[:] = [2, 1]
+    with pytest.raises(ValueError, match="'d/lat' was not saved"):
+        restore()
+
+
+@pytest.mark.parametrize(
+    ("label", "old", "new"),
+    [("site", ["Dover", "Leith"], ["Aberdeen", "Dover"]), ("scenario", "ssp1", "ssp126")],
+)
+def test_labels_of_characters_are_compared_whatever_their_width(pool, label, old, new):
+    def write(labels):
+        dataset = xr.Dataset({"v": ("site", [1.0, 2.0])}, {label: labels})
+        write_dataset(dataset, "d", mode="w", encoding={label: {"dtype": "S1"}}, pool=pool)
+
+    write(old)
+    pool.create_snapshot("s")
+    write(new)
+    with pytest.raises(ValueError, match="other labels"):
+        housekeeping.restore_snapshot(pool, "s", "d/v")
+    write(old)
+    with pytest.warns(match="stayed"):
+        housekeeping.restore_snapshot(pool, "s", "d/v")
+
+
+@pytest.mark.parametrize("label", ["z_bnds", "b", "area", "crs"])
+def test_a_restored_variable_needs_all_that_it_names(pool, label):
+    write_dataset(step(0), "d", pool=pool)
+    pool.create_snapshot("s")
+    if label == "crs":
+        pool.open("d/crs").attrs["grid_north_pole_latitude"] = -10.0
+    else:
+        pool.open(f"d/{label}")[...] += 1
+    with pytest.raises(ValueError, match=f"'d/{label}' has other labels"):
+        housekeeping.restore_snapshot(pool, "s", "d/v")
+    for name in (label, "v"):
+        with pytest.warns(match="stayed"):
+            housekeeping.restore_snapshot(pool, "s", f"d/{name}")

@@ -2,6 +2,7 @@
 
 import os
 import warnings
+from collections.abc import Collection
 from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
@@ -79,6 +80,7 @@ class _FromBackup:
 
         self.arrays, self.groups = known(manifest.arrays), known(manifest.groups)
         self.ancestors = known(manifest.ancestors)
+        self.omitted: Collection[str] = {*manifest.left_out}
         self.version = manifest.version if manifest.pool == pool.id else None
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:

@@ -1,6 +1,7 @@
 """Restoring from a named snapshot, whose flash the new arrays share."""
 
 import warnings
+from collections.abc import Collection
 from itertools import pairwise
 
 import numpy as np
@@ -82,6 +83,7 @@ class _FromSnapshot:
         self.arrays = {name: SavedArray.of(each._describe()) for name, each in fixed.items()}
         self.groups = {name: SavedGroup.of(each) for name, each in fixed.groups.items()}
         self.ancestors = {name: SavedGroup.of(each) for name, each in fixed._ancestors.items()}
+        self.omitted: Collection[str] = {*fixed._purged_under("")}
         self.lost: list[str] = []
         self.left_out: list[str] = []
 

@@ -1,7 +1,8 @@
 """Keeps a restore, and the regions that are written after it, from changing labels.
 
 A variable's labels are the coordinates that xarray gives it: those named like its dimensions, those
-that it lists, and those that anything in its group lists, if it has all their dimensions.
+that it lists, and those that anything in its group lists, if it has all their dimensions. One
+that is restored also needs all else that it names by the CF conventions, such as bounds.
 """
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
@@ -135,12 +136,22 @@ class Relabelling:
             for label in self._labels.of(name):
                 self._check_staying(name, label)
         for name in _seeing(self._restored, self._staying):
-            for label in self._labels.of(name):
+            for label in self._all_labels(name):
                 self._check_restored(name, label)
         if self._unsaved:
             self._check_unsaved()
         relied_on = {now for _, now in self._compared} | self._unsaved
         return [self._live.arrays[name] for name in sorted(relied_on)]
+
+    def _all_labels(self, name: str) -> list[str]:
+        """Of a restored array: also its grid mapping, its coordinates' bounds, and the like."""
+        saved = self._restored[name]
+        labels = [*self._labels.of(name), *_cf.named(decoded(saved.attrs))]
+        for label in labels:  # It grows.
+            if then := self._then.find(label, saved.name):
+                named = _cf.named(decoded(self._source.arrays[then].attrs))
+                labels += sorted({*named} - {*labels})
+        return labels
 
     def _check_unsaved(self) -> None:
         """Labels that were not saved cannot be compared, so they must be older than the save."""
@@ -187,14 +198,18 @@ class Relabelling:
             )
 
     def _may_have_had(self, old_name: str, name: str, coordinate: str) -> bool:
-        """Whether the save lacks a group in which a variable could have had such a coordinate.
+        """Whether a variable could have had such a coordinate, though its save has none.
 
-        That is the coordinate's own, or the one that was as far above the variable.
+        It would have been in the coordinate's group, or in the one as far above the variable.
         """
         home = parent_of(coordinate)
         pairs = zip_longest(ancestors_of(old_name), ancestors_of(name))
-        groups = (self._source.groups.get(old) for old, new in pairs if old and home in (old, new))
-        return any(each is None or each.uncertain for each in groups)
+        homes = [old for old, new in pairs if old and home in (old, new)]
+        return (
+            any(each is None or each.uncertain for each in map(self._source.groups.get, homes))
+            or any(f"{each}/{leaf_of(coordinate)}" in self._source.omitted for each in homes)
+            or (home in homes and self._live.arrays[coordinate].scratch)  # No backup has those.
+        )
 
     def _had(self, name: str, coordinate: str) -> bool:
         """Whether a live variable was saved with a coordinate that gets its old name back.
@@ -226,6 +241,10 @@ class Relabelling:
 
     def _has_other_values(self, saved: SavedArray, info: _native.ArrayInfo) -> bool:
         """The rows that both have count, since a truncation can make their lengths agree."""
+        if len(saved.shape) != len(info.shape) or self._has_other_width(saved, info):
+            return True
+        if saved.dims != info.dims and sorted(saved.dims or ()) == sorted(info.dims or ()):
+            return bool(saved.dims)  # They were transposed.
         if (shape := _shared_rows(saved.shape, info.shape)) is None:
             return False
         old, new = decoded(saved.attrs), decoded(self._live.attrs(info.name))
@@ -234,6 +253,14 @@ class Relabelling:
             or bool(_cf.difference(old, new, _DEFAULTED) or _cf.conflict(old, new))
             or self._source.has_other_bytes(saved, Array(self._pool, info), shape)
         )
+
+    def _has_other_width(self, saved: SavedArray, info: _native.ArrayInfo) -> bool:
+        """Whether they spell strings out along an axis that no variable has, and that differs."""
+        if info.dtype != "|S1" or saved.shape[-1:] == info.shape[-1:]:
+            return False
+        others = (it for it in self._live.arrays.values() if it.dtype != "|S1")
+        near = (it for it in others if it.name.startswith(f"{parent_of(info.name)}/"))
+        return not any({*(info.dims or ())[-1:]} & {*(it.dims or ())} for it in near)
 
     def _listed_by(self, name: str) -> list[str]:
         listed = listed_coordinates(self._wanted[name].attrs) if name in self._wanted else []

@@ -1,7 +1,7 @@
 """What a snapshot or a backup says of its arrays and groups, and what the pool has now."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, fields, replace
 from typing import Any, NamedTuple, Protocol, Self
 
@@ -88,6 +88,8 @@ class Source(Protocol):
     """Only those that it was taken of as a whole."""
     ancestors: dict[str, SavedGroup]
     """The groups above those, and above its arrays, if it recorded them. Without attributes."""
+    omitted: Collection[str]
+    """The arrays that its groups had, and that it is known to lack."""
     version: int | None
     """The version of this pool that it shows. None if it was not recorded, or is another pool's."""
     is_in_pool: bool

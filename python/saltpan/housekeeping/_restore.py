@@ -193,8 +193,9 @@ class Restore:
     def _revise(self, revision: Revision, hidden: HiddenTree, plan: _Plan) -> None:
         live, merged = plan.live, {*plan.placement.merged}
         for each in plan.coordinates:
-            written = live.version if each.name in self._wanted else None
-            revision.expect(each.id, each.name, entry=live.version, bytes=written)
+            # One that stays may be appended to.
+            parts = ("bytes",) if each.name in self._wanted else ("overwrite", "truncation")
+            revision.expect(each.id, each.name, **dict.fromkeys(("entry", *parts), live.version))
         # A variable that is added meanwhile could be relabelled. A folder is open to strangers.
         for name in sorted(self._homes(live) - {*plan.placement.swapped}):
             revision.expect_same_names(live.groups[name], live.version)

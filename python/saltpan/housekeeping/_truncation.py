@@ -1,8 +1,8 @@
 """Shortening an array, or all the arrays of a dataset along one dimension."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
-from saltpan import _dataset, _locks, _native
+from saltpan import _cf, _dataset, _locks, _native
 from saltpan._revision import Revision
 from saltpan.errors import NotFound
 from saltpan.housekeeping._records import Live, decoded, groups_above, leaf_of, parent_of
@@ -32,8 +32,12 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
         for each in (each for each in arrays if along in (each.dims or ())[1:]):
             problem = f"{along!r} is not the first axis of {each.name!r}"
             raise ValueError(f"{problem}; write a selection anew")
-        if len(_lengths_of(along, arrays, live)) > 1:
-            raise ValueError(f"a group under {name!r} has a {along!r} of its own; cut each array")
+        if len(indexes := _indexes_of(along, arrays, live)) > 1:
+            if not (indexes <= live.arrays.keys() and _are_copies(pool, indexes)):
+                problem = f"a group under {name!r} has a {along!r} of its own"
+                raise ValueError(f"{problem}; cut each group, or each array")
+            for index in indexes:
+                revision.expect(live.arrays[index].id, overwrite=live.version)
         # `tree` also fails if an array is given the dimension meanwhile, or loses it.
         since = {"tree" if name in live.groups else "entry": live.version}
         revision.expect(live.nodes[name].id, name, **since)
@@ -41,16 +45,20 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
     return sorted(each.name for each in arrays)
 
 
-def _lengths_of(dim: str, arrays: Sequence[_native.ArrayInfo], live: Live) -> set[int]:
-    """Of each group's own dimension of that name. Its arrays may have been appended to unevenly."""
-    indexes = {each.name: each for each in arrays if leaf_of(each.name) == dim}
-    if len(lengths := {each.shape[0] for each in indexes.values()}) > 1:
-        return lengths
+def _indexes_of(dim: str, arrays: Sequence[_native.ArrayInfo], live: Live) -> set[str]:
+    """For each group's own dimension of that name, the name that its index has or would have."""
     homes = groups_above(each.name for each in arrays) & live.groups.keys()
     own = {f"{at}/{dim}" for at in homes if dim in decoded(live.group(at).layout).get("dims", ())}
-    own |= indexes.keys()
-    longest: dict[str, int] = {}
-    for each in arrays:
-        home = _dataset.resolve(dim, parent_of(each.name), own)
-        longest[home] = max(longest.get(home, 0), each.shape[0])
-    return {*longest.values()}
+    own |= {each.name for each in arrays if leaf_of(each.name) == dim}
+    return {_dataset.resolve(dim, parent_of(each.name), own) for each in arrays}
+
+
+def _are_copies(pool: Pool, indexes: Iterable[str]) -> bool:
+    """Groups whose indexes have the same labels have one dimension."""
+    first, *others = map(pool.open, indexes)
+    labels, attrs = first[...], first.attrs
+    return all(
+        (each.dtype, each[...].tobytes()) == (labels.dtype, labels.tobytes())
+        and not _cf.difference(each.attrs, attrs, ("units", "calendar", *_cf.PACKING))
+        for each in others
+    )
