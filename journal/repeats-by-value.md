@@ -12,7 +12,7 @@ a move or a restore, or with one more file in the command ([FIL6](bug-FIL6-overl
 
 The first two were only thought through. The third was built, in `transfer/_repeats.py`.
 
-**The search.** Every stored step is a candidate for the files' first. One candidate is compared until an element differs. That element's series over all stored steps is then read, and rules out
+**The search.** Every stored step is a candidate for the files' first, even if the dataset ends before they do, since a file may have grown. One candidate is compared until an element differs. That element's series over all stored steps is then read, and rules out
 every candidate that has another value there. With real fields one series is enough, and later files use it again. Tiles and variables that give the same steps are judged together, since a tile of land equals every step.
 
 **What it refuses.** New steps that have no labels, and equal stored ones in every value, such as two dry days. They cannot be told from a repeat. `--start LENGTH` or `--allow-repeats` appends them.

@@ -103,7 +103,7 @@ def test_a_range_in_unpacked_units_is_not_unpacked_again(
             air.scale_factor, air.add_offset = np.float32(0.01), np.float32(offset)
             air[:] = [250, 280]
             air.setncattr("valid_range", np.array([150, 350], dtype))
-    with pytest.raises(ValueError, match="`--attr air:valid_range=`"):
+    with pytest.raises((OSError, ValueError), match="`--attr air:valid_range=`"):
         import_files(pool, paths, "air", along="time")
     import_files(pool, paths, "air", along="time", attrs={"air": {"valid_range": None}})
     assert pool.open("air/air")[:] == pytest.approx([250, 280] * 2, abs=0.01)

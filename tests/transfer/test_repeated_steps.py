@@ -94,7 +94,7 @@ def test_a_repeat_is_known_by_its_values(pool: saltpan.Pool, tmp_path: Path, sin
 
 
 @pytest.mark.parametrize("dims", [("time", "x"), ("x", "time")])
-def test_only_steps_that_are_all_stored_are_taken_for_a_repeat(
+def test_only_steps_that_are_stored_are_taken_for_a_repeat(
     pool: saltpan.Pool, tmp_path: Path, dims: tuple[str, str]
 ) -> None:
     random, model, refusals = np.random.default_rng(0), np.empty((0, 2)), 0
@@ -103,13 +103,13 @@ def test_only_steps_that_are_all_stored_are_taken_for_a_repeat(
         given = xr.Dataset({"v": (("time", "x"), steps)}).transpose(*dims)
         given.to_netcdf(path := tmp_path / f"{number}.nc")
         windows = (model[at : at + len(steps)] for at in range(len(model)))
-        if any(np.array_equal(each, steps, equal_nan=True) for each in windows):
+        if any(np.array_equal(each, steps[: len(each)], equal_nan=True) for each in windows):
             with pytest.raises(ValueError, match="already"):
                 import_files(pool, [path], "run", along="time", append=True)
             refusals += 1
         else:
             import_files(pool, [path], "run", along="time", append=number > 0)
             model = np.concatenate([model, steps])
-    assert 5 < refusals < 20
+    assert 5 < refusals < 22
     found = np.moveaxis(pool.open("run/v")[:], dims.index("time"), 0)
     assert np.array_equal(found, model, equal_nan=True)

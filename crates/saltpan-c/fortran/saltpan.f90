@@ -6,7 +6,7 @@
 ! saltpan.h describes each call in full.
 module saltpan
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
+  use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64, compiler_version
   use saltpan_c
   implicit none
   private
@@ -127,6 +127,16 @@ contains
     logical, intent(in), optional :: flag
     is_set = .false.
     if (present(flag)) is_set = flag
+  end function
+
+  ! Where an argument's values lie. gfortran fails to pack an associate name, or a component of an
+  ! array of structures, even for an argument that is declared contiguous.
+  type(c_ptr) function address_of(values)
+    type(*), target, intent(in) :: values(..)
+    if (index(compiler_version(), "GCC") == 1) then
+      if (.not. c_is_packed(values)) call fail("the values are not contiguous; pass a copy")
+    end if
+    address_of = c_loc(values)
   end function
 
   ! Connects to the node that this program is attached to, or to a stand-in of the pool in `dir`.
@@ -364,7 +374,7 @@ contains
     integer(int64), intent(in), optional :: first, last
     integer, intent(in), optional :: sweeps
     logical, intent(in), optional :: random
-    range%c%array = array%handle
+    range%c = c_range(array%handle, 0, 0, 0, 0, c_slice())
     range%c%intent = purpose
     if (present(first) .or. present(last)) range%c%index(1) = slice_of(first, last)
     range%c%random = merge(1, 0, is_set(random))
@@ -440,6 +450,7 @@ contains
     type(c_range) :: declared(size(ranges))
     type(c_options) :: options
     integer :: i
+    options = c_options()  ! With -fno-automatic, it would have the last call's values.
     if (present(timeout_s)) options%timeout_s = timeout_s
     if (present(version)) options%version = version
     allocate (txn%dtypes(size(ranges)))
@@ -492,7 +503,7 @@ contains
     integer(int64), intent(in) :: offset, bytes
     type(*), target, contiguous, intent(inout) :: to(..)
     integer, intent(out), optional :: stat
-    call check(c_copy_out(txn%handle, range - 1, offset, c_loc(to), bytes), stat)
+    call check(c_copy_out(txn%handle, range - 1, offset, address_of(to), bytes), stat)
   end subroutine
 
   subroutine saltpan_copy_in(txn, range, offset, from, bytes, stat)
@@ -501,7 +512,7 @@ contains
     integer(int64), intent(in) :: offset, bytes
     type(*), target, contiguous, intent(in) :: from(..)
     integer, intent(out), optional :: stat
-    call check(c_copy_in(txn%handle, range - 1, offset, c_loc(from), bytes), stat)
+    call check(c_copy_in(txn%handle, range - 1, offset, address_of(from), bytes), stat)
   end subroutine
 
   subroutine saltpan_assign(pool, range, from, bytes, stat)
@@ -510,7 +521,7 @@ contains
     type(*), target, contiguous, intent(in) :: from(..)
     integer(int64), intent(in) :: bytes
     integer, intent(out), optional :: stat
-    call check(c_assign(pool%handle, range%c, c_loc(from), bytes), stat)
+    call check(c_assign(pool%handle, range%c, address_of(from), bytes), stat)
   end subroutine
 
   subroutine saltpan_pin(txn, range, offset, bytes, span, stat)
@@ -586,6 +597,7 @@ contains
     real(real64), intent(in), optional :: timeout_s
     integer, intent(out), optional :: stat
     type(c_options) :: options
+    options = c_options()
     if (present(timeout_s)) options%timeout_s = timeout_s
     call check(c_wait_for_change(pool%handle, range%c, since, options%timeout_s, version), stat)
   end subroutine

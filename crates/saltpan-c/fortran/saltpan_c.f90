@@ -423,6 +423,12 @@ module saltpan_c
       import
       type(c_ptr), value :: team
     end subroutine
+
+    logical(c_bool) function c_is_packed(values) &
+        bind(c, name="saltpan_gfortran_is_packed")
+      import
+      type(*), intent(in) :: values(..)
+    end function
   end interface
 
 contains

@@ -5,7 +5,7 @@
     real(real32), intent(inout), contiguous, target :: values(..)
     integer, intent(in), optional :: root
     integer, intent(out), optional :: stat
-    call check(c_broadcast(team%handle, c_loc(values), 4*size(values, kind=c_size_t), &
+    call check(c_broadcast(team%handle, address_of(values), 4*size(values, kind=c_size_t), &
                            root_number(root)), stat)
   end subroutine
 
@@ -14,7 +14,7 @@
     real(real64), intent(inout), contiguous, target :: values(..)
     integer, intent(in), optional :: root
     integer, intent(out), optional :: stat
-    call check(c_broadcast(team%handle, c_loc(values), 8*size(values, kind=c_size_t), &
+    call check(c_broadcast(team%handle, address_of(values), 8*size(values, kind=c_size_t), &
                            root_number(root)), stat)
   end subroutine
 
@@ -23,7 +23,7 @@
     integer(int32), intent(inout), contiguous, target :: values(..)
     integer, intent(in), optional :: root
     integer, intent(out), optional :: stat
-    call check(c_broadcast(team%handle, c_loc(values), 4*size(values, kind=c_size_t), &
+    call check(c_broadcast(team%handle, address_of(values), 4*size(values, kind=c_size_t), &
                            root_number(root)), stat)
   end subroutine
 
@@ -32,7 +32,7 @@
     integer(int64), intent(inout), contiguous, target :: values(..)
     integer, intent(in), optional :: root
     integer, intent(out), optional :: stat
-    call check(c_broadcast(team%handle, c_loc(values), 8*size(values, kind=c_size_t), &
+    call check(c_broadcast(team%handle, address_of(values), 8*size(values, kind=c_size_t), &
                            root_number(root)), stat)
   end subroutine
 
@@ -41,7 +41,7 @@
     real(real32), intent(inout), contiguous, target :: values(..)
     character(*), intent(in), optional :: op
     integer, intent(out), optional :: stat
-    call check(c_allreduce(team%handle, c_loc(values), size(values, kind=c_size_t), &
+    call check(c_allreduce(team%handle, address_of(values), size(values, kind=c_size_t), &
                            to_c("f4"), op_number(op)), stat)
   end subroutine
 
@@ -50,7 +50,7 @@
     real(real64), intent(inout), contiguous, target :: values(..)
     character(*), intent(in), optional :: op
     integer, intent(out), optional :: stat
-    call check(c_allreduce(team%handle, c_loc(values), size(values, kind=c_size_t), &
+    call check(c_allreduce(team%handle, address_of(values), size(values, kind=c_size_t), &
                            to_c("f8"), op_number(op)), stat)
   end subroutine
 
@@ -59,7 +59,7 @@
     integer(int32), intent(inout), contiguous, target :: values(..)
     character(*), intent(in), optional :: op
     integer, intent(out), optional :: stat
-    call check(c_allreduce(team%handle, c_loc(values), size(values, kind=c_size_t), &
+    call check(c_allreduce(team%handle, address_of(values), size(values, kind=c_size_t), &
                            to_c("i4"), op_number(op)), stat)
   end subroutine
 
@@ -68,7 +68,7 @@
     integer(int64), intent(inout), contiguous, target :: values(..)
     character(*), intent(in), optional :: op
     integer, intent(out), optional :: stat
-    call check(c_allreduce(team%handle, c_loc(values), size(values, kind=c_size_t), &
+    call check(c_allreduce(team%handle, address_of(values), size(values, kind=c_size_t), &
                            to_c("i8"), op_number(op)), stat)
   end subroutine
 
@@ -78,8 +78,8 @@
     real(real32), intent(out), contiguous, target :: all(..)
     integer, intent(out), optional :: stat
     if (has_room(team, size(values), size(all), stat)) &
-      call check(c_allgather(team%handle, c_loc(values), 4*size(values, kind=c_size_t), &
-                             c_loc(all)), stat)
+      call check(c_allgather(team%handle, address_of(values), 4*size(values, kind=c_size_t), &
+                             address_of(all)), stat)
   end subroutine
 
   subroutine allgather_f8(team, values, all, stat)
@@ -88,8 +88,8 @@
     real(real64), intent(out), contiguous, target :: all(..)
     integer, intent(out), optional :: stat
     if (has_room(team, size(values), size(all), stat)) &
-      call check(c_allgather(team%handle, c_loc(values), 8*size(values, kind=c_size_t), &
-                             c_loc(all)), stat)
+      call check(c_allgather(team%handle, address_of(values), 8*size(values, kind=c_size_t), &
+                             address_of(all)), stat)
   end subroutine
 
   subroutine allgather_i4(team, values, all, stat)
@@ -98,8 +98,8 @@
     integer(int32), intent(out), contiguous, target :: all(..)
     integer, intent(out), optional :: stat
     if (has_room(team, size(values), size(all), stat)) &
-      call check(c_allgather(team%handle, c_loc(values), 4*size(values, kind=c_size_t), &
-                             c_loc(all)), stat)
+      call check(c_allgather(team%handle, address_of(values), 4*size(values, kind=c_size_t), &
+                             address_of(all)), stat)
   end subroutine
 
   subroutine allgather_i8(team, values, all, stat)
@@ -108,8 +108,8 @@
     integer(int64), intent(out), contiguous, target :: all(..)
     integer, intent(out), optional :: stat
     if (has_room(team, size(values), size(all), stat)) &
-      call check(c_allgather(team%handle, c_loc(values), 8*size(values, kind=c_size_t), &
-                             c_loc(all)), stat)
+      call check(c_allgather(team%handle, address_of(values), 8*size(values, kind=c_size_t), &
+                             address_of(all)), stat)
   end subroutine
 
   subroutine set_state_f4(team, key, values, stat)
@@ -117,7 +117,7 @@
     real(real32), intent(in), contiguous, target :: values(..)
     character(*), intent(in) :: key
     integer, intent(out), optional :: stat
-    call check(c_set_state(team%handle, to_c(key), c_loc(values), &
+    call check(c_set_state(team%handle, to_c(key), address_of(values), &
                            4*size(values, kind=c_size_t)), stat)
   end subroutine
 
@@ -126,7 +126,7 @@
     real(real64), intent(in), contiguous, target :: values(..)
     character(*), intent(in) :: key
     integer, intent(out), optional :: stat
-    call check(c_set_state(team%handle, to_c(key), c_loc(values), &
+    call check(c_set_state(team%handle, to_c(key), address_of(values), &
                            8*size(values, kind=c_size_t)), stat)
   end subroutine
 
@@ -135,7 +135,7 @@
     integer(int32), intent(in), contiguous, target :: values(..)
     character(*), intent(in) :: key
     integer, intent(out), optional :: stat
-    call check(c_set_state(team%handle, to_c(key), c_loc(values), &
+    call check(c_set_state(team%handle, to_c(key), address_of(values), &
                            4*size(values, kind=c_size_t)), stat)
   end subroutine
 
@@ -144,7 +144,7 @@
     integer(int64), intent(in), contiguous, target :: values(..)
     character(*), intent(in) :: key
     integer, intent(out), optional :: stat
-    call check(c_set_state(team%handle, to_c(key), c_loc(values), &
+    call check(c_set_state(team%handle, to_c(key), address_of(values), &
                            8*size(values, kind=c_size_t)), stat)
   end subroutine
 
@@ -154,7 +154,7 @@
     character(*), intent(in) :: key
     logical, intent(out), optional :: found
     integer, intent(out), optional :: stat
-    call get_state(team, key, c_loc(values), 4*size(values, kind=c_size_t), found, stat)
+    call get_state(team, key, address_of(values), 4*size(values, kind=c_size_t), found, stat)
   end subroutine
 
   subroutine get_state_f8(team, key, values, found, stat)
@@ -163,7 +163,7 @@
     character(*), intent(in) :: key
     logical, intent(out), optional :: found
     integer, intent(out), optional :: stat
-    call get_state(team, key, c_loc(values), 8*size(values, kind=c_size_t), found, stat)
+    call get_state(team, key, address_of(values), 8*size(values, kind=c_size_t), found, stat)
   end subroutine
 
   subroutine get_state_i4(team, key, values, found, stat)
@@ -172,7 +172,7 @@
     character(*), intent(in) :: key
     logical, intent(out), optional :: found
     integer, intent(out), optional :: stat
-    call get_state(team, key, c_loc(values), 4*size(values, kind=c_size_t), found, stat)
+    call get_state(team, key, address_of(values), 4*size(values, kind=c_size_t), found, stat)
   end subroutine
 
   subroutine get_state_i8(team, key, values, found, stat)
@@ -181,5 +181,5 @@
     character(*), intent(in) :: key
     logical, intent(out), optional :: found
     integer, intent(out), optional :: stat
-    call get_state(team, key, c_loc(values), 8*size(values, kind=c_size_t), found, stat)
+    call get_state(team, key, address_of(values), 8*size(values, kind=c_size_t), found, stat)
   end subroutine

@@ -9,6 +9,7 @@ mod advice;
 mod argument;
 mod array;
 mod attrs;
+mod descriptor;
 mod masks;
 mod names;
 mod pool;

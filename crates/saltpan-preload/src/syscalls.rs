@@ -15,7 +15,7 @@ type Buffer = *mut c_void;
 /// missing page is cut short as at the end of a file, and Fortran takes such a record for a whole one.
 pub fn wrap_reads() {
     if !client::is_preloaded() {
-        next::wrap_late(&[
+        next::wrap_direct_calls(&[
             c"read",
             c"pread",
             c"pread64",

@@ -141,7 +141,8 @@ def check_loose_bounds(
     """Raises `ValueError` if times are converted, and what may be their bounds would not be."""
     forms = {path: [sources[it[0]].forms[path] for it in sets] for path, sets in holders.items()}
     for dim, time in ((dim, path) for dim, axis in axes.items() for path in axis.label_paths):
-        if len({form.coding._clock for form in forms[time]}) == 1:
+        has_bounds = any(all(it.bounds_of == time for it in each) for each in forms.values())
+        if has_bounds or len({form.coding._clock for form in forms[time]}) == 1:
             continue
         for path in (it for it in forms if it not in rules.lossy):
             if any(_may_be_bounds(path, form, dim) for form in forms[path]):
@@ -154,6 +155,8 @@ def check_loose_bounds(
 
 def _may_be_bounds(path: str, form: Form, dim: str) -> bool:
     if form.bounds_of or form.dims[:-1] not in ((), (dim,)) or form.shape[-1:] != (2,):
+        return False
+    if form.dims == (path.rpartition("/")[2],):
         return False
     if (units := form.coding.attrs.get("units")) is None:
         return bool(re.search("bnd|bound", path, re.IGNORECASE))

@@ -29,8 +29,8 @@ def put_text(owner: Any, name: str, text: bytes) -> None:
     _call(_C.nc_put_att_text, owner, name.encode(), ctypes.c_size_t(len(text)), text)
 
 
-def get_numbers(variable: Any, spans: Sequence[range], fill: NDArray[Any]) -> NDArray[Any]:
-    """Raw values of a plain type. netCDF4 takes 0.2 ms to parse an index, and a tile has many.
+def get_values(variable: Any, spans: Sequence[range], fill: NDArray[Any]) -> NDArray[Any]:
+    """Raw values of a fixed size. netCDF4 takes 0.2 ms to parse an index, and a tile has many.
 
     They start as `fill`, since HDF5 gives nothing for a chunk that was never written or filled.
     """

@@ -59,8 +59,10 @@ class _Raw:
 
     @cached_property
     def _fill(self) -> Any:
-        """What marks an unwritten number."""
-        dtype = self._variable.datatype.newbyteorder("=")
+        """What marks an unwritten element."""
+        dtype = self._variable.dtype.newbyteorder("=")
+        if dtype.kind not in "iuf":
+            return np.zeros((), dtype)
         with contextlib.suppress(
             AttributeError, TypeError, ValueError
         ):  # It may have none that fits.
@@ -68,9 +70,9 @@ class _Raw:
         return dtype.type(netCDF4.default_fillvals[dtype.str[1:]])
 
     def _read(self, tile: Any) -> Any:
-        if isinstance(dtype := self._variable.datatype, np.dtype) and dtype.kind in "iuf":
-            return _libnetcdf.get_numbers(self._variable, self._spans(tile), self._fill)
-        return self._variable[tile]
+        if self._variable.dtype is str:
+            return self._variable[tile]
+        return _libnetcdf.get_values(self._variable, self._spans(tile), self._fill)
 
     def _spans(self, tile: Any) -> list[range]:
         parts = (*(() if tile is ... else tile), *[slice(None)] * len(self.shape))

@@ -119,7 +119,13 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
             ranks = named.ranks if named else {}
             axis = _by_labels(sources, lengths, dim, paths, ranks, is_series=is_series)
         if axis:
-            axes[dim], by_labels = axis, True
+            axes[dim] = axis
+            by_labels |= dim == lead
+            if named and axis.length < named.length and len({*rules.along, *tiled}) > 1:
+                raise ValueError(
+                    f"the files' names put them at new steps of {dim!r}, and their times repeat; "
+                    "pass `--allow-repeats` to go by the names, or leave out `--from-name`"
+                )
             if not rules.overlap:
                 _check_steps_come_once(sources, axis, is_series=is_series)
         elif named:
@@ -142,6 +148,14 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
         raise ValueError(
             f"`--overlap` needs to know which steps along {lead!r} are the same, and {why}; leave "
             "it out, and give only the files whose steps are to be added"
+        )
+    is_appended = (
+        sources[0].is_stored and lead and axes[lead].length > sources[0].sizes.get(lead, 0)
+    )
+    if rules.overlap and is_appended and not (by_labels or rules.allow_repeats):
+        raise ValueError(
+            f"no label says which steps along {lead!r} the dataset has already, so `--overlap` can "
+            "only settle shared cells; if all the steps are new, add `--allow-repeats`"
         )
     return axes
 

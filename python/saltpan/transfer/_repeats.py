@@ -20,6 +20,8 @@ from saltpan.transfer._formats import Reader
 from saltpan.transfer._mosaic import OpenFiles, inside, shape_of, slices_of
 
 _COMPARED_ELEMENTS = 1 << 18
+_MOST_SERIES = 8
+"""In a sparse field each rules out few starts, and costs more than comparing those."""
 
 
 class _Difference(NamedTuple):
@@ -32,7 +34,7 @@ class _Difference(NamedTuple):
 
 
 def check(arrangement: Arrangement, reader: Reader, inputs: Sequence[Path | Dataset]) -> None:
-    """Raises `ValueError` if all the steps that some file would add are in the stored dataset."""
+    """Raises `ValueError` if the dataset has all the steps of some file, or ends with its first."""
     stored, lead, dataset = arrangement.stored, arrangement.lead, inputs[0]
     if not (stored and lead and lead in stored.sizes) or arrangement.axes[lead].shows_repeats:
         return
@@ -46,7 +48,7 @@ def check(arrangement: Arrangement, reader: Reader, inputs: Sequence[Path | Data
         for steps, name in spans.items():
             if steps and (start := search.find(steps, length)) is not None:
                 raise ValueError(
-                    f"{stored.source} has the values of {name} already, from step {start} on, and "
+                    f"{stored.source} has values of {name} already, from step {start} on, and "
                     f"no label along {lead!r} says that they are new steps; leave that file out, "
                     f"or to append it once more, pass `--start {length}` or `--allow-repeats`"
                 )
@@ -61,22 +63,26 @@ class _Search:
         self._series: dict[Any, NDArray[Any]] = {}
 
     def find(self, steps: range, length: int) -> int | None:
-        """A stored step from which on the values are those that the files give to `steps`.
+        """A stored step from which on, as far as they go, the values are those given to `steps`.
 
         Each comparison that fails names an element, and that one's series rules other starts out.
         """
-        starts = np.arange(length - len(steps) + 1)
+        starts, tries = np.arange(length), 0
         while len(starts):
             try:
-                difference = self._difference(steps, int(starts[-1]))
+                difference = self._difference(steps[: length - starts[0]], int(starts[0]))
             except InexactError:  # The stored encoding cannot hold them, so it does not.
                 return None
             if difference is None:
-                return int(starts[-1])
+                return int(starts[0])
+            if (tries := tries + 1) > _MOST_SERIES:
+                starts = starts[1:]
+                continue
             path, position, given = difference
             axis = self._arrangement.dims[path].index(self._lead)
             series = self._read_series(self._variables[path], position, axis)
-            starts = starts[_are_equal(series[starts + position[axis]], given)]
+            at = starts + position[axis]
+            starts = starts[(at >= length) | _are_equal(series.take(at, mode="clip"), given)]
         return None
 
     def _difference(self, steps: range, start: int) -> _Difference | None:

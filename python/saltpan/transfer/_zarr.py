@@ -15,6 +15,7 @@ import numpy as np
 import zarr
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
+from saltpan._encoding import encode_element
 from saltpan.transfer import _kinds
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._coding import same
@@ -181,12 +182,14 @@ def _variable(path: str, array: Any, attrs: dict[str, Any]) -> Variable:
 
 def _add_fill(attrs: dict[str, Any], fill: Any, dtype: np.dtype[Any]) -> None:
     """In format 2 the array's own fill marks missing values, but an attribute may mark others."""
-    own: Any = attrs.get("_FillValue")
-    if dtype.kind in "iuf" and np.asarray(own).dtype.kind in "iuf" and not same(own, fill):
-        if fill == 0 or fill != fill:  # Zero is Zarr's default, and NaN is missing anyway.
-            return
-        if not np.isclose(own, fill, rtol=1e-6, atol=0).all() or dtype.kind != "f":
-            attrs["missing_value"] = np.union1d(attrs.get("missing_value", own), own).squeeze()[()]
+    with contextlib.suppress(KeyError, TypeError, ValueError):  # It may have none that fits.
+        own = np.frombuffer(encode_element(attrs["_FillValue"], dtype), dtype)[0]
+        if dtype.kind in "iuf" and own == own and own != fill:
+            if fill == 0 or fill != fill:  # Zero is Zarr's default, and NaN is missing anyway.
+                fill = own
+            else:
+                marks = np.union1d(attrs.get("missing_value", own), own)
+                attrs["missing_value"] = marks.squeeze()[()]
     attrs["_FillValue"] = fill
 
 

@@ -329,7 +329,7 @@ impl Call {
             }
             return self.forward(arguments);
         }
-        if operations.iter().any(|it| it.any(|mirror| mirror.is_received)) {
+        if operations.iter().any(|it| it.needs_a_wait()) {
             die("a request was freed while it was receiving into a view or a spilled array; call \
                  MPI_Wait on it instead");
         }

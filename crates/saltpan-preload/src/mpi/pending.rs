@@ -66,6 +66,11 @@ impl Operation {
         !lock(&self.loans).is_empty()
     }
 
+    /// Whether it receives into a view, and a wrapper must see it complete before a commit.
+    pub fn needs_a_wait(&self) -> bool {
+        self.any(|mirror| mirror.is_received) || lock(&self.loans).iter().any(|it| it.is_watched)
+    }
+
     pub fn set_under_way(&self, is_under_way: bool) {
         lock(&self.loans).iter_mut().for_each(|loan| loan.is_under_way = is_under_way);
     }
