@@ -15,6 +15,7 @@ See journal/parallel-export.md.
 import contextlib
 import hashlib
 import itertools
+import json
 import os
 import pickle
 import secrets
@@ -168,7 +169,11 @@ class Leader(Crew):
 
 @contextlib.contextmanager
 def leading(unfinished: Path, command: object, jobs: int) -> Iterator[Leader]:
-    """A crew for the folder `.TARGET.*.partial`. `command` is what its helpers must have too."""
+    """A crew for the folder `.TARGET.*.partial`.
+
+    `command` is what its helpers must have too. It must name the target, which the folder does
+    not do exactly: `.a.b.1.partial` may be for `a` or for `a.b`.
+    """
     leader, is_over = Leader(jobs, unfinished.absolute() / _NAME), threading.Event()
 
     def beat() -> None:
@@ -188,17 +193,45 @@ def leading(unfinished: Path, command: object, jobs: int) -> Iterator[Leader]:
         shutil.rmtree(leader.folder.rename(unfinished / f"{_NAME}-ended"))
 
 
-def mark(result: Path, command: object) -> None:
+@dataclass(frozen=True)
+class Mark:
+    """What a leader leaves on its result, for helpers that come too late."""
+
+    by_first_task: bool
+    """Any other task of `srun` has worked for itself, and so has led nobody."""
+    version: int
+    """That of the pool, which the result shows."""
+    contents: str
+    """A digest of all that the result has but its values."""
+
+    def describes(self, contents: object) -> bool:
+        """Whether it was left with these `contents`."""
+        return self.contents == _digest(contents)
+
+
+def mark(result: Path, command: object, version: int, contents: object = None) -> None:
     """Tell helpers that come too late that all is done, if the file system can keep that."""
+    fields = [_digest((command, _slurm_step())), is_first_task(), version, _digest(contents)]
     with contextlib.suppress(OSError):
-        os.setxattr(result, _MARK, _digest((command, _slurm_step())).encode())
+        os.setxattr(result, _MARK, json.dumps(fields).encode())
 
 
-def is_marked(result: Path, command: object) -> bool:
-    """Whether this command made it, and under Slurm in this very step."""
-    with contextlib.suppress(OSError):
-        return os.getxattr(result, _MARK) == _digest((command, _slurm_step())).encode()
-    return False
+def mark_of(result: Path, command: object) -> Mark | None:
+    """None unless this command made it, and under Slurm in this very step."""
+    with contextlib.suppress(OSError, TypeError, ValueError):
+        made_by, *fields = json.loads(os.getxattr(result, _MARK))
+        return Mark(*fields) if made_by == _digest((command, _slurm_step())) else None
+    return None
+
+
+def was_led(result: Path, command: object) -> bool:
+    """Whether the task that others help has made it, by this command."""
+    return (found := mark_of(result, command)) is not None and found.by_first_task
+
+
+def is_first_task() -> bool:
+    """False in the tasks of `srun` that help by default."""
+    return os.environ.get("SLURM_PROCID", "0") == "0"
 
 
 def help_leader(target: Path, command: object, jobs: int, is_done: Callable[[], bool]) -> bool:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import grp
 import pwd
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from datetime import UTC, datetime
 from types import SimpleNamespace
 from typing import Any, ClassVar, Generic, TypeVar, cast
@@ -22,16 +22,16 @@ InfoT = TypeVar("InfoT", _native.ArrayInfo, _native.GroupInfo)
 
 
 class Pin:
-    """A version that a snapshot's arrays share, and the transactions that keep it, if any."""
+    """A version that a snapshot's arrays share, and what keeps it, if the snapshot has no name."""
 
-    def __init__(self, version: int, transactions: Sequence[_native.Transaction] = ()) -> None:
+    def __init__(self, version: int, held: _native.Pin | None = None) -> None:
         self.version = version
-        self.transactions = transactions
-        if transactions:
+        self.held = held
+        if held:
             _native.note_pin(version)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if self.transactions:
+        if self.held:
             keep_while_submitted(self)
             return _kept_elsewhere, (self.version,)
         return Pin, (self.version,)

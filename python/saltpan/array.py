@@ -200,10 +200,7 @@ class Array(Node[_native.ArrayInfo]):
         """
         self._check_live()
         axes = _indexing.parse(index, self.ndim).axes
-        connection = self._client._connection()
-        if since is None:
-            since = connection.begin([self._nothing()], None, timeout).version
-        return connection.wait_for_change(self._id, axes, since, timeout)
+        return self._client._connection().wait_for_change(self._id, axes, since, timeout)
 
     def locate(self, index: Any = ...) -> dict[int, int]:
         """Which nodes hold a range, so that a job can run beside its data.
@@ -356,10 +353,6 @@ class Array(Node[_native.ArrayInfo]):
             transaction._foresee(source)
             slabs = _indexing.slabs(source.shape, self.dtype.itemsize, _memory.SLAB_BYTES)
             transaction._write_all(source[slab] for slab in slabs)
-
-    def _nothing(self) -> Range:
-        """A range that pins the array's version and covers as little as it can."""
-        return Range(self, "read", _indexing.Index(((0, 0, 1),) if self.ndim else ()))
 
     def _look_up(self) -> _native.ArrayInfo:
         return self._client._connection().open(self.name)

@@ -21,7 +21,7 @@ from typing import Any, NoReturn
 
 import saltpan
 from saltpan import housekeeping
-from saltpan._crew import NoLeader
+from saltpan._crew import NoLeader, is_first_task
 from saltpan.account import format_bytes
 
 _OF_ANY_IMPORT = ("drop", "revision", "room_check", "jobs", "progress")
@@ -237,7 +237,7 @@ def _once_each(flag: str, pairs: list[tuple[str, Any]] | None) -> dict[str, Any]
 
 def _lead_or_help(run: Callable[..., list[str]], helper: bool | None) -> list[str] | None:
     """None if it has helped. A task of `srun` that meets no leader has work of its own."""
-    if helper or (helper is None and os.environ.get("SLURM_PROCID", "0") != "0"):
+    if helper or (helper is None and not is_first_task()):
         with contextlib.suppress(*([] if helper else [NoLeader])):
             run(helper=True)
             return None

@@ -4,12 +4,9 @@ from __future__ import annotations
 
 import builtins
 import contextlib
-import itertools
 import json
 import operator
 import os
-import secrets
-import time
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
@@ -22,28 +19,18 @@ from saltpan import _access, _dask, _encoding, _html, _native
 from saltpan._client import Client
 from saltpan._fencing import unless_given_up
 from saltpan._node import Pin
-from saltpan._repeatable import repeatable
 from saltpan._revision import STAGING_PREFIX as STAGING_PREFIX
 from saltpan._revision import Revision
 from saltpan.account import Account
 from saltpan.array import Array, check_names_no_axes, checked_dims
 from saltpan.batch import Batch, id_of
 from saltpan.doubt import Doubt
-from saltpan.errors import Error, NoSpace, NotFound, OutcomeUnknown, PermissionDenied, Unavailable
+from saltpan.errors import Error, NotFound, OutcomeUnknown, Unavailable
 from saltpan.group import Group
 from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
 
-_SNAPSHOT_TIMEOUT_S = 60
-_SNAPSHOT_ATTEMPTS = 8
-_PINNED_AT_ONCE = 2048
-_PASSING_PREFIX = ".passing"
-"""Of the named snapshots that last only until their version is pinned."""
-_PASSING_S = 600
-"""One that is older was left by a program that died."""
-
-_Choice = Callable[[_native.ArrayInfo], bool]
-_Pinned = tuple[Pin, list[_native.ArrayInfo]]
+_Choose = Callable[[_native.Listing], Iterable[_native.ArrayInfo]]
 
 _connected: weakref.WeakValueDictionary[str, Pool] = weakref.WeakValueDictionary()
 """A connection of this process to each pool, by id, for unpickled arrays to share."""
@@ -323,98 +310,28 @@ class Pool(Client):
         """Fix all that is at `prefix` at its newest version, while the result is kept."""
         return self._snapshot(prefix, lambda _: True)
 
-    def _snapshot(self, prefix: str, is_wanted: _Choice) -> Snapshot:
+    def _snapshot(self, prefix: str, is_wanted: Callable[[_native.ArrayInfo], bool]) -> Snapshot:
         """It has all the groups, but only the wanted arrays. The others need not be readable."""
-        prefix, deadline = prefix.rstrip("/"), time.monotonic() + _SNAPSHOT_TIMEOUT_S
-        for attempt in itertools.count(1):
-            listing, fixed = self._tree_unless_torn(prefix), None
-            if listing is not None:
-                with contextlib.suppress(NotFound):  # One was deleted, which the stamp will show.
-                    fixed = self._pin(listing, is_wanted)
-                if not listing.arrays or self._connection().stamp(prefix) == listing.stamp:
-                    break
-            if listing is None or attempt % _SNAPSHOT_ATTEMPTS == 0:
-                with contextlib.suppress(NoSpace):
-                    fixed = self._snapshot_through_log(prefix, is_wanted)
-                    break
-            if time.monotonic() > deadline:
-                raise Unavailable(f"names or attributes under {prefix!r} keep changing; try later")
-        if fixed is None:
-            raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
-        return fixed
-
-    def _tree_unless_torn(self, prefix: str) -> _native.Listing | None:
-        try:
-            return self._tree(prefix)
-        except Unavailable as error:
-            if error.reason != "torn_listing":
-                raise
-            return None
+        return self._pin(prefix, lambda listing: filter(is_wanted, listing.arrays))
 
     def _pin(
-        self, listing: _native.Listing, is_wanted: _Choice, at: int | None = None
-    ) -> Snapshot | None:
-        if listed := [*filter(is_wanted, listing.arrays)]:
-            return Snapshot(self, None, *self._pin_arrays(listed, at), listing)
-        if listing.groups:
-            return Snapshot(self, None, Pin(listing.version), [], listing)
-        return None
+        self, name: str, choose: _Choose, reach: Literal["under", "around"] = "under"
+    ) -> Snapshot:
+        """A snapshot of the groups in a listing, and of the arrays that `choose` takes from that.
 
-    def _pin_arrays(self, listed: builtins.list[_native.ArrayInfo], at: int | None) -> _Pinned:
-        """Also returns the arrays as they are at the version that is pinned."""
-        try:
-            ranges = [Array(self, info)._nothing() for info in listed]
-            transaction = self._connection().begin(ranges, at, None)
-        except (Unavailable, ValueError) as error:
-            if isinstance(error, Unavailable) and len(listed) <= _PINNED_AT_ONCE:
-                raise
-            return self._pin_many(listed, at)
-        return Pin(transaction.version, [transaction]), transaction.describe(listed)
+        "around" adds the groups above `name` in its dataset, and their own arrays. `choose` may be
+        called more than once. It must not go by lengths, which are exact only in the result.
+        """
 
-    def _pin_many(self, listed: Sequence[_native.ArrayInfo], at: int | None) -> _Pinned:
-        """They are too many for one transaction. A batch keeps its version of any number."""
-        connection, described = self._connection(), []
-        kept = [connection.batch()] if at is None else []
-        version = kept[0].version if at is None else at
-        with contextlib.ExitStack() as on_error:
-            on_error.callback(kept.clear)  # A traceback would keep them.
-            for start in range(0, len(listed), _PINNED_AT_ONCE):
-                part = [*listed[start : start + _PINNED_AT_ONCE]]
-                ranges = [Array(self, info)._nothing() for info in part]
-                kept.append(connection.begin(ranges, version, None))
-                described += kept[-1].describe(part)
-                if at is None:
-                    kept.pop()
-            on_error.pop_all()
-        return Pin(version, kept), described
+        def positions(listing: _native.Listing) -> builtins.list[int]:
+            chosen = {each.id for each in choose(listing)}
+            return [at for at, each in enumerate(listing.arrays) if each.id in chosen]
 
-    @repeatable()
-    def _snapshot_through_log(self, prefix: str, is_wanted: _Choice) -> Snapshot | None:
-        """A named snapshot is that of its first log entry, so no later change can tear it."""
-        start = f"{_PASSING_PREFIX}/{os.geteuid()}/"
-        for old in self.list_snapshots():
-            with contextlib.suppress(NotFound, PermissionDenied, ValueError):
-                if old.startswith(start) and int(old.split("/")[2]) < time.time() - _PASSING_S:
-                    self.delete_snapshot(old)
-        name, readable = f"{start}{int(time.time())}/{secrets.token_hex(8)}", set()
-        try:
-            self._change("CreateSnapshot", name=name, prefix=prefix)
-            listing = self._connection().open_snapshot(name)
-            readable = {info.id for info in listing.arrays}
-            fixed = self._pin(listing, is_wanted, listing.version)
-        except OutcomeUnknown as error:
-            raise Unavailable(f"contact was lost while {prefix!r} was opened; try again") from error
-        except NotFound:
-            fixed = None
-        finally:
-            with contextlib.suppress(Error):
-                self.delete_snapshot(name)
-        # A named snapshot lacks what its maker may not read, where a nameless one raises.
-        for info in () if _access.is_operator(self) else self._arrays(prefix, with_attrs=False):
-            if info.id not in readable and is_wanted(info):
-                with contextlib.suppress(NotFound):
-                    self._pin_arrays([info], None)
-        return fixed
+        name = name.rstrip("/")
+        listing, held = self._connection().pin_tree(name, reach == "around", positions)
+        if not (listing.arrays or listing.groups):
+            raise NotFound(f"there are no arrays under {name!r}; see `saltpan ls`")
+        return Snapshot(self, None, Pin(listing.version, held), listing)
 
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:
         """Keep the newest version of all that is at `prefix` until the snapshot is deleted."""
@@ -429,7 +346,7 @@ class Pool(Client):
     def open_snapshot(self, name: str) -> Snapshot:
         """The snapshot of this name."""
         listing = self._connection().open_snapshot(_checked_name(name))
-        return Snapshot(self, name, Pin(listing.version), listing.arrays, listing)
+        return Snapshot(self, name, Pin(listing.version), listing)
 
     def list_snapshots(self) -> builtins.list[str]:
         """The names of all snapshots."""
@@ -437,10 +354,7 @@ class Pool(Client):
 
     def delete_snapshot(self, name: str) -> None:
         """Let a snapshot's version go."""
-        if _checked_name(name).startswith(f"{_PASSING_PREFIX}/"):
-            self._change("DeleteSnapshot", name=name)  # Even a task that was given up clears up.
-        else:
-            self._destroy("DeleteSnapshot", name)
+        self._destroy("DeleteSnapshot", name)
 
     def account(self) -> Account:
         """What this connection has cost so far: hits by tier, time stalled, prefetch wasted."""

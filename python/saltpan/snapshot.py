@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import warnings
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, Self
 
 from saltpan import _html, _native
@@ -34,19 +34,12 @@ class Snapshot(Mapping[str, Array]):
         groups: The groups that it has, by their full names. `open_group` gives one's attributes.
     """
 
-    def __init__(
-        self,
-        pool: Client,
-        name: str | None,
-        pin: Pin,
-        arrays: Iterable[_native.ArrayInfo],
-        listing: _native.Listing,
-    ) -> None:
+    def __init__(self, pool: Client, name: str | None, pin: Pin, listing: _native.Listing) -> None:
         self.pool: Any = pool
         self.name = name
         self.version = pin.version
         self._pin = pin
-        self._arrays = {info.name: Array(pool, info, pin) for info in arrays}
+        self._arrays = {info.name: Array(pool, info, pin) for info in listing.arrays}
         self.groups = {info.name: picklable(info) for info in listing.groups}
         self._ancestors = {info.name: picklable(info) for info in listing.ancestors}
 
@@ -78,7 +71,7 @@ class Snapshot(Mapping[str, Array]):
 
     def close(self) -> None:
         """Let a nameless snapshot's version go."""
-        self._pin.transactions = ()
+        self._pin.held = None
 
     def __enter__(self) -> Self:
         return self

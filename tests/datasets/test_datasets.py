@@ -970,15 +970,17 @@ def test_deleting_a_variable_keeps_the_attributes_of_other_groups(pool, tmp_path
 
 
 def after_the_next_listing(pool, monkeypatch, action):
-    tree, actions = pool._tree, [action]
+    pin, actions = pool._pin, [action]
 
-    def list_and_act(*args, **options):
-        listed = tree(*args, **options)
-        while actions:
-            actions.pop()()
-        return listed
+    def pin_late(name, choose, *reach):
+        def act_and_choose(listing):
+            while actions:
+                actions.pop()()
+            return choose(listing)
 
-    monkeypatch.setattr(pool, "_tree", list_and_act)
+        return pin(name, act_and_choose, *reach)
+
+    monkeypatch.setattr(pool, "_pin", pin_late)
 
 
 def test_a_dataset_that_is_opened_beside_appends_has_all_its_variables(stand_ins, pool):

@@ -29,7 +29,7 @@ from saltpan.xarray import write_dataset, write_datatree
 pytestmark = pytest.mark.timeout(600)
 
 CHANGES = ("create", "create_group", "change", "move", "commit")
-CALLS = (*CHANGES, "open", "list", "stamp", "open_snapshot", "batch", "begin", "read_into")
+CALLS = (*CHANGES, "open", "list", "pin_tree", "open_snapshot", "batch", "begin", "read_into")
 CALLS += ("write_from", "list_staged", "wait_for_change", "is_written")
 CALLS += ("open_group", "list_tree", "version")
 

@@ -55,15 +55,14 @@ def test_renames_that_share_a_stamp_starve_no_listing(stand_ins, pool, monkeypat
     """Every name shares the stamp of "", and anyone can find or make one that shares another's."""
     for number in range(8):
         pool.create(f"d/v{number}", 1, attrs={"history": "x" * 200_000})[0] = number
-    other, tree = stand_ins.connect(1), pool._tree
+    other, pin = stand_ins.connect(1), pool._pin
     other.create("d/x", 1)
 
-    def list_and_rename(*args, **options):
-        listed = tree(*args, **options)
+    def rename_and_choose(listing):
         other.rename({"d/x": "d/y"}), other.rename({"d/y": "d/x"})
-        return listed
+        return listing.arrays
 
-    monkeypatch.setattr(pool, "_tree", list_and_rename)
+    monkeypatch.setattr(pool, "_pin", lambda name, _: pin(name, rename_and_choose))
     with pool.snapshot(prefix) as fixed:
         assert pool.list_snapshots() == []
         other.open("d/v7")[0] = 0
@@ -73,17 +72,15 @@ def test_renames_that_share_a_stamp_starve_no_listing(stand_ins, pool, monkeypat
 
 
 def test_a_snapshot_under_changing_names_does_not_skip_what_is_closed(stand_ins, pool, second_user):
+    """`test_pins.py` does the same for names that never rest."""
     pool.create("d/open", 1, mode=0o644), pool.create("d/closed", 1, mode=0o600)
     pool.chmod("d", 0o1777)
     code = """
-        arrays = pool._arrays
-        def list_and_change(*args, **options):
-            listed = arrays(*args, **options)
+        def change_and_choose(listing):
             pool.create("d/x", 1), pool.delete("d/x")
-            return listed
-        pool._arrays = list_and_change
+            return listing.arrays
         try:
-            print(*pool._snapshot_through_log("d", lambda _: True))
+            print(*pool._pin("d", change_and_choose))
         except saltpan.PermissionDenied as error:
             print("refused", "d/closed" in str(error))
     """

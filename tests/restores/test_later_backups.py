@@ -48,6 +48,25 @@ def test_only_unchanged_and_sound_files_are_shared(stand_ins, pool, tmp_path):
         assert dict(back.attrs) == dict(live.attrs)
 
 
+@pytest.mark.parametrize("damage", ["type", "shape", "magic", "longer", "control"])
+def test_a_file_that_is_damaged_outside_its_values_is_not_shared(pool, tmp_path, damage):
+    """BAK9."""
+    pool.create("d/v", 1000, "<f8")[:] = np.arange(1000)
+    back_up(pool, "d", first := tmp_path / "first")
+    sound = (file := files(first)["v"]).read_bytes()
+    damaged = {
+        "type": sound.replace(b"<f8", b">f8", 1),
+        "shape": sound.replace(b"1000", b"  10", 1),
+        "magic": b"\0" + sound[1:],
+        "longer": sound + b"\0",
+    }
+    file.write_bytes(damaged.get(damage, sound))
+    back_up(pool, "d", second := tmp_path / "second", since=first)
+    assert files(second)["v"].read_bytes() == sound
+    assert files(second)["v"].samefile(file) == (damage == "control")
+    assert len([*second.iterdir()]) == 2
+
+
 def test_a_backup_of_another_pool_is_not_shared(pool, start_pool, tmp_path):
     (other := start_pool(3).connect()).create("d/v", 3, "i8")[:] = 1
     back_up(other, "d", tmp_path / "first")

@@ -202,6 +202,85 @@ def test_a_task_of_srun_that_meets_no_leader_exports_for_itself(ocean, tmp_path,
         run("--range", "time=3")
 
 
+@pytest.mark.parametrize("first_by", ["0", "1"])
+@pytest.mark.parametrize("change", ["values", "attributes", "control"])
+def test_a_task_of_srun_renews_an_export_that_is_out_of_date(
+    pool, tmp_path, monkeypatch, as_second_task, first_by, change
+):
+    """FIL9. The earlier export is its own, or that of the step's first task."""
+
+    def run() -> str:
+        words = ["export", "d", str(tmp_path / "d.nc"), "--overwrite", *as_second_task]
+        return cli._run(cli._parser().parse_args(words))
+
+    array = pool.create("d/v", 2, "f4", dims=["x"], attrs={"units": "K"})
+    monkeypatch.setenv("SLURM_PROCID", first_by)
+    assert run().startswith("exported")
+    monkeypatch.setenv("SLURM_PROCID", "1")
+    if change == "values":
+        array[:] = 2
+    elif change == "attributes":
+        array.attrs["units"] = "degC"
+    assert run().startswith("helped" if change == "control" else "exported")
+    read = xr.load_dataset(tmp_path / "d.nc").v
+    assert (read.values.tolist(), read.units) == (array[:].tolist(), array.attrs["units"])
+
+
+@pytest.mark.parametrize("verb", ["export", "backup"])
+def test_a_task_of_srun_does_not_take_its_own_old_copy_for_a_leaders(
+    pool, tmp_path, monkeypatch, as_second_task, verb
+):
+    """FIL9. The control is a helper that comes after the first task has ended."""
+
+    def run(target: str) -> str:
+        words = [verb, "d", str(tmp_path / target), *as_second_task]
+        return cli._run(cli._parser().parse_args(words))
+
+    array = pool.create("d/v", 2, "f4")
+    run("own")
+    with monkeypatch.context() as first_task:
+        first_task.setenv("SLURM_PROCID", "0")
+        run("led")
+    array[:] = 2
+    assert run("led").startswith("helped")
+    with pytest.raises(FileExistsError):
+        run("own")
+
+
+@pytest.mark.parametrize(
+    "call", ["partial(transfer.export_dataset, format='classic')", "housekeeping.back_up"]
+)
+@pytest.mark.parametrize("target", ["out.copy", "out"], ids=["longer name", "control"])
+def test_a_helper_does_not_work_for_another_target(stand_ins, pool, tmp_path, call, target):
+    """ADM7. The leader waits until a helper comes, or until it is let go."""
+    pool.create("d/v", 8, "i4", dims=["x"])[:] = 1
+    lead = f"""
+        import select
+        from functools import partial
+        from saltpan import _crew, housekeeping, transfer
+        def each(crew, *args, real=_crew.Crew._each):
+            print("leading")
+            while not (crew.has_helpers or select.select([sys.stdin], [], [], 0.01)[0]):
+                pass
+            real(crew, *args)
+        _crew.Leader._each = each
+        {call}(pool, "d", sys.argv[1])
+    """
+    help_it = f"""
+        from functools import partial
+        from saltpan import _crew, housekeeping, transfer
+        _crew._LEADER_WAIT_S = {30 if target == "out" else 1}
+        try:
+            {call}(pool, "d", sys.argv[1], helper=True)
+        except _crew.NoLeader:
+            print("no leader")
+    """
+    (leader := stand_ins.start(0, lead, tmp_path / target)).hear()
+    assert stand_ins.run(1, help_it, tmp_path / "out") == ("" if target == "out" else "no leader")
+    leader.finish()
+    assert [each.name for each in tmp_path.iterdir()] == [target]
+
+
 def test_a_helper_runs_no_plan_of_another_user(tmp_path, second_user):
     (unfinished := tmp_path / ".out.nc.x.partial").mkdir()
     with _crew.leading(unfinished, "command", 1) as leader:

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import netCDF4
@@ -18,27 +19,13 @@ import saltpan
 from saltpan.transfer import import_dataset
 from saltpan.xarray import write_dataset
 from standins import COMMAND, StandIns, noise, wait_until
-
-
-@contextlib.contextmanager
-def mounted(stand_ins: StandIns, folder: Path) -> Iterator[Path]:
-    stand_ins.command("mount", folder)
-    try:
-        yield folder
-    finally:
-        tool("fusermount3", "-uz", folder)
+from transfer.mounts import mounted, tool
 
 
 @pytest.fixture
 def mount(stand_ins: StandIns, tmp_path: Path) -> Iterator[Path]:
     with mounted(stand_ins, tmp_path / "mount") as folder:
         yield folder
-
-
-def tool(*args: object) -> str:
-    done = subprocess.run([*map(str, args)], capture_output=True, text=True, check=False)
-    assert done.returncode == 0, done.stdout + done.stderr
-    return done.stdout
 
 
 def magic(path: Path) -> bytes:
@@ -247,6 +234,126 @@ def test_a_file_is_of_one_version_however_fast_the_commits_come(pool, mount):
         assert at_least <= values.min() == values.max()
         seen.add(values[0])
     assert len(seen) > 1
+
+
+def test_scipy_maps_a_netcdf_file(mount, model_file):
+    xr.testing.assert_identical(
+        xr.load_dataset(mount / "ocean.nc", engine="scipy", mmap=True), xr.load_dataset(model_file)
+    )
+
+
+def test_each_version_of_a_file_has_a_later_date(pool, mount):
+    """FIL2. Python's dates are doubles. A commit to another array is the control."""
+    pool.create("older/v", 4, "f4", dims=["x"], attrs={"units": "m"})
+    array = pool.create("d/v", 4, "f4", dims=["x"], attrs={"units": "K"})
+    changes = [lambda value=value: array.__setitem__(..., value) for value in range(5)]
+    changes += [lambda units=units: array.attrs.update(units=units) for units in "mKm"]
+    changes.append(lambda: pool.rename({"older/v": "d/v"}, replacing=["d/v"]))
+    with contextlib.ExitStack() as kept:
+        for change in changes:
+            kept.enter_context(open(mount / "d.nc", "rb"))
+            before = os.path.getmtime(mount / "d.nc")
+            pool.create("other", 1), pool.delete("other")
+            assert os.path.getmtime(mount / "d.nc") == before
+            change()
+            assert os.path.getmtime(mount / "d.nc") > before
+
+
+def test_dask_tells_two_versions_of_a_file_apart(pool, mount):
+    """FIL2."""
+    array = pool.create("d/v", 4, "f4", dims=["x"])
+    for value in range(1, 4):
+        with xr.open_dataset(mount / "d.nc", chunks={}) as before:
+            array[:] = value
+            with xr.open_dataset(mount / "d.nc", chunks={}) as after:
+                assert (after.v - before.v).mean() == 1
+
+
+WRITER = """
+    arrays = [pool.open(name) for name in pool.list("ocean")]
+    print("ready")
+    while True:
+        is_append = sys.argv[1] == "appended"
+        ranges = [it.append(1) if is_append else it.write(np.s_[:1]) for it in arrays]
+        with pool.transaction(*ranges) as views:
+            views[0][:] = 1
+"""
+
+
+@pytest.mark.parametrize("how", ["appended", "control"])
+def test_a_subgroup_keeps_its_times_beside_appends(stand_ins, pool, mount, how):
+    """FIL1."""
+    pool.create("ocean/time", 1, "f8", dims=["time"], attrs={"bounds": "time_bnds"})
+    pool.create("ocean/time_bnds", (1, 2), "f8", dims=["time", "nv"])
+    pool.create("ocean/forecast/sst", (1, 10), "f4", dims=["time", "x"])
+    stand_ins.start(1, WRITER, how).hear()
+    for _ in range(100):
+        with netCDF4.Dataset(mount / "ocean/forecast.nc") as file:
+            assert {*file.variables} == {"sst", "time", "time_bnds"}
+            assert file["time"].dimensions == ("time",)
+
+
+@pytest.mark.parametrize("how", ["written", "control"])
+def test_many_programs_can_open_a_file_that_is_being_written(stand_ins, pool, mount, how):
+    """REV7."""
+    pool.create("ocean/u", 8, "i8")
+    if how == "written":
+        stand_ins.start(1, WRITER, how).hear()
+    together = threading.Barrier(96)
+
+    def failures(_):
+        found = []
+        for _ in range(5):
+            together.wait()
+            try:
+                os.close(os.open(mount / "ocean/u.npy", os.O_RDONLY))
+            except OSError as error:
+                found.append(error.strerror)
+        return found
+
+    with ThreadPoolExecutor(together.parties) as threads:
+        assert not any([*threads.map(failures, range(together.parties))])
+
+
+def test_an_ensemble_of_files_with_many_variables_can_be_open_at_once(pool, mount):
+    """FIL4. Each member is open twice."""
+    values = np.arange(1, 301, dtype="f4")[:, None].repeat(600, axis=1)
+
+    def create(member, number):
+        pool.create(f"member{member}/v{number}", 600, "f4", dims=["x"], fill_value=number + 1)
+
+    with ThreadPoolExecutor(30) as threads:
+        [*threads.map(lambda member: [create(member, n) for n in range(300)], range(30))]
+    with contextlib.ExitStack() as stack:
+        paths = [mount / f"member{number}.nc" for number in range(30)] * 2
+        for file in [stack.enter_context(netCDF4.Dataset(path)) for path in paths]:
+            file.set_auto_maskandscale(False)
+            np.testing.assert_array_equal([each[:] for each in file.variables.values()], values)
+
+
+@pytest.mark.parametrize("made", ["before", "after"])
+@pytest.mark.parametrize(
+    ("own", "group", "strangers", "theirs"),
+    [
+        ("paper", "runs/ocean", "paper/runs", "ocean"),
+        ("daily/runs", "ocean", "daily", "runs/ocean"),
+        ("paper", "runs/ocean", "control/runs", "ocean"),
+    ],
+)
+def test_a_strangers_snapshot_does_not_stand_for_ones_own(
+    stand_ins, pool, mount, second_user, made, own, group, strangers, theirs
+):
+    """USR4."""
+    code = f"pool.create('{theirs}/v', 1)[:] = 666; pool.create_snapshot('{strangers}', '{theirs}')"
+    pool.create(f"{group}/v", 1, mode=0o600)[:] = 1
+    steps = [
+        lambda: stand_ins.run(1, code, uid=second_user),
+        lambda: pool.create_snapshot(own, group),
+    ]
+    for step in steps if made == "before" else reversed(steps):
+        step()
+    assert np.load(mount / f".snapshots/{own}/{group}/v.npy") == 1
+    assert xr.load_dataset(mount / f".snapshots/{own}/{group}.nc").v == 1
 
 
 def test_lost_bytes_give_eio_and_the_others_can_be_read(start_pool, tmp_path):

@@ -43,6 +43,7 @@ mod mapping;
 mod memory;
 mod pager;
 mod per_process;
+mod pin;
 mod pool;
 pub mod preload;
 mod remote;
@@ -71,14 +72,15 @@ pub use gather::Lattice;
 pub use interrupt::set_interrupt_check;
 pub use listing::Listing;
 pub use mapping::check_page_size;
+pub use pin::{Pin, PinnedTree};
 pub use pool::{BeginOptions, Pool};
 pub use restart_wait::limit_restart_wait;
 pub use saltpan_proto::local::Hints;
 pub use saltpan_proto::status::{self, Counters, PoolStatus};
 pub use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Axis, BLOCK_BYTES, CatalogChange, Committed, Declared,
-    Edit, Error, Expected, GroupInfo, Index, Intent, NodeId, Opened, Outcome, PoolId, Reason,
-    Result, Revision, Selection, SnapshotSummary, TxnId, Version,
+    Edit, Error, Expected, GroupInfo, Index, Intent, NodeId, Opened, Outcome, PinnedArray, PoolId,
+    Reach, Reason, Result, Revision, Selection, SnapshotSummary, TxnId, Version,
 };
 pub use transaction::Transaction;
 pub use trap::{

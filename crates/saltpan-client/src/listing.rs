@@ -22,7 +22,7 @@ pub struct Listing {
     pub groups: Vec<GroupInfo>,
     /// The groups above that name, outermost first and without their attributes.
     pub ancestors: Vec<GroupInfo>,
-    /// See [`Pool::stamp`].
+    /// No name, attribute or permission in it has changed between this version and the next.
     pub stamp: Version,
     /// A version at which their names, attributes and permissions were as listed.
     pub version: Version,
@@ -50,11 +50,9 @@ impl Pool {
         self.whole(ArrayListing { prefix: prefix.into(), with_attrs, ..ArrayListing::default() })
     }
 
-    /// A group's own arrays and groups. They are of one version if its [stamp](Self::stamp) is the same
-    /// before and after.
-    pub fn children(&self, group: &str, with_attrs: bool) -> Result<Listing> {
-        let mut asked =
-            ArrayListing { prefix: group.into(), with_attrs, ..ArrayListing::default() };
+    /// A group's own arrays and groups. They need not be of one version.
+    pub fn children(&self, group: &str) -> Result<Listing> {
+        let mut asked = ArrayListing { prefix: group.into(), ..ArrayListing::default() };
         let start = if group.is_empty() { 0 } else { group.len() + 1 };
         let is_child = |name: &str| name.get(start..).is_some_and(|part| !part.contains('/'));
         let mut listing = Listing::default();
@@ -92,18 +90,6 @@ impl Pool {
             }
             asked.after = Some(page.last);
         }
-    }
-
-    /// A number that changes whenever an array or a group at or under `prefix` is made, deleted or
-    /// renamed, or gets new attributes or permissions. If it is the same before a listing and after a
-    /// begin, the listing is of that version.
-    pub fn stamp(&self, prefix: &str) -> Result<Version> {
-        Ok(self.empty_page(prefix)?.stamp)
-    }
-
-    /// A version that has every change that was made before this call.
-    pub fn version(&self) -> Result<Version> {
-        Ok(self.empty_page("")?.version)
     }
 
     /// A named snapshot's arrays and groups as they were. Begin at its version to read them.
@@ -173,9 +159,18 @@ impl Pool {
     /// The names, attributes and permissions of one version. After a torn pass, the next asks only
     /// for what has changed. That usually fits one page, which no change can tear.
     fn whole(&self, asked: ArrayListing) -> Result<Listing> {
+        self.whole_with(asked, || Ok(()))
+    }
+
+    /// Likewise. Its version is that of the page which followed the last call of `before_page`.
+    pub(crate) fn whole_with(
+        &self,
+        asked: ArrayListing,
+        mut before_page: impl FnMut() -> Result<()>,
+    ) -> Result<Listing> {
         let (started, mut pass) = (Instant::now(), Pass::default());
         for passes in 1.. {
-            pass = self.pass_after(pass, asked.clone())?;
+            pass = self.pass_after(pass, asked.clone(), &mut before_page)?;
             if pass.stamp.is_some() && !pass.is_torn {
                 return Ok(pass.listing.sorted());
             } else if passes >= MIN_PASSES && started.elapsed() > TIMEOUT {
@@ -193,13 +188,24 @@ impl Pool {
         )))
     }
 
-    fn pass_after(&self, earlier: Pass, mut asked: ArrayListing) -> Result<Pass> {
+    /// It need not be of one version. What keeps its name throughout is in it.
+    pub(crate) fn one_pass(&self, asked: ArrayListing) -> Result<Listing> {
+        Ok(self.pass_after(Pass::default(), asked, || Ok(()))?.listing.sorted())
+    }
+
+    fn pass_after(
+        &self,
+        earlier: Pass,
+        mut asked: ArrayListing,
+        mut before_page: impl FnMut() -> Result<()>,
+    ) -> Result<Pass> {
         asked.changed_after = earlier.stamp;
         let Listing { arrays, groups, .. } = earlier.listing;
         let mut arrays: HashMap<_, _> = arrays.into_iter().map(|it| (it.id, it)).collect();
         let mut groups: HashMap<_, _> = groups.into_iter().map(|it| (it.id, it)).collect();
         let (mut pass, mut skipped) = (Pass::default(), HashSet::new());
         loop {
+            before_page()?;
             let page = self.page(&asked)?;
             pass.is_torn |= *pass.stamp.get_or_insert(page.stamp) != page.stamp;
             let first = page.items.first().map(|it| (it.spec.name.clone(), it.access.owner));
@@ -214,8 +220,8 @@ impl Pool {
             }
             listing.arrays.extend(page.items);
             listing.groups.extend(page.groups);
+            (listing.stamp, listing.version) = (page.stamp, page.version);
             if asked.after.replace(page.last).is_none() {
-                (listing.stamp, listing.version) = (page.stamp, page.version);
                 listing.ancestors = page.ancestors;
             }
             skipped.extend(page.unchanged_under);
@@ -226,17 +232,22 @@ impl Pool {
         }
     }
 
-    fn empty_page(&self, prefix: &str) -> Result<TreePage> {
-        let (prefix, after) = (prefix.into(), Some(char::MAX.into()));
-        self.page(&ArrayListing { prefix, after, ..ArrayListing::default() })
-    }
-
     fn page(&self, asked: &ArrayListing) -> Result<TreePage> {
         unpack!(self.call(Call::Arrays(asked.clone()))?, Reply::Arrays(page) => page)
     }
 }
 
 impl Listing {
+    /// Its array of this name.
+    pub fn array(&self, name: &str) -> Option<&ArrayInfo> {
+        self.arrays.get(self.arrays.binary_search_by_key(&name, |it| &it.spec.name).ok()?)
+    }
+
+    /// Its group of this name, or the one above it.
+    pub fn group(&self, name: &str) -> Option<&GroupInfo> {
+        self.groups.iter().chain(&self.ancestors).find(|it| it.name == name)
+    }
+
     /// Takes those of an earlier pass's arrays and groups that are under these of its own groups.
     fn add_under(
         &mut self,

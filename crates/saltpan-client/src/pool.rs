@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use saltpan_proto::ArrayListing;
 use saltpan_proto::directory::DrainMode;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
@@ -17,8 +18,9 @@ use crate::session::Session;
 use crate::team::guard;
 use crate::wire::{unexpected, unpack};
 use crate::{
-    ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, Hints, Index, Intent,
-    NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate, wire,
+    ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, Expected, Hints, Index,
+    Intent, NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate,
+    wire,
 };
 
 /// A running node answers well within this, if only to say that it has no quorum.
@@ -125,10 +127,10 @@ impl Pool {
 
     /// [`Self::change`], for a caller with a further step that may fail after the change is made.
     pub fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
-        guard::change(self, change.spelled_out(), |change| self.send_change(change))
+        guard::change(self, change.spelled_out(), |change, fence| self.send_change(change, fence))
     }
 
-    fn send_change(&self, mut change: CatalogChange) -> Result<TxnId> {
+    fn send_change(&self, mut change: CatalogChange, expected: Vec<Expected>) -> Result<TxnId> {
         if let CatalogChange::Revise { revision, .. } = &mut change {
             apply_umask(revision);
         }
@@ -138,7 +140,7 @@ impl Pool {
         })?;
         let (link, is_long) =
             (&session.link, matches!(change, CatalogChange::CreateSnapshot { .. }));
-        let (_, answer) = link.ask(Call::Catalog { ticket, change });
+        let (_, answer) = link.ask(Call::Catalog { ticket, change, expected });
         let verdict = match is_long {
             true => link.verdict_while_alive(&answer, ANSWER_LIMIT / 2),
             false => link.verdict(&answer, wait_limit),
@@ -219,15 +221,31 @@ impl Pool {
         Ok(counters)
     }
 
+    /// A version that has every change that was made before this call.
+    pub fn version(&self) -> Result<Version> {
+        self.version_within(None)
+    }
+
+    /// It waits no longer than `timeout` for a node that is restarting.
+    fn version_within(&self, timeout: Option<Duration>) -> Result<Version> {
+        let empty_page = ArrayListing { after: Some(char::MAX.into()), ..ArrayListing::default() };
+        let reply = self.repeating_within(timeout, |session, timeout| {
+            let wait_limit = patience_for(timeout).at_most(ANSWER_LIMIT);
+            session.link.call(Call::Arrays(empty_page.clone()), wait_limit)
+        })?;
+        unpack!(reply, Reply::Arrays(page) => page.version)
+    }
+
     /// Waits until a range has changed after the version `since`, and returns a version that has
-    /// the change. Fails with [`Error::Unavailable`] after the timeout.
+    /// the change. Without `since`, only changes from now on count. Fails with [`Error::Unavailable`] after the timeout.
     pub fn wait_for_change(
         &self,
         array: ArrayId,
         index: Index,
-        since: Version,
+        since: impl Into<Option<Version>>,
         timeout: Option<Duration>,
     ) -> Result<Version> {
+        let since = since.into().map_or_else(|| self.version_within(timeout), Ok)?;
         let reply = self.repeating_within(timeout, |session, timeout| {
             let (index, timeout_ms) = (index.clone(), milliseconds(timeout));
             session.link.call(
@@ -349,7 +367,10 @@ impl Pool {
         self.session()?.link.call(call, WaitLimit::interruptible(Some(ANSWER_LIMIT)))
     }
 
-    fn repeating<T>(&self, call: impl Fn(&Arc<Session>, WaitLimit) -> Result<T>) -> Result<T> {
+    pub(crate) fn repeating<T>(
+        &self,
+        call: impl Fn(&Arc<Session>, WaitLimit) -> Result<T>,
+    ) -> Result<T> {
         let answered =
             |session: &Arc<Session>| call(session, WaitLimit::interruptible(Some(ANSWER_LIMIT)));
         self.connection.repeating(WaitLimit::interruptible(None), answered)

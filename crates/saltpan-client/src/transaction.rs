@@ -37,7 +37,7 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(300);
 /// How long an abort holds on to its locks to save what surviving views hold.
 const ABORT_FLUSH_LIMIT: Duration = Duration::from_secs(2);
 /// How long a node that is back has to come into service, before renewing is left to the next call.
-const RENEW_WITHIN: Duration = Duration::from_secs(300);
+pub(crate) const RENEW_WITHIN: Duration = Duration::from_secs(300);
 /// So much of a transaction's small writable views is in memory from the start, however slow the node.
 const LEAST_RESIDENT_BYTES: u64 = 96 << 20;
 /// A transaction may have this much in writable private copies without asking, and asks for as much more.

@@ -86,6 +86,20 @@ pub(crate) fn steps_to_copy(text_bytes: usize) -> u64 {
     text_bytes as u64 / 64
 }
 
+fn steps_to_change(change: &CatalogChange) -> u64 {
+    match change {
+        CatalogChange::CreateSnapshot { .. } | CatalogChange::DeleteSnapshot { .. } => {
+            SNAPSHOT_STEPS
+        }
+        // These take no budget. They touch as many arrays as their user's quota allows.
+        _ if change.touches_many_arrays() => LOCKING.steps,
+        CatalogChange::Revise { revision, .. } => steps_foreseen(revision),
+        CatalogChange::Create { spec, .. } => steps_to_copy(spec.text_bytes()),
+        CatalogChange::SetAttrs { attrs, .. } => steps_to_copy(attrs.len()),
+        _ => 0,
+    }
+}
+
 /// What most revisions of its size take. Each attempt is an entry of its own, so one with large texts
 /// would otherwise be in the voters' memory several times.
 fn steps_foreseen(revision: &Revision) -> u64 {
@@ -130,12 +144,10 @@ pub fn first_allowance(command: &Command) -> u64 {
             record(0, &joint.series) + (tiles + joint.txns.len()) as u64 * 16 * TILE_STEPS
         }
         Command::Remap(remap) => record(remap.pieces.len() + 1024, &remap.series),
-        Command::Catalog {
-            change: CatalogChange::CreateSnapshot { .. } | CatalogChange::DeleteSnapshot { .. },
-            ..
-        } => SNAPSHOT_STEPS,
-        // These take no budget. They touch as many arrays as their user's quota allows.
-        Command::Catalog { change, .. } if change.touches_many_arrays() => LOCKING.steps,
+        Command::Catalog { change, .. } => steps_to_change(change),
+        Command::CatalogIf { change, expected, .. } => {
+            steps_to_change(change) + expected.len() as u64 * NAME_STEPS
+        }
         Command::Maintenance(Maintenance::ReviewWaiters { .. }) => 32 * BASE_STEPS,
         // A small batch takes one entry, and a large one a few hundredths of a second at a time.
         Command::Publish { .. } | Command::PublishRevised { .. } => BASE_STEPS,
@@ -145,15 +157,6 @@ pub fn first_allowance(command: &Command) -> u64 {
         _ => 0,
     };
     let revising = match command {
-        Command::Catalog { change: CatalogChange::Revise { revision, .. }, .. } => {
-            steps_foreseen(revision)
-        }
-        Command::Catalog { change: CatalogChange::Create { spec, .. }, .. } => {
-            steps_to_copy(spec.text_bytes())
-        }
-        Command::Catalog { change: CatalogChange::SetAttrs { attrs, .. }, .. } => {
-            steps_to_copy(attrs.len())
-        }
         Command::CommitRevised { revised, .. } | Command::PublishRevised { revised, .. } => {
             steps_foreseen(&revised.revision)
         }

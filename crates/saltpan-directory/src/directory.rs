@@ -197,6 +197,7 @@ impl Directory {
                 | Command::PublishRevised { .. }
                 | Command::Remap(_)
                 | Command::Catalog { .. }
+                | Command::CatalogIf { .. }
         );
         let budget = StepBudget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
         let is_users = publishes && !matches!(command, Command::Remap(_));
@@ -244,7 +245,10 @@ impl Directory {
             Command::Drain { node, mode, user } => self.drain(node, mode, &user).map(done),
             Command::Undrain { node, user } => self.undrain(node, &user).map(done),
             Command::Catalog { txn, user, change, fresh_id } => {
-                self.decide_catalog_change(txn, &user, change, fresh_id, budget)
+                self.decide_catalog_change(txn, &user, (change, Vec::new()), fresh_id, budget)
+            }
+            Command::CatalogIf { txn, user, change, fresh_id, expected } => {
+                self.decide_catalog_change(txn, &user, (change, expected), fresh_id, budget)
             }
             Command::Lock(request) => self.lock(request, budget),
             Command::Commit(commit) => self.decide_commit(commit, None, budget),

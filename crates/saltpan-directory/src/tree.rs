@@ -240,6 +240,27 @@ impl Tree {
         walk.into_iter().flatten()
     }
 
+    /// A node and its own arrays, `with_groups` or not, in the order of their names from after `after`.
+    pub fn level<'a>(
+        &'a self,
+        id: ArrayId,
+        with_groups: bool,
+        after: &'a str,
+    ) -> impl Iterator<Item = Visit<'a>> + use<'a> {
+        self.visit(id).into_iter().flat_map(move |first| {
+            let (path, named_at) = (first.sort_key(), first.named_at);
+            let is_ahead = *path > *after;
+            let rest = if is_ahead { Some("") } else { after.strip_prefix(&path) };
+            let keys = rest.into_iter().flat_map(move |rest| self.children(id, rest));
+            let keys = keys.filter(move |(key, _)| with_groups || !key.ends_with('/'));
+            let children = keys.filter_map(move |(key, id)| {
+                let (node, name) = (self.node(id)?, path.clone() + key.trim_end_matches('/'));
+                Some(Visit { id, node, name, named_at: named_at.max(node.placed_at) })
+            });
+            is_ahead.then_some(first).into_iter().chain(children)
+        })
+    }
+
     /// A node's sort key, if a listing of `prefix` has it.
     pub fn sort_key_under(&self, prefix: &str, id: ArrayId) -> Option<String> {
         let top = self.find(prefix.trim_end_matches('/'))?;

@@ -15,9 +15,9 @@ use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Doubt, Error, GroupInfo,
-    Index, Intent, NodeId, Outcome, Page, Result, SnapshotSummary, TreePage, TxnId, User, Version,
-    check_name, check_name_length, check_ranges,
+    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Doubt, Error, Expected,
+    GroupInfo, Index, Intent, NodeId, Outcome, Page, PinnedArray, Result, Revision,
+    SnapshotSummary, TreePage, TxnId, User, Version, check_name, check_name_length, check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, sleep, timeout};
@@ -213,6 +213,20 @@ impl Engine {
         Ok(transaction)
     }
 
+    /// Keeps every version from now on, in the whole pool, until the result is dropped.
+    pub fn hold_versions(&self) -> impl Send + use<> {
+        self.0.pins.low_watermark()
+    }
+
+    /// Keeps a version of some arrays for as long as the transaction lives, which has no ranges. Also
+    /// describes each. One that is `None` does not have the version.
+    pub async fn pin(
+        &self,
+        request: crate::PinRequest,
+    ) -> Result<(Transaction, Vec<Option<PinnedArray>>)> {
+        transaction::pin_arrays(&self.0, request).await
+    }
+
     /// Opens a batch, which is a transaction with no ranges. Its commit publishes its parts.
     pub async fn begin_batch(&self, user: &User, owner: LockOwner) -> Result<Transaction> {
         transaction::begin_batch(&self.0, user, owner).await
@@ -244,7 +258,7 @@ impl Engine {
 
     /// Changes the catalog.
     pub async fn catalog(&self, user: &User, change: CatalogChange) -> Result<()> {
-        self.redeem(self.ticket(user).await?, change).await
+        self.redeem(self.ticket(user).await?, change, Vec::new()).await
     }
 
     /// The first half of [`Self::catalog`], for a caller who may not hear the answer.
@@ -252,12 +266,23 @@ impl Engine {
         Ok(Ticket { job: Job::start_catalog_change(&self.0, user).await?, user: user.clone() })
     }
 
-    /// The second half of [`Self::catalog`].
-    pub async fn redeem(&self, ticket: Ticket, change: CatalogChange) -> Result<()> {
+    /// The second half of [`Self::catalog`]. It is refused unless all is as `expected` when it is applied.
+    pub async fn redeem(
+        &self,
+        ticket: Ticket,
+        change: CatalogChange,
+        expected: Vec<Expected>,
+    ) -> Result<()> {
         let Ticket { job, user } = ticket;
         change.check_size()?;
         let fresh_id = ArrayId(self.0.host.random());
-        let command = Command::Catalog { txn: job.id(), user, change, fresh_id };
+        let txn = job.id();
+        let command = if expected.is_empty() {
+            Command::Catalog { txn, user, change, fresh_id }
+        } else {
+            Revision { expected: expected.clone(), ..Revision::default() }.check()?;
+            Command::CatalogIf { txn, user, change, fresh_id, expected }
+        };
         let (mut answer, deadline) = self.submit_change(&command, DIRECTORY_TIMEOUT).await;
         let left = || deadline.saturating_duration_since(Instant::now());
         while let Ok(Ok(Applied::AwaitsCollection(refusal))) = answer {

@@ -32,6 +32,6 @@ pub use programs::Programs;
 pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Sources, Urgency};
 pub use transaction::{
-    BeginRequest, CachedBlocks, Fetched, Handover, Outline, Plan, Transaction, Unclaimed,
-    WrittenBlock,
+    BeginRequest, CachedBlocks, Fetched, Handover, Outline, PinRequest, Plan, Transaction,
+    Unclaimed, WrittenBlock,
 };

@@ -45,38 +45,72 @@ impl Layout {
         out: &mut [u8],
         load: impl Fn(usize, u64, &mut [u8]) -> Result<()>,
     ) -> Result<()> {
+        self.read_header(offset, out);
+        let pieces = self.pieces(offset, out.len());
+        pieces.iter().try_for_each(|it| it.read(out, |from, to| load(it.array(), from, to)))
+    }
+
+    /// The first half of [`Self::read`].
+    pub(crate) fn read_header(&self, offset: u64, out: &mut [u8]) {
         let header = self.header.get(offset as usize..).unwrap_or_default();
         let shared = header.len().min(out.len());
         out[..shared].copy_from_slice(&header[..shared]);
-        for section in &self.sections {
-            let word = section.word_bytes;
-            let wanted =
-                section.bytes_before(offset)..section.bytes_before(offset + out.len() as u64);
-            if wanted.is_empty() {
-                continue;
-            }
-            let place = |run: &Range<u64>| {
-                let start = (section.offset_of(run.start) - offset) as usize;
-                start..start + (run.end - run.start) as usize
-            };
-            let end_of_record = |byte: u64| (byte + 1).next_multiple_of(section.record_bytes);
-            let words = wanted.start - wanted.start % word..wanted.end.next_multiple_of(word);
-            let fill = |buffer: &mut [u8]| {
-                load(section.array, words.start, buffer).map(|()| reverse_words(buffer, word))
-            };
-            if words == wanted && wanted.end <= end_of_record(wanted.start) {
-                fill(&mut out[place(&wanted)])?;
-                continue;
-            }
-            let (mut buffer, mut next) =
-                (vec![0; (words.end - words.start) as usize], wanted.start);
-            fill(&mut buffer)?;
-            while next < wanted.end {
-                let run = next..end_of_record(next).min(wanted.end);
-                let to = &mut out[place(&run)];
-                to.copy_from_slice(&buffer[(next - words.start) as usize..][..to.len()]);
-                next = run.end;
-            }
+    }
+
+    /// What each array has of `len` bytes from `offset` on.
+    pub(crate) fn pieces(&self, offset: u64, len: usize) -> Vec<Piece<'_>> {
+        let pieces = self.sections.iter().map(|section| {
+            let wanted = section.bytes_before(offset)..section.bytes_before(offset + len as u64);
+            Piece { section, offset, wanted }
+        });
+        pieces.filter(|it| !it.wanted.is_empty()).collect()
+    }
+}
+
+/// One array's part of a read.
+pub(crate) struct Piece<'a> {
+    section: &'a Section,
+    /// Where the read starts in the file.
+    offset: u64,
+    wanted: Range<u64>,
+}
+
+impl Piece<'_> {
+    pub(crate) fn array(&self) -> usize {
+        self.section.array
+    }
+
+    /// The bytes of the array that it loads.
+    pub(crate) fn words(&self) -> Range<u64> {
+        let (Range { start, end }, word) = (&self.wanted, self.section.word_bytes);
+        start - start % word..end.next_multiple_of(word)
+    }
+
+    /// Fills its places in `out`, which is for the whole read. It calls `load(from, buffer)` once.
+    pub(crate) fn read(
+        &self,
+        out: &mut [u8],
+        load: impl Fn(u64, &mut [u8]) -> Result<()>,
+    ) -> Result<()> {
+        let (Self { section, offset, wanted }, words) = (self, self.words());
+        let place = |run: &Range<u64>| {
+            let start = (section.offset_of(run.start) - offset) as usize;
+            start..start + (run.end - run.start) as usize
+        };
+        let end_of_record = |byte: u64| (byte + 1).next_multiple_of(section.record_bytes);
+        let fill = |buffer: &mut [u8]| {
+            load(words.start, buffer).map(|()| reverse_words(buffer, section.word_bytes))
+        };
+        if words == *wanted && wanted.end <= end_of_record(wanted.start) {
+            return fill(&mut out[place(wanted)]);
+        }
+        let (mut buffer, mut next) = (vec![0; (words.end - words.start) as usize], wanted.start);
+        fill(&mut buffer)?;
+        while next < wanted.end {
+            let run = next..end_of_record(next).min(wanted.end);
+            let to = &mut out[place(&run)];
+            to.copy_from_slice(&buffer[(next - words.start) as usize..][..to.len()]);
+            next = run.end;
         }
         Ok(())
     }

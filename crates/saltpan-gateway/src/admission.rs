@@ -128,6 +128,11 @@ impl UserShare {
         (self.room_bytes / 32_768).max(4 << 10)
     }
 
+    /// A version of one array. A large node charges more, which bounds its heartbeats.
+    pub fn pin_bytes(&self) -> u64 {
+        (self.room_bytes >> 19).max(256)
+    }
+
     /// No message may take more once it is decoded.
     pub fn most_message_bytes(&self) -> u64 {
         (self.room_bytes / 2).min(64 * MIB)

@@ -183,7 +183,7 @@ impl Connection {
             _ => None,
         };
         let ticket = self.ticket()?;
-        let answer = self.call(Call::Catalog { ticket, change })?;
+        let answer = self.call(Call::Catalog { ticket, change, expected: Vec::new() })?;
         if is_refusal(&answer) {
             trace.iter().for_each(report::must_be_absent);
         }

@@ -34,6 +34,11 @@ pub struct GroupInfo {
 }
 
 impl GroupInfo {
+    /// Whether it may hold several users' things, and so is no part of a dataset that lies in it.
+    pub fn is_folder(&self) -> bool {
+        self.access.is_sticky() || self.unsettled
+    }
+
     /// How long its texts are together.
     pub fn text_bytes(&self) -> usize {
         self.name.len() + self.attrs.len() + self.layout.len()

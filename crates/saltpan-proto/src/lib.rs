@@ -37,7 +37,7 @@ pub use extent::{
 pub use group::{GroupInfo, STICKY};
 pub use ids::{ArrayId, ExtentId, Incarnation, NodeId, PoolId, SeriesId, TxnId, Version};
 pub use index::{Axis, Index};
-pub use listing::{ArrayListing, Page, SnapshotSummary, TreePage};
+pub use listing::{ArrayListing, Page, PinnedArray, Reach, SnapshotSummary, TreePage};
 pub use revision::{Edit, Expected, MovedBytes, Revision};
 pub use selection::Selection;
 pub use series::{ExtentRef, Garbage, HolderSet, Series, SeriesKey};

@@ -10,6 +10,8 @@ use crate::{ArrayId, ArrayInfo, GroupInfo, Version};
 pub struct ArrayListing {
     /// What has this name, and all under it. If it is empty, all that is not hidden.
     pub prefix: String,
+    /// What else it has, or lacks.
+    pub reach: Reach,
     /// What this snapshot has, in place of the newest.
     pub snapshot: Option<String>,
     /// Without this, attributes, storage and layouts are left empty. They can be far larger than the rest.
@@ -18,6 +20,38 @@ pub struct ArrayListing {
     pub after: Option<String>,
     /// The stamp of an earlier listing. What that had as it is now comes as an id alone.
     pub changed_after: Option<Version>,
+}
+
+/// What a listing of a name covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// The name, and all under it.
+    #[default]
+    Under,
+    /// Also the groups above it that belong to its dataset, and their own arrays. That is where it finds
+    /// the coordinates that it inherits.
+    Around,
+    /// Likewise, but of what is under it only its own arrays and groups.
+    Near,
+}
+
+impl Reach {
+    /// The outermost name in a listing of `name`, given the groups above that, outermost first.
+    pub fn top<'a>(self, name: &'a str, ancestors: &'a [GroupInfo]) -> &'a str {
+        let within = ancestors.iter().rev().take_while(|it| self != Self::Under && !it.is_folder());
+        within.last().map_or(name, |it| &it.name)
+    }
+}
+
+/// What a pin adds to an array's listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedArray {
+    /// The length of axis 0 at the pinned version.
+    pub rows: u64,
+    /// No version after this one, up to the pinned one, has changed its bytes or length.
+    pub last_change: Version,
+    /// Likewise for its name, attributes and permissions.
+    pub last_entry_change: Version,
 }
 
 /// A part of an [`ArrayListing`].

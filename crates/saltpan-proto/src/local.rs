@@ -26,14 +26,16 @@ use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::team::{TeamCall, TeamReply};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
-    Doubt, Error, GroupInfo, Index, NodeId, Opened, Outcome, Page, PoolId, Result, Revision,
-    Selection, SnapshotSummary, TreePage, TxnId, Version,
+    Doubt, Error, Expected, GroupInfo, Index, NodeId, Opened, Outcome, Page, PinnedArray, PoolId,
+    Result, Revision, Selection, SnapshotSummary, TreePage, TxnId, Version,
 };
 
 /// The version of this protocol.
 pub const PROTOCOL: u32 = 8;
 /// The most arrays in one [`Call::Accesses`].
 pub const MAX_ACCESSES: usize = 1024;
+/// The most arrays in one [`Call::PinArrays`].
+pub const MAX_PINNED_ARRAYS: usize = 2048;
 
 /// Where a real machine's node listens, unless it is told otherwise.
 pub const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
@@ -180,8 +182,8 @@ impl ToNode {
 pub enum Call {
     /// The first message. Answers `Welcome`.
     Hello { protocol: u32 },
-    /// Makes the change that a `Ticket` of this connection was drawn for. Answers `Done`.
-    Catalog { ticket: TxnId, change: CatalogChange },
+    /// Makes the change that a `Ticket` of this connection was drawn for, if all is as `expected`. Answers `Done`.
+    Catalog { ticket: TxnId, change: CatalogChange, expected: Vec<Expected> },
     /// Answers `Array`.
     Array { name: String },
     /// Answers `Arrays`.
@@ -302,6 +304,12 @@ pub enum Call {
     Reclaim { txn: Handle, claim: Box<Claim> },
     /// Takes over a batch that the same user opened at an earlier process of this node. Answers `Begun`.
     AdoptBatch { txn: Handle, batch: TxnId, thread: u64 },
+    /// Keeps every version from now on, until `txn` is forgotten or for a moment at most. That is time to
+    /// pin the version of the next page of a listing. Answers `Done`.
+    HoldVersions { txn: Handle },
+    /// Keeps a version of some arrays, as a transaction with no ranges. It `renews` one of an earlier process
+    /// of this node, if any. Answers `PinnedArrays`.
+    PinArrays { txn: Handle, arrays: Vec<ArrayId>, version: Version, renews: Option<TxnId> },
 }
 
 /// A range that a program had before its node restarted.
@@ -417,4 +425,9 @@ pub enum Reply {
     /// The slot of each block, as in `Pinned`. The list ends early where blocks are not cached.
     PinnedRun(Vec<Option<u32>>),
     Team(TeamReply),
+    /// `None` for an array that does not have the version.
+    PinnedArrays {
+        id: TxnId,
+        arrays: Vec<Option<PinnedArray>>,
+    },
 }

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use pyo3::prelude::*;
 use saltpan_client::{BeginOptions, Pool, spill};
 use saltpan_proto::status::Counters;
-use saltpan_proto::{ArrayId, CatalogChange, NodeId, Outcome, Version};
+use saltpan_proto::{ArrayId, CatalogChange, NodeId, Outcome, Reach, Version};
 
 use crate::call::{self, bad_value, waiting};
 use crate::catalog::{ArrayInfo, GroupInfo, Listing};
+use crate::pin::{Pin, pin_tree};
 use crate::transaction::{AxisArg, RangeArg, Transaction, index};
 
 type Accesses = Vec<(u32, u32, u16)>;
@@ -118,8 +119,19 @@ impl Connection {
         Ok(waiting(py, || self.pool.version())?.0)
     }
 
-    fn stamp(&self, py: Python<'_>, prefix: &str) -> PyResult<u64> {
-        Ok(waiting(py, || self.pool.stamp(prefix))?.0)
+    fn pin_tree(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        around: bool,
+        choose: Py<PyAny>,
+    ) -> PyResult<(Listing, Pin)> {
+        let reach = if around { Reach::Around } else { Reach::Under };
+        pin_tree(py, &self.pool, (name, reach), &choose)
+    }
+
+    fn last_change(&self, py: Python<'_>, array: u64, at: u64) -> PyResult<u64> {
+        Ok(waiting(py, || self.pool.last_change(ArrayId(array), Version(at)))?.0)
     }
 
     /// For each array, every owner, group and mode that guards this version of it.
@@ -174,12 +186,12 @@ impl Connection {
         py: Python<'_>,
         array: u64,
         axes: Vec<AxisArg>,
-        since: u64,
+        since: Option<u64>,
         timeout: Option<f64>,
     ) -> PyResult<u64> {
         let timeout = call::timeout(timeout)?;
         let wait =
-            || self.pool.wait_for_change(ArrayId(array), index(axes), Version(since), timeout);
+            || self.pool.wait_for_change(ArrayId(array), index(axes), since.map(Version), timeout);
         Ok(waiting(py, wait)?.0)
     }
 

@@ -9,6 +9,7 @@ mod catalog;
 mod connection;
 mod export;
 mod legacy;
+mod pin;
 mod room;
 mod scope;
 mod subscript;
@@ -42,6 +43,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<catalog::Listing>()?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<export::ClassicFile>()?;
+    module.add_class::<pin::Pin>()?;
     module.add_class::<room::Room>()?;
     module.add_class::<scope::Scope>()?;
     module.add_class::<team::Team>()?;

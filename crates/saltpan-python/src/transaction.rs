@@ -5,10 +5,9 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use saltpan_client::Lattice;
 use saltpan_proto::local::Hints;
-use saltpan_proto::{ArrayId, Axis, Declared, Index, Intent, Opened};
+use saltpan_proto::{ArrayId, Axis, Declared, Index, Intent};
 
 use crate::call::{bad_value, finishing, waiting};
-use crate::catalog::ArrayInfo;
 use crate::view::View;
 
 /// An integer, or a slice as `(start, stop, step)`.
@@ -90,27 +89,6 @@ impl Transaction {
     #[getter]
     fn shapes(&self) -> Vec<Vec<u64>> {
         self.inner.ranges().iter().map(|range| range.shape.clone()).collect()
-    }
-
-    /// For each range, a version after which its array's bytes and length have not changed.
-    #[getter]
-    fn last_changes(&self) -> Vec<u64> {
-        let version = self.inner.version();
-        self.inner.ranges().iter().map(|range| range.last_change.min(version).0).collect()
-    }
-
-    /// The array of each range at this version, with the attributes and figures that it was `listed` with.
-    fn describe(&self, listed: Vec<PyRef<'_, ArrayInfo>>) -> Vec<ArrayInfo> {
-        let describe = |(range, listed): (&Opened, PyRef<'_, ArrayInfo>)| ArrayInfo {
-            attrs: listed.attrs.clone(),
-            dims: listed.dims.clone(),
-            storage: listed.storage.clone(),
-            position: listed.position,
-            written_bytes: listed.written_bytes,
-            modified_s: listed.modified_s,
-            ..range.array.clone().into()
-        };
-        self.inner.ranges().iter().zip(listed).map(describe).collect()
     }
 
     fn view(&self, py: Python<'_>, range: usize) -> PyResult<View> {

@@ -48,9 +48,9 @@ def back_up(
     appears.
     """
     path, name = Path(path), name.strip("/")
-    jobs, command = _crew.checked_jobs(pool, jobs), (pool.id, name, snapshot, "backup")
+    jobs, command = _crew.checked_jobs(pool, jobs), (pool.id, name, path.name, snapshot, "backup")
     if helper:
-        if not _crew.help_leader(path, command, jobs, partial(_crew.is_marked, path, command)):
+        if not _crew.help_leader(path, command, jobs, partial(_crew.was_led, path, command)):
             raise _crew.NoLeader
         return []
     if path.exists():
@@ -88,7 +88,7 @@ def back_up(
                 pool.id, fixed.version, saved, groups, ancestors, files, [*left_out]
             )
             _manifest.write(hidden, manifest)
-            _crew.mark(hidden, command)
+            _crew.mark(hidden, command, fixed.version)
             for each in (*hidden.iterdir(), hidden):
                 _sync(each)
             _sync(hidden.rename(path).parent)

@@ -14,8 +14,8 @@ from saltpan.pool import Pool
 
 def last_change(array: Array) -> tuple[int, int]:
     """Its version and its date. A rebuilt directory can give a version's number again."""
-    with array.read(slice(0, 0) if array.ndim else ...).copying() as transaction:
-        return transaction._opened().native.last_changes[0], array._describe().modified_s
+    version: int = array.pool._connection().last_change(array._id, array.version)
+    return version, array._describe().modified_s
 
 
 class EarlierBackup:
@@ -44,7 +44,7 @@ class EarlierBackup:
             return None
         is_sound = False
         try:
-            is_sound = _npy_files.checksum_in(file, stored.offset, array, crew) == stored.checksum
+            is_sound = _npy_files.is_sound(file, stored, array, crew)
         finally:
             if not is_sound:
                 file.unlink()

@@ -45,19 +45,36 @@ class Stored:
 
 def save(array: Array, path: Path, crew: Crew) -> Stored:
     """Write a snapshot's array. Zeros stay holes in the file."""
-    dtype = array.dtype if has_descr(array.dtype) else np.dtype((np.void, array.dtype.itemsize))
-    try:
-        offset = npy.open_memmap(path, "w+", dtype, array.shape).offset
-    except (ArithmeticError, OSError) as error:
-        raise NoFileError(f"cannot make a file for {array!r} ({error})") from None
+    offset = _make_file(array, path)
     return Stored(
         path.name, offset, _File(array, path.absolute(), offset).each_slab(_save_slab, crew)
     )
 
 
-def checksum_in(path: Path, offset: int, array: Array, crew: Crew) -> str:
-    """That of the bytes which a file has for an array of this shape and type."""
-    return _File(array, path.absolute(), offset).each_slab(_check_slab, crew)
+def _make_file(array: Array, path: Path) -> int:
+    """A header, and a hole for the values. Returns where that starts."""
+    dtype = array.dtype if has_descr(array.dtype) else np.dtype((np.void, array.dtype.itemsize))
+    try:
+        return int(npy.open_memmap(path, "w+", dtype, array.shape).offset)
+    except (ArithmeticError, OSError) as error:
+        raise NoFileError(f"cannot make a file for {array!r} ({error})") from None
+
+
+def is_sound(path: Path, stored: Stored, array: Array, crew: Crew) -> bool:
+    """Whether a file has the header and the size that `save` would give it, and its checksum."""
+    model = path.with_suffix(".model")
+    try:
+        offset = _make_file(array, model)
+        is_alike = offset == stored.offset and _frame(path, offset) == _frame(model, offset)
+    finally:
+        model.unlink(missing_ok=True)
+    file = _File(array, path.absolute(), offset)
+    return is_alike and file.each_slab(_check_slab, crew) == stored.checksum
+
+
+def _frame(path: Path, offset: int) -> tuple[bytes, int]:
+    with open(path, "rb") as file:
+        return file.read(offset), file.seek(0, os.SEEK_END)
 
 
 @dataclass(frozen=True)

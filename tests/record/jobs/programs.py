@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import socket
 import sys
 import time
@@ -92,6 +93,7 @@ def by_npy(mount: Path, draw: np.random.Generator) -> Iterator[Sighting]:
 def by_netcdf(mount: Path, draw: np.random.Generator) -> Iterator[Sighting]:
     import netCDF4
 
+    signal.signal(signal.SIGBUS, signal.SIG_IGN)  # A failed read then gives EIO, which is noted.
     with netCDF4.Dataset(mount / f"{DISTURBED}.nc") as file:
         file.set_auto_mask(False)
         for name in ("slabs", "tiles"):

@@ -72,6 +72,9 @@ class Watched:
     def _snapshot(self, name, is_wanted):
         return self.watch(name, self.pool._snapshot(name, is_wanted))
 
+    def _pin(self, name, *choice):
+        return self.watch(name, self.pool._pin(name, *choice))
+
     def watch(self, name, fixed):
         self.note(tb=now(), version=fixed.version)
         self.handles = {n: Handle(fixed[n], n) for n in (f"{name}/u", f"{name}/v") if n in fixed}

@@ -71,7 +71,7 @@ pub(super) fn note_team(seat: Option<Arc<Seat>>) {
     HAS_TEAM.store(true, SeqCst);
 }
 
-pub(super) fn exempt<T>(work: impl FnOnce() -> T) -> T {
+pub(crate) fn exempt<T>(work: impl FnOnce() -> T) -> T {
     let was_exempt = IS_EXEMPT.replace(true);
     let result = work();
     IS_EXEMPT.set(was_exempt);
@@ -239,28 +239,17 @@ pub(crate) fn forget(id: TxnId) {
     }
 }
 
-/// Runs a change to the catalog.
+/// Runs a change to the catalog. The fence is a condition of the same log entry.
 pub(crate) fn change<T>(
     pool: &Pool,
-    mut change: CatalogChange,
-    call: impl Fn(CatalogChange) -> Result<T>,
+    change: CatalogChange,
+    call: impl FnOnce(CatalogChange, Vec<crate::Expected>) -> Result<T>,
 ) -> Result<T> {
     if !matches!(&change, CatalogChange::Revise { revision, lengths } if only_makes(revision) && lengths.is_empty())
     {
         admit("change to the catalog")?;
     }
-    match (fence(pool).map(Fence::condition), &mut change) {
-        (None, _) => {}
-        (Some(condition), CatalogChange::Revise { revision, .. }) => {
-            revision.expected.push(condition)
-        }
-        // The other kinds take no conditions, so the fence is tried just before.
-        (Some(condition), _) => {
-            let trial = Revision { expected: vec![condition], ..Revision::default() };
-            call(trial.into()).map_err(report)?;
-        }
-    }
-    call(change).map_err(report)
+    call(change, Vec::from_iter(fence(pool).map(Fence::condition))).map_err(report)
 }
 
 fn only_makes(revision: &Revision) -> bool {
@@ -292,7 +281,7 @@ pub(crate) fn is_as_asked(found: &ArraySpec, asked: &ArraySpec) -> bool {
 }
 
 /// Tells the launcher if a call outside the steps has failed for want of contact.
-pub(super) fn report(error: Error) -> Error {
+pub(crate) fn report(error: Error) -> Error {
     if matches!(error, Error::Unavailable(_) | Error::Refused(_) | Error::OutcomeUnknown(_))
         && is_job()
     {

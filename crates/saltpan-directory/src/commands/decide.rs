@@ -2,7 +2,9 @@
 
 use saltpan_proto::directory::{Answer, Applied, Commit, Revised};
 use saltpan_proto::share::Limit;
-use saltpan_proto::{ArrayId, CatalogChange, Committed, Error, Outcome, Result, TxnId, User};
+use saltpan_proto::{
+    ArrayId, CatalogChange, Committed, Error, Expected, Outcome, Result, Revision, TxnId, User,
+};
 
 use crate::Directory;
 use crate::budget::StepBudget;
@@ -48,7 +50,7 @@ impl Directory {
         &mut self,
         txn: TxnId,
         user: &User,
-        change: CatalogChange,
+        (change, expected): (CatalogChange, Vec<Expected>),
         fresh_id: ArrayId,
         budget: &StepBudget,
     ) -> Result<Applied> {
@@ -79,6 +81,9 @@ impl Directory {
             }
         }
         let attempt = |it: &mut Self| {
+            if !it.check_conditions(&Revision { expected, ..Revision::default() }, budget)? {
+                return Ok(Attempt::Busy);
+            }
             if forgoes_release {
                 it.forgo_release();
             }

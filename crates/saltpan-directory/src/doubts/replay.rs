@@ -269,6 +269,7 @@ fn transaction_of(command: &Command) -> Option<TxnId> {
         Command::JointCommit(joint) => joint.txns.first().copied(),
         Command::Stage(stage) => Some(stage.commit.txn),
         Command::Catalog { txn, .. }
+        | Command::CatalogIf { txn, .. }
         | Command::Publish { txn }
         | Command::PublishRevised { txn, .. } => Some(*txn),
         _ => None,
@@ -277,7 +278,7 @@ fn transaction_of(command: &Command) -> Option<TxnId> {
 
 /// What a command is about to do besides changing arrays and groups, if it commits.
 fn other_in(directory: &Directory, version: Version, command: &Command) -> Option<Other> {
-    let Command::Catalog { user, change, .. } = command else { return None };
+    let (user, change) = command.catalog_change()?;
     Some(match change {
         CatalogChange::CreateSnapshot { name, .. } => Other::MadeSnapshot(name.clone()),
         CatalogChange::DeleteSnapshot { name, .. } => directory.deletion_of(name)?,

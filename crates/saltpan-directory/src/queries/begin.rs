@@ -5,10 +5,12 @@ use std::ops::Range;
 
 use saltpan_proto::directory::{BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources};
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArraySpec, Error, Index, Intent, Opened, Result, Selection, Source, Version,
+    ArrayId, ArrayInfo, ArraySpec, Error, Index, Intent, Opened, Result, Selection, Source, User,
+    Version,
 };
 
 use super::boxed_pages::BoxedPages;
+use super::shown::last_change_of_bytes;
 use crate::Directory;
 use crate::arrays::{Array, Arrays, Epoch, MapAt, PAGE_PIECES};
 use crate::budget::{ANSWERING, LEVEL_STEPS, RANGE_STEPS, StepBudget};
@@ -100,8 +102,7 @@ impl Directory {
             budget.spend(RANGE_STEPS + array.steps_to_open(&query.user))?;
             self.arrays.check_access(array, &query.user, &declared.intent, budget)?;
             if declared.intent.reads() {
-                self.arrays.check_may_read_past(array, &query.user, version, epoch)?;
-                self.shares().check_may_pin(&query.user, array, epoch)?;
+                self.check_may_keep(array, &query.user, version, epoch)?;
             }
             let opened = open(&self.arrays, array, epoch, &declared.intent)?;
             budget.spend(opened.array.spec.name.matches('/').count() as u64 * LEVEL_STEPS / 2)?;
@@ -162,6 +163,18 @@ impl Directory {
         Ok(begun)
     }
 
+    /// Fails unless a user who may read an array may also read this version of it, and so pin it.
+    pub(super) fn check_may_keep(
+        &self,
+        array: &Array,
+        user: &User,
+        version: Version,
+        epoch: Epoch,
+    ) -> Result<()> {
+        self.arrays.check_may_read_past(array, user, version, epoch)?;
+        self.shares().check_may_pin(user, array, epoch)
+    }
+
     /// An open batch holds its version, so waiting would not bring an array that it lacks. One that was
     /// still hidden then did not exist for its users, and may have been half filled.
     fn at_batch(&self, id: ArrayId, began: Version) -> Result<(&Array, Epoch)> {
@@ -175,7 +188,7 @@ impl Directory {
     }
 
     /// Likewise for a reader that names its version. A snapshot has only arrays that were not hidden.
-    fn published_at(&self, id: ArrayId, version: Version) -> Result<(&Array, Epoch)> {
+    pub(super) fn published_at(&self, id: ArrayId, version: Version) -> Result<(&Array, Epoch)> {
         match self.arrays.get(id) {
             Some(array)
                 if version < self.arrays.published_at(id)
@@ -287,7 +300,7 @@ fn open(arrays: &Arrays, array: &Array, epoch: Epoch, intent: &Intent) -> Result
         }
     };
     let (id, access) = (array.id, array.access);
-    let last_change = array.last_write.max(array.last_append).max(array.last_truncation);
+    let last_change = last_change_of_bytes(array);
     let array = ArrayInfo { id, spec, access, written_bytes: 0, modified_s: 0, position: 0 };
     Ok(Opened { array, selection, shape, last_change })
 }

@@ -4,7 +4,8 @@ use std::ops::Bound;
 
 use itertools::Itertools;
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArrayListing, Error, GroupInfo, Page, Result, SnapshotSummary, TreePage,
+    ArrayId, ArrayInfo, ArrayListing, Error, GroupInfo, Page, Reach, Result, SnapshotSummary,
+    TreePage,
 };
 
 use crate::Directory;
@@ -27,7 +28,7 @@ enum Listed {
 
 impl Directory {
     pub(super) fn list_tree(&self, listing: &ArrayListing) -> Result<TreePage> {
-        let &ArrayListing { ref prefix, ref snapshot, with_attrs, ref after, changed_after } =
+        let &ArrayListing { ref prefix, reach, ref snapshot, with_attrs, ref after, changed_after } =
             listing;
         let (names, is_first, after) = (self.names(), after.is_none(), after.as_deref());
         if let Some(name) = snapshot {
@@ -39,8 +40,15 @@ impl Directory {
         if is_first {
             self.arrays.doubts.check_listing(prefix)?;
         }
-        let rest = names.changed_under(prefix, after.unwrap_or(""), changed_after).map(|it| {
-            let skipped = it.visit.is_unchanged_under(changed_after).then_some(it.record.id);
+        let after = after.unwrap_or("");
+        let deep =
+            (reach != Reach::Near).then(|| names.changed_under(prefix, after, changed_after));
+        let deep = deep.into_iter().flatten().map(|it| (it, true));
+        let shallow = names.beside(prefix, reach, after).map(|it| (it, false));
+        let named = deep.merge_by(shallow, |a, b| a.0.visit.sort_key() <= b.0.visit.sort_key());
+        let rest = named.map(|(it, is_deep)| {
+            let is_skipped = is_deep && it.visit.is_unchanged_under(changed_after);
+            let skipped = is_skipped.then_some(it.record.id);
             let key = it.visit.sort_key();
             let listed = match changed_after {
                 Some(stamp) if it.version() <= stamp => Listed::Unchanged(it.record.id),
@@ -49,9 +57,11 @@ impl Directory {
             };
             (key, listed, skipped)
         });
+        // Which of the groups above are listed depends on all of them.
+        let outermost = prefix.split('/').next().filter(|_| reach != Reach::Under);
         Ok(TreePage {
             ancestors: if is_first { names.ancestors(prefix) } else { Vec::new() },
-            stamp: names.stamp(prefix),
+            stamp: names.stamp(outermost.unwrap_or(prefix)),
             version: self.version,
             ..page(rest, if changed_after.is_some() { CHANGES_BYTES } else { PAGE_BYTES })
         })

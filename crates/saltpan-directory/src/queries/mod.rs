@@ -4,6 +4,7 @@ pub(crate) mod begin;
 mod boxed_pages;
 mod listings;
 pub(crate) mod loss_report;
+mod pins;
 mod shown;
 mod status;
 
@@ -34,6 +35,7 @@ impl Directory {
                 Answer::Snapshots(self.list_snapshots(after.as_deref()))
             }
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
+            Query::Pin(query) => Answer::Pin(self.describe_pinned(query)?),
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
             Query::BatchUser { txn } => {

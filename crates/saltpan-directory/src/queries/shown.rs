@@ -25,6 +25,10 @@ impl Directory {
             (Query::Begin(begins), _) => {
                 begins.iter().map(|it| self.last_change_for(it)).max().unwrap_or_default()
             }
+            (Query::Pin(pin), _) => {
+                let changes = pin.arrays.iter().map(|&id| self.last_change_of(id));
+                changes.max().unwrap_or_default().min(pin.version)
+            }
             (Query::Changed { .. }, Ok(Answer::Pending | Answer::Publishing)) => Version(0),
             (Query::Changed { array, .. } | Query::Written { array, .. }, _) => {
                 self.last_change_of(*array)
@@ -79,7 +83,7 @@ impl Directory {
     }
 }
 
-fn last_change_of_bytes(array: &Array) -> Version {
+pub(super) fn last_change_of_bytes(array: &Array) -> Version {
     array.last_write.max(array.last_append).max(array.last_truncation)
 }
 

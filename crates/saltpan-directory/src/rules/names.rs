@@ -1,13 +1,15 @@
 //! Finding arrays and groups by name, and describing them.
 
+use itertools::Itertools;
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArraySpec, Error, GroupInfo, Reason, Result, User, Version, check_name,
+    ArrayId, ArrayInfo, ArraySpec, Error, GroupInfo, Reach, Reason, Result, User, Version,
+    check_name,
 };
 
 use crate::arrays::{Array, Arrays, kind};
 use crate::catalog::Catalog;
 use crate::snapshot::Snapshot;
-use crate::tree::{STAGING, Tree, Visit};
+use crate::tree::{ROOT, STAGING, Tree, Visit};
 
 /// The parts of the directory that say what each array and group is called.
 #[derive(Clone, Copy)]
@@ -62,6 +64,26 @@ impl<'a> Names<'a> {
             .tree
             .listing(prefix, after, since)
             .filter_map(move |visit| self.with_record(visit))
+    }
+
+    /// The groups that a listing of this `reach` has without all that is under them, and their children
+    /// that it has. They come in the order of their names, from after `after`.
+    pub fn beside(
+        self,
+        name: &str,
+        reach: Reach,
+        after: &'a str,
+    ) -> impl Iterator<Item = Named<'a>> + use<'a> {
+        let (tree, name) = (&self.arrays.tree, name.trim_end_matches('/'));
+        let found = tree.find(name).filter(|&id| reach != Reach::Under && id != ROOT);
+        let ancestors = found.map(|_| self.ancestors(name)).unwrap_or_default();
+        let top_bytes = reach.top(name, &ancestors).len();
+        let above = ancestors.iter().filter(|it| it.name.len() >= top_bytes);
+        let own = found.filter(|_| reach == Reach::Near).map(|id| (id, true));
+        let levels = Vec::from_iter(above.map(|it| (it.id, false)).chain(own));
+        let levels = levels.into_iter().map(move |(id, groups)| tree.level(id, groups, after));
+        let visits = levels.kmerge_by(|a, b| a.sort_key() < b.sort_key());
+        visits.filter_map(move |visit| self.with_record(visit))
     }
 
     /// The groups above a name, outermost first and without their attributes.

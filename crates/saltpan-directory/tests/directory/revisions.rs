@@ -42,6 +42,45 @@ fn listed(pool: &Pool) -> String {
     page.items.into_iter().map(show).collect()
 }
 
+/// KN4.
+#[test]
+fn every_kind_of_change_is_refused_by_its_condition() {
+    let name = || String::from("kept");
+    let changes = [
+        CatalogChange::CreateSnapshot { name: "new".into(), prefix: "a".into() },
+        CatalogChange::DeleteSnapshot { name: name(), unchanged_since: None },
+        CatalogChange::Purge { name: "a".into(), unchanged_since: None },
+        CatalogChange::SetQuota { uid: 1, bytes: Some(1) },
+        CatalogChange::Truncate { lengths: vec![("a".into(), 1)] },
+        CatalogChange::Delete { name: "a".into() },
+    ];
+    for change in changes {
+        let (mut pool, _) = scene();
+        let snapshot = CatalogChange::CreateSnapshot { name: name(), prefix: "a".into() };
+        pool.catalog(1, snapshot).expect("the name is free");
+        let stale = pool.directory.version();
+        let record = pool.create(spec("record", &[1]));
+        let current = pool.directory.version();
+        let mut command_at = |version| {
+            let expected =
+                vec![Expected { id: record, entry: Some(version), ..Expected::default() }];
+            let (txn, user, change) = (pool.txn(0), user(0), change.clone());
+            Command::CatalogIf { txn, user, change, fresh_id: ArrayId(1 << 40), expected }
+        };
+        let (late, control) = (command_at(stale), command_at(current));
+        let before = (listed(&pool), pool.directory.query(&Query::Snapshots { after: None }));
+        let refusal = pool.apply(late).expect_err("its condition does not hold");
+        assert_eq!(refusal.reason(), Some(Reason::Conflict(Conflict::Changed)), "{change:?}");
+        assert_eq!(
+            (listed(&pool), pool.directory.query(&Query::Snapshots { after: None })),
+            before
+        );
+        assert_eq!(pool.must(control.clone()), Applied::Done);
+        pool.catalog(1, CatalogChange::Delete { name: "record".into() }).expect("it exists");
+        assert_eq!(pool.must(control), Applied::Done, "a repeat gets the first answer");
+    }
+}
+
 #[test]
 fn rows_names_and_attributes_appear_together_and_once() {
     let (mut pool, a) = scene();

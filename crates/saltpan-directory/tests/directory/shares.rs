@@ -291,7 +291,7 @@ fn listings_come_in_bounded_pages_that_miss_nothing() {
             let (prefix, snapshot, after) =
                 (prefix.into(), snapshot.clone(), listed.last().cloned());
             let listing =
-                ArrayListing { prefix, snapshot, with_attrs: true, after, changed_after: None };
+                ArrayListing { prefix, snapshot, with_attrs: true, after, ..Default::default() };
             let Ok(Answer::Arrays(page)) = pool.directory.query(&Query::Arrays(listing)) else {
                 panic!("no page")
             };

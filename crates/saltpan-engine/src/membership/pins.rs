@@ -35,7 +35,18 @@ struct Table {
     expects_readers_until: Duration,
 }
 
+impl Table {
+    fn horizon(&self) -> Version {
+        self.low_watermarks.0.keys().next().copied().unwrap_or(self.newest_known)
+    }
+}
+
 impl Pins {
+    /// No report so far has let this version go, or any later one.
+    pub fn horizon(&self) -> Version {
+        self.0.lock().horizon()
+    }
+
     /// Notes a version that is committed.
     pub fn observe(&self, version: Version) {
         let mut table = self.0.lock();
@@ -103,7 +114,7 @@ impl Pins {
     /// The horizon, and the pins that reach behind it. Later ones are safe without being named.
     pub fn report(&self) -> (Version, Vec<(Pin, u32)>) {
         let table = self.0.lock();
-        let horizon = table.low_watermarks.0.keys().next().copied().unwrap_or(table.newest_known);
+        let horizon = table.horizon();
         let mut pins: Vec<_> =
             table.pins.0.keys().filter(|(pin, _)| pin.version < horizon).copied().collect();
         pins.dedup_by_key(|(pin, _)| *pin);

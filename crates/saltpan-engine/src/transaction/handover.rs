@@ -79,7 +79,7 @@ pub struct Unclaimed {
     pub uid: u32,
     /// The process that was connected.
     pub pid: u32,
-    /// A transaction over that one range.
+    /// A transaction over that one range, or over none if it had only pins.
     pub txn: Transaction,
 }
 
@@ -237,12 +237,14 @@ impl SavedTxn {
                 others.entry(id).or_insert_with(|| OpenExtent::finished(&sent, saved())).clone()
             }
         };
+        let only_pins = (ranges.is_empty() && !pins.is_empty()).then_some(None);
         let pins = Arc::new(parking_lot::Mutex::new(vec![node.pins.pin(pins, pid)]));
-        let restore = |(position, saved): (u32, SavedRange)| {
-            let (id, has_forgotten) = (node.read_only_id(), saved.has_forgotten);
-            let range = saved.restore(node, &mut extent_of);
+        let restore = |(position, saved): (u32, Option<SavedRange>)| {
+            let has_forgotten = saved.as_ref().is_some_and(|it| it.has_forgotten);
+            let id = node.read_only_id();
+            let ranges = Vec::from_iter(saved.map(|it| it.restore(node, &mut extent_of)));
             let outgoing = Outgoing::new(node.clone(), id, payer);
-            outgoing.note_family(Family::of(&range));
+            ranges.iter().for_each(|range| outgoing.note_family(Family::of(range)));
             if has_forgotten {
                 outgoing
                     .fail(Error::NoSpace("this node's flash had no room for its writes".into()));
@@ -254,8 +256,8 @@ impl SavedTxn {
                 role: Role::Alone,
                 user: user.clone(),
                 pid,
-                opened: vec![Opened::clone(&range.opened)],
-                ranges: vec![range],
+                opened: ranges.iter().map(|range| Opened::clone(&range.opened)).collect(),
+                ranges,
                 pins: pins.clone(),
                 outgoing,
                 job: None,
@@ -265,7 +267,7 @@ impl SavedTxn {
             };
             Unclaimed { name: (name.0, position), uid: user.uid, pid, txn }
         };
-        (name.1..).zip(ranges).map(restore).collect()
+        (name.1..).zip(ranges.into_iter().map(Some).chain(only_pins)).map(restore).collect()
     }
 }
 

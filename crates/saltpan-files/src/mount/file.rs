@@ -1,21 +1,18 @@
 //! One version of a file, which the pool keeps while this lives.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
-use saltpan_client::{
-    ArrayId, ArraySpec, Axis, BeginOptions, Declared, Error, Hints, Index, Intent, Opened, Pool,
-    Result, Transaction, Version,
-};
+use parking_lot::Mutex;
+use saltpan_client::{ArrayId, ArraySpec, Axis, Index, Pin, PinnedTree, Result, Version};
 
-use super::members::Members;
-use super::names::{Names, Place, Tree};
+use super::members::{Lengths, Members};
+use super::names::{Names, Place};
 use crate::layout::Layout;
 use crate::{classic, npy};
 
-/// Names or attributes that change faster than they can be listed are given up on after this long.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// A read opens this many arrays at a time, which bounds what it takes of its user's share of the node.
+const ARRAYS_AT_ONCE: usize = 64;
 
 /// Files with the same identity have the same bytes.
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -25,95 +22,97 @@ pub(super) struct Identity {
 }
 
 pub(super) struct File {
-    pool: Pool,
     layout: Layout,
-    /// Keeps the version. Its ranges are empty, so that no lost byte can fail it.
-    pin: Transaction,
-    /// A read of each whole array, once it is needed.
-    reads: Vec<OnceLock<Transaction>>,
+    /// Without their attributes.
+    specs: Vec<ArraySpec>,
+    /// All that the file holds on its node between reads.
+    pin: Mutex<Arc<Pin>>,
     pub(super) identity: Arc<Identity>,
     pub(super) modified_s: u64,
+    /// No later version has changed anything that it shows.
+    pub(super) last_change: Version,
 }
 
 impl File {
     /// The version that a place has now.
     pub(super) fn open(names: &Names, place: &Place) -> Result<Self> {
-        let (pool, tree, started) = (&names.pool, names.tree(place)?, Instant::now());
-        let at = if let Tree::Kept(listing) = &tree { Some(listing.version) } else { None };
-        while started.elapsed() < PATIENCE {
-            let members = Members::of(&tree, place)?;
-            let nothing = |spec: &ArraySpec| {
-                Index(Vec::from_iter(spec.shape.first().map(|_| Axis::range(0, 0))))
-            };
-            let pin = begin(pool, members.arrays.iter().map(|it| (it.id, nothing(&it.spec))), at);
-            if members.are_current()? {
-                return Self::new(pool, members, pin?);
-            }
-        }
-        Err(Error::Unavailable(format!("names or attributes under {:?} keep changing", place.name)))
-    }
-
-    fn new(
-        pool: &Pool,
-        Members { group, arrays, .. }: Members<'_>,
-        pin: Transaction,
-    ) -> Result<Self> {
-        let dates =
-            arrays.iter().map(|it| it.modified_s).chain(group.iter().map(|it| it.modified_s));
-        let modified_s = dates.max().unwrap_or(0);
-        let pinned = arrays.into_iter().zip(pin.ranges());
-        let specs: Vec<_> = pinned
-            .map(|(listed, it)| ArraySpec { shape: it.array.spec.shape.clone(), ..listed.spec })
-            .collect();
-        let layout = match &group {
+        let PinnedTree { listing, changes, pin } = names
+            .pin(place, |listed| Ok(Members::of(listed, place, Lengths::Unknown)?.sorted()))?;
+        let Members { group, arrays } = Members::of(&listing, place, Lengths::Exact)?;
+        let change_of =
+            |name: &str| changes[listing.arrays.partition_point(|it| it.spec.name.as_str() < name)];
+        let changes = Vec::from_iter(arrays.iter().map(|it| (it.id, change_of(&it.spec.name))));
+        let mut specs = Vec::from_iter(arrays.iter().map(|it| it.spec.clone()));
+        let layout = match group {
             Some(group) => classic::layout(group, &specs)?,
             None => npy::layout(&specs[0]),
         };
-        let arrays = pin.ranges().iter().map(|it| (it.array.id, it.last_change.min(pin.version())));
-        let identity =
-            Arc::new(Identity { header: layout.header.clone(), arrays: arrays.collect() });
-        let reads = specs.iter().map(|_| OnceLock::new()).collect();
-        Ok(Self { pool: pool.clone(), layout, pin, reads, identity, modified_s })
+        specs.iter_mut().for_each(|spec| spec.attrs = String::new());
+        let dates = arrays.iter().map(|it| it.modified_s).chain(group.map(|it| it.modified_s));
+        let versions = changes.iter().map(|(_, it)| it.last_change.max(it.last_entry_change));
+        let identity = Identity {
+            header: layout.header.clone(),
+            arrays: changes.iter().map(|&(id, it)| (id, it.last_change)).collect(),
+        };
+        Ok(Self {
+            layout,
+            specs,
+            pin: Mutex::new(pin.into()),
+            identity: identity.into(),
+            modified_s: dates.max().unwrap_or(0),
+            last_change: versions.chain(group.map(|it| it.version)).max().unwrap_or_default(),
+        })
     }
 
     pub(super) fn len(&self) -> u64 {
         self.layout.len
     }
 
+    /// A version of the pool that has it.
+    pub(super) fn version(&self) -> Version {
+        self.pin.lock().version()
+    }
+
+    /// Takes over the pin of a file with the same identity, unless that is older. Its own version may
+    /// have been purged, or lost while the node was away.
+    pub(super) fn renew(&self, same: Self) {
+        let (mut own, other) = (self.pin.lock(), same.pin.into_inner());
+        if other.version() >= own.version() {
+            *own = other;
+        }
+    }
+
     /// Those of some bytes that the file has.
     pub(super) fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>> {
         let mut out = vec![0; bytes.end.min(self.len()).saturating_sub(bytes.start) as usize];
-        self.layout.read(bytes.start, &mut out, |array, from, out| self.load(array, from, out))?;
+        self.layout.read_header(bytes.start, &mut out);
+        let (pin, pieces) = (self.pin(), self.layout.pieces(bytes.start, out.len()));
+        for pieces in pieces.chunks(ARRAYS_AT_ONCE) {
+            let covers = pieces.iter().map(|piece| {
+                let (index, start) = cover(&self.specs[piece.array()], piece.words());
+                ((self.identity.arrays[piece.array()].0, index), start)
+            });
+            let (ranges, starts): (Vec<_>, Vec<_>) = covers.unzip();
+            let txn = pin.read(ranges)?;
+            for (range, (piece, start)) in pieces.iter().zip(starts).enumerate() {
+                piece.read(&mut out, |from, buffer| txn.read_into(range, from - start, buffer))?;
+            }
+        }
         Ok(out)
     }
 
-    fn load(&self, array: usize, from: u64, out: &mut [u8]) -> Result<()> {
-        if let Some(read) = self.reads[array].get() {
-            return read.read_into(0, from, out);
-        }
-        let Opened { array: info, .. } = &self.pin.ranges()[array];
-        let begin = |index| begin(&self.pool, [(info.id, index)], Some(self.pin.version()));
-        match begin(Index::default()) {
-            Ok(read) => self.reads[array].get_or_init(|| read).read_into(0, from, out),
-            // The bytes that are wanted may not be among the lost ones.
-            Err(Error::RangeLost { .. }) => {
-                let (index, start) = cover(&info.spec, from..from + out.len() as u64);
-                begin(index)?.read_into(0, from - start, out)
-            }
-            Err(error) => Err(error),
-        }
+    /// Fails if any of its bytes are known to be lost, or closed to this user.
+    pub(super) fn check_readable(&self) -> Result<()> {
+        let (pin, ids) = (self.pin(), &self.identity.arrays);
+        self.layout.sections.chunks(ARRAYS_AT_ONCE).try_for_each(|sections| {
+            pin.read(sections.iter().map(|it| (ids[it.array].0, Index::default())).collect())
+                .map(drop)
+        })
     }
-}
 
-fn begin(
-    pool: &Pool,
-    ranges: impl IntoIterator<Item = (ArrayId, Index)>,
-    at: Option<Version>,
-) -> Result<Transaction> {
-    let declare =
-        |(array, index)| (Declared { array, intent: Intent::Read(index) }, Hints::default());
-    let ranges: Vec<_> = ranges.into_iter().map(declare).collect();
-    pool.begin(&ranges, BeginOptions { at, ..BeginOptions::default() })
+    fn pin(&self) -> Arc<Pin> {
+        Arc::clone(&self.pin.lock())
+    }
 }
 
 /// The smallest range that is one run and has all of some bytes, and where it starts.

@@ -8,16 +8,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, LockOwner, OpenFlags,
-    ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, Request,
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty,
+    ReplyEntry, ReplyOpen, Request,
 };
 use parking_lot::Mutex;
 use saltpan_client::{Error, Pool};
 
 use super::file::File;
-use super::inodes::{Inode, Inodes, LINGER};
+use super::inodes::{Inode, Inodes};
+use super::lingering::LINGER;
 use super::names::{Form, Names};
 use super::read_ahead::ReadAhead;
+use super::whole_reads::WholeReads;
 
 /// An inode never changes. A name is looked up afresh each time, so that it has every commit so far.
 const ATTRIBUTES_LAST: Duration = Duration::from_secs(24 * 3600);
@@ -26,7 +29,8 @@ const UNKNOWN_INODE: INodeNo = INodeNo(u32::MAX as u64);
 
 #[derive(Clone)]
 enum Opened {
-    File(Arc<File>),
+    Array(Arc<File>),
+    Dataset(Arc<File>, Arc<WholeReads>),
     Folder(Arc<[(String, Form)]>),
 }
 
@@ -35,15 +39,17 @@ pub(super) struct Filesystem {
     inodes: Arc<Mutex<Inodes>>,
     handles: Mutex<HashMap<u64, Opened>>,
     next_handle: AtomicU64,
-    read_ahead: ReadAhead,
+    read_ahead: Arc<ReadAhead>,
 }
 
 impl Filesystem {
     pub(super) fn new(pool: Pool) -> Self {
         let inodes = Arc::new(Mutex::new(Inodes::new()));
-        let watched = Arc::downgrade(&inodes);
+        let read_ahead = Arc::new(ReadAhead::default());
+        let (watched, kept) = (Arc::downgrade(&inodes), Arc::clone(&read_ahead));
         std::thread::spawn(move || {
-            while watched.upgrade().map(|inodes| inodes.lock().end_lingering()).is_some() {
+            while watched.upgrade().map(|it| it.lock().lingering.end_overdue()).is_some() {
+                kept.prune();
                 std::thread::sleep(LINGER / 2);
             }
         });
@@ -52,7 +58,7 @@ impl Filesystem {
             inodes,
             handles: Mutex::default(),
             next_handle: 1.into(),
-            read_ahead: ReadAhead::default(),
+            read_ahead,
         }
     }
 
@@ -60,7 +66,7 @@ impl Filesystem {
         self.inodes.lock().get(number).ok_or(Errno::ESTALE)
     }
 
-    fn find(&self, folder: INodeNo, entry: &OsStr) -> Result<FileAttr, Errno> {
+    fn find(&self, folder: INodeNo, entry: &OsStr, thread: u32) -> Result<FileAttr, Errno> {
         let found =
             self.names.find(&self.inode(folder)?.place, entry.to_str().ok_or(Errno::ENOENT)?);
         let place = found.map_err(errno)?.ok_or(Errno::ENOENT)?;
@@ -69,20 +75,28 @@ impl Filesystem {
             Err(Error::PermissionDenied(_)) => None,
             file => file.map_err(errno)?,
         };
-        Ok(self.inodes.lock().look_up(place, file))
+        Ok(self.inodes.lock().look_up(place, file, thread))
     }
 
-    fn open_file(&self, number: INodeNo) -> Result<Opened, Errno> {
-        let Inode { place, identity, file, .. } = self.inode(number)?;
+    fn open_file(&self, number: INodeNo, thread: u32) -> Result<Opened, Errno> {
+        let Inode { place, file, .. } = self.inode(number)?;
         let file = match file.upgrade() {
             Some(file) => file,
-            None => Arc::new(File::open(&self.names, &place).map_err(errno)?),
+            // It cannot be read, or its program was suspended after the lookup. The kernel answers
+            // `ESTALE` by looking the name up again.
+            None => {
+                let newest = File::open(&self.names, &place).map_err(errno)?;
+                self.inodes.lock().reopen(number, newest).ok_or(Errno::ESTALE)?
+            }
         };
-        // The kernel answers this by looking the name up again.
-        if identity.as_ref() != Some(&file.identity) {
-            return Err(Errno::ESTALE);
-        }
-        Ok(Opened::File(file))
+        self.inodes.lock().lingering.end(thread);
+        Ok(match place.form {
+            Form::Dataset => {
+                let reads = WholeReads::of(&file).map_err(errno)?;
+                Opened::Dataset(file, reads.into())
+            }
+            _ => Opened::Array(file),
+        })
     }
 
     fn open_folder(&self, number: INodeNo) -> Result<Opened, Errno> {
@@ -91,9 +105,16 @@ impl Filesystem {
         Ok(Opened::Folder(dots.into_iter().chain(entries).collect()))
     }
 
-    fn hand_out(&self, opened: Result<Opened, Errno>, flags: FopenFlags, reply: ReplyOpen) {
+    fn hand_out(&self, opened: Result<Opened, Errno>, reply: ReplyOpen) {
         match opened {
             Ok(opened) => {
+                let flags = match opened {
+                    Opened::Array(_) => FopenFlags::FOPEN_KEEP_CACHE,
+                    Opened::Dataset(..) => {
+                        FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE
+                    }
+                    Opened::Folder(_) => FopenFlags::empty(),
+                };
                 let handle = self.next_handle.fetch_add(1, Ordering::Relaxed);
                 self.handles.lock().insert(handle, opened);
                 reply.opened(FileHandle(handle), flags);
@@ -108,16 +129,21 @@ impl Filesystem {
 
     fn close(&self, handle: FileHandle, reply: ReplyEmpty) {
         let opened = self.handles.lock().remove(&handle.0);
-        if let Some(Opened::File(file)) = opened {
-            self.read_ahead.forget(&file);
-        }
+        drop(opened);
+        self.read_ahead.prune();
         reply.ok();
     }
 }
 
 impl fuser::Filesystem for Filesystem {
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        match self.find(parent, name) {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> std::io::Result<()> {
+        // Linux before 6.6 lacks this, and then refuses shared mappings of netCDF files.
+        let _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        match self.find(parent, name, request.pid()) {
             Ok(found) => {
                 reply.entry_with_ttls(&ATTRIBUTES_LAST, &Duration::ZERO, &found, Generation(0))
             }
@@ -136,28 +162,36 @@ impl fuser::Filesystem for Filesystem {
         }
     }
 
-    fn open(&self, _: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        self.hand_out(self.open_file(number), FopenFlags::FOPEN_KEEP_CACHE, reply);
+    fn open(&self, request: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.hand_out(self.open_file(number, request.pid()), reply);
     }
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
         size: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let Some(Opened::File(file)) = self.opened(handle) else {
-            return reply.error(Errno::EBADF);
+        let bytes = offset..offset + u64::from(size);
+        let read = |file| self.read_ahead.read(file, bytes.clone());
+        let opened = self.opened(handle);
+        let read = match &opened {
+            // A request with no owner fills the page cache for a mapping, and nobody may be waiting for it.
+            Some(Opened::Dataset(file, reads)) if owner.is_some() => {
+                reads.request(request.pid(), || read(file))
+            }
+            Some(Opened::Array(file) | Opened::Dataset(file, _)) => read(file),
+            _ => return reply.error(Errno::EBADF),
         };
-        self.read_ahead.read(&file, offset..offset + u64::from(size), |read| match read {
-            Ok(bytes) => reply.data(bytes),
+        match read {
+            Ok(bytes) => reply.data(&bytes),
             Err(error) => reply.error(failure(&error)),
-        });
+        }
     }
 
     fn release(
@@ -174,7 +208,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.hand_out(self.open_folder(number), FopenFlags::empty(), reply);
+        self.hand_out(self.open_folder(number), reply);
     }
 
     fn readdir(

@@ -1,11 +1,15 @@
 //! The pool as a read-only filesystem, through FUSE.
 
+mod dates;
 mod file;
 mod filesystem;
 mod inodes;
+mod lingering;
 mod members;
 mod names;
 mod read_ahead;
+mod snapshot_names;
+mod whole_reads;
 
 use std::io;
 use std::path::Path;

@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Pool, Result, SnapshotSummary};
+use saltpan_client::{
+    ArrayInfo, Error, GroupInfo, Listing, PinnedTree, Pool, Reach, Result, SnapshotSummary,
+};
 
+use super::snapshot_names::SnapshotNames;
 use crate::classic::last_part;
 
 const SNAPSHOTS: &str = ".snapshots";
@@ -48,7 +51,7 @@ pub(super) fn parent(name: &str) -> &str {
 }
 
 /// None for a name that nothing has, or that nothing may have.
-pub(super) fn if_found<T>(result: Result<T>) -> Result<Option<T>> {
+fn if_found<T>(result: Result<T>) -> Result<Option<T>> {
     match result.map_err(Error::without_reason) {
         Err(Error::NotFound(_) | Error::BadValue(_)) => Ok(None),
         result => result.map(Some),
@@ -56,34 +59,29 @@ pub(super) fn if_found<T>(result: Result<T>) -> Result<Option<T>> {
 }
 
 /// The newest names, or a snapshot's.
-pub(super) enum Tree<'a> {
+enum Tree<'a> {
     Newest(&'a Pool),
     Kept(Arc<Listing>),
 }
 
 impl Tree<'_> {
-    pub(super) fn group(&self, name: &str) -> Result<Option<GroupInfo>> {
+    fn group(&self, name: &str) -> Result<Option<GroupInfo>> {
         match self {
             Self::Newest(pool) => if_found(pool.open_group(name)),
-            Self::Kept(all) => {
-                Ok(all.groups.iter().chain(&all.ancestors).find(|it| it.name == name).cloned())
-            }
+            Self::Kept(all) => Ok(all.group(name).cloned()),
         }
     }
 
-    pub(super) fn array(&self, name: &str) -> Result<Option<ArrayInfo>> {
+    fn array(&self, name: &str) -> Result<Option<ArrayInfo>> {
         match self {
             Self::Newest(pool) => if_found(pool.open(name)),
-            Self::Kept(all) => {
-                let found = all.arrays.binary_search_by_key(&name, |it| &it.spec.name);
-                Ok(found.ok().map(|at| all.arrays[at].clone()))
-            }
+            Self::Kept(all) => Ok(all.array(name).cloned()),
         }
     }
 
-    pub(super) fn children(&self, group: &str, with_attrs: bool) -> Result<Listing> {
+    fn children(&self, group: &str) -> Result<Listing> {
         let all = match self {
-            Self::Newest(pool) => return pool.children(group, with_attrs),
+            Self::Newest(pool) => return pool.children(group),
             Self::Kept(all) => all,
         };
         let arrays = all.arrays.iter().filter(|it| parent(&it.spec.name) == group);
@@ -97,7 +95,7 @@ impl Tree<'_> {
 }
 
 pub(super) struct Names {
-    pub(super) pool: Pool,
+    pool: Pool,
     /// A snapshot can only be listed whole, so the last one is remembered.
     last_snapshot: Mutex<Option<(SnapshotSummary, Arc<Listing>)>>,
 }
@@ -108,7 +106,7 @@ impl Names {
     }
 
     /// It is empty if there is no such snapshot.
-    pub(super) fn tree(&self, place: &Place) -> Result<Tree<'_>> {
+    fn tree(&self, place: &Place) -> Result<Tree<'_>> {
         let Some(name) = &place.snapshot else { return Ok(Tree::Newest(&self.pool)) };
         let Some(summary) = self.pool.snapshots()?.into_iter().find(|it| it.name == *name) else {
             return Ok(Tree::Kept(Arc::default()));
@@ -122,9 +120,33 @@ impl Names {
         Ok(Tree::Kept(listing))
     }
 
+    /// Pins the arrays that `choose` takes from those in and around a place.
+    pub(super) fn pin(
+        &self,
+        place: &Place,
+        choose: impl Fn(&Listing) -> Result<Vec<ArrayInfo>>,
+    ) -> Result<PinnedTree> {
+        let Place { name, form, .. } = place;
+        let Tree::Kept(all) = self.tree(place)? else {
+            let reach = if *form == Form::Dataset { Reach::Near } else { Reach::Under };
+            return self.pool.pin_tree(name, reach, choose);
+        };
+        let path = join(name, "");
+        let groups = all.groups.iter().filter(|it| path.starts_with(&it.sort_key()));
+        let lineage = Listing {
+            groups: groups.cloned().collect(),
+            ancestors: all.ancestors.clone(),
+            version: all.version,
+            ..Listing::default()
+        };
+        let pinned = self.pool.pin_listed(lineage, choose(&all)?)?;
+        pinned.ok_or_else(|| Error::NotFound(format!("the snapshot no longer has {name:?}")))
+    }
+
     /// Where two things would have one name, a snapshot's folder comes first, and then a group's.
     pub(super) fn find(&self, folder: &Place, entry: &str) -> Result<Option<Place>> {
-        if let Some(place) = self.snapshot_folders(folder)?.remove(entry) {
+        let snapshots = self.snapshots_in(folder)?;
+        if let Some(place) = snapshot_folders(folder, &snapshots).remove(entry) {
             return Ok(Some(place));
         }
         let tree = self.tree(folder)?;
@@ -138,6 +160,7 @@ impl Names {
                 _ => tree.group(&place.name)?.is_some(),
             };
             if exists {
+                snapshots.check_uncontested(folder.snapshot.as_deref().unwrap_or(""), entry)?;
                 return Ok(Some(place));
             }
         }
@@ -145,7 +168,7 @@ impl Names {
     }
 
     pub(super) fn entries(&self, folder: &Place) -> Result<BTreeMap<String, Form>> {
-        let Listing { arrays, groups, .. } = self.tree(folder)?.children(&folder.name, false)?;
+        let Listing { arrays, groups, .. } = self.tree(folder)?.children(&folder.name)?;
         let mut entries = BTreeMap::new();
         for (form, suffix) in SUFFIXES.into_iter().rev() {
             let entry = |name| (format!("{}{suffix}", last_part(name)), form);
@@ -154,21 +177,26 @@ impl Names {
                 _ => entries.extend(groups.iter().map(|it| entry(&it.name))),
             }
         }
-        entries.extend(self.snapshot_folders(folder)?.into_keys().map(|it| (it, Form::Folder)));
+        let folders = snapshot_folders(folder, &self.snapshots_in(folder)?);
+        entries.extend(folders.into_keys().map(|it| (it, Form::Folder)));
         Ok(entries)
     }
 
-    /// The entries that lead to snapshots. A name such as `daily/7` takes two levels.
-    fn snapshot_folders(&self, folder: &Place) -> Result<BTreeMap<String, Place>> {
-        let above = match &folder.snapshot {
-            _ if !folder.name.is_empty() => return Ok(BTreeMap::new()),
-            None => return Ok([(SNAPSHOTS.into(), Place::top(Some(String::new())))].into()),
-            Some(above) => above,
-        };
-        let entry = |snapshot: &SnapshotSummary| {
-            let part = snapshot.name.strip_prefix(&join(above, ""))?.split('/').next()?;
-            Some((part.into(), Place::top(Some(join(above, part)))))
-        };
-        Ok(self.pool.snapshots()?.iter().filter_map(entry).collect())
+    /// It is empty for a folder in which no snapshot can lie.
+    fn snapshots_in(&self, folder: &Place) -> Result<SnapshotNames> {
+        let may_have_any = folder.snapshot.is_some() && folder.name.is_empty();
+        let all = if may_have_any { self.pool.snapshots()? } else { Vec::new() };
+        Ok(SnapshotNames { all, uid: rustix::process::geteuid().as_raw() })
     }
+}
+
+/// The entries of a folder that lead to snapshots.
+fn snapshot_folders(folder: &Place, snapshots: &SnapshotNames) -> BTreeMap<String, Place> {
+    let above = match &folder.snapshot {
+        _ if !folder.name.is_empty() => return BTreeMap::new(),
+        None => return [(SNAPSHOTS.into(), Place::top(Some(String::new())))].into(),
+        Some(above) => above,
+    };
+    let entry = |part: &str| (part.into(), Place::top(Some(join(above, part))));
+    snapshots.entries(above).into_iter().map(entry).collect()
 }

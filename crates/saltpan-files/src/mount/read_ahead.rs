@@ -1,10 +1,10 @@
-//! Reads ahead of programs that go through a file in order.
+//! Reads ahead of programs, and keeps what they are about to read.
 //!
-//! The kernel reads only 128 KiB ahead, and only root can raise that. Reads of that size would each wait
-//! for the holders, and would not bring their blocks into the node's cache.
+//! The kernel reads a `.npy` file only 128 KiB ahead, and a netCDF file not at all. Reads of that size would
+//! each wait for the holders, and would not bring their blocks into the node's cache.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
@@ -12,89 +12,130 @@ use saltpan_client::{BLOCK_BYTES, Result};
 
 use super::file::File;
 
+/// What is fetched at a time ahead of a program that goes through a file in order.
 const CHUNK_BYTES: u64 = 4 * BLOCK_BYTES;
 const CHUNKS_AHEAD: u64 = 2;
-/// For the whole mount.
+/// What is fetched for a smaller request, such as libnetcdf's of 8 KiB.
+const WINDOW_BYTES: u64 = 128 << 10;
+/// Both for the whole mount.
 const MOST_CHUNKS: usize = 8;
+const MOST_WINDOWS: usize = 128;
 
 /// None if it cannot be read whole. Each request then gets its own bytes, or its own error.
-type Bytes = Arc<OnceLock<Option<Vec<u8>>>>;
+type Fetched = Arc<OnceLock<Option<Arc<Vec<u8>>>>>;
 
-struct Chunk {
+/// A chunk or a window.
+struct Span {
     file: Weak<File>,
     start: u64,
     asked_bytes: u64,
-    /// Only for a chunk that is read ahead.
-    bytes: Option<Bytes>,
+    /// Only if it is fetched as a whole.
+    fetched: Option<Fetched>,
 }
 
-/// The chunks that were last used, the newest first.
+/// The answer to a request.
+pub(super) struct Bytes(Arc<Vec<u8>>, Range<usize>);
+
+impl Deref for Bytes {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0[self.1.clone()]
+    }
+}
+
+/// The spans that were last used, the newest first.
 #[derive(Default)]
-pub(super) struct ReadAhead(Mutex<VecDeque<Chunk>>);
+pub(super) struct ReadAhead {
+    chunks: Mutex<VecDeque<Span>>,
+    windows: Mutex<VecDeque<Span>>,
+}
 
 impl ReadAhead {
-    /// Gives `take` those of some bytes that the file has.
-    pub(super) fn read(
-        &self,
-        file: &Arc<File>,
-        wanted: Range<u64>,
-        take: impl FnOnce(Result<&[u8]>),
-    ) {
-        let start = wanted.start - wanted.start % CHUNK_BYTES;
-        let chunk = self.note(file, start, wanted.end - wanted.start);
-        let bytes = chunk.as_ref().and_then(|it| fill(it, file, start));
-        match bytes
-            .and_then(|it| it.get((wanted.start - start) as usize..(wanted.end - start) as usize))
-        {
-            Some(bytes) => take(Ok(bytes)),
-            None => take(file.read(wanted).as_deref().map_err(Clone::clone)),
+    /// Those of some bytes that the file has.
+    pub(super) fn read(&self, file: &Arc<File>, wanted: Range<u64>) -> Result<Bytes> {
+        let wanted = wanted.start.min(file.len())..wanted.end.min(file.len());
+        let (chunk, window) = (around(&wanted, CHUNK_BYTES), around(&wanted, WINDOW_BYTES));
+        let is_in = |span: &Range<u64>| !wanted.is_empty() && wanted.end <= span.end;
+        let take = |fetched: Fetched, span: &Range<u64>| {
+            let within = (wanted.start - span.start) as usize..(wanted.end - span.start) as usize;
+            Some(Bytes(fetch(&fetched, file, span.clone())?, within))
+        };
+        let ahead = self.note(file, chunk.start, wanted.end - wanted.start);
+        let kept = ahead.filter(|_| is_in(&chunk)).and_then(|it| take(it, &chunk)).or_else(|| {
+            let is_small = is_in(&window) && wanted != window;
+            take(is_small.then(|| self.window(file, window.start))?, &window)
+        });
+        if let Some(bytes) = kept {
+            return Ok(bytes);
+        }
+        let bytes = file.read(wanted)?;
+        let all = 0..bytes.len();
+        Ok(Bytes(bytes.into(), all))
+    }
+
+    /// Drops what is kept of files that are gone.
+    pub(super) fn prune(&self) {
+        for spans in [&self.chunks, &self.windows] {
+            spans.lock().retain(|it| it.file.strong_count() > 0);
         }
     }
 
-    pub(super) fn forget(&self, file: &Arc<File>) {
-        self.0.lock().retain(|it| it.file.as_ptr() != Arc::as_ptr(file));
+    fn window(&self, file: &Arc<File>, start: u64) -> Fetched {
+        let mut windows = self.windows.lock();
+        let window = move_to_front(&mut windows, MOST_WINDOWS, file, start);
+        Arc::clone(window.fetched.get_or_insert_default())
     }
 
     /// Counts a request. Once a quarter of a chunk has been asked for, the next ones are read.
-    fn note(&self, file: &Arc<File>, start: u64, len: u64) -> Option<Bytes> {
-        let mut chunks = self.0.lock();
-        let chunk = move_to_front(&mut chunks, file, start);
+    fn note(&self, file: &Arc<File>, start: u64, len: u64) -> Option<Fetched> {
+        let mut chunks = self.chunks.lock();
+        let chunk = move_to_front(&mut chunks, MOST_CHUNKS, file, start);
         chunk.asked_bytes += len;
-        let (bytes, asked_bytes) = (chunk.bytes.clone(), chunk.asked_bytes);
+        let (fetched, asked_bytes) = (chunk.fetched.clone(), chunk.asked_bytes);
         if asked_bytes >= CHUNK_BYTES {
             chunks.pop_front();
         }
         if (asked_bytes - len..asked_bytes).contains(&(CHUNK_BYTES / 4)) {
             let later = (1..=CHUNKS_AHEAD).map(|nth| start + nth * CHUNK_BYTES);
             for start in later.take_while(|&it| it < file.len()) {
-                move_to_front(&mut chunks, file, start).bytes.get_or_insert_with(|| {
-                    let bytes = Bytes::default();
-                    let (filled, file) = (Arc::clone(&bytes), Arc::clone(file));
-                    // Without a thread, its first reader fills it.
-                    let _ = std::thread::Builder::new()
-                        .spawn(move || fill(&filled, &file, start).is_some());
-                    bytes
-                });
+                let chunk = move_to_front(&mut chunks, MOST_CHUNKS, file, start);
+                chunk.fetched.get_or_insert_with(|| fetch_behind(file, start..start + CHUNK_BYTES));
             }
         }
-        bytes
+        fetched
     }
 }
 
-fn fill<'a>(bytes: &'a Bytes, file: &File, start: u64) -> Option<&'a [u8]> {
-    bytes.get_or_init(|| file.read(start..start + CHUNK_BYTES).ok()).as_deref()
+/// The span of this size in which some bytes start.
+fn around(bytes: &Range<u64>, span_bytes: u64) -> Range<u64> {
+    let start = bytes.start - bytes.start % span_bytes;
+    start..start + span_bytes
+}
+
+fn fetch(fetched: &Fetched, file: &File, bytes: Range<u64>) -> Option<Arc<Vec<u8>>> {
+    fetched.get_or_init(|| file.read(bytes).ok().map(Arc::new)).clone()
+}
+
+fn fetch_behind(file: &Arc<File>, bytes: Range<u64>) -> Fetched {
+    let fetched = Fetched::default();
+    let (filled, file) = (Arc::clone(&fetched), Arc::clone(file));
+    // Without a thread, its first reader fetches it.
+    let _ = std::thread::Builder::new().spawn(move || drop(fetch(&filled, &file, bytes)));
+    fetched
 }
 
 fn move_to_front<'a>(
-    chunks: &'a mut VecDeque<Chunk>,
+    spans: &'a mut VecDeque<Span>,
+    most: usize,
     file: &Arc<File>,
     start: u64,
-) -> &'a mut Chunk {
+) -> &'a mut Span {
     let known =
-        chunks.iter().position(|it| (it.file.as_ptr(), it.start) == (Arc::as_ptr(file), start));
-    let new = || Chunk { file: Arc::downgrade(file), start, asked_bytes: 0, bytes: None };
-    let chunk = known.and_then(|at| chunks.remove(at)).unwrap_or_else(new);
-    chunks.truncate(MOST_CHUNKS - 1);
-    chunks.push_front(chunk);
-    &mut chunks[0]
+        spans.iter().position(|it| (it.file.as_ptr(), it.start) == (Arc::as_ptr(file), start));
+    let new = || Span { file: Arc::downgrade(file), start, asked_bytes: 0, fetched: None };
+    let span = known.and_then(|at| spans.remove(at)).unwrap_or_else(new);
+    spans.truncate(most - 1);
+    spans.push_front(span);
+    &mut spans[0]
 }

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::state::Session;
 use super::tickets::TICKET_BYTES;
 use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
-use super::{beginning, reading, writing};
+use super::{beginning, pinning, reading, writing};
 use crate::admission::Term;
 use crate::governor::ClaimRequest;
 
@@ -63,6 +63,10 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::Reclaim { txn, claim } => beginning::reclaim(shared, txn, *claim),
         Call::BeginSpill { txn, bytes } => beginning::begin_spill(&shared, txn, bytes),
         Call::Inherit { txn, from, range } => beginning::inherit(&shared, txn, from, range),
+        Call::HoldVersions { txn } => pinning::hold_versions(&shared, txn),
+        Call::PinArrays { txn, arrays, version, renews } => {
+            pinning::pin_arrays(shared, txn, (arrays, version), renews)
+        }
         Call::PinCached { range, blocks } => reading::pin_cached(shared, range, blocks),
         Call::Pin { range, block, ahead } => reading::pin(shared, range, block, ahead),
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
@@ -158,9 +162,10 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             let charge = session.share.charge(TICKET_BYTES, Term::Long)?;
             Ok(Reply::Ticket(session.tickets.keep(engine.ticket(user).await?, charge)))
         }
-        Call::Catalog { ticket, change } => {
-            engine.redeem(session.tickets.take(ticket)?, change).await.map(|()| Reply::Done)
-        }
+        Call::Catalog { ticket, change, expected } => engine
+            .redeem(session.tickets.take(ticket)?, change, expected)
+            .await
+            .map(|()| Reply::Done),
         Call::Array { name } => engine.array(&name).await.map(Reply::Array),
         Call::Group { name } => engine.group(&name).await.map(Reply::Group),
         Call::Arrays(listing) => engine.arrays(listing).await.map(Reply::Arrays),

@@ -13,6 +13,7 @@ pub(crate) mod ending;
 pub(crate) mod inheritance;
 mod mapped;
 mod merging;
+mod pinning;
 mod range;
 mod reading;
 mod receiver;

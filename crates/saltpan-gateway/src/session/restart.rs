@@ -109,6 +109,11 @@ impl Restart {
             .then(|| kept.range.claim())
     }
 
+    /// Drops what was handed over of a transaction with no ranges, whose program has pinned that again.
+    pub(super) fn release_pins(&self, uid: u32, earlier: TxnId) {
+        self.kept.lock().remove(&(uid, (earlier, 0)));
+    }
+
     /// Must come before a call is started. Keep the result until its answer is written. Once the node is
     /// stopping, a call that changes anything waits here for ever, with those behind it.
     pub(super) async fn admit(

@@ -142,12 +142,20 @@ impl Transactions {
 
     /// Takes a handle for a begin that is under way, and the memory for its ranges.
     pub fn reserve(&self, handle: Handle, ranges: usize) -> Result<PendingTxn> {
+        self.reserve_bytes(handle, ranges as u64 * RANGE_BYTES)
+    }
+
+    /// Likewise for one that only pins some arrays.
+    pub fn reserve_pins(&self, handle: Handle, arrays: usize) -> Result<PendingTxn> {
+        self.reserve_bytes(handle, arrays as u64 * self.share.pin_bytes())
+    }
+
+    fn reserve_bytes(&self, handle: Handle, bytes: u64) -> Result<PendingTxn> {
         let mut entries = self.entries.lock();
         if entries.contains_key(&handle) {
             return Err(Error::BadValue(format!("transaction handle {handle} is in use")));
         }
-        let charge =
-            self.share.charge(TRANSACTION_BYTES + ranges as u64 * RANGE_BYTES, Term::Long)?;
+        let charge = self.share.charge(TRANSACTION_BYTES + bytes, Term::Long)?;
         let (forgotten, settled) = (CancellationToken::new(), CancellationToken::new());
         let _settles = settled.clone().drop_guard();
         entries.insert(handle, Entry { forgotten: forgotten.clone(), settled, open: None });

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{DrainMode, JointCommit, JointLock, Pin};
 use crate::{
-    ArrayId, Axis, CatalogChange, Committed, Declared, Extent, Grid, Incarnation, Index, NodeId,
-    Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version,
+    ArrayId, Axis, CatalogChange, Committed, Declared, Expected, Extent, Grid, Incarnation, Index,
+    NodeId, Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version,
 };
 
 /// One entry of the directory's log.
@@ -94,6 +94,26 @@ pub enum Command {
     JointLock(JointLock),
     /// Commits many transactions, or stages many parts.
     JointCommit(JointCommit),
+    /// A `Catalog` that is refused unless all is as `expected` in the entry that would make the change.
+    CatalogIf {
+        txn: TxnId,
+        user: User,
+        change: CatalogChange,
+        fresh_id: ArrayId,
+        expected: Vec<Expected>,
+    },
+}
+
+impl Command {
+    /// The change that it makes to the catalog, with or without conditions, and whose that is.
+    pub fn catalog_change(&self) -> Option<(&User, &CatalogChange)> {
+        match self {
+            Self::Catalog { user, change, .. } | Self::CatalogIf { user, change, .. } => {
+                Some((user, change))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// The revision that comes with a commit.

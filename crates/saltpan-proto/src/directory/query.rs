@@ -10,8 +10,8 @@ use super::{Coding, Membership};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, Declared, Doubt, Error, Grid, GroupInfo, Incarnation,
-    Index, NodeId, Opened, Outcome, Page, Piece, Result, Series, SeriesId, SeriesKey, ShardKey,
-    SnapshotSummary, Tile, TreePage, TxnId, User, Version,
+    Index, NodeId, Opened, Outcome, Page, Piece, PinnedArray, Result, Series, SeriesId, SeriesKey,
+    ShardKey, SnapshotSummary, Tile, TreePage, TxnId, User, Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -77,6 +77,8 @@ pub enum Query {
     Group { name: String },
     /// The next few changes that are in doubt, from after this id. None at the end.
     Doubts { after: u64 },
+    /// Some arrays at a version that the node is pinning.
+    Pin(PinQuery),
 }
 
 /// The answer to a [`Query`].
@@ -116,6 +118,8 @@ pub enum Answer {
     Landed(Vec<(ArrayId, Version)>),
     Group(GroupInfo),
     Doubts(Vec<Doubt>),
+    /// `None` for an array that does not have the version.
+    Pin(Vec<Option<PinnedArray>>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
@@ -132,6 +136,19 @@ pub struct BeginQuery {
     /// The node that will keep the version, unless locks show that it has its lease. `Unavailable` if
     /// that incarnation has ended.
     pub reader: Option<(NodeId, Incarnation)>,
+}
+
+/// Checks that a user may keep a version of some arrays, as a begin would. Lost bytes do not matter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinQuery {
+    pub user: User,
+    pub arrays: Vec<ArrayId>,
+    pub version: Version,
+    /// As in [`BeginQuery`].
+    pub reader: (NodeId, Incarnation),
+    /// The program had them pinned before its node restarted. An array that it may no longer keep is then
+    /// left out, so that it does not lose the others.
+    pub is_renewal: bool,
 }
 
 /// For each layer of a map, the offsets from which its runs and its tiles have yet to be looked at.

@@ -13,7 +13,7 @@ from saltpan import _crew
 from saltpan._dataset import Dataset
 from saltpan.pool import Pool
 from saltpan.transfer import _formats
-from saltpan.transfer.export import _choosing, _replacing, _splitting, _subset
+from saltpan.transfer.export import _choosing, _helping, _replacing, _splitting, _subset
 from saltpan.transfer.export._tiles import Copier
 
 Format = Literal["netcdf4", "classic", "zarr"]
@@ -71,11 +71,12 @@ def export_dataset(
     _check_folder(path.parent)
     if variables is not None:
         variables = [variables] if isinstance(variables, str) else sorted(variables)
-    command = pool.id, name, snapshot, format, variables, ranges, chunks, compress, split
+    command = pool.id, name, path.name, snapshot, format, variables, ranges, chunks, compress, split
+    choose = partial(_choosing.chosen, pool, name, snapshot, variables)
     if helper:
-        _help(path, command, jobs, is_split=bool(split), overwrite=overwrite)
+        _helping.help_with(path, command, jobs, choose, is_split=bool(split), overwrite=overwrite)
         return []
-    with _choosing.chosen(pool, name, snapshot, variables) as chosen:
+    with choose() as (fixed, chosen):
         _formats.drop_misfit_fills(chosen)
         _subset.check_ranges(chosen, ranges or {})
         whole = _subset.narrowed(_subset.windowed(chosen), ranges or {})
@@ -97,7 +98,7 @@ def export_dataset(
                 _write(format, built, Copier(leader, room_bytes, bar.update), leader.folder)
             for file in built if split else ():
                 _splitting.mark_as_part(file)
-            _crew.mark(min(built), command)
+            _helping.mark(min(built), command, fixed)
     return [each.data.name for each in chosen.variables]
 
 
@@ -131,16 +132,6 @@ def _check_folder(folder: Path) -> None:
         raise FileNotFoundError(f"there is no directory {str(folder)!r}; make it first")
     if not os.access(folder, os.W_OK):
         raise PermissionError(f"you cannot write in {str(folder)!r}; pick another directory")
-
-
-def _help(path: Path, command: object, jobs: int, *, is_split: bool, overwrite: bool) -> None:
-    def is_done() -> bool:
-        files = _splitting.earlier_parts(path)[:1] if is_split else [path]
-        return any(_crew.is_marked(file, command) for file in files)
-
-    # What is to be overwritten may be an earlier run's, so the leader may be yet to come.
-    if not (_crew.help_leader(path, command, jobs, bool if overwrite else is_done) or is_done()):
-        raise _crew.NoLeader
 
 
 def _find_old(

@@ -5,18 +5,18 @@ dataset without them.
 """
 
 import contextlib
-import os
 import posixpath
 import re
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
-from functools import cache, partial
+from functools import cache
 from typing import Any
 
 from saltpan import _access, _dataset, _encoding
 from saltpan._dataset import Dataset, GroupMetadata, Variable, lineage
-from saltpan._native import ArrayInfo, GroupInfo
-from saltpan.errors import NotFound, Unavailable
+from saltpan._native import ArrayInfo, GroupInfo, Listing
+from saltpan._node import picklable
+from saltpan.errors import NotFound
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 
@@ -25,7 +25,6 @@ _NAMING_OTHERS = (
     *("formula_terms", "cell_measures", "geometry", "node_coordinates"),
 )
 """The attributes by which the CF conventions tie a variable to others."""
-_ATTEMPTS = 5
 
 _Nodes = tuple[Sequence[ArrayInfo], Sequence[GroupInfo]]
 """At least those that are under a name."""
@@ -35,24 +34,16 @@ _Find = Callable[[str], ArrayInfo | None]
 @contextlib.contextmanager
 def chosen(
     pool: Pool, name: str, snapshot: str | None, variables: Collection[str] | None
-) -> Iterator[Dataset]:
+) -> Iterator[tuple[Snapshot, Dataset]]:
     """The dataset to export, at one version: the newest, or that of a named snapshot."""
-    if snapshot is None:
-        fixed, outer = _fix_newest(pool, name)
-    else:
-        fixed = pool.open_snapshot(snapshot)
-        infos = {at: each._describe() for at, each in fixed.items()}
-        folders = {at for at, it in fixed.groups.items() if _is_folder(it)}
-        root = name
-        while (above := root.rpartition("/")[0]) in fixed.groups.keys() - folders:
-            root = above
-        nodes = [*infos.values()], [*fixed.groups.values()]
-        outer = _needed(name, root, lambda _: nodes, infos.get, fixed.groups.get)
-    with fixed:
+    with _fix_newest(pool, name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
+        outer = _outer(
+            name, [each._describe() for each in fixed.values()], [*fixed.groups.values()]
+        )
         dataset = _dataset.read(fixed, name)
         fixed._warn_of_purged(name)
         dataset = _with_outer(dataset, fixed, name, outer)
-        yield dataset if variables is None else _only(dataset, fixed, variables)
+        yield fixed, dataset if variables is None else _only(dataset, fixed, variables)
 
 
 def _only(dataset: Dataset, fixed: Snapshot, paths: Collection[str]) -> Dataset:
@@ -69,39 +60,37 @@ def _only(dataset: Dataset, fixed: Snapshot, paths: Collection[str]) -> Dataset:
     return Dataset(variables, {at: it for at, it in dataset.groups.items() if at in homes})
 
 
-def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[str]]:
+def _fix_newest(pool: Pool, name: str) -> Snapshot:
     """Other arrays of the groups above are not pinned, so they need not be readable."""
 
-    def find(at: str) -> ArrayInfo | None:
-        with contextlib.suppress(NotFound):
-            return pool._connection().open(at)
-        return None
+    def choose(listing: Listing) -> list[ArrayInfo]:
+        # Lengths are exact only once they are pinned, so this takes coordinates of any length.
+        alike = [_without_lengths(each) for each in listing.arrays]
+        outer = {*_outer(name, alike, listing.groups)}
+        return [each for each in listing.arrays if each.name in outer or _is_under(each, name)]
 
-    def find_group(at: str) -> GroupInfo | None:
-        with contextlib.suppress(NotFound):
-            return pool._connection().open_group(at)
-        return None
+    fixed = pool._pin(name, choose, "around")
+    root, attrs = _root(name, fixed.groups), (each.attrs for each in fixed.values())
+    if root != name and any("/" in word for it in attrs for word in _words(it, _NAMING_OTHERS)):
+        return pool._pin(root, choose)  # A path may lead anywhere in the dataset.
+    return fixed
 
-    def listed(at: str) -> _Nodes:
-        listing = pool._tree(at)
-        return listing.arrays, listing.groups
 
-    def is_wanted(outer: set[str], info: ArrayInfo) -> bool:
-        return info.name in outer or _is_under(info, name)
+def _without_lengths(info: ArrayInfo) -> ArrayInfo:
+    copy = picklable(info)
+    copy.shape = [0] * len(info.shape)
+    return copy
 
-    def needed() -> list[str]:
-        return _needed(name, _dataset.root_of(pool, name), listed, cache(find), cache(find_group))
 
-    for _ in range(_ATTEMPTS):
-        outer = needed()
-        top = os.path.commonpath([name, *outer])
-        if top == name != _dataset.root_of(pool, name) and find(name):
-            top = name.rpartition("/")[0]  # For the attributes of the variable's group.
-        fixed = pool._snapshot(top, partial(is_wanted, {*outer}))
-        if needed() == outer and all(each in fixed for each in outer):
-            return fixed, outer
-        fixed.close()
-    raise Unavailable(f"the coordinates of {name!r} keep changing; try later")
+def _root(name: str, groups: Mapping[str, GroupInfo]) -> str:
+    while (above := groups.get(name.rpartition("/")[0])) and not _is_folder(above):
+        name = above.name
+    return name
+
+
+def _outer(name: str, arrays: Sequence[ArrayInfo], groups: Sequence[GroupInfo]) -> list[str]:
+    infos, homes = {each.name: each for each in arrays}, {each.name: each for each in groups}
+    return _needed(name, _root(name, homes), lambda _: (arrays, groups), infos.get, homes.get)
 
 
 def _is_folder(group: GroupInfo) -> bool:

@@ -1,0 +1,61 @@
+//! A named snapshot that lasts only until its version is pinned.
+//!
+//! It is for names that change faster than they can be listed. A named snapshot is that of its first log
+//! entry, so no later change can tear it.
+
+use std::hash::{BuildHasher, RandomState};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use crate::team::guard;
+use crate::{CatalogChange, Error, Listing, Pool, Result};
+
+const PREFIX: &str = ".passing";
+/// One that is older was left by a program that died.
+const MOST_AGE_S: u64 = 600;
+
+pub(super) struct PassingSnapshot<'a> {
+    pool: &'a Pool,
+    name: String,
+}
+
+impl<'a> PassingSnapshot<'a> {
+    pub(super) fn create(pool: &'a Pool, prefix: &str) -> Result<Self> {
+        let start = format!("{PREFIX}/{}/", rustix::process::geteuid().as_raw());
+        let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let made_s = |name: &str| name.strip_prefix(&start)?.split('/').next()?.parse::<u64>().ok();
+        for old in pool.snapshots()? {
+            if made_s(&old.name).is_some_and(|it| it < now_s.saturating_sub(MOST_AGE_S)) {
+                delete(pool, old.name);
+            }
+        }
+        let snapshot = Self {
+            pool,
+            name: format!(
+                "{start}{now_s}/{:016x}",
+                RandomState::new().hash_one(std::process::id())
+            ),
+        };
+        let (name, prefix) = (snapshot.name.clone(), prefix.to_owned());
+        let lost = format!("contact was lost while {prefix:?} was opened; try again");
+        match guard::exempt(|| pool.change(CatalogChange::CreateSnapshot { name, prefix })) {
+            Err(Error::OutcomeUnknown(_)) => Err(Error::Unavailable(lost)),
+            made => made.map(|()| snapshot),
+        }
+    }
+
+    pub(super) fn open(&self) -> Result<Listing> {
+        self.pool.open_snapshot(&self.name)
+    }
+}
+
+impl Drop for PassingSnapshot<'_> {
+    fn drop(&mut self) {
+        delete(self.pool, std::mem::take(&mut self.name));
+    }
+}
+
+/// If this fails, the user's next passing snapshot clears up.
+fn delete(pool: &Pool, name: String) {
+    let change = CatalogChange::DeleteSnapshot { name, unchanged_since: None };
+    let _ = guard::exempt(|| pool.change(change));
+}

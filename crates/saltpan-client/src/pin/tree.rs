@@ -1,0 +1,117 @@
+//! Pinning a tree: its names, attributes, shapes and bytes, all of one version.
+//!
+//! A listing is of one version, and that is the version which is pinned. So whatever changes between the
+//! two does not matter, and nothing has to be checked afterwards.
+
+use std::sync::Arc;
+
+use saltpan_proto::ArrayListing;
+use saltpan_proto::local::Call;
+
+use super::Pin;
+use super::passing::PassingSnapshot;
+use crate::remote::Remote;
+use crate::team::guard;
+use crate::{
+    ArrayId, ArrayInfo, Error, Listing, PinnedArray, Pool, Reach, Reason, Result, Version,
+};
+
+/// A program that was suspended between its listing and its pin may find the version collected.
+const MOST_ATTEMPTS: usize = 8;
+
+/// Arrays and groups at one version, which is kept while this lives.
+pub struct PinnedTree {
+    /// All the groups, and the arrays that were chosen, in that order.
+    pub listing: Listing,
+    /// When each of those arrays last changed.
+    pub changes: Vec<PinnedArray>,
+    /// What keeps the version.
+    pub pin: Pin,
+}
+
+impl Pool {
+    /// Pins the newest version of those arrays near `name` that `choose` takes from their listing. The
+    /// others need not be readable.
+    ///
+    /// `choose` may be called more than once. It must not go by lengths, which are exact only in the result.
+    pub fn pin_tree(
+        &self,
+        name: &str,
+        reach: Reach,
+        mut choose: impl FnMut(&Listing) -> Result<Vec<ArrayInfo>>,
+    ) -> Result<PinnedTree> {
+        let asked =
+            ArrayListing { prefix: name.into(), reach, with_attrs: true, ..Default::default() };
+        for _ in 0..MOST_ATTEMPTS {
+            if let Some(tree) = self.pin_newest(&asked, &mut choose).map_err(guard::report)? {
+                return Ok(tree);
+            }
+        }
+        Err(Error::Unavailable(format!(
+            "each version of {name:?} was collected before this program could pin it; try again"
+        )))
+    }
+
+    /// Pins some `arrays` of a listing whose version is held, as a named snapshot's is. `None` if one of
+    /// them does not have that version any more.
+    pub fn pin_listed(
+        &self,
+        listing: Listing,
+        mut arrays: Vec<ArrayInfo>,
+    ) -> Result<Option<PinnedTree>> {
+        let ids = Vec::from_iter(arrays.iter().map(|it| it.id));
+        let Some((pin, changes)) = Pin::new(self, &ids, listing.version)? else { return Ok(None) };
+        for (array, pinned) in arrays.iter_mut().zip(&changes) {
+            array.spec.shape.first_mut().into_iter().for_each(|rows| *rows = pinned.rows);
+        }
+        Ok(Some(PinnedTree { listing: Listing { arrays, ..listing }, changes, pin }))
+    }
+
+    /// A version after which an array's bytes and length have not changed, up to one that is held.
+    pub fn last_change(&self, array: ArrayId, at: Version) -> Result<Version> {
+        let gone = || Error::Unavailable(format!("array {array} has no version {at} any more"));
+        Ok(Pin::new(self, &[array], at)?.ok_or_else(gone)?.1[0].last_change)
+    }
+
+    fn pin_newest(
+        &self,
+        asked: &ArrayListing,
+        choose: &mut impl FnMut(&Listing) -> Result<Vec<ArrayInfo>>,
+    ) -> Result<Option<PinnedTree>> {
+        let mut _hold = None;
+        let before_page = || self.hold_versions().map(|hold| _hold = Some(hold));
+        let (listing, _snapshot) = match self.whole_with(asked.clone(), before_page) {
+            Err(torn) if torn.reason() == Some(Reason::TornListing) => {
+                let seen = self.one_pass(ArrayListing { with_attrs: false, ..asked.clone() })?;
+                let top = asked.reach.top(&asked.prefix, &seen.ancestors);
+                let snapshot = PassingSnapshot::create(self, top)?;
+                let listing = snapshot.open()?;
+                self.check_none_closed(&listing, choose(&seen)?, self.version()?)?;
+                (listing, Some(snapshot))
+            }
+            listing => (listing?, None),
+        };
+        let arrays = choose(&listing)?;
+        self.pin_listed(listing, arrays)
+    }
+
+    /// A named snapshot lacks what its maker may not read, where a pin must fail.
+    fn check_none_closed(
+        &self,
+        kept: &Listing,
+        wanted: Vec<ArrayInfo>,
+        now: Version,
+    ) -> Result<()> {
+        let kept = std::collections::HashSet::<_>::from_iter(kept.arrays.iter().map(|it| it.id));
+        let lacking = wanted.iter().map(|it| it.id).filter(|id| !kept.contains(id));
+        Pin::new(self, &Vec::from_iter(lacking), now).map(drop)
+    }
+
+    /// Keeps every version from now on, until the result is dropped or for a moment at most.
+    fn hold_versions(&self) -> Result<Arc<Remote>> {
+        self.repeating(|session, wait_limit| {
+            let remote = Remote::new(&session.link);
+            session.link.call(Call::HoldVersions { txn: remote.handle }, wait_limit).map(|_| remote)
+        })
+    }
+}

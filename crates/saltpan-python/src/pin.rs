@@ -1,0 +1,37 @@
+//! A pinned tree.
+
+use pyo3::prelude::*;
+use saltpan_client::{PinnedTree, Pool, Reach};
+use saltpan_proto::Error;
+
+use crate::call::waiting;
+use crate::catalog::Listing;
+
+/// Keeps a version of some arrays until it is dropped.
+#[pyclass(frozen, module = "saltpan._native")]
+pub struct Pin {
+    _inner: saltpan_client::Pin,
+}
+
+/// `choose` is called with a listing, and gives the positions in it of the arrays to pin.
+pub fn pin_tree(
+    py: Python<'_>,
+    pool: &Pool,
+    (name, reach): (&str, Reach),
+    choose: &Py<PyAny>,
+) -> PyResult<(Listing, Pin)> {
+    let mut raised = None;
+    let choose = |listing: &saltpan_client::Listing| {
+        let chosen = Python::attach(|py| {
+            choose.call1(py, (Listing::new(py, listing.clone())?,))?.extract::<Vec<usize>>(py)
+        });
+        let positions = chosen.map_err(|error| {
+            raised = Some(error);
+            Error::BadValue("no arrays were chosen".into())
+        })?;
+        Ok(positions.into_iter().filter_map(|at| listing.arrays.get(at).cloned()).collect())
+    };
+    let pinned = waiting(py, || pool.pin_tree(name, reach, choose));
+    let PinnedTree { listing, pin, .. } = raised.map_or(pinned, Err)?;
+    Ok((Listing::new(py, listing)?, Pin { _inner: pin }))
+}
