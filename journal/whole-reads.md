@@ -1,0 +1,15 @@
+# A read through the mount is whole, or its program hears of it
+
+libnetcdf's reader of classic files hides failures in two ways. It pads a short read with zeros. And when the read of the upper half of its buffer fails, it returns the error but keeps the stale half,
+from which it answers the next call without asking the file.
+
+| Option | Result |
+|---|---|
+| `EIO` through the page cache | The kernel makes the read short, so zeros (FIL3). |
+| `EIO` with `FOPEN_DIRECT_IO` | Tried. The error arrives, but a program that caught it and read on got another step's values. A read of over 1 MiB, as with `ncks --bfr`, takes several requests and can still be short. |
+| Also refusing only long reads beside a known loss | Tried. netCDF4 then could not open the file, and called its format unknown. |
+| **Direct I/O, refusing the open of a file with lost bytes, and `SIGBUS` for a later failure** | Chosen. It is what a mapped file or a view does. |
+
+A failure that may pass, such as a full share, is tried again for 10 s first. `.npy` files keep the page cache and `EIO`, since NumPy checks the length of what it read.
+
+One case is left. If the mount's own process is killed, the kernel answers in its place. A read of over 1 MiB that is under way then ends short, and a program that reads on after the error can meet the stale buffer.
