@@ -6,6 +6,6 @@
 
 **Cause.** Each stored step differed in an element of its own, whose series ruled out no other step.
 
-**Fix.** After eight series, the starts that are left are compared one by one.
+**Fix.** After eight series, the whole box that differed is compared with every stored step, in one pass.
 
 **Test.** `tests/transfer/test_sparse_appends.py`.

@@ -21,7 +21,7 @@ from saltpan.transfer._mosaic import OpenFiles, inside, shape_of, slices_of
 
 _COMPARED_ELEMENTS = 1 << 18
 _MOST_SERIES = 8
-"""In a sparse field each rules out few starts, and costs more than comparing those."""
+"""In a sparse field each rules out few starts, so after these, whole boxes are compared."""
 
 
 class _Difference(NamedTuple):
@@ -31,6 +31,10 @@ class _Difference(NamedTuple):
     position: tuple[int, ...]
     """Along the lead dimension, it counts from the first of those steps."""
     given: Any
+    box: Box
+    """The part of that step which was compared."""
+    values: NDArray[Any]
+    """What the files give there."""
 
 
 def check(arrangement: Arrangement, reader: Reader, inputs: Sequence[Path | Dataset]) -> None:
@@ -75,14 +79,14 @@ class _Search:
                 return None
             if difference is None:
                 return int(starts[0])
-            if (tries := tries + 1) > _MOST_SERIES:
-                starts = starts[1:]
-                continue
-            path, position, given = difference
-            axis = self._arrangement.dims[path].index(self._lead)
-            series = self._read_series(self._variables[path], position, axis)
+            path, position, given, box, values = difference
+            variable, axis = self._variables[path], self._arrangement.dims[path].index(self._lead)
+            if (tries := tries + 1) <= _MOST_SERIES:
+                matches = _are_equal(self._read_series(variable, position, axis), given)
+            else:
+                matches = _steps_with(variable, box, axis, values)
             at = starts + position[axis]
-            starts = starts[(at >= length) | _are_equal(series.take(at, mode="clip"), given)]
+            starts = starts[(at >= length) | matches.take(at, mode="clip")]
         return None
 
     def _difference(self, steps: range, start: int) -> _Difference | None:
@@ -96,7 +100,8 @@ class _Search:
                 at = np.unravel_index(is_equal.argmin(), is_equal.shape)
                 corner = (first for first, _ in self._moved(box, dims, -steps.start))
                 position = tuple(first + int(n) for first, n in zip(corner, at, strict=True))
-                return _Difference(path, position, given[at])
+                axis = dims.index(self._lead)
+                return _Difference(path, position, given[at], box, given.take([at[axis]], axis))
         return None
 
     def _parts(self, steps: range) -> Iterator[tuple[str, Piece, Box]]:
@@ -125,6 +130,16 @@ class _Search:
             index[axis] = slice(None)
             self._series[key] = variable.read(tuple(index)).reshape(-1)
         return self._series[key]
+
+
+def _steps_with(variable: Variable, box: Box, axis: int, values: NDArray[Any]) -> NDArray[np.bool_]:
+    """Which stored steps have these values in a box, whose own span of steps does not count."""
+    count, found = max(1, _COMPARED_ELEMENTS // values.size), []
+    others = tuple(each for each in range(len(box)) if each != axis)
+    for start in range(0, variable.shape[axis], count):
+        kept = variable.read(slices_of((*box[:axis], (start, start + count), *box[axis + 1 :])))
+        found.append(_are_equal(kept, values).all(others))
+    return np.concatenate(found)
 
 
 def _are_equal(one: NDArray[Any], other: Any) -> NDArray[np.bool_]:
