@@ -54,9 +54,10 @@ class WatchedDict(dict[Any, Any]):
     def _admit(self, *keys: Any) -> None:
         for key in keys:
             value = super().get(key)
-            if not self.is_in_step:
+            is_set = super().__contains__(key)
+            if not self.is_in_step and (not is_set or self._is_committed(key, value)):
                 self._fetched.add(key)
-            if not super().__contains__(key):
+            if not is_set:
                 _native.admit_key_read(repr(key), False)
             elif self._is_committed(key, value) and _native.admit_key_read(repr(key), True):
                 self._read[key] = self._read.get(key) or pickle.dumps(value)

@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 
+from mpi_jobs import MPICH
 from standins import COMMAND
 
 ASSIGN = 'call saltpan_set_state(team, "total", 0)'
@@ -85,3 +86,30 @@ def test_the_root_may_broadcast_a_read_view(stand_ins, pool, public_dir, source)
     flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
     subprocess.run(["cc", "job.c", *flags, "-o", "job"], cwd=public_dir, check=True)
     stand_ins.command("run", "--ranks", 2, "--", public_dir / "job", source)
+
+
+TINY_SUM = """
+use saltpan
+type(saltpan_pool) :: pool
+type(saltpan_team) :: team
+call saltpan_connect(pool)
+call saltpan_team_join(pool, team)
+x = merge(3e-38, -2.5e-38, team%rank == 0)
+call saltpan_allreduce(team, x)
+if (team%rank == 0) print *, transfer(x, 0)
+end
+"""
+
+
+@pytest.mark.parametrize("flag", ["-Ofast", "-O3"], ids=["fast", "control"])
+def test_a_sum_has_the_same_bits_on_one_node_and_on_two(stand_ins, public_dir, flag):
+    (public_dir / "job.f90").write_text(TINY_SUM)
+    flags = subprocess.check_output([COMMAND, "flags", "--fortran"], text=True).split()
+    subprocess.run(["gfortran", flag, *flags, "job.f90", "-o", "job"], cwd=public_dir, check=True)
+
+    def bits(*nodes):
+        first, second = (["-n", "1", COMMAND, "exec", "--node", it, "--", "./job"] for it in nodes)
+        command = [MPICH.mpiexec, *first, ":", *second]
+        return int(subprocess.check_output(command, cwd=public_dir, env=stand_ins.env))
+
+    assert bits("0", "0") == bits("0", "1")

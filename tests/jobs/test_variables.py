@@ -52,6 +52,11 @@ REFUSED = {
         "`given`",
         adding(OPENED, "given['v'].values[0] += 1", "given['v'].values[0]"),
     ),
+    "mapped file": ("`a`", adding("a = np.memmap('a', mode='w+', shape=1)", "a += 1", "int(a[0])")),
+    "first value": (
+        "`n`",
+        adding("team.state['n'] = 0; n = team.state['n']", "n = team.state['n'] = n + 1", "n"),
+    ),
     "opaque": (
         "`h`",
         adding("import hashlib; h = hashlib.md5()", "h.update(b'a')", "h.digest()[0]"),
@@ -212,6 +217,15 @@ OTHER_LOOPS = {
                 team.state[year] = 1
         result(sorted(team.state))
         """,
+    "years in a while": """
+        left = [it for it in range(4) if it not in team.state]
+        while left:
+            year = left.pop()
+            for step in team.once():
+                moment()
+                team.state[year] = 1
+        result(sorted(team.state))
+        """,
     "early exit": """
         if "began" not in team.state:
             for step in team.steps(3):
@@ -245,6 +259,18 @@ CARRIED_ON = {
     "large and read-only": adding("a = np.zeros(2**27 + 1); a.flags.writeable = False", "", "a[5]"),
     "progress bar": adding("from tqdm import tqdm", "", "1", "step in tqdm(team.steps(3))"),
     "next": "steps = team.steps(3)\nwhile step := next(steps, None): moment()\nresult(1)",
+    "chain": adding(
+        "from itertools import chain", "", "1", "step in chain(team.once(), team.steps(2))"
+    ),
+    "while": """
+        year = 0
+        while (year := year + 1) < 3:
+            started = time.time()
+            for step in team.steps(2):
+                moment()
+                team.state[year] = time.time() >= started
+        result(team.state)
+        """,
     "read back": loop("n = team.state.get('n', 0)", "n = team.state['n'] = n + 1", "n"),
     "read back as a copy": loop(
         "a = np.array(team.state.get('a', [0]))", "a += 1; team.state['a'] = a", "a"
@@ -332,3 +358,16 @@ def test_global_generators_with_no_seed_may_start_afresh(stand_ins, pool):
     """Only a restart shows that they have none, so the first run still warns."""
     program = adding("import random; np.random.seed()", "random.random(), np.random.rand()", "1")
     assert trials(stand_ins, program)[0].refusals() == []
+
+
+@pytest.mark.open_bug("KN47")
+@pytest.mark.parametrize("saved", ["1 + requeues", "1"], ids=["edited", "control"])
+def test_a_file_that_is_edited_before_a_restart_gives_no_mixed_answer(stand_ins, pool, saved):
+    edit = (
+        f"requeues = int(os.environ['SLURM_RESTART_COUNT']); os.system(f'echo {{{saved}}} >rate')"
+    )
+    assert (
+        trials(stand_ins, adding(f"{edit}\nrate = np.loadtxt('rate')", "", "rate"))[0].refusals()
+        == []
+        or saved != "1"
+    )

@@ -9,6 +9,7 @@ import gc
 import io
 import marshal
 import secrets
+import threading
 import types
 import warnings
 import weakref
@@ -165,6 +166,8 @@ class Fingerprints:
             return value.version
         if issubclass(kind, Transaction):
             return self._each(value._ranges)
+        if issubclass(kind, threading.local):
+            return self._digest(vars(value))
         if is_of_handles(kind.__module__) or issubclass(kind, property | weakref.ref):
             return None
         return self._other(value, kind)
@@ -242,7 +245,7 @@ class Fingerprints:
     def _elements(self, array: NDArray[Any]) -> int:
         owner = _owner(array)
         memory = getattr(owner.base, "obj", owner.base)
-        is_elsewhere = isinstance(owner, np.memmap) or is_of_handles(type(memory).__module__)
+        is_elsewhere = is_of_handles(type(memory).__module__)
         is_fixed = not (array.flags.writeable or owner.flags.writeable)
         if is_elsewhere or (is_fixed and array.nbytes > _SMALL_BYTES):
             start = array.__array_interface__["data"][0] - owner.__array_interface__["data"][0]

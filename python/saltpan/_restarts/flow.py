@@ -72,6 +72,7 @@ class Flow:
         self.reads = functools.cache(self._reads)
         self.find = functools.cache(self._find)
         self.may_recur = functools.cache(self._may_recur)
+        self.set_by_while = functools.cache(self._set_by_while)
         self.site = functools.cache(self._site)
         self.loop_targets = functools.cache(self._loop_targets)
 
@@ -179,6 +180,19 @@ class Flow:
                     break
                 names += sorted(self._names[it][1])
         return names
+
+    def _set_by_while(self, at: int) -> frozenset[str]:
+        """The variables that `while` statements around an instruction assign on their way to it."""
+        backward = (it for it in range(at, len(self._all)) if "BACKWARD" in self._all[it].opname)
+        heads = (self.index(self._all[it].argval) for it in backward)
+        start = min((it for it in heads if not self.is_for(it)), default=at)
+        around = set(self._loops_around(at))
+        direct = (
+            it
+            for it in range(start, at)
+            if self._names[it][1] and around.issuperset(self._loops_around(it))
+        )
+        return frozenset(name for it in direct for name in self._names[it][1])
 
     def _reads(self, starts: tuple[int, ...], until: frozenset[int] = frozenset()) -> Reads:
         """From `starts` on; with `until`, only on the ways to one of those instructions."""

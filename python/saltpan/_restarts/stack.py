@@ -31,6 +31,7 @@ GENERATORS = "<random>"
 """That of the global random generators."""
 _SEVERAL = "several statements"
 
+_TUPLE_ITERATOR: type = type(iter(()))
 _STANDARD_LIBRARY = f"{sysconfig.get_path('stdlib')}/"
 _own_packages = {"__main__"}
 """Those that have a loop of steps, even if they are installed."""
@@ -152,6 +153,17 @@ class Stack:
                 turns += map(_label, map(it.variables().get, names))
         return hash_bytes(repr((self._origin, turns)).encode(), 0)
 
+    def turns(self) -> Iterator[tuple[Key, str]]:
+        """The names and numbers that a `while` around the loop has chosen for it to work on."""
+        live = self.liveness(is_done=False)
+        for scope, it in self._frames.items():
+            names = it.flow.set_by_while(it.at)
+            for name, value in it.variables().items() if names else ():
+                is_label = isinstance(value, int | str | np.integer | PurePath | Node)
+                is_used = live.may_read((scope, name)) or scope != self.place[-1][0]
+                if name in names and is_label and is_used:
+                    yield (scope, name), _label(value)
+
     def variables(self) -> Iterator[tuple[Key, Any]]:
         """Those of the frames and of the program's modules, and the global random generators."""
         scopes = {name: _namespace(name) for name in self._modules if name not in self._frames}
@@ -237,14 +249,16 @@ def _wrappers(frames: list[FrameType]) -> set[type]:
     held: list[Any] = [it for it in gc.get_referrers(*frames) if type(it) is GeneratorType]
     held, found = [it for it in held if it.gi_frame in frames], set[type]()
     # `chain` holds an iterator over a tuple of them, and may be wrapped itself.
-    for _ in range(3):
+    for _ in range(4):
         arguments = tuple(held)
         holders = [it for it in gc.get_referrers(*arguments) if it is not arguments] if held else []
         found |= {type(it) for it in holders if hasattr(type(it), "__next__")}
-        held = [it for it in holders if type(it) in (tuple, itertools.chain)]
+        held = [it for it in holders if type(it) in (tuple, _TUPLE_ITERATOR, itertools.chain)]
     # An iterator that is written in Python has a frame, whose variables show.
     return {
-        it for it in found - {GeneratorType} if not inspect.isfunction(vars(it).get("__next__"))
+        it
+        for it in found - {GeneratorType, _TUPLE_ITERATOR}
+        if not inspect.isfunction(vars(it).get("__next__"))
     }
 
 

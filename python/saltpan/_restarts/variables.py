@@ -55,6 +55,8 @@ class _Record:
     successors: dict[Place, set[Place]] = field(default_factory=dict)
     seeds: dict[Key, tuple[int, int]] = field(default_factory=dict)
     """For each global random generator: the first loop that used it, and its digest before."""
+    turns: dict[Key, int] = field(default_factory=dict)
+    """For each of `Stack.turns`, a digest of the values that it has had."""
     drops_code: bool = False
     """Whether code that matters has followed `Step.finish`."""
 
@@ -86,6 +88,7 @@ class Variables:
         those that may be read between loops, and those that a step has put there."""
         self._unseeded: set[Key] = set()
         """The generators that start differently in each run, so that any numbers will do."""
+        self._turns: dict[Key, int] = {}
         self._warned: set[str] = set()
         self._is_lost_for_good = False
 
@@ -95,6 +98,8 @@ class Variables:
         self._at_entry = {}
         self._at_entry = now = self._look(stack)
         self._born = {key for key in self._born if self._at_exit.get(key) in (now.get(key), None)}
+        for key, label in stack.turns():
+            self._turns[key] = _native.hash_bytes(repr(label).encode(), self._turns.get(key, 0))
         if self._last is not None:
             self._record.successors.setdefault(self._last.place, set()).add(stack.place)
             if shared := [key for key, it in self._at_exit.items() if it.mark[1]]:
@@ -133,6 +138,7 @@ class Variables:
             self._native.refuse_restart(_refusal(_describe(lost, now)))
         self._born |= {key for key in expected if key[:2] not in now}
         if self._loops == self._resumes_at:
+            self._check_turns()
             self._watch_copies(stack, equal & self._astray.keys())
         self._at_entry = self._at_exit = now
 
@@ -157,7 +163,7 @@ class Variables:
                 if key[0] == GENERATORS:
                     record.seeds.setdefault(key, (self._loops, old[0]))
         self._born |= {key for key in now if key[:2] not in before}
-        record.loops, self._at_exit = self._loops, now
+        record.loops, record.turns, self._at_exit = self._loops, self._turns, now
         self._resumes_at = self._resumes_at or 0
         self._native.set_state(_STATE_KEY, pickle.dumps(vars(record)))
         self._forecast(None if is_last else stack.liveness(is_done=False))
@@ -215,6 +221,15 @@ class Variables:
             private = prints.of(value, hides_state=True)[0] if shared else digest
             seen[key] = _Sight((digest, shared + is_held), _ABSENT if is_held else private)
         return seen
+
+    def _check_turns(self) -> None:
+        other = [key for key, then in self._record.turns.items() if self._turns.get(key) != then]
+        if other := [key for key in other if not self._is_transient(key)]:
+            problem = (
+                f"its loops were made for other values of {_listed(other)}; enter every loop each "
+                f'time, or call `team.transient("{other[0][-1]}")` if that makes no difference'
+            )
+            self._native.refuse_restart(_refusal(problem))
 
     def _watch_copies(self, stack: Stack, keys: set[Key]) -> None:
         prints = Fingerprints(is_own)

@@ -146,7 +146,7 @@ impl Channel {
             let found = if gathers { None } else { table.await_result(number, TABLE_WAIT)? };
             return found.map_or_else(|| ask(Part::Waiting(op)), Ok);
         }
-        let sum = table.merge(self.size)?;
+        let sum = with_default_arithmetic(&|| table.merge(self.size))?;
         if let Err(Break::Mismatch(one, other)) = sum {
             seat.call(&TeamCall::Note(Note::Mismatch(one, other)))?;
         }
@@ -155,6 +155,25 @@ impl Channel {
         table.publish(number, &RoundResult { parts, ..result });
         Ok(result)
     }
+}
+
+/// Runs with the rounding and the subnormal numbers that a node has, even in a program that was built
+/// with `-Ofast`. Otherwise a sum would depend on which of its ranks share a node.
+fn with_default_arithmetic<T>(work: &dyn Fn() -> T) -> T {
+    /// Room for any platform's `fenv_t`.
+    type Environment = [u64; 16];
+    unsafe extern "C" {
+        fn fegetenv(environment: *mut Environment) -> std::ffi::c_int;
+        fn fesetenv(environment: *const Environment) -> std::ffi::c_int;
+    }
+    let (mut own, default) = (Environment::default(), std::ptr::without_provenance(usize::MAX));
+    // SAFETY: `own` has room, and that address is `FE_DFL_ENV`.
+    let _ = unsafe { (fegetenv(&raw mut own), fesetenv(default)) };
+    // The compiler must not move the arithmetic across those calls.
+    let result = std::hint::black_box(work)();
+    // SAFETY: `fegetenv` has filled it.
+    unsafe { fesetenv(&raw const own) };
+    result
 }
 
 impl Standing {

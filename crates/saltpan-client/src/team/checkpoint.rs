@@ -2,8 +2,8 @@
 //!
 //! They are little-endian `u64`s: the three counts of [`Progress`], and then the offset and the length
 //! of the reads and of each rank's state, which follow. All zeros is a job that has committed nothing.
-//! The reads end with the steps' [`Changes`], and a state with its rank's [`Trail`]. Older releases
-//! wrote neither.
+//! The reads end with the steps' [`Changes`] and [`Targets`], and a state with its rank's [`Trail`].
+//! Older releases wrote none of those.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::overtaking::PastReads;
 use super::pins::Changes;
+use super::targets::Targets;
 use super::trail::Trail;
 use crate::{
     ArrayId, Axis, BeginOptions, Declared, Error, Hints, Index, Intent, Pool, Result, Transaction,
@@ -37,7 +38,7 @@ pub(super) fn stage(
     pool: &Pool,
     (array, batch): (ArrayId, TxnId),
     progress: Progress,
-    reads: (&PastReads, &Changes),
+    reads: (&PastReads, &Changes, &Targets),
     states: &[&[u8]],
 ) -> Result<()> {
     let reads = codec::encode(&reads);
@@ -85,7 +86,7 @@ impl Checkpoint {
         self.entry(u64::from(rank) + 1)
     }
 
-    pub fn reads(&self) -> Result<(PastReads, Option<Changes>)> {
+    pub fn reads(&self) -> Result<(PastReads, Option<(Changes, Targets)>)> {
         self.entry(0)
     }
 

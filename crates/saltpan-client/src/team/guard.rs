@@ -4,28 +4,24 @@
 use std::cell::Cell;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use saltpan_proto::team::{Note, TeamCall};
 
 use super::fence::Fence;
+use super::rules::rules;
 use super::seat::Seat;
-use super::{environment, overtaking, pins};
+use super::{environment, overtaking, pins, targets};
 use crate::per_process::PerProcess;
 use crate::{
     ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Pool, Reason, Result,
     Revision, Transaction, TxnId, Version, lock,
 };
 
-// These are atomic, so that a forked child inherits the rules and no lock.
+// This is atomic, so that a forked child inherits it and no lock.
 static HAS_TEAM: AtomicBool = AtomicBool::new(false);
-static USES_STEPS: AtomicBool = AtomicBool::new(false);
-static HAS_CHANGED_OUTSIDE: AtomicBool = AtomicBool::new(false);
-static REPEATABLE_DEPTH: AtomicU32 = AtomicU32::new(0);
-/// The [`digest`] of the open step's batch.
-static STEP: AtomicU64 = AtomicU64::new(0);
 /// That of a job that claimed its own record.
 static FENCE: OnceLock<Fence> = OnceLock::new();
 
@@ -58,12 +54,12 @@ fn digest(batch: TxnId) -> u64 {
 /// Until [`end_repeatable`], the program vouches that its changes do no harm if they are made twice,
 /// and that its reads may see later steps then. It applies to all threads, and may be nested.
 pub fn begin_repeatable() {
-    REPEATABLE_DEPTH.fetch_add(1, SeqCst);
+    rules().repeatable_depth.fetch_add(1, SeqCst);
 }
 
 /// Ends the latest [`begin_repeatable`].
 pub fn end_repeatable() {
-    let _ = REPEATABLE_DEPTH.fetch_update(SeqCst, SeqCst, |depth| depth.checked_sub(1));
+    let _ = rules().repeatable_depth.fetch_update(SeqCst, SeqCst, |depth| depth.checked_sub(1));
 }
 
 pub(super) fn note_team(seat: Option<Arc<Seat>>) {
@@ -80,15 +76,15 @@ pub(crate) fn exempt<T>(work: impl FnOnce() -> T) -> T {
 
 /// From now on, changes outside a step are refused. Fails if there has been one.
 pub(super) fn start_steps() -> Result<()> {
-    USES_STEPS.store(true, SeqCst);
-    match HAS_CHANGED_OUTSIDE.load(SeqCst) {
+    rules().uses_steps.store(true, SeqCst);
+    match rules().has_changed_outside.load(SeqCst) {
         true => Err(not_repeatable("this program changed the pool before its first step")),
         false => Ok(()),
     }
 }
 
 pub(super) fn set_step(batch: Option<TxnId>) {
-    STEP.store(batch.map_or(0, digest), SeqCst);
+    rules().step.store(batch.map_or(0, digest), SeqCst);
 }
 
 /// Whether a transaction of the step has yet to end. The step would commit without its writes.
@@ -104,11 +100,11 @@ fn not_repeatable(what: &str) -> Error {
 }
 
 fn admit(what: &str) -> Result<()> {
-    if REPEATABLE_DEPTH.load(SeqCst) == 0 && !IS_EXEMPT.get() {
-        if USES_STEPS.load(SeqCst) {
+    if rules().repeatable_depth.load(SeqCst) == 0 && !IS_EXEMPT.get() {
+        if rules().uses_steps.load(SeqCst) {
             return Err(not_repeatable(&format!("this {what} is no part of a step")));
         }
-        HAS_CHANGED_OUTSIDE.store(true, SeqCst);
+        rules().has_changed_outside.store(true, SeqCst);
     }
     Ok(())
 }
@@ -117,8 +113,8 @@ fn admit(what: &str) -> Result<()> {
 /// version from before this attempt was chosen by the program, which chooses it again.
 fn watches_reads(at: Option<Version>) -> bool {
     static MAY_RESTART: PerProcess<bool> = PerProcess::new();
-    STEP.load(SeqCst) == 0
-        && REPEATABLE_DEPTH.load(SeqCst) == 0
+    rules().step.load(SeqCst) == 0
+        && rules().repeatable_depth.load(SeqCst) == 0
         && !IS_EXEMPT.get()
         && *MAY_RESTART.get(|_| true, environment::may_restart)
         && at.zip(any_fence()).is_none_or(|(at, fence)| at >= fence.version)
@@ -141,7 +137,7 @@ pub fn note_pin(version: Version) {
 
 /// The version of a read in a snapshot, unless the read has leave to see newer values.
 fn watched_pin(at: Option<Version>) -> Option<Version> {
-    at.filter(|_| REPEATABLE_DEPTH.load(SeqCst) == 0 && HAS_TEAM.load(SeqCst))
+    at.filter(|_| HAS_TEAM.load(SeqCst) && rules().repeatable_depth.load(SeqCst) == 0)
 }
 
 /// The program looks up a key of its state that a step has set, or that has no value. Fails if a
@@ -175,10 +171,11 @@ pub(crate) fn begin(
     call: impl FnOnce(BeginOptions) -> Result<Transaction>,
 ) -> Result<Transaction> {
     let writes = ranges.iter().any(|(range, _)| range.intent.writes());
-    if options.batch.is_some_and(|batch| digest(batch) == STEP.load(SeqCst)) {
+    if options.batch.is_some_and(|batch| digest(batch) == rules().step.load(SeqCst)) {
         let txn = call(options).map_err(explain)?;
         local().writers.extend(writes.then_some((txn.id(), Writer::PartOfStep)));
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
+            targets::note_use(&opened.array, range.intent.writes())?;
             overtaking::note_range_in_step(&range.intent, opened);
         }
         return Ok(txn);
@@ -193,6 +190,9 @@ pub(crate) fn begin(
         }
         if watches_reads(options.at) {
             for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
+                if options.at.is_none() {
+                    targets::note_use(&opened.array, false)?;
+                }
                 overtaking::note_range_read(&range.intent, opened)?;
             }
         }

@@ -4,7 +4,8 @@
 //! rank's state. That commit is conditional on the job's `record`, which a launcher changes before it
 //! starts the ranks again. So the ranks of an earlier attempt can commit nothing. The `guard` refuses
 //! what a restart would do twice, and reads that it would answer otherwise (`overtaking`, `pins`). A
-//! restart must also enter the same loops (`trail`), and have the same [`Variables`].
+//! restart must also enter the same loops (`trail`), find the same arrays (`targets`), and have
+//! the same [`Variables`].
 
 mod channel;
 mod checkpoint;
@@ -16,9 +17,11 @@ mod overtaking;
 mod pins;
 pub mod record;
 mod requeue;
+mod rules;
 mod seat;
 mod steps;
 mod table;
+mod targets;
 mod trail;
 
 use std::sync::{Mutex, MutexGuard, TryLockError};

@@ -14,6 +14,7 @@ use saltpan_proto::team::Progress;
 use serde::{Deserialize, Serialize};
 
 use super::pins::{self, Changes};
+use super::targets::{self, Targets};
 use crate::per_process::PerProcess;
 use crate::{ArrayId, Axis, Intent, Opened, Reason, Result, lock};
 
@@ -165,7 +166,12 @@ pub(super) fn set_loops(loops: u64) {
 }
 
 /// Takes in what the checkpoint says. Fails if the process has made such a read already.
-pub(super) fn restore(past: PastReads, changes: Changes, progress: Progress) -> Result<Watch> {
+pub(super) fn restore(
+    past: PastReads,
+    (changes, targets): (Changes, Targets),
+    progress: Progress,
+) -> Result<Watch> {
+    targets::restore(&targets, progress);
     pins::restore(changes.clone());
     let mut local = local();
     local.overtaken = past.overtaken.clone();
@@ -173,7 +179,13 @@ pub(super) fn restore(past: PastReads, changes: Changes, progress: Progress) -> 
     local.names.iter().try_for_each(|(subject, name)| local.check(subject, name))?;
     let read =
         |(key, &loops): (&Subject, _)| (key.clone(), (String::new(), [(WHOLE, loops)].into()));
-    Ok(Watch { reads: past.keys.iter().map(read).collect(), past, changes, ..Watch::default() })
+    Ok(Watch {
+        reads: past.keys.iter().map(read).collect(),
+        past,
+        changes,
+        targets,
+        ..Watch::default()
+    })
 }
 
 /// What a rank adds to its vote.
@@ -182,6 +194,7 @@ pub(super) struct Report {
     reads: SentSpans,
     names: BTreeMap<Subject, String>,
     changes: SentSpans,
+    written: targets::Written,
     pinned: pins::Reads,
 }
 
@@ -198,6 +211,7 @@ impl Report {
             reads,
             names: std::mem::take(&mut local.names),
             changes,
+            written: targets::take_written(),
             pinned: pins::Reads::take(),
         }
     }
@@ -210,6 +224,7 @@ pub(super) struct Watch {
     reads: BTreeMap<Subject, (String, RangeMap<u64, u64>)>,
     pub past: PastReads,
     pub changes: Changes,
+    pub targets: Targets,
     pinned: pins::Reads,
     is_pin_overtaken: bool,
 }
@@ -223,6 +238,7 @@ impl Watch {
     /// Takes in the reports of a round in the loop that follows `loops` others.
     pub fn hear(&mut self, loops: u64, reports: &[&Report]) -> Result<()> {
         for report in reports {
+            self.targets.add(&report.written, loops);
             for (subject, spans) in &report.reads {
                 let (name, read) = self.reads.entry(subject.clone()).or_default();
                 report.names.get(subject).inspect(|given| name.clone_from(given));

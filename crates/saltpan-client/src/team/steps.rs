@@ -431,7 +431,7 @@ impl Steps {
                 pool,
                 (fence.record, batch.id()),
                 progress,
-                (&self.watch.past, &self.watch.changes),
+                (&self.watch.past, &self.watch.changes, &self.watch.targets),
                 &states,
             )?;
             // The last attempt's last commit may have been decided before the restart, and have

@@ -1,0 +1,105 @@
+//! Which arrays hold the work of a job's committed steps.
+//!
+//! A restart opens arrays by name. If one has been restored or made anew since, it lacks the steps
+//! that the restart skips.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+
+use saltpan_proto::team::Progress;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_128;
+
+use crate::per_process::PerProcess;
+use crate::{ArrayId, ArrayInfo, Reason, Result, lock};
+
+/// Beyond this many, the one that steps have left alone for longest is forgotten.
+const MAX_ARRAYS: usize = 1024;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Target {
+    id: ArrayId,
+    /// The number of loops before the last that wrote it.
+    loops: u64,
+    /// How often the job itself makes it anew.
+    lifetime: Lifetime,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Lifetime {
+    Job,
+    Loop,
+    Step,
+}
+
+/// The arrays that one rank has written in a step, by the digests of their names.
+pub(super) type Written = BTreeMap<u64, ArrayId>;
+
+/// What the checkpoint keeps.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Targets(BTreeMap<u64, Target>);
+
+impl Targets {
+    pub fn add(&mut self, written: &Written, loops: u64) {
+        for (&name, &id) in written {
+            let lifetime = match self.0.get(&name) {
+                None => Lifetime::Job,
+                Some(old) if old.id == id => old.lifetime,
+                Some(old) if old.loops == loops => Lifetime::Step,
+                Some(_) => Lifetime::Loop,
+            };
+            if self.0.len() >= MAX_ARRAYS && !self.0.contains_key(&name) {
+                let oldest = self.0.iter().min_by_key(|(_, it)| it.loops).map(|(&name, _)| name);
+                self.0.retain(|&name, _| Some(name) != oldest);
+            }
+            self.0.insert(name, Target { id, loops, lifetime });
+        }
+    }
+}
+
+#[derive(Default)]
+struct Local {
+    written: Written,
+    /// The arrays that must still be those of the earlier attempts.
+    expected: Written,
+}
+
+fn local() -> MutexGuard<'static, Local> {
+    static LOCAL: PerProcess<Mutex<Local>> = PerProcess::new();
+    lock(LOCAL.get(|_| true, Mutex::default))
+}
+
+fn digest(array: &ArrayInfo) -> u64 {
+    XxHash3_128::oneshot(array.spec.name.as_bytes()) as u64
+}
+
+pub(super) fn restore(targets: &Targets, progress: Progress) {
+    let lasts = |it: &Target| match it.lifetime {
+        Lifetime::Job => true,
+        Lifetime::Loop => it.loops == progress.loops,
+        Lifetime::Step => false,
+    };
+    let lasting = targets.0.iter().filter(|(_, it)| lasts(it));
+    local().expected = lasting.map(|(&name, it)| (name, it.id)).collect();
+}
+
+/// The job opens a range. Fails if, at its first use since a restart, the array is another.
+pub(super) fn note_use(array: &ArrayInfo, is_written_by_step: bool) -> Result<()> {
+    let (name, mut local) = (digest(array), local());
+    if local.expected.get(&name).is_some_and(|&id| id != array.id) {
+        return Err(Reason::NotRepeatable.error(format!(
+            "the job cannot be restarted, because the array {:?} has been restored or made anew, and \
+             so lacks the committed steps; start a new job from its first step",
+            array.spec.name
+        )));
+    }
+    local.expected.remove(&name);
+    // No step may rely on a scratch array that an earlier one wrote.
+    local.written.extend((is_written_by_step && !array.spec.scratch).then_some((name, array.id)));
+    Ok(())
+}
+
+/// Since the last call.
+pub(super) fn take_written() -> Written {
+    std::mem::take(&mut local().written)
+}

@@ -1,0 +1,56 @@
+"""A job is carried on only in the arrays that have its committed steps."""
+
+import sys
+
+import pytest
+
+from jobs.restarting import trials
+
+JOB = """
+import os, sys, saltpan
+pool, team = saltpan.connect(), saltpan.team()
+u = pool.open("rod/u")
+for step in team.steps(30):
+    if step.number == 20 and not os.path.exists(sys.argv[1]):
+        os.mkdir(sys.argv[1])
+        os._exit(3)
+    with step.transaction(u.update()) as (y,):
+        y += 1
+"""
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup", "control"])
+def test_a_job_is_not_carried_on_over_restored_arrays(start_pool, tmp_path, source):
+    stand_ins = start_pool(3)
+    pool = stand_ins.connect()
+    pool.create("rod/u", 4)[:] = 100
+    stand_ins.command("snapshot", "create", "nightly", "/")
+    stand_ins.command("backup", "/", tmp_path / "nightly")
+    job = ["run", "--ranks", 1, "--name", "j", "--", sys.executable, "-c", JOB, tmp_path / "once"]
+    assert stand_ins.command(*job, check=False).returncode == 3
+    if source == "snapshot":
+        stand_ins.command("restore", "--snapshot", "nightly")
+    elif source == "backup":
+        stand_ins.command("restore", "--backup", tmp_path / "nightly", "--overwrite")
+    again = stand_ins.command(*job, check=False)
+    ending = again.returncode, "has been restored" in again.stderr, pool.open("rod/u")[0]
+    assert ending == ((0, False, 130) if source == "control" else (1, True, 100))
+
+
+RENEWING = """
+    def renewed():
+        with team.repeatable():
+            pool.delete(pool.create(home + "/u", 1).name)
+        return pool.create(home + "/u", 1)
+    u = renewed()
+    for step in team.steps(3):
+        moment()
+        with step.transaction(u.update()) as (y,):
+            y += 1
+    moment()
+    result(u[0])
+"""
+
+
+def test_a_job_that_makes_its_array_anew_at_each_start_is_refused(stand_ins, pool):
+    assert len(trials(stand_ins, RENEWING)[0].refusals()) == 3
