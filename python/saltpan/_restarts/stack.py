@@ -200,7 +200,8 @@ class Stack:
             *outer, (scope, last) = self._frames.items()
             is_near = all(it[:-1] == self.place[:-1] and it[-1][0] == scope for it in places)
             if is_near and not any(it.flow.may_recur(it.at) for _, it in outer):
-                until = last.flow.find(frozenset(it[-1][1] for it in places))
+                # A way that comes back to this loop ends there too, and not after its body.
+                until = last.flow.find(frozenset(it[-1][1] for it in (*places, self.place)))
                 reads = last.flow.reads(last.flow.after(last.at, is_done=True), until)
                 whole = self.liveness(is_done=True)
                 others = whole.frames if reads.calls else {}
