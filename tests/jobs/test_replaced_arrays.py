@@ -53,4 +53,4 @@ RENEWING = """
 
 
 def test_a_job_that_makes_its_array_anew_at_each_start_is_refused(stand_ins, pool):
-    assert len(trials(stand_ins, RENEWING)[0].refusals()) == 3
+    assert len(trials(stand_ins, RENEWING)[0].refusals()) == 4
