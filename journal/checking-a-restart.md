@@ -32,6 +32,8 @@ Only the chosen one was measured. The others were judged by which programs they 
 `numpy.random` is imported lazily, so a step that first used it seemed to change it. A name whose value a step replaced in the state was warned of. Mere reads fill xarray's and pandas's caches,
 which made every input dataset look changed.
 
+Letting a global generator pass if it started differently in each run gave wrong answers where a step set the seed.
+
 ## What it cannot see
 
 The contents of files, clocks, what other jobs write, and state in installed libraries or compiled code. A value that is computed from these before the loop may differ after a restart.

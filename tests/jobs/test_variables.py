@@ -1,5 +1,7 @@
 """A restarted program gives an undisturbed run's answer, or is refused with the cause."""
 
+import textwrap
+
 import pytest
 
 from jobs.restarting import trials
@@ -56,6 +58,35 @@ REFUSED = {
     "first value": (
         "`n`",
         adding("team.state['n'] = 0; n = team.state['n']", "n = team.state['n'] = n + 1", "n"),
+    ),
+    "seed in a step": (
+        "`numpy.random`",
+        adding("", "step.number or np.random.seed(1)", "np.random.rand()"),
+    ),
+    "future": (
+        "`ahead`",
+        adding(
+            "import concurrent.futures as f; e = f.ThreadPoolExecutor(); ahead = e.submit(abs, 1)",
+            "now, ahead = ahead.result(), e.submit(abs, step.number + 2)",
+            "now",
+        ),
+    ),
+    "cache": (
+        "`f`",
+        adding(ARRAYS + "import functools; f = functools.cache(lambda: u[0])", GROW, "f()"),
+    ),
+    "late import": ("`model.day`", adding("", "import model; model.advance()", "model.day")),
+    "query": (
+        "`last`",
+        adding("import pandas; last = 0", "n = pandas.eval('last + 1'); last = 5", "n"),
+    ),
+    "read back, and used between loops": (
+        "`n`",
+        loop(
+            "n = team.state.get('n', 0)\nfor step in team.once(): n = team.state['n'] = 1\nm = n",
+            "n = team.state['n'] = n + m",
+            "n",
+        ),
     ),
     "opaque": (
         "`h`",
@@ -192,7 +223,7 @@ REFUSED = {
         adding("for step in team.once(): team.state['x'] = 1\nn = len(team.state)", "", "n"),
     ),
 }
-UNFORESEEN = ["deep name", "snapshot"]
+UNFORESEEN = ["deep name", "late import", "snapshot"]
 
 # An undisturbed run cannot know that a restart will take another way.
 OTHER_LOOPS = {
@@ -271,6 +302,12 @@ CARRIED_ON = {
                 team.state[year] = time.time() >= started
         result(team.state)
         """,
+    "late import": adding("", "import model", "model.day"),
+    "sparse matrix": adding(
+        "from scipy.sparse import csr_matrix; m = csr_matrix(np.eye(3)); m = m @ m",
+        "",
+        "m.has_canonical_format",
+    ),
     "read back": loop("n = team.state.get('n', 0)", "n = team.state['n'] = n + 1", "n"),
     "read back as a copy": loop(
         "a = np.array(team.state.get('a', [0]))", "a += 1; team.state['a'] = a", "a"
@@ -354,9 +391,35 @@ def test_a_program_that_loses_nothing_is_carried_on_from_every_step(stand_ins, p
     assert "cannot be restarted" not in trial.warnings
 
 
-def test_global_generators_with_no_seed_may_start_afresh(stand_ins, pool):
-    """Only a restart shows that they have none, so the first run still warns."""
-    program = adding("import random; np.random.seed()", "random.random(), np.random.rand()", "1")
+@pytest.mark.open_bug("RUN4")
+@pytest.mark.parametrize("key", ["day", "other"], ids=["changed", "control"])
+def test_an_attribute_that_steps_keep_up_to_date_is_not_read_again(stand_ins, pool, key):
+    body = f"with team.repeatable(): u.attrs[{key!r}] = step.number + 1"
+    program = adding(ARRAYS + "first = u.attrs.get('day', 0)", body, "first")
+    assert bool(trials(stand_ins, program)[0].refusals()) == (key == "day")
+
+
+@pytest.mark.open_bug("RUN6", shows="often")
+@pytest.mark.parametrize("first", ["pool.snapshot(v.name)", ""], ids=["two", "control"])
+def test_a_snapshot_is_judged_by_its_own_place(stand_ins, pool, first):
+    set_up = f"{ARRAYS}{first}\nfor step in team.once():\n{textwrap.indent(GROW, ' ')}"
+    program = adding(set_up + "fixed = pool.snapshot(u.name)[u.name]", "", "fixed[0]")
+    assert trials(stand_ins, program)[0].refusals() == []
+
+
+@pytest.mark.open_bug("RUN7")
+@pytest.mark.parametrize("years", [2, 1], ids=["two", "control"])
+def test_a_name_for_the_state_may_serve_a_function_for_each_year(stand_ins, pool, years):
+    program = f"""
+        total = team.state["total"] = np.zeros(1)
+        def run_year(total):
+            for step in team.steps(2):
+                moment()
+                total += 1
+        for year in range({years}):
+            run_year(total)
+        result(total)
+    """
     assert trials(stand_ins, program)[0].refusals() == []
 
 

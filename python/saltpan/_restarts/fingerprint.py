@@ -20,6 +20,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from saltpan._memory import process_limit_bytes
 from saltpan._native import hash_bytes
 from saltpan._node import Node, Pin
 from saltpan.transaction import Transaction
@@ -33,6 +34,7 @@ _OBJECT_BYTES = 4096
 _SMALL_BYTES = 1 << 16
 
 _SCALARS = frozenset([type(None), type(...), bool, int, float, complex, str, bytes])
+_CACHED: type = type(functools.cache(len))
 _HANDLES = (
     *("saltpan._native", "saltpan._watched_dict", "saltpan.batch", "saltpan.pool", "saltpan.teams"),
     *("_struct", "_thread", "asyncio", "concurrent", "logging", "socket", "sqlite3", "threading"),
@@ -79,6 +81,8 @@ class Fingerprints:
         """`is_own` tells the program's modules from libraries. `in_state` is from `reach`."""
         self._is_own, self._in_state = is_own, in_state
         self._room_bytes = MAX_BYTES
+        self._array_room_bytes = process_limit_bytes() // 4
+        """More may have spilled, and would be read back from the pool at every step."""
         self._arrays: dict[int, tuple[Any, int]] = {}
         self._seen: dict[int, tuple[Any, int]] = {}
         """With the objects, so that no id is used again."""
@@ -166,6 +170,10 @@ class Fingerprints:
             return value.version
         if issubclass(kind, Transaction):
             return self._each(value._ranges)
+        if hasattr(kind, "add_done_callback"):  # A future of any library has one result.
+            return _identity(value)
+        if kind is _CACHED and self._is_own(value.__module__):
+            return value.cache_info().misses, self._digest(value.__wrapped__)
         if issubclass(kind, threading.local):
             return self._digest(vars(value))
         if is_of_handles(kind.__module__) or issubclass(kind, property | weakref.ref):
@@ -192,6 +200,8 @@ class Fingerprints:
             return parts
         if kind.__module__.startswith("xarray.core.") and isinstance(parts[2], tuple):
             return self._xarray(value, parts[2][-1])
+        if kind.__module__.startswith("scipy.sparse.") and isinstance(parts[2], dict):
+            return self._digest({k: v for k, v in parts[2].items() if not k.startswith("_has_")})
         items = [list(it or ()) for it in parts[3:5]]
         # The program's own class may leave attributes out of its pickles.
         own = object.__getstate__(value) if self._is_own(kind.__module__) else None
@@ -252,7 +262,10 @@ class Fingerprints:
             return self._hash((_identity(owner), start, array.strides))
         plain = array.view(np.ndarray)
         plain = plain[(*(slice(None if stride else 1) for stride in plain.strides), ...)]
+        if plain.nbytes > self._array_room_bytes:
+            raise _UnknownError
         self._spend(plain.nbytes)
+        self._array_room_bytes -= plain.nbytes
         if plain.dtype.hasobject:
             return self._hash(self._each(plain.flat))
         digest, plain = 0, plain.T if plain.flags.fnc else plain
@@ -283,11 +296,11 @@ def _owner(array: NDArray[Any]) -> NDArray[Any]:
     return array
 
 
-def _identity(array: NDArray[Any]) -> int:
-    """A number that no other array gets, in any process."""
-    key, identities = id(array), _identities
+def _identity(value: Any) -> int:
+    """A number that no other object gets, in any process."""
+    key, identities = id(value), _identities
     if key not in identities:
-        identities[key] = weakref.ref(array, lambda _: identities.pop(key)), secrets.randbits(64)
+        identities[key] = weakref.ref(value, lambda _: identities.pop(key)), secrets.randbits(64)
     return identities[key][1]
 
 

@@ -8,6 +8,7 @@ import bisect
 import dis
 import functools
 import itertools
+import re
 from collections.abc import Collection, Iterable, Iterator
 from types import CodeType
 from typing import NamedTuple
@@ -63,7 +64,7 @@ class Flow:
             covered = range(first, bisect.bisect_left(self._offsets, entry.end))
             self._handlers |= dict.fromkeys(covered, handler)
             self._mind_transaction(first, handler)
-        self._shared = frozenset([*code.co_freevars, *_read_by_functions(code)])
+        self._shared = frozenset([*code.co_freevars, *_read_by_functions(code), *_in_queries(code)])
         self.looks_names_up = any(
             it.argval in _LOOKUPS or (it.argval == "vars" and "CALL" in after.opname)
             for it, after in itertools.pairwise(self._all)
@@ -325,6 +326,13 @@ def _names(instruction: dis.Instruction) -> tuple[frozenset[str], frozenset[str]
     return frozenset(names), none
 
 
+def _in_queries(code: CodeType) -> list[str]:
+    """The names in its strings, if it may give those to pandas or numexpr, which read its frame."""
+    if {"query", "eval", "evaluate"}.isdisjoint(code.co_names):
+        return []
+    return re.findall(r"\w+", " ".join(it for it in code.co_consts if isinstance(it, str)))
+
+
 def _inner_code(code: CodeType) -> list[CodeType]:
     return [it for it in code.co_consts if isinstance(it, CodeType)]
 
@@ -334,7 +342,7 @@ def _outer_names(code: CodeType) -> frozenset[str]:
     """The variables of the code around it that it may read."""
     kinds = "LOAD_GLOBAL", "LOAD_NAME"
     own = frozenset(it.argval for it in dis.get_instructions(code) if it.opname in kinds)
-    return own.union(code.co_freevars, *map(_outer_names, _inner_code(code)))
+    return own.union(code.co_freevars, _in_queries(code), *map(_outer_names, _inner_code(code)))
 
 
 def _read_by_functions(code: CodeType) -> Iterator[str]:

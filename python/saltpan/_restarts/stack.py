@@ -27,7 +27,7 @@ Place = tuple[tuple[str, Site], ...]
 
 HIDDEN = "<hidden>"
 """The scope of what a loop keeps in no variable, as `enumerate` does its count."""
-GENERATORS = "<random>"
+_GENERATORS = "<random>"
 """That of the global random generators."""
 _SEVERAL = "several statements"
 
@@ -58,8 +58,12 @@ def _namespace(module: str) -> dict[str, Any]:
         return {}
 
 
+def _own_modules() -> list[str]:
+    return _find_own_modules(len(sys.modules), len(_own_packages))
+
+
 @functools.lru_cache(1)
-def _own_modules(_imported: int, _packages: int) -> list[str]:
+def _find_own_modules(_imported: int, _packages: int) -> list[str]:
     return [name for name in list(sys.modules) if is_own(name) and name != "__mp_main__"]
 
 
@@ -126,7 +130,7 @@ class Stack:
         own = [*drivers, *(it for it in frames[count:] if is_own(_module(it)))]
         self._frames = {_scope(it, depth): _Frame.of(it) for depth, it in enumerate(own[::-1])}
         self.place: Place = tuple((k, it.flow.site(it.at)) for k, it in self._frames.items())
-        self._modules = _own_modules(len(sys.modules), len(_own_packages))
+        self._modules = set(_own_modules())
 
         driving = list(self._frames.values())[len(own) - len(drivers) :]
         flow = flow_of(maker.code)
@@ -153,6 +157,10 @@ class Stack:
                 turns += map(_label, map(it.variables().get, names))
         return hash_bytes(repr((self._origin, turns)).encode(), 0)
 
+    def new_modules(self) -> list[str]:
+        """The program's modules that have been imported since the loop was entered."""
+        return [name for name in _own_modules() if name not in self._modules]
+
     def turns(self) -> Iterator[tuple[Key, str]]:
         """The names and numbers that a `while` around the loop has chosen for it to work on."""
         live = self.liveness(is_done=False)
@@ -166,14 +174,14 @@ class Stack:
 
     def variables(self) -> Iterator[tuple[Key, Any]]:
         """Those of the frames and of the program's modules, and the global random generators."""
-        scopes = {name: _namespace(name) for name in self._modules if name not in self._frames}
+        scopes = {name: _namespace(name) for name in _own_modules() if name not in self._frames}
         scopes |= {scope: it.variables() for scope, it in self._frames.items()}
         for scope, values in scopes.items():
             for name, value in values.items():
                 if name.isidentifier() and not (name.startswith("__") and name.endswith("__")):
                     yield (scope, name), value
-        yield (GENERATORS, "random"), hash(random.getstate()[1])
-        yield (GENERATORS, "numpy.random"), np.random.get_state(legacy=False)  # noqa: NPY002
+        yield (_GENERATORS, "random"), hash(random.getstate()[1])
+        yield (_GENERATORS, "numpy.random"), np.random.get_state(legacy=False)  # noqa: NPY002
 
     def hidden(self, *, is_asking: bool = False) -> list[Key]:
         """What the loop's wrappers keep from step to step.

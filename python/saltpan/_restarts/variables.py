@@ -5,6 +5,8 @@ value again. One that a step has changed must come back through the state. Where
 and after each loop that it skips, every such variable that may be read must be as it was then.
 """
 
+import contextlib
+import importlib
 import pickle
 import sys
 from argparse import Namespace
@@ -15,8 +17,9 @@ from typing import Any, NamedTuple
 
 from saltpan import _native
 from saltpan._restarts.fingerprint import UNKNOWN, Fingerprints, forget_lazy_arrays
-from saltpan._restarts.stack import GENERATORS, HIDDEN, Key, Liveness, Place, Stack, is_own
+from saltpan._restarts.stack import HIDDEN, Key, Liveness, Place, Stack, is_own
 from saltpan._team_state import State, attributes
+from saltpan.array import Array
 
 _STATE_KEY = "variables"
 _ATTRIBUTE_DEPTH = 3
@@ -53,8 +56,10 @@ class _Record:
     earlier: dict[Key, tuple[int, int, _Mark]] = field(default_factory=dict)
     """For the others: the first and the last loop that changed it, and what that left."""
     successors: dict[Place, set[Place]] = field(default_factory=dict)
-    seeds: dict[Key, tuple[int, int]] = field(default_factory=dict)
-    """For each global random generator: the first loop that used it, and its digest before."""
+    imported: dict[str, int] = field(default_factory=dict)
+    """The program's modules that steps have imported, and in which loop."""
+    arrays: dict[Key, str] = field(default_factory=dict)
+    """The names of the arrays that variables stood for when the last loop was entered."""
     turns: dict[Key, int] = field(default_factory=dict)
     """For each of `Stack.turns`, a digest of the values that it has had."""
     drops_code: bool = False
@@ -86,8 +91,7 @@ class Variables:
         self._must_stay: dict[Key, int] = {}
         """The digests of names for parts of the state, which a restart cannot take if they change:
         those that may be read between loops, and those that a step has put there."""
-        self._unseeded: set[Key] = set()
-        """The generators that start differently in each run, so that any numbers will do."""
+        self._arrays: dict[Key, str] = {}
         self._turns: dict[Key, int] = {}
         self._warned: set[str] = set()
         self._is_lost_for_good = False
@@ -98,11 +102,14 @@ class Variables:
         self._at_entry = {}
         self._at_entry = now = self._look(stack)
         self._born = {key for key in self._born if self._at_exit.get(key) in (now.get(key), None)}
+        held = ((key, it) for key, it, _ in self._values(stack) if type(it) is Array)
+        self._arrays = {key: it.name for key, it in held if not it.scratch}
         for key, label in stack.turns():
             self._turns[key] = _native.hash_bytes(repr(label).encode(), self._turns.get(key, 0))
         if self._last is not None:
             self._record.successors.setdefault(self._last.place, set()).add(stack.place)
-            if shared := [key for key, it in self._at_exit.items() if it.mark[1]]:
+            changed = self._record.earlier
+            if shared := [key for key, it in self._at_exit.items() if it.mark[1] or key in changed]:
                 read = filter(self._last.liveness_until([stack.place]).may_read, shared)
                 digests = {key: self._at_exit[key].mark[0] for key in read if key not in self._born}
                 self._must_stay = digests | self._must_stay
@@ -117,9 +124,10 @@ class Variables:
             return
         if self._record.drops_code and "finish" not in self.transient:
             self._native.refuse_restart(_refusal(_AFTER_FINISH))
-        for key, (loop, digest) in self._record.seeds.items():
-            if loop == self._loops and self._at_entry.get(key, _UNBOUND).mark[0] != digest:
-                self._unseeded.add(key)
+        for module, loop in self._record.imported.items():
+            if loop == self._loops:
+                with contextlib.suppress(ImportError):  # The step may have changed `sys.path`.
+                    importlib.import_module(module)
         expected, now = self._expected(), self._look(stack)
         live = ahead = stack.liveness(is_done=is_done)
         if self._loops < self._resumes_at:
@@ -160,11 +168,11 @@ class Variables:
                 record.latest[key] = new if old[1] or old[0] == new[0] else (new[0], 0)
                 if old[0] == new[0] and new[1] > old[1]:
                     self._must_stay.setdefault(key, new[0])
-                if key[0] == GENERATORS:
-                    record.seeds.setdefault(key, (self._loops, old[0]))
+        for module in stack.new_modules():
+            record.imported.setdefault(module, self._loops)
         self._born |= {key for key in now if key[:2] not in before}
         record.loops, record.turns, self._at_exit = self._loops, self._turns, now
-        self._resumes_at = self._resumes_at or 0
+        record.arrays, self._resumes_at = self._arrays, self._resumes_at or 0
         self._native.set_state(_STATE_KEY, pickle.dumps(vars(record)))
         self._forecast(None if is_last else stack.liveness(is_done=False))
 
@@ -193,7 +201,7 @@ class Variables:
 
     def _is_transient(self, key: Key) -> bool:
         names = (name.rpartition(".")[2].strip("`") for name in key[1:])
-        return key in self._unseeded or not self.transient.isdisjoint(names)
+        return not self.transient.isdisjoint(names)
 
     def _values(self, stack: Stack) -> Iterator[tuple[Key, Any, list[Any]]]:
         """The variables that may be read and their attributes, with the objects that hold each."""
@@ -224,6 +232,9 @@ class Variables:
 
     def _check_turns(self) -> None:
         other = [key for key, then in self._record.turns.items() if self._turns.get(key) != then]
+        changed = self._record.latest.keys() | self._record.earlier.keys()
+        moved = (key for key, it in self._record.arrays.items() if self._arrays.get(key, it) != it)
+        other += (key for key in moved if key not in changed)
         if other := [key for key in other if not self._is_transient(key)]:
             problem = (
                 f"its loops were made for other values of {_listed(other)}; enter every loop each "
