@@ -256,3 +256,12 @@ def test_a_user_cannot_pass_an_operators_backup_off_as_their_own(gauges, pool, t
     (tmp_path / "latest").symlink_to("nightly")
     restore_backup(pool, tmp_path / "latest", overwrite=True)
     assert seen(pool, LEVEL) == {7}
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o644], ids=["closed", "control"])
+def test_a_backup_of_a_snapshot_is_as_closed_as_that_is(gauges, pool, tmp_path, mode):
+    pool.chmod(LEVEL, mode)
+    back_up(pool, "", tmp_path / "saved", snapshot="monday")
+    pool.delete("gauges", recursive=True)
+    restore_backup(pool, tmp_path / "saved")
+    assert access_of(pool.open(LEVEL)) == (ALICE, ALICE, mode)

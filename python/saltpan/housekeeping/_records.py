@@ -11,6 +11,7 @@ from saltpan._encoding import MALFORMED, decode_attrs
 from saltpan.array import Array
 from saltpan.errors import Conflict, NotFound
 from saltpan.pool import Pool
+from saltpan.snapshot import Snapshot
 
 
 class Access(NamedTuple):
@@ -70,6 +71,15 @@ class SavedGroup(Saved):
     layout: str
     uncertain: bool
     """An older release saved it, and may have been asked only for its one child."""
+
+    @classmethod
+    def in_snapshot(cls, info: _native.GroupInfo, fixed: Snapshot) -> Self:
+        """An upgrade gave all groups of one name the same id, so there that identifies nothing.
+
+        It dated them as their snapshot. Any other group is older than a named snapshot that has it.
+        """
+        is_converted = bool(fixed.name) and info.version == fixed.version
+        return replace(cls.of(info), id=None) if is_converted else cls.of(info)
 
     def bare(self) -> Self:
         """The same, with no attributes and no layout."""

@@ -94,7 +94,12 @@ def check_not_taken(pool: Pool, wanted: Mapping[str, Saved], live: Live) -> None
     for name in sorted(wanted.keys() & live.groups.keys()):
         saved, now = wanted[name], live.groups[name]
         is_colleagues = saved.mode >> 3 & WRITE and saved.group == now.group
-        if not (now.id == saved.id or now.owner in {saved.owner, *trusted} or is_colleagues):
+        if now.id == saved.id or now.owner in {saved.owner, *trusted} or is_colleagues:
+            continue
+        # After an upgrade, an operator settles a folder of several users by giving it to one.
+        is_settled = saved.id is None and saved.mode & STICKY
+        below = (it for at, it in wanted.items() if at.startswith(f"{name}/"))
+        if not (is_settled and all(it.owner == now.owner for it in below)):
             raise PermissionDenied(
                 f"{name!r} belongs to uid {now.owner}, and is not the group of uid {saved.owner} "
                 "that was saved; have it moved, or restore under a new name with `--to`"
