@@ -15,7 +15,9 @@ pub(crate) fn check(directory: &Directory, groups: usize) -> Result<()> {
     let Some(Overflow { room_bytes, needed_bytes, uid, held_bytes }) = directory.overflow() else {
         return Ok(());
     };
-    let memory_mib = (needed_bytes * MEMORY_PER_ROOM).next_multiple_of(MEMORY_STEP_BYTES) >> 20;
+    // With less, the first snapshot of all would bring the largest user close to their limit.
+    let advised_bytes = needed_bytes + needed_bytes / 8;
+    let memory_mib = (advised_bytes * MEMORY_PER_ROOM).next_multiple_of(MEMORY_STEP_BYTES) >> 20;
     bail!(
         "with its {groups} groups, the directory needs {} on each voter for writes and snapshots to \
          go on, and they have {}; give each node that may vote a `memory` of {memory_mib}MiB (a \
