@@ -114,7 +114,8 @@ class History:
         assert uid in saved.allowed()
         copy, old = Held(Identity(uid), saved.values, saved.allowed()), self.live.get(target)
         is_deleted = all(it.identity is not saved.identity for it in self.live.values())
-        continued = [it.identity for it in (old, is_deleted and saved) if it]
+        is_back = is_deleted and target == name  # A copy under another name is a separate array.
+        continued = [it.identity for it in (old, is_back and saved) if it]
         replaces_own = old and old.identity.owner == uid
         if old:
             old.retire()
