@@ -9,7 +9,7 @@ from pathlib import Path
 from saltpan import _access, _crew, _native
 from saltpan.array import Array
 from saltpan.errors import NotFound, RangeLost, Unavailable
-from saltpan.housekeeping import _fair_backup, _manifest, _npy_files
+from saltpan.housekeeping import _copy_rights, _fair_backup, _manifest, _npy_files
 from saltpan.housekeeping._earlier_backup import EarlierBackup, last_change
 from saltpan.housekeeping._records import SavedArray, SavedGroup, groups_above, is_under
 from saltpan.housekeeping._rights import User
@@ -62,12 +62,21 @@ def back_up(
     ):
         arrays = [each for each in fixed.under(name) if not each.scratch]
         saved = {each.name: SavedArray.of(each._describe()) for each in arrays}
-        groups = {at: SavedGroup.of(it) for at, it in fixed.groups.items() if is_under(at, name)}
+        if snapshot is not None:
+            saved = _copy_rights.as_closed_as_now(pool, saved, fixed.version)
+        groups = {
+            at: SavedGroup.in_snapshot(it, fixed)
+            for at, it in fixed.groups.items()
+            if is_under(at, name)
+        }
         above, known = (
             groups_above([*saved, *groups]) - groups.keys(),
             fixed._ancestors | fixed.groups,
         )
-        ancestors = {at: SavedGroup.of(known[at]).bare() for at in sorted(above & known.keys())}
+        ancestors = {
+            at: SavedGroup.in_snapshot(known[at], fixed).bare()
+            for at in sorted(above & known.keys())
+        }
         lacking = dict.fromkeys(sorted(closed - fixed.keys()), "you may not read it")
         lacking |= dict.fromkeys(fixed._purged_under(name), _PURGED)
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)

@@ -6,12 +6,21 @@ it replaces, or else those that were saved.
 
 import os
 from collections.abc import Iterable, Mapping
+from dataclasses import replace
 from functools import cache
 from typing import Any
 
 from saltpan import _access
 from saltpan._access import STICKY
-from saltpan.housekeeping._records import Access, Live, Saved, SavedGroup, Source
+from saltpan.housekeeping._records import (
+    Access,
+    Live,
+    Saved,
+    SavedArray,
+    SavedGroup,
+    Source,
+    accesses_to,
+)
 from saltpan.pool import Pool
 
 _SEARCH = 0o111
@@ -39,6 +48,17 @@ def accesses(
         most = _most(saved, replaced, guards, is_in_pool=source.is_in_pool)
         found[name] = most if is_operator else own(most, isinstance(saved, SavedGroup))
     return found
+
+
+def as_closed_as_now(
+    pool: Pool, arrays: Mapping[str, SavedArray], version: int
+) -> dict[str, SavedArray]:
+    """A snapshot's arrays as a backup records them. That may outlast all that guards them here."""
+    all_guards = accesses_to(pool, arrays.values(), version, is_kept=True)
+    return {
+        name: replace(saved, **_most(saved, None, guards, is_in_pool=True)._asdict())
+        for (name, saved), guards in zip(arrays.items(), all_guards, strict=True)
+    }
 
 
 def _most(
