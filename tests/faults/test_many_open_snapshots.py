@@ -5,13 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-import saltpan
-
 NODE = 4
 AWAITED_S = 10
 
 
-@pytest.mark.open_bug("CHK2", raises=saltpan.Unavailable, shows="often")
 @pytest.mark.parametrize("count", [7000, 3], ids=["many", "control"])
 def test_every_open_snapshot_survives_a_crash(start_pool, monkeypatch, count):
     monkeypatch.delenv("SALTPAN_RESTART_WAIT")

@@ -12,7 +12,6 @@ from standins import COMMAND, wait_until
 NODE, OTHERS = 4, range(4)
 
 
-@pytest.mark.open_bug("CHK1", raises=saltpan.Unavailable, shows="often")
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["restarted", "control"])
 def test_a_reader_survives_a_crash_and_then_a_restart(start_pool, monkeypatch, how):
     monkeypatch.delenv("SALTPAN_RESTART_WAIT")

@@ -6,6 +6,7 @@ import time
 import pytest
 
 import saltpan
+from saltpan.housekeeping import back_up
 
 # ---- A listing in several pages
 
@@ -85,3 +86,15 @@ def test_a_snapshot_under_changing_names_does_not_skip_what_is_closed(stand_ins,
             print("refused", "d/closed" in str(error))
     """
     assert stand_ins.run(1, code, uid=second_user) == "refused True"
+
+
+@pytest.mark.parametrize("group", [".jobs-done", ".jobs-007", ".jobs-", ".runs-done"])
+def test_only_the_records_of_jobs_are_left_out_of_the_whole_pool(pool, tmp_path, group):
+    """ADM11. The last name is the control."""
+    pool.create(name := f"{group}/log", 1)
+    pool.create(".jobs-424242/record", 1)
+    try:
+        assert pool.list() == [*pool.create_snapshot("all")] == [name]
+        assert back_up(pool, "", tmp_path / "backup") == [name]
+    finally:
+        pool.delete(".jobs-424242", recursive=True), pool.delete(group, recursive=True)

@@ -10,7 +10,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use saltpan_proto::team::JOBS_PREFIX;
+use saltpan_proto::team::{JOBS_PREFIX, is_job_record};
 use saltpan_proto::{Access, ArrayId, STAGING_PREFIX, STICKY, Version};
 use serde::{Deserialize, Serialize};
 
@@ -374,6 +374,13 @@ impl Tree {
         self.note_children(parent, 0, now);
     }
 
+    /// Takes out all that format 8 took for the records of jobs.
+    pub fn detach_like_job_records(&mut self, now: Version) {
+        let tops = self.children(ROOT, JOBS_PREFIX).take_while(|it| it.0.starts_with(JOBS_PREFIX));
+        let tops = Vec::from_iter(tops.map(|(_, id)| id).chain(self.child(ROOT, JOBS_PREFIX)));
+        tops.into_iter().for_each(|id| self.detach(id, now));
+    }
+
     /// Deletes a node and all under it. They stay until they are [freed](Self::free).
     pub fn delete(&mut self, id: ArrayId, now: Version) {
         self.detach(id, now);
@@ -442,7 +449,7 @@ fn is_unchanged_under(
 
 /// The records of jobs are no part of the pool's data, so only their own group lists them.
 fn is_listed(top: ArrayId, visit: &Visit) -> bool {
-    top != ROOT || !visit.name.starts_with(JOBS_PREFIX)
+    top != ROOT || !is_job_record(&visit.name)
 }
 
 fn key(parent: ArrayId, leaf: &str, is_group: bool) -> (ArrayId, Arc<str>) {

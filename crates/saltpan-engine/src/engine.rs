@@ -81,10 +81,10 @@ impl Engine {
         handover: Option<Handover>,
     ) -> (Self, Vec<Unclaimed>) {
         let node = Arc::new(Node::new(host, network, control, store, config));
-        let handover = handover.unwrap_or_else(|| {
+        let handover = handover.unwrap_or_default();
+        if !handover.is_complete {
             returning::await_programs(&node);
-            Handover::default()
-        });
+        }
         let spilled = handover.spilled_shards();
         let unclaimed = handover.restore(&node);
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));

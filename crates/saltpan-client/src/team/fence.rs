@@ -1,6 +1,6 @@
 //! What keeps the ranks of a job's earlier attempt from committing.
 
-use saltpan_proto::team::{Break, JOBS_PREFIX};
+use saltpan_proto::team::{Break, is_job_record};
 use serde::{Deserialize, Serialize};
 
 use crate::{ArrayId, Error, Expected, PoolId, Reason, Version};
@@ -24,8 +24,7 @@ impl Fence {
     pub(super) fn explain(error: Error) -> Error {
         match &error {
             Error::Because { reason: Reason::Conflict(conflict), name: Some(name), .. }
-                if name.starts_with(JOBS_PREFIX)
-                    && *conflict != saltpan_proto::Conflict::Written =>
+                if is_job_record(name) && *conflict != saltpan_proto::Conflict::Written =>
             {
                 Break::Superseded.into()
             }

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use saltpan_proto::directory::Rules;
 use saltpan_proto::{
     ArrayId, ArrayInfo, Error, GroupInfo, Result, STAGING_PREFIX, TxnId, User, check_name,
 };
@@ -90,7 +91,10 @@ impl Directory {
         let snapshot =
             Snapshot { name, owner, version, created_s, ancestors, ..Snapshot::default() };
         let (purged, has_met_arrays, has_met_readable, listed_to, saved) = Default::default();
-        let (user, tree) = (user.clone(), self.arrays.tree.clone());
+        let (user, mut tree) = (user.clone(), self.arrays.tree.clone());
+        if !self.follows(Rules::Format9) && prefix.trim_end_matches('/').is_empty() {
+            tree.detach_like_job_records(version);
+        }
         (
             Unfinished { txn, snapshot, purged, has_met_arrays, has_met_readable },
             Capture { version, user, prefix, tree, listed_to, saved },

@@ -32,8 +32,10 @@ pub(crate) struct Lease {
     pub writers: parking_lot::Mutex<BTreeSet<TxnId>>,
     /// The batches of earlier processes that this one has taken over.
     pub adopted_batches: parking_lot::Mutex<BTreeSet<TxnId>>,
-    /// The last process left no handover, and its programs have not had time to return.
+    /// An earlier process left no handover, and its programs have not had time to return.
     pub awaits_programs: AtomicBool,
+    /// A program has come back for something that an earlier process had.
+    pub claims: Notify,
     /// This process has left the next one views of shards on other nodes that were not committed.
     pub has_handed_over_writes: AtomicBool,
     /// The threads whose last locks are being freed in the background, once for each job.

@@ -37,6 +37,8 @@ const LOOK_FOR_VIEWS_EVERY: Duration = Duration::from_millis(200);
 pub struct Handover {
     transactions: Vec<SavedTxn>,
     extents: BTreeMap<ExtentId, Extent>,
+    /// False if programs of a process that crashed before may have ranges that it does not list.
+    pub(crate) is_complete: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -100,8 +102,9 @@ impl Handover {
     /// Describes transactions that take no more calls, each with the name of its first range and its
     /// process. They must not be dropped afterwards, which would free their shards.
     pub(crate) async fn of(node: &Node, all: &[((TxnId, u32), u32, &Transaction)]) -> Self {
+        let is_complete = !node.lease.awaits_programs.load(Ordering::SeqCst);
         let _ = timeout(LAND_WITHIN, join_all(all.iter().map(|(.., txn)| land(txn)))).await;
-        let mut handover = Self::default();
+        let mut handover = Self { is_complete, ..Self::default() };
         all.iter().for_each(|&(name, pid, txn)| handover.add(name, pid, txn));
         let has_writes = handover.transactions.iter().any(|it| it.writer.is_some());
         node.lease.has_handed_over_writes.store(has_writes, Ordering::SeqCst);

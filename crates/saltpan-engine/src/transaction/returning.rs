@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, Query};
 use saltpan_proto::{Error, Reason, Result, TxnId, User};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::begin::{batch_of_job, retry};
 use super::{BeginRequest, Transaction, begin};
@@ -17,8 +17,10 @@ use crate::calls::unpack;
 use crate::membership::Job;
 use crate::node::Node;
 
-/// A running program is back within a second of the node, and then has to pin its versions.
-const AWAIT_PROGRAMS_FOR: Duration = Duration::from_secs(10);
+/// A running program is back within a second of the node, and then pins its versions one after another.
+const AWAIT_CLAIM_FOR: Duration = Duration::from_secs(10);
+/// Anyone can make claims, so they keep old versions no longer than a silent node does.
+const AWAIT_PROGRAMS_FOR: Duration = Duration::from_secs(300);
 /// A leader that does not answer will be replaced by one that keeps everything.
 const ANNOUNCE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -28,7 +30,10 @@ pub(crate) fn await_programs(node: &Arc<Node>) {
     let node_for_task = node.clone();
     node.host.spawn(async move {
         node_for_task.lease.ready().await;
-        sleep(AWAIT_PROGRAMS_FOR).await;
+        let claims = &node_for_task.lease.claims;
+        let last_claim =
+            async { while timeout(AWAIT_CLAIM_FOR, claims.notified()).await.is_ok() {} };
+        let _ = timeout(AWAIT_PROGRAMS_FOR, last_claim).await;
         node_for_task.lease.awaits_programs.store(false, Ordering::SeqCst);
     });
 }
@@ -76,6 +81,7 @@ pub(crate) async fn adopt_batch(
 /// It may then lack the commit that a version stood for, and would show older bytes.
 pub(crate) async fn check_same_history(node: &Node, from: TxnId) -> Result<()> {
     node.lease.ready().await;
+    node.lease.claims.notify_one();
     if node.control.last_rebuild().is_some_and(|(first, _)| from.incarnation < first) {
         return Err(Error::Unavailable("the directory has been rebuilt since; begin again".into()));
     }

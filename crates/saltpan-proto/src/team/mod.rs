@@ -28,6 +28,12 @@ pub const ABSENCE_LIMIT: Duration = Duration::from_secs(5);
 /// whole pool leave it out.
 pub const JOBS_PREFIX: &str = ".jobs-";
 
+/// Whether a name is that of such a group, or lies in one. Others with the same start are ordinary.
+pub fn is_job_record(name: &str) -> bool {
+    let uid = name.strip_prefix(JOBS_PREFIX).and_then(|rest| rest.split('/').next());
+    uid.is_some_and(|text| text.parse::<u32>().is_ok_and(|uid| uid.to_string() == text))
+}
+
 /// Names a team among those of its user.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TeamSpec {
