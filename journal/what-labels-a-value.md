@@ -20,4 +20,4 @@ Writes, joins, exports and restores each had a list of the attributes that matte
 
 ## What is left
 
-`_use_of`, which decides whether a region keeps, fills or replaces a coordinate, is still a list of cases. Restores share the attributes' lists, but still find only coordinates, and not bounds or formula terms.
+`_use_of`, which decides whether a region keeps, fills or replaces a coordinate, is still a list of cases. Restores share the lists of attributes, but look labels up with code of their own. They let bounds or a formula term be restored alone, since that is how one is repaired.

@@ -82,6 +82,12 @@ class Revision:
         """Nothing at or under a name may have been made, deleted, changed or written."""
         self._add("unchanged", [name, since])
 
+    def expect_locked(self, lock: Transaction[Any]) -> None:
+        """A transaction that has begun must still hold its locks, which an operator can break."""
+        numbers = map(int, (lock.id or "").split("."))
+        by = dict(zip(("node", "incarnation", "sequence"), numbers, strict=True))
+        self.edit("ExpectLocked", name=lock._ranges[0].array.name, by=by)
+
     def edit(self, kind: str, **fields: object) -> None:
         """Add an `Edit`."""
         self._add("edits", {kind: fields})
@@ -200,7 +206,7 @@ class Revision:
                 yield from (name for pair in edit["names"] for name in pair)
             elif kind == "MoveLast":
                 yield from edit["names"]
-            else:
+            elif kind != "ExpectLocked":
                 yield edit.get("spec", edit)["name"]
 
     def _edits(self) -> Iterator[tuple[str, dict[str, Any]]]:

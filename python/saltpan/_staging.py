@@ -175,6 +175,7 @@ class Stage:
         """
         live = [reopen(old) for old, _ in pairs]
         with _locks.locked(lock := self.pool.transaction(*(each.update() for each in live))):
+            self.revision.expect_locked(lock)
             infos = [each._describe() for each in live]
             for source, now, (old, new) in zip(live, infos, pairs, strict=True):
                 # Appends take no lock, and locks go with their node.
@@ -222,7 +223,7 @@ def stage(
     built.revision = revision or built.revision
     with built.revision, contextlib.ExitStack() as stack:
         try:
-            held = _hold_home(pool, home, stack)
+            held = _hold_home(pool, home, stack, built.revision)
         except Unavailable as error:
             hint = "; the same import may be running already" * bool(key)
             raise Unavailable(f"{error}{hint}") from None
@@ -234,6 +235,7 @@ def stage(
             yield built
         except (AlreadyExists, NotFound, PermissionDenied, Refused) as error:
             if not _is_gone(pool, held):
+                is_kept = bool(key) and error.reason == "unlocked"
                 raise
             problem = "its node lost touch with the pool, which deleted the unfinished write"
             kind = Refused if isinstance(error, Refused) else Unavailable
@@ -377,7 +379,9 @@ def _variables_around(pool: Pool, name: str) -> list[_native.ArrayInfo]:
     ]
 
 
-def _hold_home(pool: Pool, name: str, stack: contextlib.ExitStack) -> _native.GroupInfo:
+def _hold_home(
+    pool: Pool, name: str, stack: contextlib.ExitStack, revision: Revision
+) -> _native.GroupInfo:
     """Lock the home of this name. Until then, its last holder or a cleaner may delete it."""
     while True:
         with contextlib.suppress(NotFound):
@@ -385,7 +389,7 @@ def _hold_home(pool: Pool, name: str, stack: contextlib.ExitStack) -> _native.Gr
             if not _is_own_home(home):
                 advice = "ask an operator to delete it"
                 raise PermissionDenied(f"another user has made {name!r}; {advice}")
-            stack.enter_context(_locks.holding(pool, home, _DEAD_BUILDER_S))
+            revision.expect_locked(stack.enter_context(_locks.holding(pool, home, _DEAD_BUILDER_S)))
             return home
 
 

@@ -46,7 +46,7 @@ class Conflict(Refused, Unavailable):
     """Something that a change relied on has changed meanwhile, so nothing was done. Try again.
 
     Its `reason` is "deleted", "renamed", "made", "changed", "children", "tree", "written",
-    "resized" or "shortened".
+    "resized", "shortened" or "unlocked".
     """
 
 

@@ -1,6 +1,7 @@
-"""A task that outlasts its computation, or its worker's place in the cluster, commits nothing."""
+"""A write that outlasts its computation, its worker's place, or its locks commits nothing."""
 
 import contextlib
+import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,8 +14,9 @@ import pytest
 import xarray as xr
 
 import saltpan
+from datasets.test_crossed_labels import cross
 from datasets.test_dask_clusters import give_up, two_workers
-from saltpan.xarray import write_dataset
+from saltpan.xarray import _labels, write_dataset
 from standins import wait_until
 
 WAYS = {
@@ -113,3 +115,23 @@ def test_a_worker_that_froze_after_it_asked_does_not_append_behind_its_repeat(
             (tmp_path / "wake").touch()
         wait_until(lambda: all((tmp_path / f"{it} True").exists() for it in names), "their ends")
     assert [len(pool.open(name)) for name in names] == [1 if is_given_up else 2] * 2
+
+
+@pytest.mark.parametrize("dim", ["t", "x"], ids=["in place", "rewritten"])
+def test_an_append_is_refused_if_any_of_its_locks_is_broken(stand_ins, pool, monkeypatch, dim):
+    def unlock():
+        rows = stand_ins.command("locks").stdout.splitlines()[1:]
+        ids = sorted({row.split()[0] for row in rows}, key=lambda id: int(id.split(".")[-1]))
+        broken.extend(stand_ins.command("unlock", id) for id in ids[number : number + 1])
+
+    write_dataset(given := xr.Dataset({"v": (("t", "x"), [[1.0]])}), "d", pool=pool)
+    broken = []
+    for number in itertools.count():
+        cross(monkeypatch, unlock, _labels.Labels, "check", is_after=True)
+        with contextlib.suppress(saltpan.Refused):
+            write_dataset(given, "d", append_dim=dim, pool=pool)
+        if len(broken) == number:  # Each has had its turn.
+            break
+        assert pool.open("d/v").size == 1
+    assert broken
+    assert pool.open("d/v").size == 2

@@ -123,6 +123,8 @@ pub enum Conflict {
     Resized,
     /// It has been truncated.
     Shortened,
+    /// The lock that was held on it has been broken or lost.
+    Unlocked,
 }
 
 impl Reason {
@@ -138,6 +140,7 @@ impl Reason {
             Self::Conflict(Conflict::Written) => "written",
             Self::Conflict(Conflict::Resized) => "resized",
             Self::Conflict(Conflict::Shortened) => "shortened",
+            Self::Conflict(Conflict::Unlocked) => "unlocked",
             Self::StageLost => "stage_lost",
             Self::StageGone => "stage_gone",
             Self::InDoubt => "in_doubt",

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::array::{check_dims, check_text};
-use crate::{Access, ArrayId, ArraySpec, Error, Result, Version, check_name};
+use crate::{Access, ArrayId, ArraySpec, Error, Result, TxnId, Version, check_name};
 
 /// Conditions, and edits to the catalog. It is made alone or as part of a commit, in one log entry,
 /// and fails with that commit unless every condition holds and every edit can be made.
@@ -122,6 +122,9 @@ pub enum Edit {
     /// does nothing if that is another owner's, is in no snapshot, or has a form that still exists.
     /// One that is renamed over another of the same owner needs no such edit.
     Succeed { name: String, predecessor: ArrayId },
+    /// Changes nothing, and fails unless another transaction still holds its locks. So breaking them
+    /// refuses the work that they guard. `name` is what it has locked, for the error.
+    ExpectLocked { name: String, by: TxnId },
 }
 
 fn empty_object() -> String {
@@ -152,6 +155,7 @@ impl Edit {
             | Self::SetDims { name, .. }
             | Self::SetStorage { name, .. }
             | Self::Succeed { name, .. }
+            | Self::ExpectLocked { name, .. }
             | Self::SetAccess { name, .. } => (std::slice::from_ref(name), &[][..]),
         };
         names.iter().chain(pairs.iter().flat_map(|(from, to)| [from, to]))
@@ -190,7 +194,7 @@ impl Revision {
     /// Whether it changes any array or group that is there already.
     pub fn has_edits(&self) -> bool {
         let creates = |it: &Edit| matches!(it, Edit::CreateArray { .. } | Edit::CreateGroup { .. });
-        !self.edits.iter().all(creates)
+        !self.edits.iter().all(|it| creates(it) || matches!(it, Edit::ExpectLocked { .. }))
     }
 
     /// Turns down one that cannot be valid, before it reaches the log.

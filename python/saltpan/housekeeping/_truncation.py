@@ -23,7 +23,7 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
         pool.open(name).truncate(length)
         return [name]
     name = name.rstrip("/")
-    with Revision(pool) as revision, _locks.append_lock(pool, name):
+    with Revision(pool) as revision, _locks.append_lock(pool, name, revision):
         live = Live(pool, name)
         _dataset.check_is_dataset(name, [*live.arrays.values()], [*live.groups.values()])
         arrays = [each for each in live.arrays.values() if along in (each.dims or ())]

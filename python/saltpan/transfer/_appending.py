@@ -133,7 +133,7 @@ class Append:
             if self._is_rewritten
             else self._writing_in_place(stage, arrays)
         )
-        with changing, _locks.publish_lock(stage.pool, name):
+        with changing, _locks.publish_lock(stage.pool, name, stage.revision):
             # The commit holds only if the dimensions are as the files were checked against.
             sizes: dict[str, int | None] = {}
             for each in self._layout.variables if self._overwritten else self._new:

@@ -76,7 +76,7 @@ class Join:
             stage = stack.enter_context(_staging.stage(self.pool, self.name, key))
             files = self._summarize(mapper, progress)
             if self.rules.append:
-                stack.enter_context(_locks.append_lock(self.pool, self.name))
+                stack.enter_context(_locks.append_lock(self.pool, self.name, stage.revision))
                 paths = self._append(stage, files, receipts, mapper, progress)
             else:
                 plan = self._plan(files, self.paths, mapper)

@@ -101,7 +101,7 @@ def write_dataset(
     ) -> Any:
         with revision, contextlib.ExitStack() as stack:
             if append_dim is not None:
-                stack.enter_context(_locks.append_lock(connection, name))
+                stack.enter_context(_locks.append_lock(connection, name, revision))
             if turn is not None:
                 turn.take()
                 revision.leave_receipt(turn.receipt.name)

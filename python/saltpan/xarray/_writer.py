@@ -112,7 +112,7 @@ class Writer:
     ) -> None:
         """Writers of a dataset that does not exist yet have nothing to lock. The second retries."""
         for is_last_try in (revision.is_carried, True):
-            with _locks.publish_lock(self.pool, self._name) as is_held:
+            with _locks.publish_lock(self.pool, self._name, revision) as is_held:
                 try:
                     with revision.attempt():
                         self._fit_to_dataset(revision, stage, new)

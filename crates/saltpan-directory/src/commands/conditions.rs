@@ -1,6 +1,6 @@
 //! The conditions of a revision.
 
-use saltpan_proto::{ArrayId, Conflict, Expected, Result, Revision, Version};
+use saltpan_proto::{ArrayId, Conflict, Edit, Expected, Result, Revision, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -19,6 +19,13 @@ impl Directory {
             budget.spend(2 * tree.steps_to_reach(expected.id))?;
             self.check_entry(expected)?;
             is_known &= self.check_bytes(expected, budget)?;
+        }
+        for edit in &revision.edits {
+            if let Edit::ExpectLocked { name, by } = edit
+                && self.locks.get(*by).is_none_or(|request| request.granted.is_none())
+            {
+                return Err(Conflict::Unlocked.of(name));
+            }
         }
         if let Some(name) = revision.absent.iter().find(|name| tree.find(name).is_some()) {
             return Err(Conflict::Made.of(name));

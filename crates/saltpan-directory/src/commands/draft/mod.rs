@@ -132,6 +132,7 @@ impl<'a> Draft<'a> {
                 self.set_access(name, owner, group, mode)
             }
             Edit::Succeed { name, predecessor } => self.succeed(name, *predecessor),
+            Edit::ExpectLocked { .. } => Ok(()), // It was checked with the conditions.
         }
     }
 
