@@ -10,4 +10,4 @@
 
 **Tests.** `tests/groups/test_groups.py`: `a_subgroup_of_a_closed_dataset_*`, `a_closed_dataset_closes_none_*`.
 
-**Cost.** A dataset in a group that also holds loose arrays is private if another of the owner's arrays there is.
+**Cost.** A dataset in a group that also holds loose arrays is private if another of the owner's arrays there is. Each new dataset lists the names under its outermost group.

@@ -138,10 +138,11 @@ def workers_of_cluster() -> list[str]:
 
 def is_released() -> bool:
     """Whether this is a task whose result nobody wants any more, as after a failure of another."""
-    if not is_in_a_task():
-        return False
     worker = _current_worker()
-    states = _call(worker, "get_task_status", keys=[worker.get_current_task()])
+    # The threads of a computation inside a task know its worker, but not its key.
+    if not is_in_a_task() or (key := worker.active_threads.get(threading.get_ident())) is None:
+        return False
+    states = _call(worker, "get_task_status", keys=[key])
     return not any(each in (*_UNFINISHED, "memory") for each in states.values())
 
 

@@ -57,7 +57,8 @@ def holding(
 ) -> Iterator[Transaction[Any]]:
     """Lock a group. Raises `NotFound` if it has lost its name by then."""
     declared = Range(_Lockable(group.name, group.id), "write", Index(((which, which + 1, 1),)))
-    with locked(lock := Transaction(pool, [declared], timeout, single=True)):
+    lock: Transaction[Any] = Transaction(pool, [declared], timeout, single=True)
+    with locked(lock):
         if pool._connection().open_group(group.name).id != group.id:
             raise NotFound(f"group {group.name!r} was replaced by another")
         yield lock

@@ -27,7 +27,9 @@ def plain(
     if type(values) is np.ndarray:
         return values
     values = _filled(values, dtype, cache(attrs))
-    return values if isinstance(values, np.ndarray) else np.asarray(values, dtype)
+    if not isinstance(values, np.ndarray):  # With the type, pandas raises for a gap in integers.
+        values = _filled(np.asanyarray(values, dtype), dtype, attrs)
+    return np.asarray(values)
 
 
 def may_be_masked(values: Any) -> bool:
@@ -44,8 +46,6 @@ def _filled(values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, 
         return [_filled(each, dtype, attrs) for each in values]
     if hasattr(values, "__dask_graph__") and values.__dask_graph__() is not None:
         values = values.compute()  # Its `__array__` drops the mask.
-    if not isinstance(values, np.ndarray | np.generic) and hasattr(values, "__array__"):
-        values = np.asanyarray(values)
     if not (may_be_masked(values) and np.ma.is_masked(values)):
         return values
     filled = np.empty(values.shape, dtype)

@@ -107,3 +107,12 @@ def test_a_number_that_equals_the_stored_mark_does_not_go_missing(pool, dtype, k
         write_dataset(series(zero), "d", append_dim="t", pool=pool)
     write_dataset(series(zero, **{key: 0}), "d", append_dim="t", pool=pool)
     assert_array_equal(opened(pool).v, [1, np.nan])
+
+
+@pytest.mark.parametrize("dtype", ["<f4", ">f4"], ids=["control", "big"])
+def test_an_index_may_have_either_byte_order(pool, dtype):
+    for label, how in [(5, {}), (15, WAYS["append"])]:
+        write_dataset(
+            series([0.0]).assign_coords(t=np.array([label], dtype)), "d", pool=pool, **how
+        )
+    assert pool.open("d/t")[:].tolist() == [5, 15]

@@ -78,7 +78,19 @@ def test_the_attributes_must_stay_until_the_commit(pool, monkeypatch):
     write_dataset(days(0), "d", pool=pool)
     cross(monkeypatch, lambda: CHANGES["units"](pool), _labels.Labels, "check", is_after=True)
     with pytest.raises(saltpan.Refused):
-        write_dataset(days(0, value=2.0), "d", region="auto", pool=pool)
+        write_dataset(days(1, value=2.0), "d", append_dim="time", pool=pool)
+
+
+def test_a_region_holds_a_conversion_up_and_commits_beside_a_new_history(pool, monkeypatch):
+    def meanwhile():
+        harmless(pool)
+        with pytest.raises(saltpan.Deadlock), pool.open("d/v").update():
+            pass
+
+    write_dataset(days(0), "d", pool=pool)
+    cross(monkeypatch, meanwhile, _labels.Labels, "check", is_after=True)
+    write_dataset(days(0, value=2.0), "d", region="auto", pool=pool)
+    assert (opened(pool).v == 2).all()
 
 
 def test_a_delayed_write_finds_the_attributes_of_a_dataset_that_has_moved(pool):

@@ -135,3 +135,14 @@ def test_an_append_is_refused_if_any_of_its_locks_is_broken(stand_ins, pool, mon
         assert pool.open("d/v").size == 1
     assert broken
     assert pool.open("d/v").size == 2
+
+
+@pytest.mark.parametrize("scheduler", ["sync", "threads"], ids=["control", "threads"])
+def test_a_task_computes_a_delayed_write_by_itself(pool, scheduler):
+    def task():
+        later = write_dataset(xr.Dataset({"v": ("t", da.ones(2))}), "d", compute=False, pool=pool)
+        later.compute(scheduler=scheduler)
+
+    with distributed.Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        client.submit(task).result(120)
+    assert pool.open("d/v")[:].tolist() == [1, 1]

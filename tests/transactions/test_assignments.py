@@ -5,7 +5,9 @@ import time
 
 import dask.array
 import numpy as np
+import pandas as pd
 import pytest
+import xarray as xr
 
 import saltpan
 
@@ -106,3 +108,13 @@ def test_a_masked_value_never_reads_as_what_was_under_its_mask(pool, way, dtype,
     else:
         assign(np.ma.masked_greater([[1, 30]], 10))
     np.testing.assert_array_equal(array[0], [3, 4] if mark is None else [1, mark])
+
+
+@pytest.mark.parametrize(
+    "values",
+    [[np.nan], pd.Series([None], dtype="Int64"), [xr.DataArray(np.nan)]],
+    ids=["control", "series", "means"],
+)
+def test_a_gap_is_not_stored_as_an_integer(pool, values):
+    with pytest.raises(ValueError, match="cannot convert"):
+        pool.create("a", 1, "i4")[:] = values

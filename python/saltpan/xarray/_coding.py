@@ -112,9 +112,9 @@ class Codec:
         """Raise if rounding makes one label of two. They may follow a raw one, the `last`."""
         if self.dtype.kind != "f" and not self._is_packed():
             return
-        raw = self.encode(labels := pd.unique(labels))
+        raw = self.encode(labels := labels[~pd.isnull(labels)])
         repeats = np.isin(raw, () if last is None else last)
-        if len(pd.unique(raw)) < len(labels) or (
+        if len({*raw.tolist()}) < len({*labels.tolist()}) or (
             repeats.any() and (self._decode(raw[repeats], labels.dtype) != labels[repeats]).any()
         ):
             raise self._misfit("these labels apart")

@@ -160,17 +160,19 @@ class Labels:
         return [*places.values()]
 
     def expect_kept(self, revision: Revision, since: int) -> None:
-        """New rows and variables hold no lock that a change of labels needs. Call `check` next."""
+        """New rows and variables hold no lock that a conversion needs. Call `check` next."""
         for place, _ in self.kept:
             revision.expect(place.array._id, place.array.name, bytes=since)
+        for id in self.meanings:
+            revision.expect(id, entry=since)
 
     def check(self, revision: Revision, pool: Pool, name: str) -> None:
         """Raise `Refused` if the write to the dataset `name` would now put values at wrong labels.
 
-        It must hold its locks by now. A later change to the labels of its values waits for those.
+        It must hold its locks by now. Whoever converts or moves its values later waits for those.
         """
         try:
-            self._check_meanings(revision, pool)
+            self._check_meanings(pool)
             changed = [
                 at for at, old in self.kept if at.has_changed() and digest([at.read()]) != old
             ]
@@ -185,9 +187,8 @@ class Labels:
         except NotFound as error:
             raise _crossed(f"a coordinate of {name!r} was moved or deleted") from error
 
-    def _check_meanings(self, revision: Revision, pool: Pool) -> None:
+    def _check_meanings(self, pool: Pool) -> None:
         """They are compared, so that a `chmod` or a new `history` since the plan is no obstacle."""
-        since = pool._connection().version()
         names = cache(lambda: {it.id: it.name for it in pool._arrays("", with_attrs=False)})
         for id, then in self.meanings.items():
             now = _look_up(pool, then.name, id) or _look_up(pool, names().get(id, then.name), id)
@@ -195,7 +196,6 @@ class Labels:
                 raise _crossed(f"{then.name!r} was replaced or deleted")
             if key := then.change(Meaning.of(now)):
                 raise _crossed(f"the `{key}` of {now.name!r} changed")
-            revision.expect(id, entry=since)
 
     def _check_replaced(self, revision: Revision, pool: Pool, name: str) -> None:
         with pool.snapshot(name) as now:
