@@ -44,7 +44,7 @@ def measure(stand_ins: StandIns, folder: Path) -> None:
     path, local, rates = folder / "pool/ocean.nc", folder / "local.nc", {}
     rates["cold"] = seconds("cat", path)
     rates["in the node's cache"] = seconds("cat", forget(path))
-    rates["in the kernel's"] = seconds("cat", path)
+    rates["again"] = seconds("cat", path)
     print(", ".join(f"{name} {ocean.nbytes / it / 1e9:.2f} GB/s" for name, it in rates.items()))
     xr.testing.assert_equal(xr.load_dataset(shutil.copyfile(path, local), decode_cf=False), ocean)
     plain = seconds("cdo", "-s", "timmean", local, folder / "mean.nc")

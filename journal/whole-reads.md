@@ -13,3 +13,16 @@ from which it answers the next call without asking the file.
 A failure that may pass, such as a full share, is tried again for 10 s first. `.npy` files keep the page cache and `EIO`, since NumPy checks the length of what it read.
 
 One case is left. If the mount's own process is killed, the kernel answers in its place. A read of over 1 MiB that is under way then ends short, and a program that reads on after the error can meet the stale buffer.
+
+## Cost
+
+`python bench/mount.py 4GiB`, with a load of 86 to 113 on 32 cores. Both were cut off after 100 s, so the figures are of one to three runs.
+
+| | `bfc7fe74` | Now |
+|---|--:|--:|
+| Cold, GB/s | 0.18 to 0.27 | 0.16 to 0.20 |
+| In the node's cache, GB/s | 0.47 to 0.85 | 0.26 to 0.45 |
+| Straight after that, GB/s | 1.35 to 1.91 | 0.34 to 0.60 |
+| `cdo timmean`, s: first; again. A local file takes 1.3 to 1.5. | 3.3 to 3.9; 2.0 to 2.2 | 7.3; 4.7 |
+
+Shared mappings of `.nc` files need Linux 6.6. Only a newer kernel was tried.

@@ -21,7 +21,9 @@ PUBLISHER = """
     print("ready")
     while step := step + 1:
         array = pool.create(draft, 2, "i8")
-        array[0], array[1] = step, step
+        for half in range(2):
+            time.sleep(0.01)
+            array[half] = step
         if sys.argv[2] == "control":
             pool.open(latest)[:] = array[:]
             pool.delete(draft)
@@ -31,10 +33,10 @@ PUBLISHER = """
 
 
 @pytest.mark.parametrize("how", ["renamed", "control"])
-def test_a_draft_never_has_the_name_that_it_got_later(stand_ins, pool, tmp_path, how):
+def test_a_draft_never_has_the_name_that_it_got_later(stand_ins, pool, how):
     """STR5."""
-    for number in range(8):
-        pool.create(f"site/idle{number}", 1, attrs={"history": "x" * 200_000})
+    with ThreadPoolExecutor(32) as threads:
+        [*threads.map(lambda n: pool.create(f"site/old/{n // 50}/v{n}", 1), range(2000))]
     for job in range(3):
         stand_ins.start(1 + job % 2, PUBLISHER, f"site/job{job}", how).hear()
     for _ in range(20):

@@ -48,7 +48,7 @@ impl Pool {
             }
         }
         Err(Error::Unavailable(format!(
-            "each version of {name:?} was collected before this program could pin it; try again"
+            "{name:?} keeps changing faster than this program can pin it; try later"
         )))
     }
 
@@ -82,11 +82,20 @@ impl Pool {
         let before_page = || self.hold_versions().map(|hold| _hold = Some(hold));
         let (listing, _snapshot) = match self.whole_with(asked.clone(), before_page) {
             Err(torn) if torn.reason() == Some(Reason::TornListing) => {
-                let seen = self.one_pass(ArrayListing { with_attrs: false, ..asked.clone() })?;
+                let names = ArrayListing { with_attrs: false, ..asked.clone() };
+                let seen = self.one_pass(names.clone())?;
+                // A caller who will be refused should not pay for a snapshot first.
+                self.check_none_closed(&Listing::default(), choose(&seen)?)?;
                 let top = asked.reach.top(&asked.prefix, &seen.ancestors);
-                let snapshot = PassingSnapshot::create(self, top)?;
+                let snapshot = match PassingSnapshot::create(self, top) {
+                    // The names may yet rest, or room be freed.
+                    Err(full) if matches!(full.clone().without_reason(), Error::NoSpace(_)) => {
+                        return Ok(None);
+                    }
+                    snapshot => snapshot?,
+                };
                 let listing = snapshot.open()?;
-                self.check_none_closed(&listing, choose(&seen)?, self.version()?)?;
+                self.check_none_closed(&listing, choose(&self.one_pass(names)?)?)?;
                 (listing, Some(snapshot))
             }
             listing => (listing?, None),
@@ -96,15 +105,10 @@ impl Pool {
     }
 
     /// A named snapshot lacks what its maker may not read, where a pin must fail.
-    fn check_none_closed(
-        &self,
-        kept: &Listing,
-        wanted: Vec<ArrayInfo>,
-        now: Version,
-    ) -> Result<()> {
+    fn check_none_closed(&self, kept: &Listing, wanted: Vec<ArrayInfo>) -> Result<()> {
         let kept = std::collections::HashSet::<_>::from_iter(kept.arrays.iter().map(|it| it.id));
         let lacking = wanted.iter().map(|it| it.id).filter(|id| !kept.contains(id));
-        Pin::new(self, &Vec::from_iter(lacking), now).map(drop)
+        Pin::new(self, &Vec::from_iter(lacking), self.version()?).map(drop)
     }
 
     /// Keeps every version from now on, until the result is dropped or for a moment at most.
