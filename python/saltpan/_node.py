@@ -76,7 +76,8 @@ class Node(Generic[InfoT]):
     @property
     def attrs(self) -> Attributes:
         """Its attributes: `temp.attrs["units"] = "K"` is saved at once, for everyone."""
-        return Attributes(_encoding.decode_attrs(self._describe().attrs), self._edit_attrs)
+        values = _encoding.decode_attrs(self._describe().attrs)
+        return Attributes(values, self._edit_attrs, self._id)
 
     @attrs.setter
     def attrs(self, values: Mapping[str, Any]) -> None:

@@ -257,6 +257,9 @@ OTHER_LOOPS = {
                 team.state[year] = 1
         result(sorted(team.state))
         """,
+    "output named by a listing": loop(
+        ARRAYS + "u = pool.create(f'{home}/{len(pool.list(home))}', 1)", GROW, "u[0]"
+    ),
     "early exit": """
         if "began" not in team.state:
             for step in team.steps(3):
@@ -391,10 +394,14 @@ def test_a_program_that_loses_nothing_is_carried_on_from_every_step(stand_ins, p
     assert "cannot be restarted" not in trial.warnings
 
 
-@pytest.mark.open_bug("RUN4")
-@pytest.mark.parametrize("key", ["day", "other"], ids=["changed", "control"])
-def test_an_attribute_that_steps_keep_up_to_date_is_not_read_again(stand_ins, pool, key):
-    body = f"with team.repeatable(): u.attrs[{key!r}] = step.number + 1"
+@pytest.mark.open_bug("RUN4", cases=["uncommitted"])
+@pytest.mark.parametrize(
+    ("key", "then"),
+    [("day", ""), ("day", "moment()"), ("other", "")],
+    ids=["changed", "uncommitted", "control"],
+)
+def test_an_attribute_that_steps_keep_up_to_date_is_not_read_again(stand_ins, pool, key, then):
+    body = f"with team.repeatable(): u.attrs[{key!r}] = step.number + 1\n{then}"
     program = adding(ARRAYS + "first = u.attrs.get('day', 0)", body, "first")
     assert bool(trials(stand_ins, program)[0].refusals()) == (key == "day")
 

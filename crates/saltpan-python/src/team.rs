@@ -145,6 +145,18 @@ pub fn admit_key_read(py: Python<'_>, key: &str, is_set: bool) -> PyResult<bool>
     finishing(py, || team::admit_key_read(key, is_set))
 }
 
+/// The program looks up an attribute.
+#[pyfunction]
+pub fn admit_attribute_read(py: Python<'_>, owner: u64, key: &str) -> PyResult<()> {
+    finishing(py, || team::admit_attribute_read(ArrayId(owner), key))
+}
+
+/// The program has changed an attribute.
+#[pyfunction]
+pub fn note_attribute_change(owner: u64, key: &str) {
+    team::note_attribute_change(ArrayId(owner), key);
+}
+
 /// The program has taken a nameless snapshot, or has been given one.
 #[pyfunction]
 pub fn note_pin(version: u64) {

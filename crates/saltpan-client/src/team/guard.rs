@@ -128,6 +128,18 @@ pub fn admit_length_read(array: ArrayId, name: &str, at: Option<Version>) -> Res
     if watches_reads(at) { overtaking::note_length_read(array, name) } else { Ok(()) }
 }
 
+/// The program looks up an attribute. Fails if a step has changed it since the first run did so.
+pub fn admit_attribute_read(owner: ArrayId, key: &str) -> Result<()> {
+    if watches_reads(None) { overtaking::note_attribute_read(owner, key) } else { Ok(()) }
+}
+
+/// The program has changed an attribute.
+pub fn note_attribute_change(owner: ArrayId, key: &str) {
+    if rules().step.load(SeqCst) != 0 {
+        overtaking::note_attribute_change(owner, key);
+    }
+}
+
 /// The program has taken a nameless snapshot, or has been given one.
 pub fn note_pin(version: Version) {
     if watches_reads(None) {

@@ -36,7 +36,8 @@ use self::environment::Origin;
 pub(crate) use self::environment::label;
 pub use self::environment::{rank_variables, slurm_step};
 pub use self::guard::{
-    admit_key_read, admit_length_read, begin_repeatable, end_repeatable, note_pin,
+    admit_attribute_read, admit_key_read, admit_length_read, begin_repeatable, end_repeatable,
+    note_attribute_change, note_pin,
 };
 pub use self::overtaking::note_key_change;
 use self::steps::Steps;

@@ -30,6 +30,8 @@ pub(super) enum Subject {
     Array(ArrayId),
     /// A key of the ranks' state.
     Key(String),
+    /// An attribute of an array or a group.
+    Attribute(ArrayId, String),
 }
 
 /// What the checkpoint keeps. Each subject has the number of loops before its latest such read.
@@ -75,6 +77,7 @@ fn advice(subject: &Subject, name: &str) -> String {
     let what = match subject {
         Subject::Array(_) => format!("the array {name:?}"),
         Subject::Key(key) => format!("the state's key {key}"),
+        Subject::Attribute(_, key) => format!("the attribute {key}"),
     };
     format!(
         "the job cannot be restarted, because it reads {what} outside its steps and a later step \
@@ -155,6 +158,16 @@ pub(super) fn note_range_in_step(intent: &Intent, opened: &Opened) {
 /// The open step will commit another value for this key of the state, or none.
 pub fn note_key_change(key: &str) {
     add(&mut local().changes, Subject::Key(key.into()), WHOLE);
+}
+
+/// An attribute is looked up outside the steps.
+pub(super) fn note_attribute_read(owner: ArrayId, key: &str) -> Result<()> {
+    note_spans_read(Subject::Attribute(owner, key.into()), "", &[WHOLE])
+}
+
+/// An attribute is changed while a step is open.
+pub(super) fn note_attribute_change(owner: ArrayId, key: &str) {
+    add(&mut local().changes, Subject::Attribute(owner, key.into()), WHOLE);
 }
 
 pub(super) fn loops() -> u64 {
