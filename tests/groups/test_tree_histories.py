@@ -244,6 +244,9 @@ class History:
         """An array's newest form."""
         return self.now(self.newest[id]) if id in self.newest else self.last[id]
 
+    def held(self) -> set[int]:
+        return {it.id for each in self.saves if each[0] == "snapshot" for it in each[3].values()}
+
     def is_live(self, id: int) -> bool:
         return any(it.id == id for it in self.tree.values())
 
@@ -263,11 +266,8 @@ class History:
         author = maker if kind == "backup" and uid == ROOT != maker else None
         nodes, attributes = (outer | saved).items(), choice([None] * 6 + ["saved", "present"])
         guards = {it.id: self.guards(kind, name, at, it) for at, it in nodes}
-        asked = Request(
-            uid, prefix, to, overwrite, attributes, author, saved_at, guards, kind == "snapshot"
-        )
-        held = {it.id for each in self.saves if each[0] == "snapshot" for it in each[3].values()}
-        deleted = {id for id in held if not (to or self.is_live(self.now(id).id))}
+        asked = Request(uid, prefix, to, overwrite, attributes, author, saved_at, guards)
+        deleted = {id for id in self.held() if not (to or self.is_live(self.now(id).id))}
         is_swapping = uid == ROOT and self.random.random() < 0.4
         before, arrays = self.tree, {}
 
@@ -318,6 +318,8 @@ class History:
             return [last if is_live else node]
         if kind == "snapshot":
             return [self.now(node.id), last, self.overwritten.get((save, node.id), last)]
+        if node.id in self.held():
+            return [self.now(node.id), last, node]
         namesake = self.tree.get(name, node)
         is_same = namesake.owner == node.owner and not namesake.is_group
         return [last if is_live else namesake if is_same else node, node]

@@ -265,3 +265,61 @@ def test_a_backup_of_a_snapshot_is_as_closed_as_that_is(gauges, pool, tmp_path, 
     pool.delete("gauges", recursive=True)
     restore_backup(pool, tmp_path / "saved")
     assert access_of(pool.open(LEVEL)) == (ALICE, ALICE, mode)
+
+
+@pytest.mark.parametrize("mode", ["a", "w"], ids=["control", "rewritten"])
+def test_a_purge_spares_an_array_that_has_another_name(stand_ins, pool, mode):
+    """DAT4."""
+    with acting(stand_ins, ALICE) as alice:
+        write_step(alice, "trial", 7)
+    pool.create_snapshot("nightly", "trial")
+    with acting(stand_ins, ALICE) as alice:
+        alice.move("trial", "draft")
+        write_step(alice, "draft", 8, mode=mode)
+        alice.move("draft", "final")
+    with acting(stand_ins, BOB) as bob:
+        bob.create_snapshot("paper", "final")
+    with acting(stand_ins, ALICE) as alice:
+        write_step(alice, "draft", 9)
+        alice.purge("draft/level")
+    with acting(stand_ins, BOB) as bob:
+        assert seen(bob, "final/level", "paper") == {8}
+
+
+@pytest.mark.open_bug("DAT5")
+@pytest.mark.parametrize("way", ["control", "append", "restore"])
+def test_values_that_were_overwritten_while_closed_stay_closed(stand_ins, way):
+    with acting(stand_ins, ALICE) as alice:
+        write_step(alice, "gauges")
+        alice.create_snapshot("monday", "gauges")
+        REPLACEMENTS[way](alice)
+        (level := alice.open("gauges/level")).chmod(0o600)
+        level[:] = 0
+        level.chmod(0o644)
+    with acting(stand_ins, BOB) as bob:
+        assert not seen(bob, "gauges/level", "monday")
+
+
+@pytest.mark.parametrize("way", ["control", "rewritten", "moved", "given"])
+def test_a_restored_backup_is_as_closed_as_its_source(stand_ins, pool, tmp_path, way):
+    """DAT6."""
+    with acting(stand_ins, ALICE) as alice:
+        write_step(alice, "gauges")
+    pool.create_snapshot("nightly", "gauges")
+    back_up(pool, "gauges", tmp_path / "backup", snapshot="nightly")
+    with acting(stand_ins, ALICE) as alice:
+        if way == "moved":
+            write_step(alice, "gauges", append_dim="time")
+            alice.move("gauges", "private")
+            alice.chmod("private/level", 0o600)
+        elif way == "given":
+            alice.chmod("gauges/level", 0o600)
+        else:
+            write_step(alice, "gauges", 0, mode="w" if way == "rewritten" else "a")
+            alice.purge("gauges/level")
+    if way == "given":
+        pool.chown("gauges/level", owner=CAROL)
+    restore_backup(pool, tmp_path / "backup", "gauges", to="copy")
+    with acting(stand_ins, ALICE if way == "given" else BOB) as reader:
+        assert not seen(reader, "gauges/level", "nightly")
+        assert not seen(reader, "copy/level")

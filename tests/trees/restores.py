@@ -17,7 +17,6 @@ class Request:
     saved_at: int
     guards: dict[int, list[Node]] = field(repr=False)
     """By a saved node's id, all that guards its values now. The first is the node as it is now."""
-    is_snapshot: bool
 
     def target(self, name: str) -> str:
         if not self.to:
@@ -121,7 +120,7 @@ def _most(node: Node, replaced: Node | None, asked: Request) -> Node:
         most = replace(replaced)
     else:
         most = replace(node, mode=node.mode & (gives(now, node.group) | 0o1700))
-        most.owner = now.owner if asked.is_snapshot else node.owner
+        most.owner = node.owner if asked.author else now.owner
     for bits in (0o070, 0o007):
         if any(most.mode & bits & 0o044 & ~gives(it, most.group) for it in guards):
             most.mode &= ~bits

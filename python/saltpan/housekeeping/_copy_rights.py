@@ -45,7 +45,9 @@ def accesses(
     found, all_guards = {}, source.accesses([*wanted.values()])
     for (name, saved), guards in zip(wanted.items(), all_guards, strict=True):
         replaced = Access.of(live.arrays[name]) if name in live.arrays else None
-        most = _most(saved, replaced, guards, is_in_pool=source.is_in_pool)
+        most = _most(
+            saved, replaced, guards, is_in_pool=source.is_in_pool, is_trusted=source.is_trusted
+        )
         found[name] = most if is_operator else own(most, isinstance(saved, SavedGroup))
     return found
 
@@ -56,21 +58,25 @@ def as_closed_as_now(
     """A snapshot's arrays as a backup records them. That may outlast all that guards them here."""
     all_guards = accesses_to(pool, arrays.values(), version, is_kept=True)
     return {
-        name: replace(saved, **_most(saved, None, guards, is_in_pool=True)._asdict())
+        name: replace(saved, **_most(saved, None, guards)._asdict())
         for (name, saved), guards in zip(arrays.items(), all_guards, strict=True)
     }
 
 
 def _most(
-    saved: Saved, replaced: Access | None, guards: list[Access], *, is_in_pool: bool
+    saved: Saved,
+    replaced: Access | None,
+    guards: list[Access],
+    *,
+    is_in_pool: bool = True,
+    is_trusted: bool = True,
 ) -> Access:
     then = Access.of(saved)
     now = guards[0] if guards else then
     # Anyone can take the name of an array that was deleted.
     if replaced and replaced.owner in (then.owner, now.owner, os.geteuid()):
         return _closed_like(replaced, guards if is_in_pool else [*guards, then])
-    # A manifest may name any id, so it does not choose an owner by that.
-    owner = now.owner if is_in_pool else then.owner
+    owner = now.owner if is_trusted else then.owner
     mode = then.mode & (_OWNERS_BITS | now.mode_for(then.group))
     return _closed_like(Access(owner, then.group, mode), guards)
 

@@ -4,7 +4,6 @@ import os
 import warnings
 from collections.abc import Collection
 from dataclasses import replace
-from functools import cached_property
 from pathlib import Path
 from typing import TypeVar
 
@@ -51,6 +50,7 @@ def restore_backup(
         warnings.warn(f"an older release wrote this backup: {note}", stacklevel=2)
     author = User.listed(uid) if os.geteuid() in operators and uid not in operators else None
     source = _FromBackup(pool, folder, manifest, prefix, uid, jobs)
+    source.is_trusted = author is None
     return Restore(
         pool, source, prefix, to, overwrite=overwrite, attributes=attributes, author=author
     ).run()
@@ -59,7 +59,7 @@ def restore_backup(
 class _FromBackup:
     """A `Source`, whose files must belong to the user `uid`."""
 
-    is_in_pool = False
+    is_in_pool = is_trusted = False
 
     def __init__(
         self,
@@ -103,18 +103,17 @@ class _FromBackup:
         if self.version is None:
             return [[] for _ in nodes]
         found = accesses_to(self._pool, nodes, self.version, is_kept=False)
-        return [known or self._of_namesake(it) for it, known in zip(nodes, found, strict=True)]
+        # The pool forgets what replaced an array once no snapshot has it, so those go by name.
+        gone = [it for it, known in zip(nodes, found, strict=True) if not known]
+        by_name = self._of_namesakes([it for it in gone if it.name in self.arrays], self.version)
+        return [known or by_name.get(it.name, []) for it, known in zip(nodes, found, strict=True)]
 
-    def _of_namesake(self, saved: Saved) -> list[Access]:
-        """The pool forgets what replaced an array once no snapshot has it, so this goes by name."""
-        if isinstance(saved, SavedArray) and (live := self._live.get(saved.name)):
-            return [live] if live.owner == saved.owner else []
-        return []
-
-    @cached_property
-    def _live(self) -> dict[str, Access]:
+    def _of_namesakes(self, gone: list[Saved], version: int) -> dict[str, list[Access]]:
         try:
-            arrays = self._pool._connection().list_tree(self._prefix, False).arrays
+            arrays = self._pool._connection().list_tree(self._prefix, False).arrays if gone else []
         except InDoubt:
-            return {at: Access(it.owner, it.group, 0o600) for at, it in self.arrays.items()}
-        return {each.name: Access.of(each) for each in arrays}
+            return {it.name: [Access(it.owner, it.group, 0o600)] for it in gone}
+        ids = {(each.name, each.owner): each.id for each in arrays}
+        heirs = [replace(it, id=ids.get((it.name, it.owner))) for it in gone]
+        found = accesses_to(self._pool, heirs, version, is_kept=False)
+        return {it.name: accesses for it, accesses in zip(gone, found, strict=True)}

@@ -75,7 +75,7 @@ def restore_snapshot(
 class _FromSnapshot:
     """A `Source`. It notes the scratch arrays that it found lost, by their new names."""
 
-    is_in_pool = True
+    is_in_pool = is_trusted = True
 
     def __init__(self, pool: Pool, fixed: Snapshot) -> None:
         self._pool, self._fixed = pool, fixed

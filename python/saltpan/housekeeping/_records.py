@@ -102,6 +102,8 @@ class Source(Protocol):
     """The arrays that its groups had, and that it is known to lack."""
     version: int | None
     """The version of this pool that it shows. None if it was not recorded, or is another pool's."""
+    is_trusted: bool
+    """Whether its ids may choose an owner. A user's manifest can name any id."""
     is_in_pool: bool
     """Whether the pool has kept its bytes, and so knows how open they were when replaced."""
 

@@ -71,7 +71,9 @@ impl Arrays {
     /// [`Self::check_may_read`] and [`Self::check_may_read_past`] ask of a user who is not the owner.
     pub fn accesses_to(&self, id: ArrayId, version: Version, is_kept: bool) -> Vec<Access> {
         // What nothing keeps lasts only until the next collection, and the answer must not depend on that.
-        let counts = |it: &&Array| (is_kept && !it.is_group) || self.existing(id).is_ok();
+        let counts = |it: &&Array| {
+            ((is_kept || !it.snapshots.is_empty()) && !it.is_group) || self.existing(id).is_ok()
+        };
         let Some(array) = self.get(id).filter(counts) else { return Vec::new() };
         let now = self.access_now(array);
         let replaced = array.epoch(version).and_then(|it| it.last_access).filter(|_| is_kept);

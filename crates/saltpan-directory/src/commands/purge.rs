@@ -59,13 +59,17 @@ impl Directory {
             let array = self.arrays.get(capture.tree.find(name)?)?;
             (capture.has(array) || !self.follows(Rules::Format9)).then_some(array.id)
         });
-        let others = listed.chain(captured).chain(self.arrays.tree.find_deleted(name));
-        let named = self.names().named(name).into_iter().chain(deleted).map(|it| it.id);
-        let (mut found, successions) =
-            (BTreeSet::from_iter(named.chain(others)), &self.arrays.successions);
-        let keys = found.iter().filter_map(|&id| successions.key_of(id));
-        let keys = BTreeSet::from_iter(keys.chain(successions.last_named(name)));
-        found.extend(keys.into_iter().flat_map(|key| successions.forms(key)));
+        let named = self.names().named(name).into_iter().map(|it| it.id);
+        let mut found = BTreeSet::from_iter(named.chain(listed).chain(captured));
+        let deleted =
+            Vec::from_iter(deleted.map(|it| it.id).chain(self.arrays.tree.find_deleted(name)));
+        let successions = &self.arrays.successions;
+        let former = deleted.iter().filter_map(|&id| successions.key_of(id));
+        let mut keys = BTreeSet::from_iter(former.chain(successions.last_named(name)));
+        // An array that was only rewritten under this name, and lives on under another, is not meant.
+        keys.retain(|&key| !successions.forms(key).any(|id| self.arrays.tree.is_visible(id)));
+        keys.extend(found.iter().filter_map(|&id| successions.key_of(id)));
+        found.extend(keys.into_iter().flat_map(|key| successions.forms(key)).chain(deleted));
         let found = found.into_iter().filter_map(|id| self.arrays.get(id));
         let found = Vec::from_iter(found.filter(|it| !it.is_group));
         let Some(any) = found.first() else {

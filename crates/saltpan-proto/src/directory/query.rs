@@ -66,7 +66,7 @@ pub enum Query {
     Bloated { user: User, coding: Coding },
     /// For each array or group, all the permissions that a user must pass to read it at this version.
     /// The first are those that it has now, or had last. There are none if nothing of it is kept.
-    /// Unless that version `is_kept`, as by a snapshot, only what exists now is taken into account.
+    /// Unless that version `is_kept`, as by a snapshot, only what exists, or is in some snapshot, counts.
     Accesses { arrays: Vec<ArrayId>, version: Version, is_kept: bool },
     /// The next few names of arrays that were purged from a snapshot, scratch arrays apart. None at the end.
     Purged { snapshot: String, after: String },
