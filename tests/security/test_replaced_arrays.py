@@ -323,3 +323,20 @@ def test_a_restored_backup_is_as_closed_as_its_source(stand_ins, pool, tmp_path,
     with acting(stand_ins, ALICE if way == "given" else BOB) as reader:
         assert not seen(reader, "gauges/level", "nightly")
         assert not seen(reader, "copy/level")
+
+
+@pytest.mark.parametrize("has_namesake", [False, True], ids=["control", "namesake"])
+def test_a_restore_gives_nothing_to_a_former_owner(stand_ins, pool, has_namesake):
+    """DAT10."""
+    with acting(stand_ins, ALICE, umask=0o077) as alice:
+        write_step(alice, "gauges", 7)
+    pool.create_snapshot("nightly", "gauges")
+    pool.chown("gauges/level", owner=CAROL)
+    pool.move("gauges/level", "carols/level")
+    if has_namesake:
+        with acting(stand_ins, ALICE, umask=0o077) as alice:
+            write_step(alice, "gauges", 1, mode="a")
+    restore_snapshot(pool, "nightly")
+    with acting(stand_ins, ALICE) as alice:
+        assert not seen(alice, "gauges/level", "nightly")
+        assert 7 not in seen(alice, "gauges/level")

@@ -116,11 +116,12 @@ def _most(node: Node, replaced: Node | None, asked: Request) -> Node:
         return guard.mode if guard.group == group else (guard.mode & guard.mode >> 3 & 0o7) * 0o11
 
     now = (guards := asked.guards[node.id])[0]
-    if replaced and replaced.owner in (node.owner, now.owner, asked.uid):
+    owner = node.owner if asked.author else now.owner
+    if replaced and replaced.owner in (owner, asked.uid):
         most = replace(replaced)
     else:
         most = replace(node, mode=node.mode & (gives(now, node.group) | 0o1700))
-        most.owner = node.owner if asked.author else now.owner
+        most.owner = owner
     for bits in (0o070, 0o007):
         if any(most.mode & bits & 0o044 & ~gives(it, most.group) for it in guards):
             most.mode &= ~bits

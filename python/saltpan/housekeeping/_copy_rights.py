@@ -73,10 +73,10 @@ def _most(
 ) -> Access:
     then = Access.of(saved)
     now = guards[0] if guards else then
-    # Anyone can take the name of an array that was deleted.
-    if replaced and replaced.owner in (then.owner, now.owner, os.geteuid()):
-        return _closed_like(replaced, guards if is_in_pool else [*guards, then])
     owner = now.owner if is_trusted else then.owner
+    # Anyone can take the name of an array that was deleted or moved, its former owner too.
+    if replaced and replaced.owner in (owner, os.geteuid()):
+        return _closed_like(replaced, guards if is_in_pool else [*guards, then])
     mode = then.mode & (_OWNERS_BITS | now.mode_for(then.group))
     return _closed_like(Access(owner, then.group, mode), guards)
 
