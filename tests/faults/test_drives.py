@@ -123,18 +123,38 @@ def test_a_node_starts_without_a_drive_that_has_failed(read_only_drive):
         assert nodes.counters("flash_drives_failed") == [1, 0, 0]
 
 
+def shrink_first_drive(nodes: StandIns, node: int, mounts: contextlib.ExitStack) -> None:
+    """Give a stopped node a first drive of 160 MiB, and a large second one."""
+    first, second, moved = drives_of(nodes, node)
+    first.rename(moved)
+    mount = ["mount", "--mkdir", "-t", "tmpfs", "-o", "size=160M", "tmpfs", first]
+    if subprocess.run(mount, capture_output=True).returncode != 0:
+        pytest.skip("this user may not mount a file system here")
+    mounts.callback(subprocess.run, ["umount", "--lazy", first])
+    shutil.copytree(moved, first, dirs_exist_ok=True)
+    set_dir(nodes, node, [first, second])
+
+
+def test_the_directory_keeps_its_bound_when_a_node_loses_its_large_drive():
+    with running(5, memory="1GiB") as nodes, contextlib.ExitStack() as mounts:
+        nodes.stop(4)
+        shrink_first_drive(nodes, 4, mounts)
+        nodes.up()
+        pool = nodes.connect()
+        for run in range(270):
+            pool.create(f"runs/{run}", 1, attrs={"history": noise(run, 15000).tobytes().hex()})
+        nodes.stop(4)
+        set_dir(nodes, 4, drives_of(nodes, 4)[:1])
+        nodes.up()
+        fill(nodes, 0)
+        check(nodes, 0)
+
+
 def test_shards_leave_the_directory_its_room_on_a_small_first_drive():
     with running(3, memory="1GiB") as nodes, contextlib.ExitStack() as mounts:
         nodes.command("down")
         for node in range(3):
-            first, second, moved = drives_of(nodes, node)
-            first.rename(moved)
-            mount = ["mount", "--mkdir", "-t", "tmpfs", "-o", "size=160M", "tmpfs", first]
-            if subprocess.run(mount, capture_output=True).returncode != 0:
-                pytest.skip("this user may not mount a file system here")
-            mounts.callback(subprocess.run, ["umount", "--lazy", first])
-            shutil.copytree(moved, first, dirs_exist_ok=True)
-            set_dir(nodes, node, [first, second])
+            shrink_first_drive(nodes, node, mounts)
         nodes.up()
         values = noise(0, 24 * MIB)
 

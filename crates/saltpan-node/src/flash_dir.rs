@@ -16,7 +16,7 @@ use saltpan_proto::{NodeId, PAGE_BYTES, PoolId};
 use saltpan_runtime::{Disk, Metrics};
 use saltpan_upgrade::Stage;
 
-use crate::{mark, parting, wear};
+use crate::{mark, parting, replica_room, wear};
 
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
@@ -186,7 +186,14 @@ impl FlashDir {
     fn stage_of_unmarked(&self) -> Result<Option<Stage>> {
         for entry in fs::read_dir(&self.path)? {
             let name = entry?.file_name();
-            let files = [mark::FILE, mark::DRAFT, wear::FILE, wear::DRAFT, parting::FILE];
+            let files = [
+                mark::FILE,
+                mark::DRAFT,
+                wear::FILE,
+                wear::DRAFT,
+                parting::FILE,
+                replica_room::FILE,
+            ];
             let folders = [REPLICA, KEPT, SHARDS, CACHE, "lost+found"];
             let ours = files.iter().chain(&folders).any(|known| name == *known);
             ensure!(ours, "it holds {name:?}, which is not a node's; choose an empty `dir`");

@@ -3,13 +3,16 @@
 //! A replica whose log cannot grow stops voting, and all logs grow alike. So shards leave this room free,
 //! and the node offers the pool no larger a directory than fits in it.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use saltpan_runtime::Counter;
 
+/// In the first directory of a node that has had several drives: that one's size, and the most of all together.
+pub(crate) const FILE: &str = "drive-sizes";
 /// Each of the log's two files sets aside three times a snapshot, which is at most a third of what the
 /// directory is reckoned to take in memory.
 const FLASH_PER_DIRECTORY_BYTE: u64 = 2;
@@ -66,6 +69,28 @@ impl ReplicaRoom {
             }
         }
     }
+}
+
+/// How much smaller the node's drives are than they have ever been beside this first one. The room is
+/// reckoned as if they were all there, or one node's failed drive would stop the whole pool's writes.
+pub(crate) fn missing_bytes(first: &Path, first_drive_bytes: u64, size_bytes: u64) -> u64 {
+    let read = || {
+        let text = fs::read_to_string(first.join(FILE)).ok()?;
+        let (first, all) = text.trim().split_once(' ')?;
+        // Some file systems change their size a little as they fill.
+        let is_same =
+            first.parse::<u64>().ok()?.abs_diff(first_drive_bytes) <= first_drive_bytes / 8;
+        all.parse::<u64>().ok().filter(|_| is_same)
+    };
+    let most_bytes = read().unwrap_or(first_drive_bytes);
+    if size_bytes > most_bytes {
+        let saved = File::create(first.join(FILE)).and_then(|mut file| {
+            file.write_all(format!("{first_drive_bytes} {size_bytes}\n").as_bytes())?;
+            file.sync_all()
+        });
+        saved.unwrap_or_else(|error| tracing::warn!(%error, "cannot record the drives' sizes"));
+    }
+    most_bytes.saturating_sub(size_bytes)
 }
 
 fn allocated_bytes(folder: &Path) -> u64 {
