@@ -45,20 +45,29 @@ pub(super) fn held(node: &Node, key: SeriesKey, numbers: Range<u32>) -> Vec<Shar
     keys
 }
 
+/// A rebuild may have been a mistake, and the directory that it replaced lists other shards. So for a
+/// while, none is deleted that may be from before it. A later audit finds them again.
 pub(super) fn delete(node: &Node, garbage: &[ShardKey]) {
-    let held_before = held_before(node);
-    let is_held =
-        |key: &ShardKey| !key.placed_by.is_read_only() && key.placed_by.incarnation < held_before;
+    let first_incarnation = recent_rebuild(node);
+    if first_incarnation.is_none() {
+        *node.inherited_series.lock() = Vec::new();
+    }
+    // Two rebuilds from one log use the same incarnations, but a node restarts between them.
+    let may_be_older = |key: &ShardKey, first| {
+        key.placed_by.incarnation < first
+            || node.inherited_series.lock().binary_search(&key.name.extent.series()).is_ok()
+    };
+    let is_held = |key: &ShardKey| {
+        !key.placed_by.is_read_only() && first_incarnation.is_some_and(|it| may_be_older(key, it))
+    };
     garbage.iter().filter(|key| !is_held(key)).for_each(|&key| node.delete_shard(key));
 }
 
-/// A rebuild may have been a mistake, and the directory that it replaced lists other shards. So for a
-/// while, none is deleted that was placed before this incarnation. A later audit finds them again.
-fn held_before(node: &Node) -> Incarnation {
-    let is_recent = |&(_, at_s): &(_, u64)| {
-        node.host.unix_time_s().saturating_sub(at_s) < node.config.rebuild_hold.as_secs()
-    };
-    node.control.last_rebuild().filter(is_recent).map_or(Incarnation(0), |(first, _)| first)
+/// The first incarnation since the last rebuild, while the hold after that lasts.
+fn recent_rebuild(node: &Node) -> Option<Incarnation> {
+    let (first, at_s) = node.control.last_rebuild()?;
+    let age_s = node.host.unix_time_s().saturating_sub(at_s);
+    (age_s < node.config.rebuild_hold.as_secs()).then_some(first)
 }
 
 pub(super) async fn reconcile_for_ever(node: Arc<Node>) {
