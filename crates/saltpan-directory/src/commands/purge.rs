@@ -53,7 +53,9 @@ impl Directory {
         self.arrays.doubts.check_name(name)?;
         let deleted = (self.arrays.old())
             .filter(|it| it.is_deleted() && it.spec.name == name && it.target.is_none());
-        let snapshots = self.catalog.snapshots.values();
+        let in_doubt =
+            self.arrays.doubts.deleted_snapshots().filter(|_| self.follows(Rules::Format9));
+        let snapshots = self.catalog.snapshots.values().map(Arc::as_ref).chain(in_doubt);
         let listed = snapshots.filter_map(|snapshot| Some(snapshot.arrays.named(name)?.id));
         let captured = self.arrays.capture.as_ref().and_then(|capture| {
             let array = self.arrays.get(capture.tree.find(name)?)?;
@@ -133,6 +135,27 @@ impl Directory {
         }
         for (owner, old_bytes, new_bytes) in charges {
             self.recharge_snapshot(owner, old_bytes, new_bytes);
+        }
+        if self.follows(Rules::Format9) {
+            self.purge_snapshots_in_doubt(purge);
+        }
+    }
+
+    /// A snapshot whose deletion is in doubt must not come back with what has been purged.
+    fn purge_snapshots_in_doubt(&mut self, purge: &Purge) {
+        let mut removed = Vec::new();
+        for (snapshot, names) in self.arrays.doubts.deleted_snapshots_mut() {
+            let Snapshot { version, owner: uid, .. } = *snapshot;
+            for (&id, &owner) in &purge.owners {
+                if version < purge.version && uid != owner && snapshot.arrays.get(id).is_some() {
+                    remove_from(snapshot, &[id], names);
+                    removed.push((id, version, uid));
+                }
+            }
+        }
+        for (id, version, uid) in removed {
+            self.arrays.set_snapshot(id, version, None);
+            self.arrays.let_go(id, version, uid, self.version);
         }
     }
 }

@@ -164,6 +164,29 @@ impl Doubts {
         found.map_or(Ok(()), |(name, record)| Err(record.error(name)))
     }
 
+    /// The deleted snapshots that an undo may bring back.
+    pub fn deleted_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        self.open.values().flat_map(|it| with_inner(&it.others)).filter_map(|other| match other {
+            Other::DeletedSnapshot { snapshot, .. } => Some(snapshot),
+            _ => None,
+        })
+    }
+
+    /// Likewise to change them, each with the names that have been purged from it.
+    pub fn deleted_snapshots_mut(&mut self) -> Vec<(&mut Snapshot, &mut BTreeSet<String>)> {
+        let (mut records, mut found) = (Vec::from_iter(self.open.values_mut()), Vec::new());
+        while let Some(record) = records.pop() {
+            for other in &mut record.others {
+                match other {
+                    Other::DeletedSnapshot { snapshot, purged } => found.push((snapshot, purged)),
+                    Other::Closed { record, .. } => records.push(record),
+                    _ => {}
+                }
+            }
+        }
+        found
+    }
+
     /// Fails for a user whose quota is in doubt.
     pub fn check_quota(&self, uid: u32) -> Result<()> {
         let sets_it = |it: &&Other| matches!(it, Other::Quota { uid: of, .. } if *of == uid);

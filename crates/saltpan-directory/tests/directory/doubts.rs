@@ -280,6 +280,32 @@ fn a_purge_that_is_kept_does_what_it_would_have_done_at_its_place_in_the_log() {
 }
 
 #[test]
+fn a_snapshot_whose_deletion_is_undone_comes_back_without_what_was_purged() {
+    for (snapshots_owner, is_renamed, left) in [(0, false, 1), (0, true, 1), (1, false, 2)] {
+        let mut pool = Pool::new(3);
+        for name in ["secret", "other"] {
+            let array = pool.create(spec(name, &[8]));
+            pool.write(array, 0..8);
+        }
+        let nightly = CatalogChange::CreateSnapshot { name: "nightly".into(), prefix: "".into() };
+        pool.catalog(snapshots_owner, nightly).expect("the name is free");
+        if is_renamed {
+            pool.replace(1, "secret", "moved").expect("it owns it");
+        }
+        let certain = pool.start_tail();
+        pool.delete_snapshot(0, "nightly").expect("it is there");
+        pool.rebuild(certain);
+        pool.catalog(1, CatalogChange::Purge { name: "secret".into(), unchanged_since: None })
+            .expect("it owns it");
+        pool.collect(&[]);
+        pool.settle_all(Outcome::Refused);
+        pool.restore();
+        let contents = pool.contents(Some("nightly"));
+        assert!(contents.len() == left && contents.contains_key("other"), "{contents:?}");
+    }
+}
+
+#[test]
 fn a_quota_in_doubt_cannot_be_set_until_it_is_settled() {
     let mut pool = Pool::new(3);
     let quota = |uid, bytes| CatalogChange::SetQuota { uid, bytes: Some(bytes) };
