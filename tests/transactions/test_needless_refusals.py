@@ -16,7 +16,6 @@ from standins import MIB, noise, wait_until
 from support import ends_within
 
 
-@pytest.mark.open_bug("LED3", raises=IndexError)
 @pytest.mark.parametrize("index", [7, np.s_[7:8]], ids=["row", "control"])
 def test_a_wait_reports_the_truncation_that_removes_its_row(pool: saltpan.Pool, index: Any) -> None:
     array = pool.create("a", 10, "i8")

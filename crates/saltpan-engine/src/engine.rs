@@ -439,18 +439,20 @@ impl Engine {
         user: &User,
         array: ArrayId,
         index: Index,
-        since: Version,
+        mut since: Version,
     ) -> Result<Version> {
         /// A waiter rides out a restart of the directory, not its end.
         const WITHIN: Duration = Duration::from_secs(30);
         check_ranges([&Declared { array, intent: Intent::Read(index.clone()) }].into_iter())?;
-        let query = Query::Changed { user: user.clone(), array, index, since };
         loop {
+            let query = Query::Changed { user: user.clone(), array, index: index.clone(), since };
             let _place = self.0.waiting.enter(user.uid).await;
             // A voter that lags may not have heard of the array yet.
             let at_least = since.max(self.0.pins.newest_known());
             match self.0.control.watch(query.clone(), at_least, WITHIN).await {
-                Ok(Answer::Pending | Answer::Publishing) => {}
+                // The directory knows exactly only where the recent commits wrote.
+                Ok(Answer::Pending) => since = at_least,
+                Ok(Answer::Publishing) => {}
                 Ok(Answer::Changed(version)) => return Ok(version),
                 Ok(other) => return Err(unexpected(other)),
                 Err(error @ Error::Unavailable(_)) => return Err(error),

@@ -346,6 +346,11 @@ impl Array {
         }
     }
 
+    /// The version at which the batch began that is being published to it, if one is.
+    pub fn publishing_since(&self) -> Option<Version> {
+        self.hidden.back().filter(|_| self.is_being_published()).map(|it| it.start)
+    }
+
     /// A reader of `version` has seen every change to the map up to the version that is returned. It
     /// may be too early, but is never too late.
     pub fn last_shown_by(&self, version: Version) -> Version {

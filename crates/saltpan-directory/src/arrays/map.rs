@@ -342,7 +342,8 @@ impl VersionedMap {
         let newer = tiles.into_iter().filter(|(it, _)| it.written > since);
         let newer = newer.take_while(|(it, _)| budget.try_spend(it.steps_to_open()));
         newer.flat_map(|(it, part)| it.members_in(grid, part)).any(|(it, part)| {
-            it.written.is_none_or(|written| written > since) && selection.touches(part.span)
+            it.written.is_none_or(|written| written > since)
+                && !grid.selected(&part, selection).is_empty()
         })
     }
 

@@ -136,7 +136,10 @@ impl Directory {
         self.arrays.check_not_in_doubt(id, None)?;
         let array = self.arrays.existing(id)?;
         self.arrays.check_may_read(array, user)?;
-        let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
+        let selection = match index.resolve(&array.spec.shape, array.spec.item_bytes) {
+            Err(_) if array.last_truncation > since => return Ok(Answer::Changed(self.version)),
+            resolved => resolved?.0,
+        };
         if array.is_being_published() {
             // The batch is replacing the entries that would tell where the array was written.
             let may_have_changed = array.last_write > since;
@@ -145,7 +148,8 @@ impl Directory {
         let (budget, shown) = (StepBudget::full(ANSWERING), array.last_shown_by(since));
         let changed = array.last_append > since
             || (array.last_write > since
-                && array.layers().iter().any(|map| map.written_since(&selection, shown, &budget)));
+                && array.layers().iter().any(|map| map.written_since(&selection, shown, &budget))
+                && !self.recent_writes.have_spared(array, &selection, since, &budget));
         Ok(if changed { Answer::Changed(self.version) } else { Answer::Pending })
     }
 }
