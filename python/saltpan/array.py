@@ -327,18 +327,20 @@ class Array(Node[_native.ArrayInfo]):
 
     def _assign_beside_appends(self, write: Transaction[Any], values: Any) -> None:
         """An append refuses a write of `[-1]` or `[:]`, so repeat that while the length changes."""
-        started, shape = time.monotonic(), None
+        started = time.monotonic()
         while True:
             try:
                 return self._assign(write, values)
             except Refused as error:
-                if isinstance(error, NoSpace) or time.monotonic() - started > _REPEAT_WITHIN_S:
+                is_late = time.monotonic() - started > _REPEAT_WITHIN_S
+                if isinstance(error, NoSpace) or is_late or not self._was_resized_during(write):
                     raise
-                before = shape
-                with contextlib.suppress(Error):
-                    shape = self._describe().shape
-                if shape == before:
-                    raise
+
+    def _was_resized_during(self, transaction: Transaction[Any]) -> bool:
+        if self.ndim and transaction.version is not None:
+            with contextlib.suppress(Error):
+                return self._has_changed(slice(0, 0), transaction.version)
+        return False
 
     def _assign(
         self, write: Transaction[Any], values: Any, once_locked: Callable[[], object] = lambda: None

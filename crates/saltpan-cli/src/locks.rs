@@ -1,6 +1,6 @@
 //! `saltpan locks` and `saltpan unlock`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use saltpan_proto::{Outcome, TxnId};
 
 use crate::accounts::user_name;
@@ -41,8 +41,16 @@ pub fn list(target: &Target, prefix: &str) -> Result<()> {
 pub fn unlock(target: &Target, id: TxnId) -> Result<()> {
     let pool = target.connect()?;
     // A mistyped id must not refuse some other transaction, or one that has yet to begin.
-    let is_listed = !pool.locks(|lock| lock.txn == id)?.is_empty();
-    ensure!(is_listed, "transaction {id} holds no lock, and waits for none; see `saltpan locks`");
+    let Some(lock) = pool.locks(|lock| lock.txn == id)?.pop() else {
+        bail!("transaction {id} holds no lock, and waits for none; see `saltpan locks`");
+    };
+    // A begin that is refused asks again under a new id.
+    ensure!(
+        lock.held,
+        "transaction {id} only waits for its locks; to stop it, end process {} on node {}",
+        lock.pid,
+        lock.txn.node
+    );
     match pool.outcome(id)? {
         Outcome::Refused => println!("transaction {id} is refused, and its locks are free"),
         Outcome::Committed => {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use saltpan_proto::ArrayListing;
+use saltpan_proto::{ArrayListing, Axis};
 use saltpan_proto::directory::DrainMode;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
@@ -305,9 +305,9 @@ impl Pool {
     /// Replaces a range in a transaction of its own. A small one usually takes one log entry.
     pub fn assign(&self, array: ArrayId, index: Index, bytes: &[u8]) -> Result<Committed> {
         let range = [(Declared { array, intent: Intent::Write(index) }, Hints::default())];
-        let attempt = |may_defer_lock, rows: &mut Option<u64>| {
+        let attempt = |may_defer_lock, version: &mut Version| {
             let txn = self.begin(&range, BeginOptions { may_defer_lock, ..Default::default() })?;
-            *rows = (!may_defer_lock).then(|| txn.ranges()[0].array.spec.rows());
+            *version = txn.version();
             let (given, len) = (bytes.len() as u64, BlockGrid::of(&txn.ranges()[0].selection).len);
             if given != len {
                 return Err(Error::BadIndex(format!(
@@ -317,19 +317,23 @@ impl Pool {
             txn.write_from(0, 0, bytes)?;
             txn.commit()
         };
-        let (started, mut rows) = (Instant::now(), None);
-        let mut ended = attempt(true, &mut rows);
+        let (started, mut version) = (Instant::now(), Version(0));
+        let is_early = || started.elapsed() < REPEAT_WITHIN;
+        match attempt(true, &mut version) {
+            Err(Error::Refused(_) | Error::BadIndex(_)) if is_early() => {}
+            ended => return ended,
+        }
         // An append refuses a write of `[-1]` or `[:]`, so that is repeated while the length changes.
-        while matches!(ended, Err(Error::Refused(_) | Error::BadIndex(_)))
-            && started.elapsed() < REPEAT_WITHIN
-        {
-            let before = rows;
-            ended = attempt(false, &mut rows);
-            if rows == before {
-                break;
+        let was_resized = |since| {
+            let no_rows = Index(vec![Axis::range(0, 0)]);
+            self.wait_for_change(array, no_rows, since, Some(Duration::ZERO)).is_ok()
+        };
+        loop {
+            match attempt(false, &mut version) {
+                Err(Error::Refused(_)) if is_early() && was_resized(version) => {}
+                ended => return ended,
             }
         }
-        ended
     }
 
     /// Opens a batch: one commit for the transactions of many processes.
