@@ -8,6 +8,6 @@
 
 **Fix.** It does so for that reason at most every 30 s, as it already did for a fitful link or a process that keeps stopping.
 
-**Test.** `sim::voters_that_all_seem_slow_keep_a_leader`.
+**Test.** `engine::the_lead_is_not_passed_round_if_whoever_has_it_seems_slow`. The seed passes on `bfc7fe74` with this change alone. Other changes have since moved its schedule.
 
 **Cost.** A slow node that wins the lead back within 30 s keeps it until those are over, unless it finds its own flash or link slow.

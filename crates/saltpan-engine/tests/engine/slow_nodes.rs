@@ -263,6 +263,21 @@ fn a_leader_that_stutters_gives_way_although_no_data_moves() {
 }
 
 #[test]
+fn the_lead_is_not_passed_round_if_whoever_has_it_seems_slow() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = found(world, 3).await;
+        let (until, mut leaders) = (Instant::now() + Duration::from_secs(28), Vec::new());
+        while Instant::now() < until {
+            leaders.extend(nodes.iter().position(|node| node.control.role().leader));
+            let host = &nodes[*leaders.last().unwrap()].host;
+            host.stutter(Duration::from_millis(90), Duration::from_millis(10)).await;
+        }
+        leaders.dedup();
+        assert!((2..=nodes.len() + 1).contains(&leaders.len()), "{leaders:?}");
+    });
+}
+
+#[test]
 fn a_commit_that_has_gone_round_a_late_holder_survives_its_loss_and_two_more() {
     World::run(0, async |world| {
         let (pool, nodes) = found(world, 8).await;
