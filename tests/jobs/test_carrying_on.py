@@ -18,7 +18,6 @@ from standins import COMMAND, wait_until
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("JOB5", raises=subprocess.TimeoutExpired, shows="often")
 @pytest.mark.parametrize("case", ["inside", "control"])
 def test_two_jobs_that_sum_inside_their_transactions_end(start_pool, case: str) -> None:
     stand_ins = start_pool(5, memory="512MiB")

@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use saltpan_proto::{ArrayListing, Axis};
 use saltpan_proto::directory::DrainMode;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
+use saltpan_proto::{ArrayListing, Axis};
 
 use crate::catalog::apply_umask;
 use crate::connection::{self, Connection};

@@ -126,7 +126,8 @@ impl Directory {
             if staging.appends {
                 self.arrays.check_append(target, staged.spec.rows())?;
             }
-            if self.has_lost_bytes(staged, budget)? {
+            // An end call cannot wait for holders that are still expected.
+            if self.has_lost_bytes(staged, budget).or_else(|_| budget.check().map(|()| true))? {
                 return Err(Error::Refused(writes_were_lost(&self.arrays.name(target.id))));
             }
             let (data_bytes, memory_bytes) = growth.entry(target.access.owner).or_insert((0, 0));

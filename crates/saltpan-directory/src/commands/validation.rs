@@ -84,7 +84,8 @@ impl Directory {
         }
     }
 
-    /// Whether some of a hidden array cannot be read. Its bytes must then not become visible.
+    /// Whether some of a hidden array is lost. Its bytes must then not become visible. Fails if that
+    /// is not known yet, because their holders are joining or awaited.
     pub(crate) fn has_lost_bytes(&self, hidden: &Array, budget: &StepBudget) -> Result<bool> {
         if !self.follows(Rules::Format9) {
             let (map, serves) = ((hidden.id, &hidden.map), |it| self.series.liveness().serves(it));
@@ -94,8 +95,13 @@ impl Directory {
         }
         let all = Selection::contiguous(0..hidden.spec.bytes());
         let map = MapAt { array: (hidden, self.version), staged: None };
-        let is_lost = !all.is_empty() && self.losses().check_readable(&map, &all, budget).is_err();
-        if is_lost { Ok(true) } else { budget.check().map(|()| false) }
+        if all.is_empty() {
+            return Ok(false);
+        }
+        match self.losses().check_readable(&map, &all, budget) {
+            Err(Error::RangeLost { .. }) => Ok(true),
+            checked => checked.and(budget.check()).map(|()| false),
+        }
     }
 
     /// Fails if an array has lost bytes that is hidden now, and is visible in `tree`.

@@ -93,6 +93,10 @@ fn a_hidden_array_gets_no_name_while_some_of_it_is_lost() {
         matches!(publish(&pool).map_err(Error::without_reason), Err(Error::Refused(why)) if why.contains("\"run/v\""))
     );
 
+    let mut returning = pool.clone();
+    returning.must(returning.join_command(5));
+    assert!(matches!(publish(&returning), Err(Error::Unavailable(_))));
+
     let mut replayed = pool.clone();
     replayed.follow_format_8();
     assert!(publish(&replayed).is_ok());

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use saltpan_proto::{Error, Outcome};
+use saltpan_proto::{Error, Outcome, Version};
 
 use crate::arrays::{Array, Purpose, Slice, Tile};
 use crate::history::{Excuse, History, Moment, Step, Txn};
@@ -62,9 +62,25 @@ fn appenders_beside<'a>(
     })
 }
 
-/// Whether a part has locked rows of an array to which its batch may have appended `by` then.
+/// How many rows an array has at a version.
+fn rows_at(history: &History, array: Array, version: Version) -> usize {
+    let is_visible = |txn: &&Txn| {
+        let publisher = txn.batch.map_or(*txn, |at| &history.transactions[at]);
+        txn.committed().and(publisher.committed()).is_some_and(|it| it.version <= version)
+    };
+    let tiles = history.transactions.iter().filter(is_visible).flat_map(|it| &it.tiles);
+    let appends = tiles.filter(|it| (it.array, it.purpose) == (array, Purpose::Append));
+    array.first_rows(history.nodes) + appends.map(|it| it.rows.stop).sum::<usize>()
+}
+
+/// Whether a part's locked range reaches past the end of an array to which its batch may have appended `by` then.
 fn may_miss_staged_rows(history: &History, part: &Txn, by: Moment) -> bool {
-    appenders_beside(history, part, |it| matches!(it.purpose, Purpose::Write | Purpose::Update))
+    let Some(begun) = part.begun() else { return false };
+    let is_open = |it: &&Tile| {
+        matches!(it.purpose, Purpose::Write | Purpose::Update)
+            && it.rows.stop > rows_at(history, it.array, begun.write_version)
+    };
+    appenders_beside(history, part, is_open)
         .any(|it| it.told() != Some(Outcome::Refused) && it.commit_called.is_some_and(|at| at < by))
 }
 
