@@ -10,4 +10,4 @@
 
 **Tests.** `tests/datasets/test_crossed_meanings.py`: `a_delayed_append_needs_the_rows_*`.
 
-**Cost.** None. A dataset that was replaced by one at least as long still takes the append, if its coordinates match.
+**Cost.** None.

@@ -14,7 +14,7 @@ Writes, joins, exports and restores each had a list of the attributes that matte
 | An attribute that only one side has | No conflict | Arithmetic in xarray may drop attributes, so most results would be refused. |
 | A formula term that is a field too, such as surface pressure | A label in an append, or if a given variable names it | As a label always, it could not be overwritten together with other surface fields. |
 | Relabelling through `write_dataset` | Allowed by what xarray cannot have taken along | Refusing all of it breaks programs that correct a coordinate as they would in Zarr. |
-| Labels that are not written yet | The write fills them in | Comparing them would refuse `dask.compute(first, append)` whenever the bounds are Dask arrays. |
+| Labels that are not written yet | The write fills them in, while they label nothing | Comparing them would refuse `dask.compute(first, append)` whenever the bounds are Dask arrays. |
 | A value beyond the stored valid range | Raises | Widening the range would make old invalid values valid. |
 | The value of a grid mapping variable | Not compared | It is a placeholder. |
 

@@ -115,7 +115,7 @@ def test_a_delayed_variable_that_nobody_has_written_needs_its_labels(pool):
     assert (opened(pool).w == 1).all()
 
 
-@pytest.mark.parametrize("change", ["truncated", "regrown", "restored", "control"])
+@pytest.mark.parametrize("change", ["truncated", "regrown", "restored", "replaced", "control"])
 def test_a_delayed_append_needs_the_rows_that_its_call_found(pool, change):
     write_dataset(days(0), "d", pool=pool)
     pool.create_snapshot("s")
@@ -127,6 +127,8 @@ def test_a_delayed_append_needs_the_rows_that_its_call_found(pool, change):
         return
     if change == "restored":
         housekeeping.restore_snapshot(pool, "s")
+    elif change == "replaced":
+        write_dataset(days(5, 6, 7), "d", mode="w", pool=pool)
     else:
         housekeeping.truncate(pool, "d", 1, along="time")
     if change == "regrown":

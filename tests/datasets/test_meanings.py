@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from saltpan import housekeeping
 from saltpan.transfer import import_dataset
 from saltpan.xarray import write_dataset, write_datatree
 
@@ -206,3 +207,13 @@ def test_a_flat_copy_keeps_what_the_variables_of_a_group_name(pool, write, decod
     write(opened(pool, decode_coords=decode_coords), name="copy")
     old, new = (opened(pool, name, group="a/b") for name in ("d", "copy"))
     xr.testing.assert_identical(new, old)
+
+
+@pytest.mark.parametrize("label", ["lat", "b"])
+def test_a_label_that_was_written_as_its_fill_value_is_no_gap(pool, write, tmp_path, label):
+    first = step(0).assign({label: step(0)[label].variable * {"lat": np.nan, "b": 0}[label]})
+    write(first.assign(b=first.b.astype(int)))
+    housekeeping.back_up(pool, "d", tmp_path / "backup")
+    housekeeping.restore_backup(pool, tmp_path / "backup", overwrite=True)
+    with refused(pool, f"'{label}'"):
+        write(step(1).assign(b=("z", [0, int(label == "b")])), append_dim="time")

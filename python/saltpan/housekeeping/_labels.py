@@ -35,11 +35,11 @@ _DEFAULTED = ("units", "calendar", *_cf.PACKING)
 
 
 def write_zeros(nodes: Collection[Saved], copies: Iterable[tuple[SavedArray, Array]]) -> None:
-    """A restore passes over runs of zeros. In a coordinate they must count as labels afterwards."""
-    listed = {leaf_of(name) for each in nodes for name in listed_coordinates(each.attrs)}
+    """A restore passes over runs of the fill value. In labels they must count as written."""
+    listed = {leaf_of(name) for each in nodes for name in _cf.named(decoded(each.attrs))}
     for saved, copy in copies:
         is_label = leaf_of(saved.name) in listed or saved.dims == [leaf_of(saved.name)]
-        if is_label and copy.dtype.kind in "iuf" and not any(saved.fill) and all(saved.shape):
+        if is_label and copy.dtype.kind in "iuf" and all(saved.shape):
             with copy.write().copying() as writer:
                 writer._opened().native.clear(0)
 

@@ -89,9 +89,10 @@ class Given:
     def fills_gaps(self) -> bool:
         """Whether they differ from the stored ones, but only where those are not written."""
         labels = self.place.read()
-        if self._is_set(labels).all() or self.codec.matches(self.variable.values, labels):
+        gaps = ~self._is_set(labels)
+        if not gaps.any() or self.codec.matches(self.variable.values, labels):
             return False
-        return not self.relabels()
+        return not (_is_any_written(self.place.array, self.place.index, gaps) or self.relabels())
 
     def may_relabel(self) -> bool:
         """Like `relabels`, but it spares Dask what work it can."""

@@ -395,7 +395,10 @@ class SaltpanStore(WritableCFDataStore):
         if name not in dataset.indexes:
             with contextlib.suppress(ValueError):  # `_keep` says what does not fit.
                 if self._given(name, dataset[name].variable).fills_gaps():
-                    return "fill"
+                    # Values that are stored already may belong to any labels.
+                    values = _having({*dataset[name].dims} - self._corners(name), self._stored)
+                    if not any(self._array(it)._is_written(()) for it in values - self._coords):
+                        return "fill"
         return "keep"
 
     def _stripe(self, name: Hashable, along: set[Hashable]) -> Place:

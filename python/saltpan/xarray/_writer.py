@@ -21,6 +21,8 @@ from saltpan.xarray._chunks import open_batch, store_chunks
 from saltpan.xarray._labels import Given, Labels, Place, Slices
 from saltpan.xarray._values import Source, Write
 
+_TAIL_LABELS = 16
+
 
 @dataclass(frozen=True)
 class End:
@@ -29,6 +31,8 @@ class End:
     id: int
     length: int
     seen_at: int = field(compare=False)
+    labels: bytes = field(compare=False)
+    """The last few, if it is an index."""
 
 
 class Writer:
@@ -54,7 +58,7 @@ class Writer:
     def ends(self) -> dict[str, End]:
         """Of the stored variables that are to be lengthened, by path."""
         return {
-            old.path: End(old.data._id, old.shape[axis], old.data.version)
+            old.path: End(old.data._id, (n := old.shape[axis]), old.data.version, _tail(old, n))
             for old, _, axis in self._appends
         }
 
@@ -63,10 +67,14 @@ class Writer:
 
         Another append may have rewritten a variable, so it need not be the same array.
         """
-        for path, now in self.ends().items():
-            if path not in ends or now.length < ends[path].length:
+        for now, _, axis in self._appends:
+            if (
+                (then := ends.get(now.path)) is None
+                or now.shape[axis] < then.length
+                or (now.data._id != then.id and _tail(now, then.length) != then.labels)
+            ):
                 raise Refused(f"{self._name!r} was truncated or replaced meanwhile; append again")
-            revision.expect(now.id, truncation=ends[path].seen_at)
+            revision.expect(now.data._id, truncation=then.seen_at)
 
     def commit(self, revision: Revision, *, compute: bool, template: bool = False) -> Any:
         """Write it all in one commit. If not `compute`, leaves the Dask arrays to the result."""
@@ -253,6 +261,14 @@ class Writer:
                     elif not source.is_chunked:
                         transaction._write_all(source.slabs(), number)
             yield
+
+
+def _tail(variable: _dataset.Variable, length: int) -> bytes:
+    """The labels at which an index of this length would end, and their units. Others have none."""
+    if variable.dims != (variable.name,):
+        return b""
+    raw = variable.read((slice(max(length - _TAIL_LABELS, 0), length),))
+    return raw.tobytes() + repr(variable.attrs.get("units")).encode()
 
 
 def _chunked(variable: xr.Variable) -> xr.Variable:
