@@ -26,3 +26,5 @@ One case is left. If the mount's own process is killed, the kernel answers in it
 | `cdo timmean`, s: first; again. A local file takes 1.3 to 1.5. | 3.3 to 3.9; 2.0 to 2.2 | 7.3; 4.7 |
 
 Shared mappings of `.nc` files need Linux 6.6. Only a newer kernel was tried.
+
+With 16 MiB of windows, a tester (a model) found scattered reads 30 to 65 times slower than through the page cache, or worse (MNT3). The windows now get an eighth of the node's memory. Beyond that they are as slow.

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -257,6 +258,27 @@ def test_each_version_of_a_file_has_a_later_date(pool, mount):
             assert os.path.getmtime(mount / "d.nc") == before
             change()
             assert os.path.getmtime(mount / "d.nc") > before
+
+
+@pytest.mark.parametrize("written", ["d/v", "control"])
+def test_a_snapshots_file_keeps_its_date(pool, mount, written):
+    """MNT1."""
+    pool.create("d/v", 1), pool.create("control", 1)
+    pool.create_snapshot("kept", "d")
+    before = (mount / ".snapshots/kept/d.nc").stat().st_mtime_ns
+    pool.open(written)[:] = 1
+    assert (mount / ".snapshots/kept/d.nc").stat().st_mtime_ns == before
+
+
+def test_a_commit_is_dated_after_a_copy_that_came_before_it(pool, mount, tmp_path):
+    """MNT2."""
+    array = pool.create("v", 1)
+    for value in range(1, 4):
+        pool.move(array.name, name := f"v{value}")
+        (tmp_path / name).write_bytes((mount / f"{name}.npy").read_bytes())
+        (array := pool.open(name))[:] = value
+        assert os.path.getmtime(mount / f"{name}.npy") > os.path.getmtime(tmp_path / name)
+        time.sleep(1.3)  # So that the version which is copied next is of an earlier second.
 
 
 def test_dask_tells_two_versions_of_a_file_apart(pool, mount):

@@ -21,6 +21,8 @@ struct Shown {
     version: Version,
     identity: u64,
     date: SystemTime,
+    /// When it was last looked up. A copy of it may have a date a little after that.
+    seen: SystemTime,
 }
 
 #[derive(Default)]
@@ -34,14 +36,17 @@ impl Dates {
         let (version, identity) = (file.version(), self.hasher.hash_one(&file.identity));
         let second = UNIX_EPOCH + Duration::from_secs(file.modified_s);
         let written = second + TICK * (file.last_change.0 % 1_000_000) as u32;
+        let seen = SystemTime::now();
         let date = match self.shown.get(place) {
-            Some(last) if last.identity == identity => last.date,
+            Some(last) if last.identity == identity || last.version == version => last.date,
             // Its lookup was overtaken by a later one.
             Some(last) if last.version > version => return written.min(last.date - TICK),
-            Some(last) if last.date >= second => SystemTime::now().max(last.date + TICK),
+            Some(last) if last.date.max(last.seen + Duration::from_secs(1)) >= second => {
+                seen.max(last.date + TICK)
+            }
             _ => written,
         };
-        self.shown.insert(place.clone(), Shown { version, identity, date });
+        self.shown.insert(place.clone(), Shown { version, identity, date, seen });
         date
     }
 }

@@ -45,7 +45,7 @@ pub(super) struct Filesystem {
 impl Filesystem {
     pub(super) fn new(pool: Pool) -> Self {
         let inodes = Arc::new(Mutex::new(Inodes::new()));
-        let read_ahead = Arc::new(ReadAhead::default());
+        let read_ahead = Arc::new(ReadAhead::new(pool.memory_bytes()));
         let (watched, kept) = (Arc::downgrade(&inodes), Arc::clone(&read_ahead));
         std::thread::spawn(move || {
             while watched.upgrade().map(|it| it.lock().lingering.end_overdue()).is_some() {

@@ -3,7 +3,7 @@
 //! The kernel reads a `.npy` file only 128 KiB ahead, and a netCDF file not at all. Reads of that size would
 //! each wait for the holders, and would not bring their blocks into the node's cache.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -17,15 +17,15 @@ const CHUNK_BYTES: u64 = 4 * BLOCK_BYTES;
 const CHUNKS_AHEAD: u64 = 2;
 /// What is fetched for a smaller request, such as libnetcdf's of 8 KiB.
 const WINDOW_BYTES: u64 = 128 << 10;
-/// Both for the whole mount.
+/// For the whole mount.
 const MOST_CHUNKS: usize = 8;
-const MOST_WINDOWS: usize = 128;
+/// Windows stand in for the page cache, so they get an eighth of the node's memory, within these bounds.
+const KEPT_BYTES: (u64, u64) = (16 << 20, 2 << 30);
 
 /// None if it cannot be read whole. Each request then gets its own bytes, or its own error.
 type Fetched = Arc<OnceLock<Option<Arc<Vec<u8>>>>>;
 
-/// A chunk or a window.
-struct Span {
+struct Chunk {
     file: Weak<File>,
     start: u64,
     asked_bytes: u64,
@@ -44,14 +44,29 @@ impl Deref for Bytes {
     }
 }
 
-/// The spans that were last used, the newest first.
+/// The windows that were last fetched.
 #[derive(Default)]
+struct Windows {
+    /// By their file's address, which `order` keeps from being reused, and their start.
+    kept: HashMap<(usize, u64), Fetched>,
+    /// The oldest first.
+    order: VecDeque<(Weak<File>, u64)>,
+}
+
 pub(super) struct ReadAhead {
-    chunks: Mutex<VecDeque<Span>>,
-    windows: Mutex<VecDeque<Span>>,
+    /// Those that were last used, the newest first.
+    chunks: Mutex<VecDeque<Chunk>>,
+    windows: Mutex<Windows>,
+    most_windows: usize,
 }
 
 impl ReadAhead {
+    pub(super) fn new(node_bytes: u64) -> Self {
+        let kept_bytes = (node_bytes / 8).clamp(KEPT_BYTES.0, KEPT_BYTES.1);
+        let (chunks, windows) = Default::default();
+        Self { chunks, windows, most_windows: (kept_bytes / WINDOW_BYTES) as usize }
+    }
+
     /// Those of some bytes that the file has.
     pub(super) fn read(&self, file: &Arc<File>, wanted: Range<u64>) -> Result<Bytes> {
         let wanted = wanted.start.min(file.len())..wanted.end.min(file.len());
@@ -76,21 +91,34 @@ impl ReadAhead {
 
     /// Drops what is kept of files that are gone.
     pub(super) fn prune(&self) {
-        for spans in [&self.chunks, &self.windows] {
-            spans.lock().retain(|it| it.file.strong_count() > 0);
-        }
+        self.chunks.lock().retain(|it| it.file.strong_count() > 0);
+        let Windows { kept, order } = &mut *self.windows.lock();
+        order.retain(|(file, start)| {
+            let is_gone = file.strong_count() == 0;
+            if is_gone {
+                kept.remove(&(file.as_ptr().addr(), *start));
+            }
+            !is_gone
+        });
     }
 
     fn window(&self, file: &Arc<File>, start: u64) -> Fetched {
-        let mut windows = self.windows.lock();
-        let window = move_to_front(&mut windows, MOST_WINDOWS, file, start);
-        Arc::clone(window.fetched.get_or_insert_default())
+        let Windows { kept, order } = &mut *self.windows.lock();
+        let window =
+            Arc::clone(kept.entry((Arc::as_ptr(file).addr(), start)).or_insert_with(|| {
+                order.push_back((Arc::downgrade(file), start));
+                Fetched::default()
+            }));
+        for (file, start) in order.drain(..order.len().saturating_sub(self.most_windows)) {
+            kept.remove(&(file.as_ptr().addr(), start));
+        }
+        window
     }
 
     /// Counts a request. Once a quarter of a chunk has been asked for, the next ones are read.
     fn note(&self, file: &Arc<File>, start: u64, len: u64) -> Option<Fetched> {
         let mut chunks = self.chunks.lock();
-        let chunk = move_to_front(&mut chunks, MOST_CHUNKS, file, start);
+        let chunk = move_to_front(&mut chunks, file, start);
         chunk.asked_bytes += len;
         let (fetched, asked_bytes) = (chunk.fetched.clone(), chunk.asked_bytes);
         if asked_bytes >= CHUNK_BYTES {
@@ -99,7 +127,7 @@ impl ReadAhead {
         if (asked_bytes - len..asked_bytes).contains(&(CHUNK_BYTES / 4)) {
             let later = (1..=CHUNKS_AHEAD).map(|nth| start + nth * CHUNK_BYTES);
             for start in later.take_while(|&it| it < file.len()) {
-                let chunk = move_to_front(&mut chunks, MOST_CHUNKS, file, start);
+                let chunk = move_to_front(&mut chunks, file, start);
                 chunk.fetched.get_or_insert_with(|| fetch_behind(file, start..start + CHUNK_BYTES));
             }
         }
@@ -126,16 +154,15 @@ fn fetch_behind(file: &Arc<File>, bytes: Range<u64>) -> Fetched {
 }
 
 fn move_to_front<'a>(
-    spans: &'a mut VecDeque<Span>,
-    most: usize,
+    spans: &'a mut VecDeque<Chunk>,
     file: &Arc<File>,
     start: u64,
-) -> &'a mut Span {
+) -> &'a mut Chunk {
     let known =
         spans.iter().position(|it| (it.file.as_ptr(), it.start) == (Arc::as_ptr(file), start));
-    let new = || Span { file: Arc::downgrade(file), start, asked_bytes: 0, fetched: None };
+    let new = || Chunk { file: Arc::downgrade(file), start, asked_bytes: 0, fetched: None };
     let span = known.and_then(|at| spans.remove(at)).unwrap_or_else(new);
-    spans.truncate(most - 1);
+    spans.truncate(MOST_CHUNKS - 1);
     spans.push_front(span);
     &mut spans[0]
 }
