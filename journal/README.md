@@ -588,6 +588,146 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ST46](bug-ST46-top-up-holds-the-collection.md) | A commit's top-up held up the collection that it waited for |
 | [ST47](bug-ST47-small-user-as-the-flash-fills.md) | A small user was turned down at once as the flash filled |
 | [ST48](bug-ST48-spreading-stalls-on-full-flash.md) | Spreading over new failure domains stalled although the result would fit |
+| [ADM1](bug-ADM1-carried-on-over-restored-arrays.md) | A job was carried on over restored arrays |
+| [ADM2](bug-ADM2-truncate-cuts-an-equally-long-dimension.md) | `truncate` cut a group's own dimension that was equally long |
+| [ADM3](bug-ADM3-restore-crosses-its-coordinate.md) | A restore crossed a write to its coordinate |
+| [ADM4](bug-ADM4-restore-without-its-coordinate.md) | A dataset that was saved without its coordinate got other labels |
+| [ADM5](bug-ADM5-restore-published-lost-bytes.md) | A restore from a backup replaced a sound array with a lost one |
+| [ADM7](bug-ADM7-task-helps-another-target.md) | A task helped with another target |
+| [ADM9](bug-ADM9-undo-brought-back-a-purged-array.md) | Undoing a snapshot's deletion brought back an array that had been purged |
+| [ADM10](bug-ADM10-labels-of-another-width.md) | A restore passed labels of characters whose width had changed |
+| [ADM11](bug-ADM11-names-like-job-records-are-hidden.md) | Backups left out names that begin with `.jobs-` |
+| [ADM12](bug-ADM12-converted-groups-shared-an-id.md) | After an upgrade, a restore went into a stranger's group |
+| [ADM13](bug-ADM13-unlock-of-a-waiter.md) | `unlock` called a waiting transaction refused, and its writes then appeared |
+| [ADM15](bug-ADM15-unlocked-append-commits.md) | An append committed after `unlock` had broken its lock |
+| [ADM16](bug-ADM16-second-rebuild-deleted-the-firsts-shards.md) | A second rebuild from one log deleted the first one's shards at once |
+| [BAK1](bug-BAK1-operators-umask-stopped-restores.md) | An operator's umask stopped restores |
+| [BAK4](bug-BAK4-append-repeated-after-an-upgrade.md) | An append that was repeated after an upgrade doubled its steps |
+| [BAK5](bug-BAK5-set-aside-stopped-restores.md) | What an upgrade set aside stopped restores |
+| [BAK6](bug-BAK6-upgrade-filled-the-directory.md) | An upgrade filled the directory |
+| [BAK7](bug-BAK7-upgrade-outgrew-the-voters.md) | An upgrade outgrew the voters |
+| [BAK8](bug-BAK8-restore-beside-itself.md) | A variable that was restored beside itself got other labels |
+| [BAK9](bug-BAK9-damaged-header-is-shared.md) | Later backups shared a file with a damaged header |
+| [CHK1](bug-CHK1-clean-restart-after-a-crash.md) | A clean restart soon after a crash freed readers' versions |
+| [CHK2](bug-CHK2-snapshots-renewed-too-late.md) | A crash cost a program with many snapshots its older ones |
+| [CNX1](bug-CNX1-small-view-under-a-receive.md) | A small view committed without its message |
+| [CNX4](bug-CNX4-short-fortran-record.md) | Fortran's `read` filled only the start of a view |
+| [CNX5](bug-CNX5-broadcast-from-a-read-view.md) | A broadcast from a read view killed its root |
+| [CNX7](bug-CNX7-unpacked-arguments.md) | Fortran saved the neighbours of a strided row |
+| [CNX8](bug-CNX8-static-options.md) | A Fortran begin kept an earlier call's `version=` |
+| [CNX11](bug-CNX11-first-value-read-back.md) | A first value that was read back reset a total |
+| [CNX13](bug-CNX13-sums-under-ofast.md) | Under `-Ofast` a sum depended on where its ranks ran |
+| [CNX15](bug-CNX15-c-kernel-in-a-python-job.md) | A C kernel in a Python rank could write outside the steps |
+| [COR1](bug-COR1-lost-drive-shrank-the-directory.md) | One node's lost drive got every write in the pool `NoSpace` |
+| [COR2](bug-COR2-awaited-bytes-were-called-lost.md) | An import in a starting pool was told that its bytes were lost, and deleted them |
+| [COR4](bug-COR4-unlocked-assignment-ran-again.md) | An assignment that `unlock` had refused ran again |
+| [DAT1](bug-DAT1-gaps-become-integers.md) | A gap of a pandas column was stored as an integer |
+| [DAT2](bug-DAT2-history-refuses-regions.md) | A new `history` refused region writes |
+| [DAT3](bug-DAT3-big-endian-index.md) | A big-endian index was refused |
+| [DAT4](bug-DAT4-purge-took-a-moved-array.md) | A purge took another array out of a snapshot |
+| [DAT6](bug-DAT6-backup-restored-too-open.md) | A copy from a backup was more open than its source |
+| [DAT7](bug-DAT7-delayed-write-in-a-tasks-threads.md) | A delayed write failed in a task's own threads |
+| [DAT8](bug-DAT8-append-fills-written-labels.md) | An append overwrote labels that looked unwritten |
+| [DAT9](bug-DAT9-delayed-append-after-a-replacement.md) | A delayed append followed the rows of another dataset |
+| [DAT10](bug-DAT10-restore-trusted-a-former-owner.md) | A restore trusted a former owner |
+| [DIR60](bug-DIR60-range-lost-for-whole-data.md) | A stuttering leader made a begin raise `RangeLost` for whole data |
+| [ENV2](bug-ENV2-no-wrappers.md) | A client that could not load its wrappers went on without them |
+| [FIL1](bug-FIL1-subgroup-loses-its-time.md) | A mounted subgroup lacked its times |
+| [FIL2](bug-FIL2-two-versions-one-mtime.md) | Two versions of a mounted file had one date |
+| [FIL3](bug-FIL3-lost-bytes-read-as-zeros.md) | Lost bytes read as zeros through the mount |
+| [FIL4](bug-FIL4-many-variables-exhaust-the-mount.md) | Files with many variables used up the node |
+| [FIL5](bug-FIL5-from-name-doubles-steps.md) | With `--from-name`, dated steps were stored twice |
+| [FIL6](bug-FIL6-overlap-without-labels.md) | `--overlap` was ignored where steps have no labels |
+| [FIL7](bug-FIL7-export-loses-the-time-coordinate.md) | An exported variable lacked its times |
+| [FIL9](bug-FIL9-renewed-export-is-skipped.md) | A task of `srun` skipped the renewal of its own export |
+| [IMP1](bug-IMP1-vertices-taken-for-bounds.md) | A coordinate `bnds` was taken for bounds |
+| [IMP2](bug-IMP2-freed-receive.md) | A small view committed under a freed receive |
+| [IMP3](bug-IMP3-other-wrappers-of-read.md) | Connecting took `read` away from another preloaded library |
+| [IMP4](bug-IMP4-dummy-times.md) | Days with one dummy time became one step |
+| [IMP5](bug-IMP5-grown-files.md) | Files that had grown were appended whole |
+| [IMP6](bug-IMP6-misfit-zarr-fill.md) | A Zarr store's gaps became values |
+| [IMP7](bug-IMP7-search-of-a-sparse-series.md) | The search for a repeat read a sparse series once for each step |
+| [IMP8](bug-IMP8-unwritten-characters.md) | Unwritten characters were imported as the importer's memory |
+| [JOB1](bug-JOB1-loops-known-by-number.md) | A skipped set-up loop ended the main loop |
+| [JOB2](bug-JOB2-snapshot-before-the-loop.md) | A snapshot from before the loop showed a later step |
+| [JOB3](bug-JOB3-objects-cut-off-from-the-state.md) | Some kinds of object were cut off from the state |
+| [JOB4](bug-JOB4-state-read-by-another-name.md) | A name for a value in the state was wrong between loops |
+| [JOB5](bug-JOB5-two-jobs-waited-for-ever.md) | Two jobs that updated one array waited for each other for ever |
+| [JOB6](bug-JOB6-code-after-finish.md) | A write after `finish` was dropped |
+| [JOB8](bug-JOB8-two-runs-in-one-team.md) | Two runs of MPICH formed mixed teams |
+| [KN1](bug-KN1-variables-start-again.md) | A restart gave variables their first values |
+| [KN2](bug-KN2-names-for-attributes.md) | A name for an attribute of a value in the state was not restored |
+| [KN3](bug-KN3-loose-bounds.md) | Bounds that no attribute names stayed at each file's origin |
+| [KN4](bug-KN4-old-rank-deletes-a-snapshot.md) | An old rank deleted the finished job's snapshot |
+| [KN5](bug-KN5-frozen-task-appends-again.md) | A frozen Dask task appended behind its repeat |
+| [KN5b](bug-KN5b-failed-computation-appends-later.md) | The append of a failed computation landed later |
+| [KN7](bug-KN7-value-equals-the-fill-value.md) | A number that equalled the stored `_FillValue` went missing |
+| [LED1](bug-LED1-name-in-another-folder.md) | `--name` carried on another folder's job |
+| [LED2](bug-LED2-write-beside-an-append.md) | A `write` of `[-1:]` or `[:]` and an append had no serial order |
+| [LED3](bug-LED3-wait-after-a-truncation.md) | `wait_for_change` raised `IndexError` when a truncation removed its row |
+| [LED5](bug-LED5-kept-purge-hit-another-array.md) | Keeping a purge in doubt purged the array that had since taken the name |
+| [MNT1](bug-MNT1-snapshots-file-changes-its-date.md) | A snapshot's mounted file changed its date |
+| [MNT2](bug-MNT2-commit-dated-before-a-copy.md) | A commit was dated before an earlier copy |
+| [OPS11](bug-OPS11-undo-erased-a-later-quota.md) | Undoing a quota in doubt erased a later, confirmed one |
+| [OPS12](bug-OPS12-up-restarts-the-pool.md) | `up` restarted every stand-in to move one |
+| [PUB1](bug-PUB1-ragged-rows-shuffled.md) | Joined drifters got each other's measurements |
+| [PUB2](bug-PUB2-indexes-of-stations.md) | Measurements were credited to another file's stations |
+| [PUB3](bug-PUB3-invented-valid-range.md) | A join invented a valid range that hid all its values |
+| [PUB4](bug-PUB4-append-with-another-meaning.md) | An append took another projection, direction or flags |
+| [PUB5](bug-PUB5-append-beyond-the-valid-range.md) | Appended values lay beyond the stored valid range |
+| [PUB6](bug-PUB6-missing-virtual-source.md) | A missing source of a virtual dataset was imported as zeros |
+| [PUB9](bug-PUB9-nested-store.md) | An old nested Zarr store was imported as all missing |
+| [PUB11](bug-PUB11-zarr-fill-attribute.md) | A format 2 store's `_FillValue` attribute was replaced by 0 |
+| [PUB12](bug-PUB12-zarr-bytes.md) | Zarr's byte strings of varying length became text |
+| [PUB13](bug-PUB13-list-of-files.md) | A list of files with a blank line was refused |
+| [PUB14](bug-PUB14-unwritten-chunks.md) | Unwritten chunks were imported as another variable's values |
+| [RCD1](bug-RCD1-large-snapshot-dies-with-a-pause.md) | A large snapshot did not outlast a pause |
+| [RCD2](bug-RCD2-batch-over-a-restored-update-range.md) | A batch committed although an array that it held had been restored |
+| [RCD3](bug-RCD3-parts-missed-their-batchs-appends.md) | A part's `[-1:]` missed the rows that its batch had appended |
+| [REV1](bug-REV1-inherited-count-of-requeues.md) | An inherited count of requeues made steps twice |
+| [REV2](bug-REV2-whole-array-requeued.md) | One task requeued a whole job array |
+| [REV3](bug-REV3-follow-up-job-as-a-rank.md) | A job that a rank submitted took itself for that rank |
+| [REV7](bug-REV7-open-gives-stale-file-handle.md) | Opening a busy file gave `ESTALE` |
+| [REV8](bug-REV8-requeue-with-another-size.md) | A requeue onto more machines started again |
+| [REV9](bug-REV9-medium-error-kept-a-node-down.md) | A second drive's medium error kept its node from starting |
+| [RUN1](bug-RUN1-seed-in-a-step.md) | A seed that a step set did not count |
+| [RUN2](bug-RUN2-objects-taken-for-unchanged.md) | Changes to mapped files, futures and caches were not seen |
+| [RUN3](bug-RUN3-variables-not-looked-at.md) | Some variables were never looked at |
+| [RUN4](bug-RUN4-listings-and-attributes.md) | A listing or an attribute showed the job's own later changes |
+| [RUN5](bug-RUN5-drain-of-a-value-read-back.md) | A drain ended a job that read a value back over two loops |
+| [RUN8](bug-RUN8-steps-swept-spills.md) | Every step read back an array that had spilled |
+| [STO1](bug-STO1-shards-fill-the-first-drive.md) | Shards filled the first drive, and the whole pool stopped |
+| [STO2](bug-STO2-dead-drive-in-the-third-domain.md) | A dead drive in the only node of a third domain refused every commit |
+| [STO3](bug-STO3-dead-only-drive-counted-as-healthy.md) | A node's only drive was dead, and the pool called itself healthy |
+| [STR1](bug-STR1-lost-scalar-stops-backups.md) | One lost scalar stopped every backup |
+| [STR4](bug-STR4-pack-committed-in-one-rack.md) | A pack was committed with all its copies in one rack of three |
+| [STR5](bug-STR5-later-names-on-earlier-bytes.md) | A snapshot had later names on earlier bytes |
+| [STR6](bug-STR6-lost-draft-replaced-a-sound-dataset.md) | A dataset whose first chunks were lost replaced a sound one |
+| [USR1](bug-USR1-closing-missed-replaced-arrays.md) | Closing an array left what it had replaced open |
+| [USR2](bug-USR2-restore-opened-closed-version.md) | A restore opened a version that was closed |
+| [USR3](bug-USR3-purge-missed-replaced-arrays.md) | A purge missed what a moved array had replaced |
+| [USR4](bug-USR4-stranger-replaces-a-mounted-snapshot.md) | A stranger's snapshot stood for another's in the mount |
+| [USR5](bug-USR5-subgroup-of-a-closed-dataset.md) | A subgroup of a closed dataset was open |
+| [USR6](bug-USR6-append-took-the-variable.md) | A colleague's append took the variable |
+| [USR7](bug-USR7-public-stderr.md) | A failed job's last line was public |
+| [USR10](bug-USR10-links-to-an-operators-backup.md) | Links passed an operator's backup off as a user's |
+| [USR11](bug-USR11-restore-took-a-namesakes-mode.md) | A restore took a namesake's mode |
+| [XR1](bug-XR1-delayed-variable-at-other-labels.md) | A delayed new variable landed at other labels |
+| [XR2](bug-XR2-write-under-other-units.md) | A write was committed under other attributes than it was encoded by |
+| [XR3](bug-XR3-subgroup-by-path.md) | A subgroup that was named by its path ignored what it inherits |
+| [XR4](bug-XR4-delayed-append-after-a-truncation.md) | A delayed append outlived a truncation |
+| [XR5](bug-XR5-values-with-anothers-attributes.md) | One writer's values stayed with another's global attributes |
+| [XR6](bug-XR6-a-minus-takes-other-coordinates.md) | `mode="a-"` appended rows of another grid |
+| [XR7](bug-XR7-leftover-scale-of-one.md) | A leftover `scale_factor=1` rounded to whole numbers |
+| [XR12](bug-XR12-coordinate-that-came-along.md) | A coordinate that came along with another relabelled a grid |
+| [XR13](bug-XR13-flat-copy-breaks-names.md) | A flat copy broke a subgroup's `bounds` and `coordinates` |
+| [XR15](bug-XR15-block-of-another-shape.md) | A Dask block of another shape was skipped or broadcast |
+| [XR16](bug-XR16-dropped-masks.md) | Masked values were stored as what lay under their masks |
+| [XR17](bug-XR17-units-that-are-no-string.md) | Units that were bytes or numbers were not compared |
+| [XR18](bug-XR18-transposed-delayed-region.md) | A delayed region landed transposed |
+| [XR19](bug-XR19-labels-rounded-together.md) | Labels were rounded to other labels |
+| [XR20](bug-XR20-object-array-rounds-integers.md) | An object array with a gap rounded its integers |
+| [XR21](bug-XR21-export-without-what-places-a-value.md) | A gathered or ragged variable was exported without what places its values |
 
 The designs and checks that several of them share:
 
@@ -614,3 +754,17 @@ The designs and checks that several of them share:
 - [Who came first under a name does not say whose the dataset is](who-came-first.md)
 - [Does format 8 sync all that a confirmed commit needs?](power-cuts-on-format-8.md)
 - [20,000 new seeds before release 0.3](seeds-0.3.md)
+- [Checking a restart](checking-a-restart.md)
+- [Waits that wake only for their own range](exact-waits.md)
+- [Format 9 only adds to format 8](format-9.md)
+- [Late appends](late-appends.md)
+- [Exports and backups on every core and node](parallel-export.md)
+- [Voters that pass the lead round](passing-the-lead-round.md)
+- [Pinning a tree](pinning-a-tree.md)
+- [How does a dataset know what it has taken in?](repeats-by-value.md)
+- [Room for the replica](room-for-the-replica.md)
+- [An array that replaces another is the same array](successions.md)
+- [What each set of testers found](testers.md)
+- [What a plan has read is a condition of its commit](what-a-plan-has-read.md)
+- [What labels a value](what-labels-a-value.md)
+- [A read through the mount is whole, or its program hears of it](whole-reads.md)

@@ -330,3 +330,20 @@ Commit 04bf87ce sends the changes once all four have been sent SIGKILL, and wait
 If a dying node did record a change, the test would fail, since all four must still end unknown, be refused, and then be in doubt.
 
 The window is wider, but the test still races the leader's step-down, so enough load can fail it again. This verdict is from reading the change, not from a run under load.
+
+## After 0.3.0
+
+Each verdict is that of a model which did not write the change, mostly from reading it.
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `a_shard_leaves_quarantine_when_it_reads_well_again` | One case required STO3. It is now a test of its own, with the same fault and times. | As strict |
+| The simulation's `check_errors` | It accepted RCD3, and must now allow that refusal. | Too wide. It was then narrowed. |
+| `test_two_batches_that_wait_for_each_other_raise_deadlock` | It required JOB5. | As strict, with `a_grant_to_a_part_may_close_the_cycle` |
+| `a_batch_whose_outline_is_half_made_*` | Format 9 moved the byte that it read. | Stricter |
+| The model in `tests/trees/restores.py` | It predicted USR1, USR2, USR11 and BAK8. | As strict, but it mirrors the product, and so missed DAT10. It has changed again since. |
+| Six job programs | They declare what a restart's check now asks. | As strict |
+| Six tests that appended a copy of their dataset | They append other values, or say that the repeat is meant. | As strict |
+| `test_a_set_group_id_program_*` | Its planted library links the wrappers, for ENV2. | As strict |
+| The killed mount in `test_mount_failures.py` | Its reader stops at the first error. | Weaker than its first draft: reading on can give stale values, which the known issues list under FIL3. |
+| `the_attributes_must_stay_until_the_commit` | It appends, since regions must not depend on every attribute (DAT2). | Narrower, and sound |

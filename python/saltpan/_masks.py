@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from saltpan._cf import MARKS
 from saltpan._encoding import missing_element
 
 _SCALARS = (int, float, complex, str, bytes, np.generic)
@@ -20,8 +21,9 @@ def plain(
 
     A NumPy array may keep its own type, since it may be too large to cast at once.
     """
-    if isinstance(values, np.generic):  # A cast lets it wrap round, where an assignment raises.
-        element = np.zeros(1, dtype)
+    is_masked = may_be_masked(values) and values is np.ma.masked and dtype.kind in "iuf"
+    if isinstance(values, np.generic) or (is_masked and attrs().keys().isdisjoint(MARKS)):
+        element = np.zeros(1, dtype)  # A cast lets it wrap round, where an assignment raises.
         element[0] = values
         return element[0, ...]
     if type(values) is np.ndarray:

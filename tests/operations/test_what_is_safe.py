@@ -122,7 +122,7 @@ def test_a_prepared_drain_that_has_moved_all_is_not_called_stalled(
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("OPS7")
+@pytest.mark.open_bug("OPS7", shows="often")
 @pytest.mark.parametrize("case", ["prepared", "control"])
 def test_status_tells_of_a_pool_that_has_only_four_votes(start_pool, case: str) -> None:
     stand_ins = start_pool(5)
@@ -135,7 +135,7 @@ def test_status_tells_of_a_pool_that_has_only_four_votes(start_pool, case: str) 
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("OPS2")
+@pytest.mark.open_bug("OPS2", shows="often")
 @pytest.mark.parametrize("case", ["voter down", "control"])
 def test_a_drain_ends_while_a_directory_only_node_is_down(case: str) -> None:
     with site(9, lambda node: {"directory_only": node < 5}) as cluster:
@@ -214,7 +214,7 @@ def test_a_confirmed_move_survives_a_power_cut(cuts: int) -> None:
             assert clusters.wait_until(cluster.is_protected, 45), status(cluster)["problems"]
 
 
-@pytest.mark.open_bug("OPS9")
+@pytest.mark.open_bug("OPS9", shows="often")
 @pytest.mark.parametrize("case", ["another is down", "control"])
 def test_the_drain_of_a_third_domains_last_node_is_turned_down(case: str) -> None:
     with site(6, lambda node: {"domain": "CCCCAB"[node]}) as cluster:

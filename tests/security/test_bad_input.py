@@ -12,8 +12,8 @@ import pytest
 
 from standins import COMMAND
 
-# A frame with the call Hello { protocol: 7 }.
-HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 7])
+# A frame with the call Hello { protocol: 8 }.
+HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 8])
 
 
 def refusal(*args, env=None):

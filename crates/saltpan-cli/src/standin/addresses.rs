@@ -1,5 +1,7 @@
 //! Keeps the directory's record of addresses in line with the layout, whose ports may be taken.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use saltpan_node::{Addresses, presence};
 use saltpan_proto::NodeId;
@@ -39,8 +41,7 @@ pub fn record(pool: &StandIns, starting: &[NodeId]) -> Result<Vec<NodeId>> {
     let is_running = pool.running().next().is_some();
     let has_moved = starting.iter().any(|node| moved.contains_key(node));
     let are_in_line = starting.iter().all(is_in_line);
-    if is_running && (has_moved || !are_in_line) && status::gather(Some(pool))?.directory.is_some()
-    {
+    if is_running && (has_moved || !are_in_line) && has_directory(pool)? {
         for (&node, address) in moved.iter().filter(|(node, _)| starting.contains(node)) {
             record_move(pool, starting, node, address)
                 .with_context(|| format!("cannot move node {node} to {address}"))?;
@@ -55,6 +56,19 @@ pub fn record(pool: &StandIns, starting: &[NodeId]) -> Result<Vec<NodeId>> {
     launch::stop(&pool.nodes)?;
     pool.nodes.iter().try_for_each(|node| saltpan_node::renumber(node, &layout))?;
     Ok(stopped)
+}
+
+/// The node that has moved may have been the leader, so this waits out an election.
+fn has_directory(pool: &StandIns) -> Result<bool> {
+    const FAILOVER_LIMIT: Duration = Duration::from_secs(10);
+    let start = Instant::now();
+    while status::gather(Some(pool))?.directory.is_none() {
+        if start.elapsed() > FAILOVER_LIMIT {
+            return Ok(false);
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    Ok(true)
 }
 
 /// The nodes that are `moving` may be running at their new addresses, where nobody answers them.
