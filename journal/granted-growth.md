@@ -27,7 +27,7 @@ I first put both in one queue. A heap claim of 100 GiB would then have blocked t
 
 Growth that was asked for no longer counts towards the trend, which had the cache make way for it twice.
 
-**What can still be lost:** memory that nobody announces. That is a heap's small allocations, four slots of each connection, and private copies that a program makes while it still has idle slots.
+**What can still be lost:** memory that nobody announces. That is a heap's small allocations, four slots of each connection beyond those that [room is kept for](bug-VW5-unasked-slots-outgrew-the-slack.md), and private copies that a program makes while it still has idle slots.
 
 ## A program that fitted, and spilled
 

@@ -31,6 +31,8 @@ pub struct Usage {
     pub promised_bytes: u64,
     /// What programs have asked for and may not take yet, of all that is used or promised.
     pub waiting_bytes: u64,
+    /// What connections may still take without asking, beyond all that is used or promised.
+    pub standby_bytes: u64,
     /// Pages of files. The kernel can drop them, but programs crawl if their code is among them.
     pub file_bytes: u64,
 }
@@ -89,7 +91,7 @@ impl CacheSizer {
             + unasked.saturating_sub(self.unasked_bytes);
         self.unasked_bytes = follow(self.unasked_bytes, unasked);
         // Everybody asks for a little more than they will use. That much lives in the slack.
-        let promised = usage.promised_bytes.saturating_sub(slack_bytes(self.memory_bytes) / 4);
+        let promised = self.owed_bytes(usage).saturating_sub(slack_bytes(self.memory_bytes) / 4);
         let level = self.unasked_bytes + (outside_cache - unasked) + promised;
         let half_life =
             ASKED_HALF_LIFE_PER_GIB.mul_f64(self.memory_bytes as f64 / f64::from(1 << 30));
@@ -117,9 +119,10 @@ impl CacheSizer {
     /// How much more may be promised, if the cache may grow to `capacity_bytes`. Once it `has_made_way` as
     /// far as it can, waiting would not help.
     pub fn grantable_bytes(&self, capacity_bytes: u64, has_made_way: bool) -> Grantable {
-        let Usage { used_bytes, cache_bytes, promised_bytes, waiting_bytes, .. } = self.usage;
+        let Usage { used_bytes, cache_bytes, waiting_bytes, .. } = self.usage;
         let slack = slack_bytes(self.memory_bytes);
-        let taken = used_bytes + promised_bytes + capacity_bytes.saturating_sub(cache_bytes);
+        let taken =
+            used_bytes + self.owed_bytes(self.usage) + capacity_bytes.saturating_sub(cache_bytes);
         let free = (self.memory_bytes - slack / 2) as i64 - taken as i64;
         let (half, least) = (free.min(free / 2), slack as i64 / 8);
         let to_programs = if has_made_way { half.max(least) } else { half };
@@ -138,6 +141,14 @@ impl CacheSizer {
             self.headroom_bytes() / FASTEST_GROWTH_BYTES_PER_MS.max(of_large_node)
         };
         Duration::from_millis(ms.clamp(1, 100))
+    }
+
+    /// What must be kept free for growth that has been asked for, or that need not ask.
+    fn owed_bytes(&self, usage: Usage) -> u64 {
+        // The slack that is never granted has room for a few connections. The upper bound keeps
+        // a crowd of idle ones from emptying the cache.
+        let slack = slack_bytes(self.memory_bytes);
+        usage.promised_bytes + usage.standby_bytes.saturating_sub(slack / 4).min(slack)
     }
 
     fn headroom_bytes(&self) -> u64 {

@@ -129,3 +129,25 @@ fn the_nodes_buffers_wait_for_what_has_been_granted_but_not_for_what_programs_wa
     });
     assert_eq!(may_grow, [(false, false), (false, true)]);
 }
+
+#[test]
+fn all_that_is_granted_fits_beside_what_connections_take_without_asking() {
+    let with_idle = |connections: u64| {
+        let usage = Usage {
+            used_bytes: 880 * MIB,
+            cache_bytes: 840 * MIB,
+            standby_bytes: connections * 4 * MIB,
+            ..Usage::default()
+        };
+        (CacheSizer::new(1024 * MIB, Duration::ZERO, usage), usage.standby_bytes)
+    };
+    for connections in 0..=16 {
+        let (budget, standby_bytes) = with_idle(connections);
+        let free = budget.grantable_bytes(budget.cache_bytes(), true);
+        let granted = u64::try_from(free.to_programs + free.to_buffers).unwrap();
+        let most = 40 * MIB + budget.cache_bytes() + granted + standby_bytes;
+        assert!(most <= 1010 * MIB, "{connections} connections: {} MiB", most / MIB);
+    }
+    let cost = |connections| with_idle(0).0.cache_bytes() - with_idle(connections).0.cache_bytes();
+    assert_eq!([7, 10_000].map(cost), [0, 42 * MIB]);
+}

@@ -55,6 +55,9 @@ pub const HUGE_PAGE_BYTES: u64 = 2 * BLOCK_BYTES;
 /// A node with less memory uses no huge pages, of which some are always half empty.
 pub const LEAST_NODE_FOR_HUGE_PAGES: u64 = 1 << 30;
 
+/// A connection may take so many slots without asking the node to make room for them.
+pub const UNASKED_SLOTS: u32 = 4;
+
 /// The most blocks in one [`Call::PinCached`].
 pub const MAX_BLOCKS_OF_CALL: u64 = 64;
 
