@@ -22,6 +22,9 @@ use crate::table::TABLE_BYTES;
 const MAX_SHARDS: usize = 1 << 22;
 /// Left free in every file system, plus a hundredth of the shards there.
 const MIN_SPARE_BYTES: u64 = 32 << 20;
+/// Pages that are warmed ahead of need take at most one part in this many of what the file system has
+/// left for shards. The other class cannot use them, nor can other nodes on that file system.
+const AHEAD_ONE_IN: u64 = 16;
 
 /// A drive that fails a put becomes a suspect, so the next attempt goes to another.
 pub async fn put(
@@ -226,7 +229,7 @@ async fn growth_step(shared: &Shared, set: SlabSet, pages: u32) -> Result<u32> {
     };
     let wished = (used_bytes / PAGE_BYTES / 2).clamp(least.into(), most.into());
     let allowed = shared.config.capacity_bytes.saturating_sub(used_bytes) / PAGE_BYTES;
-    Ok(pages.max(wished.min(allowed).min(available) as u32))
+    Ok(pages.max(wished.min(allowed).min(available / AHEAD_ONE_IN) as u32))
 }
 
 fn take_unwarmed(

@@ -138,6 +138,20 @@ fn hazard_10_a_full_file_system_keeps_room_for_raft() {
 }
 
 #[test]
+fn large_shards_that_nearly_fill_the_file_system_leave_the_rest_to_small_ones() {
+    for count in [20, 30, 45] {
+        on_rig(async |rig| {
+            // The store keeps 32 MiB free, so about 6 MiB are left over.
+            rig.disk.set_capacity_bytes((count + 40) * MIB as u64);
+            for number in 0..count {
+                put(&rig.store, number, MIB).await.unwrap();
+            }
+            assert_eq!(put(&rig.store, count, 24).await, Ok(()), "after {count} MiB");
+        });
+    }
+}
+
+#[test]
 fn rewriting_keeps_its_flash_and_idleness_gives_it_back() {
     on_rig(async |rig| {
         put(&rig.store, 1000, MIB).await.unwrap();
