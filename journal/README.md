@@ -712,8 +712,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [USR7](bug-USR7-public-stderr.md) | A failed job's last line was public |
 | [USR10](bug-USR10-links-to-an-operators-backup.md) | Links passed an operator's backup off as a user's |
 | [USR11](bug-USR11-restore-took-a-namesakes-mode.md) | A restore took a namesake's mode |
-| [VW5](bug-VW5-unasked-slots-outgrew-the-slack.md) | Slots that connections take without asking outgrew the slack |
 | [USR13](bug-USR13-room-taken-ahead-of-need.md) | Flash that was set aside ahead of need left none for a small write |
+| [VW5](bug-VW5-unasked-slots-outgrew-the-slack.md) | Slots that connections take without asking outgrew the slack |
 | [XR1](bug-XR1-delayed-variable-at-other-labels.md) | A delayed new variable landed at other labels |
 | [XR2](bug-XR2-write-under-other-units.md) | A write was committed under other attributes than it was encoded by |
 | [XR3](bug-XR3-subgroup-by-path.md) | A subgroup that was named by its path ignored what it inherits |
