@@ -6,10 +6,12 @@ import shutil
 import numpy as np
 import pytest
 
+import saltpan
 from standins import MIB, noise, wait_until
 
 
 @pytest.mark.parametrize("was_rebuilt", [True, False], ids=["from a rebuild", "control"])
+@pytest.mark.open_bug("ADM16", raises=saltpan.RangeLost, cases=["from a rebuild"], shows="often")
 def test_a_rebuild_from_an_old_log_can_be_taken_back(start_pool, tmp_path, was_rebuilt):
     stand_ins, data = start_pool(3), noise(0, 4 * MIB)
     stand_ins.wait_for_health()

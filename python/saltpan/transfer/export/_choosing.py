@@ -6,18 +6,25 @@ dataset without them.
 
 import contextlib
 import posixpath
+import re
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cache
-from itertools import product
+from typing import Any
 
-from saltpan import _access, _cf, _dataset, _encoding
+from saltpan import _access, _dataset, _encoding
 from saltpan._dataset import Dataset, GroupMetadata, Variable, lineage
 from saltpan._native import ArrayInfo, GroupInfo, Listing
 from saltpan._node import picklable
 from saltpan.errors import NotFound
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
+
+_NAMING_OTHERS = (
+    *("coordinates", "bounds", "climatology", "grid_mapping"),
+    *("formula_terms", "cell_measures", "geometry", "node_coordinates"),
+)
+"""The attributes by which the CF conventions tie a variable to others."""
 
 _Nodes = tuple[Sequence[ArrayInfo], Sequence[GroupInfo]]
 """At least those that are under a name."""
@@ -64,7 +71,7 @@ def _fix_newest(pool: Pool, name: str) -> Snapshot:
 
     fixed = pool._pin(name, choose, "around")
     root, attrs = _root(name, fixed.groups), (each.attrs for each in fixed.values())
-    if root != name and any("/" in word for it in attrs for word in _cf.named(it)):
+    if root != name and any("/" in word for it in attrs for word in _words(it, _NAMING_OTHERS)):
         return pool._pin(root, choose)  # A path may lead anywhere in the dataset.
     return fixed
 
@@ -121,14 +128,10 @@ def _needed(
         arrays, groups = listed(home := name.rpartition("/")[0])
         listers = [it.attrs for it in arrays if it.name.rpartition("/")[0] == home]
         for attrs in listers + [it.attrs for it in groups if it.name == home]:
-            unlisted.update(_cf.named(_encoding.decode_attrs(attrs), ["coordinates"]))
-    placing = _placing(listed(root)[0])
+            unlisted.update(_words(_encoding.decode_attrs(attrs), ["coordinates"]))
     while waiting:
         user = waiting.pop()
-        keys = (*_cf.NAMING_LABELS, *_cf.HOLDING_POSITIONS)  # Those name dimensions, so indexes.
-        named = _cf.named(_encoding.decode_attrs(user.attrs), keys)
-        places = product(lineage(user.name)[:-1], (*(user.dims or ()), *named))
-        named += [word for place in places for word in placing.get(place, ())]
+        named = _words(_encoding.decode_attrs(user.attrs), _NAMING_OTHERS)
         for word in (*(user.dims or ()), *named, *sorted(unlisted if user.name == name else ())):
             other = _nearest(word, user, root, lambda at: inside.get(at) or find(at))
             if other is None or other.name in found:
@@ -139,22 +142,15 @@ def _needed(
     return sorted(found.keys() - inside.keys())
 
 
-def _placing(arrays: Sequence[ArrayInfo]) -> dict[tuple[str, str], list[str]]:
-    """By group and dimension, the counts, indexes and ids that give its elements their stations.
-
-    No attribute of a ragged array names them.
-    """
-    found: dict[tuple[str, str], list[str]] = {}
-    for each in (it for it in arrays if "_dimension" in it.attrs or "cf_role" in it.attrs):
-        home, _, name = each.name.rpartition("/")
-        with contextlib.suppress(*_encoding.MALFORMED):  # It may be no part of the export.
-            attrs = _encoding.decode_attrs(each.attrs)
-            dims = _cf.named(attrs, ["sample_dimension"])
-            if "instance_dimension" in attrs or str(attrs.get("cf_role")).endswith("_id"):
-                dims += (each.dims or [])[:1]
-            for dim in dims:
-                found.setdefault((home, dim), []).append(name)
-    return found
+def _words(attrs: Mapping[str, Any], keys: Sequence[str]) -> list[str]:
+    """In `area: cell_area` the first word is a key, but in `crs: x y` it is a variable."""
+    return [
+        word.rstrip(":")
+        for key in keys
+        if isinstance(attrs.get(key), str)
+        for word in attrs[key].split()
+        if key == "grid_mapping" or not word.endswith(":")
+    ]
 
 
 def _nearest(word: str, user: ArrayInfo, root: str, find: _Find) -> ArrayInfo | None:
@@ -178,15 +174,17 @@ def _with_new_paths(variable: Variable, fixed: Snapshot, paths: Mapping[str, str
     def find(at: str) -> ArrayInfo | None:
         return fixed[at]._describe() if at in paths else None
 
-    def new_path(word: str) -> str:
-        if "/" not in word or (other := _nearest(word, user, "", find)) is None:
+    def new_path(found: re.Match[str]) -> str:
+        if (other := _nearest(word := found[0], user, "", find)) is None:
             return word
         path = paths[other.name]
         if posixpath.normpath(posixpath.join(variable.group, word)).lstrip("/") == path:
             return word
         return f"/{path}" if variable.group else path
 
-    return replace(variable, attrs=_cf.renamed(variable.attrs, new_path))
+    texts = {key: it for key in _NAMING_OTHERS if isinstance(it := variable.attrs.get(key), str)}
+    changed = {key: re.sub(r"[^\s:]*/[^\s:]*", new_path, text) for key, text in texts.items()}
+    return replace(variable, attrs=variable.attrs | changed)
 
 
 def _labels(other: ArrayInfo, user: ArrayInfo) -> bool:
@@ -214,7 +212,7 @@ def _with_outer(dataset: Dataset, fixed: Snapshot, name: str, outer: Sequence[st
     if name in fixed and above and not _is_folder(above[-1]):
         own = replace(GroupMetadata.of(above[-1]), dims={}, unlimited=[])
         own.attrs.pop("coordinates", None)
-        named = {word for each in variables for word in _cf.named(each.attrs)}
+        named = {word for each in variables for word in _words(each.attrs, _NAMING_OTHERS)}
         if loose := [it.path for it in added if it.path not in {*named, *(it.dims or ())}]:
             own.attrs["coordinates"] = " ".join(loose)  # Or xarray would take them for data.
     used = {dim for each in variables for dim in each.dims or ()} - own.dims.keys()
