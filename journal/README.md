@@ -729,6 +729,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [XR18](bug-XR18-transposed-delayed-region.md) | A delayed region landed transposed |
 | [XR19](bug-XR19-labels-rounded-together.md) | Labels were rounded to other labels |
 | [XR20](bug-XR20-object-array-rounds-integers.md) | An object array with a gap rounded its integers |
+| [XR21](bug-XR21-export-without-what-places-a-value.md) | A gathered or ragged variable was exported without what places its values |
 
 The designs and checks that several of them share:
 

@@ -287,3 +287,22 @@ def test_a_helper_runs_no_plan_of_another_user(tmp_path, second_user):
         wait_until(lambda: _crew._beat(leader.folder), "a beat")
         os.chown(leader.folder, second_user, -1)
         assert not _crew._beat(leader.folder)
+
+
+@pytest.mark.parametrize(
+    ("placing", "needed"),
+    [
+        ({"obs": ("obs", [0, 3], {"compress": "y x"})}, ["obs", "y", "x"]),
+        ({"count": ("site", [2], {"sample_dimension": "obs"})}, ["count", "id"]),
+        ({"index": ("obs", [0, 0], {"instance_dimension": "site"})}, ["index", "id"]),
+        ({}, []),
+    ],
+    ids=["gathered", "contiguous", "indexed", "control"],
+)
+def test_a_variable_is_exported_with_what_places_its_elements(pool, tmp_path, placing, needed):
+    variables = {"v": ("obs", [1.0, 2.0]), "id": ("site", [7], {"cf_role": "timeseries_id"})}
+    write_dataset(xr.Dataset(variables | placing, {"y": [1, 2], "x": [3, 4]}), "d", pool=pool)
+    export_dataset(pool, "d", tmp_path / "chosen.nc", variables=["v"])
+    export_dataset(pool, "d/v", tmp_path / "alone.nc")
+    for path in tmp_path.glob("*.nc"):
+        assert {*xr.load_dataset(path).variables} == {"v", *needed}

@@ -6,25 +6,18 @@ dataset without them.
 
 import contextlib
 import posixpath
-import re
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cache
-from typing import Any
+from itertools import product
 
-from saltpan import _access, _dataset, _encoding
+from saltpan import _access, _cf, _dataset, _encoding
 from saltpan._dataset import Dataset, GroupMetadata, Variable, lineage
 from saltpan._native import ArrayInfo, GroupInfo, Listing
 from saltpan._node import picklable
 from saltpan.errors import NotFound
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
-
-_NAMING_OTHERS = (
-    *("coordinates", "bounds", "climatology", "grid_mapping"),
-    *("formula_terms", "cell_measures", "geometry", "node_coordinates"),
-)
-"""The attributes by which the CF conventions tie a variable to others."""
 
 _Nodes = tuple[Sequence[ArrayInfo], Sequence[GroupInfo]]
 """At least those that are under a name."""
@@ -36,10 +29,13 @@ def chosen(
     pool: Pool, name: str, snapshot: str | None, variables: Collection[str] | None
 ) -> Iterator[tuple[Snapshot, Dataset]]:
     """The dataset to export, at one version: the newest, or that of a named snapshot."""
-    with _fix_newest(pool, name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
-        outer = _outer(
-            name, [each._describe() for each in fixed.values()], [*fixed.groups.values()]
-        )
+    fixed, listed = (
+        _fix_newest(pool, name) if snapshot is None else (pool.open_snapshot(snapshot), [])
+    )
+    with fixed:
+        pinned = [each._describe() for each in fixed.values()]
+        others = [each for each in listed if each.name not in fixed]
+        outer = _outer(name, pinned, [*fixed.groups.values()], others)
         dataset = _dataset.read(fixed, name)
         fixed._warn_of_purged(name)
         dataset = _with_outer(dataset, fixed, name, outer)
@@ -60,10 +56,12 @@ def _only(dataset: Dataset, fixed: Snapshot, paths: Collection[str]) -> Dataset:
     return Dataset(variables, {at: it for at, it in dataset.groups.items() if at in homes})
 
 
-def _fix_newest(pool: Pool, name: str) -> Snapshot:
-    """Other arrays of the groups above are not pinned, so they need not be readable."""
+def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[ArrayInfo]]:
+    """Also gives the arrays of the groups above, which need be readable only if they are used."""
+    listed: list[ArrayInfo] = []
 
     def choose(listing: Listing) -> list[ArrayInfo]:
+        listed[:] = listing.arrays
         # Lengths are exact only once they are pinned, so this takes coordinates of any length.
         alike = [_without_lengths(each) for each in listing.arrays]
         outer = {*_outer(name, alike, listing.groups)}
@@ -71,9 +69,9 @@ def _fix_newest(pool: Pool, name: str) -> Snapshot:
 
     fixed = pool._pin(name, choose, "around")
     root, attrs = _root(name, fixed.groups), (each.attrs for each in fixed.values())
-    if root != name and any("/" in word for it in attrs for word in _words(it, _NAMING_OTHERS)):
-        return pool._pin(root, choose)  # A path may lead anywhere in the dataset.
-    return fixed
+    if root != name and any("/" in word for it in attrs for word in _cf.named(it)):
+        return pool._pin(root, choose), listed  # A path may lead anywhere in the dataset.
+    return fixed, listed
 
 
 def _without_lengths(info: ArrayInfo) -> ArrayInfo:
@@ -88,9 +86,16 @@ def _root(name: str, groups: Mapping[str, GroupInfo]) -> str:
     return name
 
 
-def _outer(name: str, arrays: Sequence[ArrayInfo], groups: Sequence[GroupInfo]) -> list[str]:
+def _outer(
+    name: str,
+    arrays: Sequence[ArrayInfo],
+    groups: Sequence[GroupInfo],
+    others: Sequence[ArrayInfo] = (),
+) -> list[str]:
+    """Those of `arrays` that `name` needs. The attributes of `others` may name its coordinates."""
     infos, homes = {each.name: each for each in arrays}, {each.name: each for each in groups}
-    return _needed(name, _root(name, homes), lambda _: (arrays, groups), infos.get, homes.get)
+    nodes = ([*arrays, *others], groups)
+    return _needed(name, _root(name, homes), lambda _: nodes, infos.get, homes.get)
 
 
 def _is_folder(group: GroupInfo) -> bool:
@@ -128,10 +133,14 @@ def _needed(
         arrays, groups = listed(home := name.rpartition("/")[0])
         listers = [it.attrs for it in arrays if it.name.rpartition("/")[0] == home]
         for attrs in listers + [it.attrs for it in groups if it.name == home]:
-            unlisted.update(_words(_encoding.decode_attrs(attrs), ["coordinates"]))
+            unlisted.update(_cf.named(_encoding.decode_attrs(attrs), ["coordinates"]))
+    placing = _placing(listed(root)[0])
     while waiting:
         user = waiting.pop()
-        named = _words(_encoding.decode_attrs(user.attrs), _NAMING_OTHERS)
+        keys = (*_cf.NAMING_LABELS, *_cf.HOLDING_POSITIONS)  # Those name dimensions, so indexes.
+        named = _cf.named(_encoding.decode_attrs(user.attrs), keys)
+        places = product(lineage(user.name)[:-1], (*(user.dims or ()), *named))
+        named += [word for place in places for word in placing.get(place, ())]
         for word in (*(user.dims or ()), *named, *sorted(unlisted if user.name == name else ())):
             other = _nearest(word, user, root, lambda at: inside.get(at) or find(at))
             if other is None or other.name in found:
@@ -142,15 +151,22 @@ def _needed(
     return sorted(found.keys() - inside.keys())
 
 
-def _words(attrs: Mapping[str, Any], keys: Sequence[str]) -> list[str]:
-    """In `area: cell_area` the first word is a key, but in `crs: x y` it is a variable."""
-    return [
-        word.rstrip(":")
-        for key in keys
-        if isinstance(attrs.get(key), str)
-        for word in attrs[key].split()
-        if key == "grid_mapping" or not word.endswith(":")
-    ]
+def _placing(arrays: Sequence[ArrayInfo]) -> dict[tuple[str, str], list[str]]:
+    """By group and dimension, the counts, indexes and ids that give its elements their stations.
+
+    No attribute of a ragged array names them.
+    """
+    found: dict[tuple[str, str], list[str]] = {}
+    for each in (it for it in arrays if "_dimension" in it.attrs or "cf_role" in it.attrs):
+        home, _, name = each.name.rpartition("/")
+        with contextlib.suppress(*_encoding.MALFORMED):  # It may be no part of the export.
+            attrs = _encoding.decode_attrs(each.attrs)
+            dims = _cf.named(attrs, ["sample_dimension"])
+            if "instance_dimension" in attrs or str(attrs.get("cf_role")).endswith("_id"):
+                dims += (each.dims or [])[:1]
+            for dim in dims:
+                found.setdefault((home, dim), []).append(name)
+    return found
 
 
 def _nearest(word: str, user: ArrayInfo, root: str, find: _Find) -> ArrayInfo | None:
@@ -174,17 +190,15 @@ def _with_new_paths(variable: Variable, fixed: Snapshot, paths: Mapping[str, str
     def find(at: str) -> ArrayInfo | None:
         return fixed[at]._describe() if at in paths else None
 
-    def new_path(found: re.Match[str]) -> str:
-        if (other := _nearest(word := found[0], user, "", find)) is None:
+    def new_path(word: str) -> str:
+        if "/" not in word or (other := _nearest(word, user, "", find)) is None:
             return word
         path = paths[other.name]
         if posixpath.normpath(posixpath.join(variable.group, word)).lstrip("/") == path:
             return word
         return f"/{path}" if variable.group else path
 
-    texts = {key: it for key in _NAMING_OTHERS if isinstance(it := variable.attrs.get(key), str)}
-    changed = {key: re.sub(r"[^\s:]*/[^\s:]*", new_path, text) for key, text in texts.items()}
-    return replace(variable, attrs=variable.attrs | changed)
+    return replace(variable, attrs=_cf.renamed(variable.attrs, new_path))
 
 
 def _labels(other: ArrayInfo, user: ArrayInfo) -> bool:
@@ -212,7 +226,7 @@ def _with_outer(dataset: Dataset, fixed: Snapshot, name: str, outer: Sequence[st
     if name in fixed and above and not _is_folder(above[-1]):
         own = replace(GroupMetadata.of(above[-1]), dims={}, unlimited=[])
         own.attrs.pop("coordinates", None)
-        named = {word for each in variables for word in _words(each.attrs, _NAMING_OTHERS)}
+        named = {word for each in variables for word in _cf.named(each.attrs)}
         if loose := [it.path for it in added if it.path not in {*named, *(it.dims or ())}]:
             own.attrs["coordinates"] = " ".join(loose)  # Or xarray would take them for data.
     used = {dim for each in variables for dim in each.dims or ()} - own.dims.keys()
