@@ -31,12 +31,12 @@ def python(code: str) -> list[str]:
 
 @contextlib.contextmanager
 def launched(
-    stand_ins: StandIns, ranks: int, command: Sequence[object], *options: object
+    stand_ins: StandIns, ranks: int, command: Sequence[object], *options: object, **variables: str
 ) -> Iterator[Program]:
     """`saltpan run`, which is killed if it outlasts the block."""
     words = [COMMAND, "run", "--ranks", ranks, *options, "--", *command]
     pipes: dict[str, Any] = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
-    env = stand_ins.env | {"OPENBLAS_NUM_THREADS": "1"}
+    env = stand_ins.env | {"OPENBLAS_NUM_THREADS": "1"} | variables
     env.pop("SALTPAN_RESTART_WAIT", None)
     with Program(list(map(str, words)), env=env, text=True, **pipes) as launcher:
         try:

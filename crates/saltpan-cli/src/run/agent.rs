@@ -19,7 +19,7 @@ pub use super::decision::LOST_AFTER;
 use super::decision::{CRASHED_AFTER, Decider, Heard, Limits, Status};
 use super::launch::{Launch, Site};
 use super::output::Output;
-use super::ranks::Ranks;
+use super::ranks::{Ranks, Standing};
 
 /// What the agents of one process share.
 pub struct Job {
@@ -106,6 +106,8 @@ struct Memory {
     pool: Option<Pool>,
     /// The attempt that it follows, and the nonce that its team had at first.
     following: Option<(u32, u64)>,
+    /// The attempt whose ranks on this node were those of an earlier launcher.
+    orphaned: Option<u32>,
     /// When it last followed a plan that gave it ranks.
     had_ranks_at: Option<Instant>,
     /// See [`Status::is_back`].
@@ -174,6 +176,7 @@ impl Agent {
         let mut memory = Memory {
             pool: None,
             following: None,
+            orphaned: None,
             had_ranks_at: None,
             is_back: false,
             total_steps: 0,
@@ -237,7 +240,10 @@ impl Agent {
         let had_ranks_at =
             std::mem::replace(&mut memory.had_ranks_at, has_ranks.then(Instant::now));
         if memory.following.is_none_or(|(followed, _)| followed != attempt) {
-            if record.plan.phase == Phase::Running {
+            // Ranks go only to nodes that have posted, which this agent has not done before its first plan.
+            if memory.following.is_none() && has_ranks && record.plan.phase == Phase::Running {
+                memory.orphaned = Some(attempt);
+            } else if record.plan.phase == Phase::Running {
                 self.prepare_ranks(pool, record)?;
             }
             memory.following = Some((attempt, report.nonce));
@@ -261,13 +267,18 @@ impl Agent {
         if self.is_retired.load(SeqCst) || self.job.newest().0.attempt != attempt {
             bail!("the ranks have been taken away");
         }
-        let ranks =
-            ranks.as_ref().map(|it| it.standing(report.broken.as_ref())).unwrap_or_default();
+        let is_orphaned = memory.orphaned == Some(attempt);
+        let ranks = match ranks.as_ref() {
+            Some(ranks) => ranks.standing(report.broken.as_ref()),
+            None if is_orphaned => Standing::orphaned(),
+            None => Standing::default(),
+        };
         let quotes = ranks.failure.iter().map(|it| (it.words.clone(), it.quote.clone()));
         self.job.quotes.lock().extend(quotes);
         Ok(Status {
             attempt,
-            is_disrupted: memory.following != Some((attempt, report.nonce))
+            is_disrupted: is_orphaned
+                || memory.following != Some((attempt, report.nonce))
                 || report.is_interrupted && ranks.failure.is_some(),
             is_back,
             uses_steps: self.job.uses_steps(),

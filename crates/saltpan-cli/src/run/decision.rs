@@ -239,9 +239,7 @@ impl Survey<'_> {
         };
         let is_leaving = !nodes(|it| it.report.verdict.is_leaving).is_empty();
         let draining = nodes(|it| it.report.is_draining);
-        let is_disturbed = !nodes(|it| it.report.is_disturbed).is_empty()
-            // No rank is to blame for a team that was dismissed while its attempt is the plan's.
-            || !nodes(|it| it.report.broken == Some(Break::Superseded)).is_empty();
+        let is_disturbed = !nodes(|it| it.report.is_disturbed).is_empty();
         (said(&self.lost, "lost").or_else(|| said(&nodes(|it| it.is_disrupted), "restarted")))
             .or_else(|| said(self.unreachable().as_slice(), "out of reach"))
             .or_else(|| {

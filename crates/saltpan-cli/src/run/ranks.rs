@@ -44,6 +44,15 @@ pub struct Standing {
     pub failure: Option<Failure>,
 }
 
+impl Standing {
+    /// That of ranks which died with their launcher.
+    pub fn orphaned() -> Self {
+        let (words, quote) = ("a launcher died, and its ranks with it".into(), String::new());
+        let failure = Failure { status: 1, words, quote, is_culprit: true, age_ms: u64::MAX };
+        Self { failure: Some(failure), ..Self::default() }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Failure {
     /// As a shell gives it.

@@ -299,14 +299,7 @@ pub(crate) fn report(error: Error) -> Error {
     {
         explain(error.clone());
     }
-    let is_conflict = matches!(error.reason(), Some(Reason::Conflict(_)));
-    let error = Fence::explain(error);
-    // If this attempt is still the plan's, its launcher must restart it, and not blame the rank.
-    let is_fenced_off = is_conflict && error.reason() == Some(Reason::TeamBroken);
-    if let Some(seat) = is_fenced_off.then(|| local().seat.clone()).flatten() {
-        let _ = seat.call(&TeamCall::Note(Note::Disturbed));
-    }
-    error
+    Fence::explain(error)
 }
 
 /// Tells the launcher if the pool has failed a call of a step. If the team is broken, that is why.
