@@ -15,6 +15,9 @@ use super::outliers::Outliers;
 const MILD_FLASH_LATENCY: Duration = Duration::from_millis(8);
 /// A process whose timers are less late than this is never named for that.
 const LATE_TIMERS: Duration = Duration::from_millis(4);
+/// From this lateness on, it needs no peer's word. Trials can miss a leader that stutters, because they
+/// begin when it answers, and so just while it runs.
+const STOPPED_TIMERS: Duration = Duration::from_millis(50);
 /// A peer's word that a node lags counts for this long.
 const LAGS_FOR: Duration = Duration::from_secs(2);
 /// A shard takes two calls or more, and its sender waits for 6 s.
@@ -50,7 +53,7 @@ impl Default for SlowNodes {
     fn default() -> Self {
         Self {
             disks: Outliers::new(MILD_FLASH_LATENCY, SLOW_FLASH_LATENCY),
-            timers: Outliers::new(LATE_TIMERS, Duration::MAX),
+            timers: Outliers::new(LATE_TIMERS, STOPPED_TIMERS),
             lags_until: BTreeMap::new(),
             cases: BTreeMap::new(),
         }
@@ -300,6 +303,21 @@ mod tests {
             assert_eq!([(1, true), (20, true), (1, true), (20, true)].map(&mut round), [false; 4]);
             assert_eq!([(20, false); 5].map(&mut round), [true; 5]);
             assert_eq!([(1, false); 2].map(&mut round), [true, false]);
+        }
+    }
+
+    #[test]
+    fn a_process_that_is_mostly_stopped_is_named_on_its_own_word_unless_all_are() {
+        for (others_ms, is_named) in [(1, true), (60, false)] {
+            let mut leader = Leader::at(INHERITS_FOR);
+            for node in 0..8 {
+                let ms = if NodeId(node) == SUSPECT { 90 } else { others_ms };
+                let timer_lateness = Duration::from_millis(ms);
+                let findings = vec![(SUSPECT, Finding::Sound)];
+                leader.hear(node, PeerReport { timer_lateness, findings, ..<_>::default() });
+            }
+            let named = Vec::from_iter(leader.nodes.named(leader.now).into_keys());
+            assert_eq!(named, Vec::from_iter(is_named.then_some(SUSPECT)));
         }
     }
 
