@@ -92,7 +92,7 @@ impl Filesystem {
         self.inodes.lock().lingering.end(thread);
         Ok(match place.form {
             Form::Dataset => {
-                let reads = WholeReads::of(&file).map_err(errno)?;
+                let reads = WholeReads::of(&file, thread).map_err(errno)?;
                 Opened::Dataset(file, reads.into())
             }
             _ => Opened::Array(file),

@@ -3,7 +3,7 @@
 //! It pads a short read with zeros, and the kernel makes a read short if a later page of it fails. After an
 //! error it keeps a stale buffer, from which it answers the next call without asking the file. So a netCDF
 //! file with bytes that cannot be read is not opened. A program whose file fails later gets `SIGBUS`, as it
-//! would from a mapped file or a view.
+//! would from a mapped file or a view. One that no signal can reach may not open the file.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -27,7 +27,9 @@ pub(super) struct WholeReads {
 }
 
 impl WholeReads {
-    pub(super) fn of(file: &File) -> Result<Self> {
+    pub(super) fn of(file: &File, thread: u32) -> Result<Self> {
+        let unreachable = || Error::PermissionDenied("no signal would reach this reader".into());
+        fatal_signal(thread).ok_or_else(unreachable)?;
         file.check_readable().map(|()| Self::default())
     }
 
@@ -38,14 +40,28 @@ impl WholeReads {
             Ok(_) => self.has_given_bytes.store(true, Ordering::SeqCst),
             Err(error) if self.has_given_bytes.load(Ordering::SeqCst) => {
                 self.failure.get_or_init(|| error.clone());
-                if let Some(reader) = Pid::from_raw(thread.cast_signed()) {
+                if let Some((reader, signal)) = fatal_signal(thread) {
                     // The thread waits for the answer, so its id is still its own.
-                    let _ = kill_process(reader, Signal::BUS);
+                    let _ = kill_process(reader, signal);
                 }
             }
             Err(_) => {}
         }
         read
+    }
+}
+
+/// What ends a thread's program. The kernel gives 0 for a thread outside the mount's pid namespace.
+/// It drops signals for a namespace's first process, except for `SIGKILL` from outside that namespace.
+fn fatal_signal(thread: u32) -> Option<(Pid, Signal)> {
+    let reader = Pid::from_raw(thread.cast_signed()).filter(|it| !it.is_init())?;
+    let status = std::fs::read(format!("/proc/{thread}/status")).unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let ids = status.lines().find_map(|line| line.strip_prefix("NStgid:")).unwrap_or_default();
+    match Vec::from_iter(ids.split_whitespace())[..] {
+        ["1"] => None,
+        [.., "1"] => Some((reader, Signal::KILL)),
+        _ => Some((reader, Signal::BUS)),
     }
 }
 
