@@ -286,17 +286,23 @@ def test_a_purge_spares_an_array_that_has_another_name(stand_ins, pool, mode):
         assert seen(bob, "final/level", "paper") == {8}
 
 
-@pytest.mark.open_bug("DAT5")
-@pytest.mark.parametrize("way", ["control", "append", "restore"])
-def test_values_that_were_overwritten_while_closed_stay_closed(stand_ins, way):
+CHANGES = REPLACEMENTS | {"in place": lambda pool: pool.open(LEVEL).__setitem__(0, 8)}
+
+
+@pytest.mark.parametrize("overwrite", ["in place", "write anew"])
+@pytest.mark.parametrize("way", ["control", "append", "restore", "in place"])
+def test_values_that_were_overwritten_while_closed_stay_closed(stand_ins, pool, way, overwrite):
+    """DAT5."""
     with acting(stand_ins, ALICE) as alice:
         write_step(alice, "gauges")
         alice.create_snapshot("monday", "gauges")
-        REPLACEMENTS[way](alice)
-        (level := alice.open("gauges/level")).chmod(0o600)
-        level[:] = 0
-        level.chmod(0o644)
+        CHANGES[way](alice)
+        alice.chmod(LEVEL, 0o600)
+        CHANGES[overwrite](alice)
+        alice.chmod(LEVEL, 0o644)
+        assert seen(alice, LEVEL, "monday") == {7}
     with acting(stand_ins, BOB) as bob:
+        assert seen(bob, LEVEL)
         assert not seen(bob, "gauges/level", "monday")
 
 

@@ -212,7 +212,11 @@ impl Directory {
         shortages.retain(|_| is_users && waits);
         self.review_newly_due(&StepBudget::new(budget.left(), LOCKING));
         let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
-        let changed = locks.chain(self.arrays.take_changed().into_iter().map(Topic::Array));
+        let changed = self.arrays.take_changed();
+        if self.follows(Rules::Format9) {
+            changed.iter().for_each(|&id| self.arrays.close_old_versions(id));
+        }
+        let changed = locks.chain(changed.into_iter().map(Topic::Array));
         let (garbage, changed) = (self.series.take_freed(), changed.collect());
         (applied, Effects { garbage, changed, shortages })
     }

@@ -32,7 +32,7 @@ pub(crate) struct Epoch {
     pub from: Version,
     pub until: Version,
     pub rows: u64,
-    /// The array's permissions when the epoch ended. None while it is the newest.
+    /// Who could read the array when the epoch ended, and at each change since. None while it is the newest.
     pub last_access: Option<Access>,
 }
 
@@ -313,6 +313,15 @@ impl Array {
             let epoch = newest.get_mut();
             (epoch.until, epoch.last_access) = (version, Some(self.access));
         }
+    }
+
+    /// Who may read each epoch that has ended.
+    pub fn past_accesses(&self) -> impl Iterator<Item = Access> {
+        self.epochs.values().filter_map(|epoch| epoch.last_access)
+    }
+
+    pub fn change_past_accesses(&mut self, change: impl Fn(Access) -> Access) {
+        self.epochs.values_mut().for_each(|it| it.last_access = it.last_access.map(&change));
     }
 
     /// Starts an epoch, or amends the one that this version has started.

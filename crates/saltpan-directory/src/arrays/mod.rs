@@ -4,6 +4,7 @@ mod array;
 mod capture;
 mod changes;
 mod checks;
+mod closing;
 mod copies;
 mod edit;
 mod holds;
