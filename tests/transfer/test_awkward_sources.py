@@ -113,7 +113,6 @@ def test_a_list_of_files_is_read_as_editors_save_it(
     assert pool.open("run/time")[:].tolist() == [0, 1]
 
 
-@pytest.mark.open_bug("PUB7")
 @pytest.mark.parametrize("form", ["netcdf4", "classic"], ids=["netcdf4", "control"])
 def test_a_step_that_is_added_to_an_export_is_filled(
     pool: saltpan.Pool, tmp_path: Path, form: str
@@ -157,7 +156,6 @@ def test_tiles_are_placed_by_either_kind_of_partition(
     assert np.array_equal(pool.open("run/zeta")[:], zeta)
 
 
-@pytest.mark.open_bug("PUB8", shows="often")
 @pytest.mark.parametrize("length", [745_000, 87_600], ids=["85 years", "control"])
 def test_a_day_can_be_appended_to_a_long_series(start_pool, tmp_path: Path, length: int) -> None:
     def load(start: int, stop: int, *flags: str) -> None:

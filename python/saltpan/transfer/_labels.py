@@ -2,14 +2,11 @@
 
 import contextlib
 import re
-import statistics
-import warnings
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date, timedelta
 from fractions import Fraction
 from functools import cached_property
-from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,6 +16,7 @@ from saltpan._dataset import Variable
 from saltpan.transfer._coding import Coding
 from saltpan.transfer._copying import read_tile
 
+_BLOCK_STEPS = 1 << 14
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _CLOCK = (
     r"(?:[ T_:]*(?P<hour>\d\d?)(?:[:.]|-(?=\d\d-))?(?P<minute>\d\d)?"
@@ -101,6 +99,43 @@ class Labels:
             return [None if ns is None else s * 10**9 + ns for s, ns in zip(*parts, strict=True)]
         return self.coding.labels(self.raw)
 
+    @cached_property
+    def numbers(self) -> NDArray[np.complex128]:
+        """The `values` of numeric labels, or NaN.
+
+        Times in nanoseconds fit no real type. So each is the nearest float, with the rest as its
+        imaginary part, which NumPy sorts second.
+        """
+        numbers = np.empty(len(self.raw), complex)
+        for at in range(0, len(numbers), _BLOCK_STEPS):
+            block = slice(at, at + _BLOCK_STEPS)
+            numbers[block] = [
+                np.nan if n is None else complex(n, n - type(n)(float(n)))
+                for n in self[block].values
+            ]
+        return numbers
+
+    def __getitem__(self, steps: slice) -> "Labels":
+        return Labels(self.raw[steps], self.coding)
+
+    @property
+    def are_given(self) -> NDArray[np.bool_]:
+        """Which are not missing."""
+        if self.is_numeric:
+            return ~np.isnan(self.numbers)
+        return np.array([each is not None for each in self.values], bool)
+
+    @property
+    def has_an_order(self) -> bool:
+        """Whether they are numbers or dates, and cannot be read as others."""
+        texts = filter(None, self.values) if self.is_text else ()
+        return all(each.is_date and each.key == each.swapped_key for each in texts)
+
+    @property
+    def is_numeric(self) -> bool:
+        """Whether they are real numbers, or NumPy's times."""
+        return self.raw.dtype.kind in "iufM"
+
     @property
     def is_text(self) -> bool:
         """Whether they are strings."""
@@ -140,43 +175,12 @@ def identifying(files: Sequence[Mapping[str, Labels]], dim: str) -> list[str]:
 
 def tell_steps_apart(labels: Mapping[str, Labels], dim: str) -> bool:
     """Whether a file's labels would show that a dataset has its steps already."""
-    columns = (labels[path].values for path in identifying([labels], dim))
-    return any(None not in label for label in zip(*columns, strict=True))
+    columns = [labels[path].are_given for path in identifying([labels], dim)]
+    return bool(columns and np.all(columns, axis=0).any())
 
 
-def has_an_order(label: Any) -> bool:
-    """Whether it is a number or a date, and cannot be read as another."""
-    return not isinstance(label, _Text) or (label.is_date and label.key == label.swapped_key)
-
-
-def warn_of_order(path: str, steps: Sequence[tuple[Any, str]], is_time: bool) -> None:
-    """Each step is a label and its file's name. What is no time may fall all the way."""
-    falls = min(_falls(steps), _falls([(_swapped(at), of) for at, of in steps]), key=len)
-    if falls and (is_time or len(falls) < len(steps) - 1):
-        warnings.warn(
-            f"{path} of {falls[0]} goes backwards: files are joined in the order given, and a "
-            "pattern puts out_10 before out_2, where `ls -v` does not",
-            stacklevel=1,
-        )
-    elif is_time and (jump := _jump(steps)):
-        warnings.warn(f"{path} jumps between {jump}; is a file missing?", stacklevel=1)
-
-
-def _jump(steps: Sequence[tuple[Any, str]]) -> str | None:
-    """Two files whose times are much further apart than any within a file, or than most others."""
-    if len(steps) < 3 or isinstance(steps[0][0], _Text):
-        return None
-    spans = [(b - a, earlier, later) for (a, earlier), (b, later) in pairwise(steps)]
-    within = (span for span, earlier, later in spans if earlier == later)
-    usual = max([statistics.median_low(span for span, _, _ in spans), *within])
-    return next((f"{a} and {b}" for span, a, b in spans if span > 1.75 * usual > 0), None)
-
-
-def _falls(steps: Sequence[tuple[Any, str]]) -> list[str]:
-    return [later for (a, _), (b, later) in pairwise(steps) if b < a]
-
-
-def _swapped(label: Any) -> Any:
+def swapped(label: Any) -> Any:
+    """A label with the day taken for the month, if its form leaves that open."""
     return label._replace(key=label.swapped_key) if isinstance(label, _Text) else label
 
 

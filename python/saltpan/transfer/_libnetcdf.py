@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 _C = ctypes.CDLL(import_module("netCDF4._netCDF4").__file__, use_errno=True)
 _C.nc_strerror.restype = ctypes.c_char_p
-_NC_GLOBAL, _NC_CHAR, _NC_UNKNOWN_STORAGE = -1, 2, 3
+_NC_GLOBAL, _NC_CHAR = -1, 2
 
 
 def get_text(owner: Any, name: str) -> bytes | None:
@@ -44,13 +44,6 @@ def get_values(variable: Any, spans: Sequence[range], fill: NDArray[Any]) -> NDA
     ):
         raise RuntimeError(_C.nc_strerror(status).decode())
     return values
-
-
-def is_virtual(variable: Any) -> bool:
-    """Whether it may be an HDF5 virtual dataset. libnetcdf 4.10 calls its storage unknown."""
-    storage = ctypes.c_int()
-    _call(_C.nc_inq_var_chunking, variable, ctypes.byref(storage), None)
-    return storage.value >= _NC_UNKNOWN_STORAGE
 
 
 def has_hidden_dimension(variable: Any) -> bool:

@@ -129,8 +129,9 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
     problems |= {name: why for name, each in found.items() if (why := _problem(each))}
     for name in problems.keys() - set(drop):
         raise ValueError(f"{name!r} of {path} {problems[name]}; pass `--drop {name}`")
-    virtual = [at for at, each in found.items() if at not in drop and _libnetcdf.is_virtual(each)]
-    stack.enter_context(_with_their_sources(path, virtual))
+    if file.disk_format == "HDF5":
+        virtual = _virtual.stored_elsewhere(path, [at for at in found if at not in drop])
+        stack.enter_context(_with_their_sources(path, virtual))
     dataset = Dataset(
         [_variable(name, each) for name, each in found.items() if name not in drop],
         {at: _group(group) for at, group in groups.items()},
@@ -140,13 +141,13 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
 
 
 @contextlib.contextmanager
-def _with_their_sources(path: Path, virtual: Collection[str]) -> Iterator[None]:
-    """Raises unless these virtual variables have all their sources, before and after the block."""
+def _with_their_sources(path: Path, virtual: dict[str, str]) -> Iterator[None]:
+    """Raises unless these variables have all their sources, before and after the block."""
 
     def check() -> None:
-        for name in virtual:
+        for name, dataset in virtual.items():
             with _LIBRARY:
-                if why := _virtual.problem(path, name):
+                if why := _virtual.problem(path, dataset):
                     raise OSError(f"{name!r} of {path} {why}; mend that, or pass `--drop {name}`")
 
     check()

@@ -7,23 +7,20 @@ equal times are one step.
 
 import os
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from saltpan.transfer import _labels
-from saltpan.transfer._coding import is_round_off
+from saltpan.transfer import _labels, _ranking
 from saltpan.transfer._editing import label_in_name
-from saltpan.transfer._labels import Labels
+from saltpan.transfer._ranking import MISSING, Ranks
 from saltpan.transfer._rules import Rules
 from saltpan.transfer._survey import Summary
-
-Steps = Sequence[Any]
-"""A label for each step of a file: a tuple of the values that tell it from other steps."""
 
 
 class Run(NamedTuple):
@@ -169,27 +166,6 @@ def repeat_error(later: str, step: str, earlier: str, detail: str = "") -> Value
     )
 
 
-def warn_of_order(sources: Sequence[Summary], axis: Axis) -> None:
-    """If labels go backwards, or times jump. Of a stored dataset's steps, only the last counts."""
-    if not axis.label_paths:
-        return
-    steps: dict[int, tuple[Any, str]] = {}
-    seen, is_time = set(), True
-    for source, runs in zip(sources, axis.runs, strict=True):
-        if not runs or runs in seen:
-            continue
-        seen.add(runs)
-        labels = source.labels[axis.dim][axis.label_paths[0]]
-        is_time &= labels.may_be_times
-        for start, stop, offset in runs:
-            for position, label in enumerate(labels.values[offset : offset + stop - start], start):
-                steps.setdefault(position, (label, source.source))
-    known = [(at, step) for at, step in sorted(steps.items()) if step[0] is not None]
-    stored = sources[0].sizes.get(axis.dim, 0) if sources[0].is_stored else 0
-    first = max(0, sum(at < stored for at, _ in known) - 1)
-    _labels.warn_of_order(axis.label_paths[0], [step for _, step in known[first:]], is_time)
-
-
 def _size(source: Summary, dim: str) -> int | None:
     return next(
         (it.shape[it.dims.index(dim)] for it in source.forms.values() if dim in it.dims), None
@@ -259,68 +235,67 @@ def _by_labels(
         None if length is None else tuple(each.labels[dim][path] for path in paths)
         for each, length in zip(sources, lengths, strict=True)
     ]
-    steps = {it: [*zip(*(each.values for each in it), strict=True)] for it in {*columns} if it}
     stored = columns[0] if sources[0].is_stored else None
     given = [it for it in dict.fromkeys(columns[sources[0].is_stored :]) if it]
-    is_complete = not any(None in step for it in given for step in steps[it])
+    distinct = [it for it in dict.fromkeys(columns) if it]
+    ranked = _ranking.of_steps(distinct, merge_round_off=not is_series)
+    steps = dict(zip(distinct, ranked, strict=True))
+    is_complete = not any(MISSING in steps[it] for it in given)
     if not (is_series or is_complete):
         return None
-    if not is_series and len(paths) == 1:
-        _merge_round_off(steps, [*filter(None, [stored]), *given])
-    known = steps[stored] if stored else []
-    positions, length = {step: at for at, step in enumerate(known) if None not in step}, len(known)
-    for step in () if is_series else _in_order([steps[it] for it in given]):
-        length += positions.setdefault(step, length) == length
+    positions = _Positions(sum(map(len, ranked)), steps[stored] if stored else np.arange(0))
     runs: list[Runs] = [None] * len(sources)
+    runs[0] = (Run(0, positions.length, 0),) if stored else None
+    if given and not is_series:
+        has_an_order = all(each.has_an_order for it in given for each in it)
+        positions.add(_in_order([steps[it] for it in given], has_an_order=has_an_order))
     found: dict[Any, Runs] = {None: None}
-    for number in sorted(range(len(sources)), key=lambda it: ranks.get(it, 0)):
-        if sources[number].is_stored:
-            runs[number] = (Run(0, len(known), 0),) if stored else None
-            continue
+    for number in sorted(
+        range(sources[0].is_stored, len(sources)), key=lambda it: ranks.get(it, 0)
+    ):
         if (column := columns[number]) and (is_series or column not in found):
-            own = []
-            for step in steps[column]:
-                own.append(length if None in step else positions.setdefault(step, length))
-                length += own[-1] == length
-            found[column] = _runs(own)
+            found[column] = _runs(positions.add(steps[column]))
         runs[number] = found[column]
+    length = positions.length
     return Axis(dim, length, runs, label_paths=paths, shows_repeats=is_complete, ranks=ranks)
 
 
-def _runs(positions: Sequence[int]) -> tuple[Run, ...]:
+class _Positions:
+    """Where each step lies along an axis."""
+
+    def __init__(self, most_ranks: int, stored: Ranks) -> None:
+        # The last place is that of `MISSING`, and is never read.
+        self._by_rank, self.length = np.full(most_ranks + 1, -1), len(stored)
+        self._by_rank[stored] = np.arange(len(stored))
+
+    def add(self, steps: Ranks) -> NDArray[np.int64]:
+        """Their positions. A step that is new, or has no label, goes to the end."""
+        is_new = (steps == MISSING) | ((self._by_rank[steps] < 0) & _ranking.firsts(steps))
+        new = np.arange(self.length, self.length + is_new.sum())
+        self._by_rank[steps[is_new]] = new
+        self.length += len(new)
+        positions = self._by_rank[steps]
+        positions[is_new] = new
+        return positions
+
+
+def _runs(positions: NDArray[np.int64]) -> tuple[Run, ...]:
     cuts = [0, *(np.flatnonzero(np.diff(positions) != 1) + 1).tolist(), len(positions)]
-    return tuple(Run(positions[a], positions[a] + b - a, a) for a, b in pairwise(cuts) if a < b)
+    return tuple(Run(at := int(positions[a]), at + b - a, a) for a, b in pairwise(cuts) if a < b)
 
 
-def _merge_round_off(
-    steps: dict[tuple[Labels, ...], list[Any]], columns: Sequence[tuple[Labels, ...]]
-) -> None:
-    """Coordinates that differ only by their type, or in their last bits, become one."""
-    if any(it.raw.dtype.kind != "f" or it.coding.is_time for (it,) in columns):
-        return
-    numbers = [[n for (n,) in steps[it] if n is not None] for it in columns]
-    spacings = [abs(b - a) for each in numbers for a, b in pairwise(each)]
-    values = np.unique(np.concatenate(numbers))
-    narrowest = min((it.raw.dtype for (it,) in columns), key=lambda dtype: dtype.itemsize)
-    is_same = is_round_off(values[:-1], values[1:], narrowest, min(spacings, default=0))
-    merged: dict[Any, Any] = {}
-    for low, high in zip(values[:-1][is_same].tolist(), values[1:][is_same].tolist(), strict=True):
-        merged[high,] = merged.get((low,), (low,))
-    for column in columns if merged else ():
-        steps[column] = [merged.get(step, step) for step in steps[column]]
-
-
-def _in_order(files: Sequence[Steps]) -> Steps:
+def _in_order(files: Sequence[Ranks], *, has_an_order: bool) -> Ranks:
     """Each step once: rising, or falling if most do so within their files."""
-    given = [*dict.fromkeys(step for each in files for step in each)]
-    if not all(_labels.has_an_order(label) for step in given for label in step):
+    given = np.concatenate(files)
+    given = given[_ranking.firsts(given)]
+    if not has_an_order:
         return given
-    rises = [Counter(a < b for a, b in pairwise(each)) for each in files]
-    is_disjoint = sum(map(len, {*map(tuple, files)})) == len(given)
-    if is_disjoint and any(len(each) > 1 for each in rises):
+    rises = [np.diff(each) > 0 for each in files]
+    is_disjoint = sum({each.tobytes(): len(each) for each in files}.values()) == len(given)
+    if is_disjoint and any(each.any() and not each.all() for each in rises):
         return given  # Sorting would shuffle the files' own elements, such as a mesh's nodes.
-    counts = sum(rises, Counter())
-    return sorted(given, reverse=counts[False] > counts[True])
+    mostly_falls = 2 * sum(each.sum() for each in rises) < sum(map(len, rises))
+    return np.sort(given)[:: -1 if mostly_falls else 1]
 
 
 def _check_steps_come_once(sources: Sequence[Summary], axis: Axis, *, is_series: bool) -> None:

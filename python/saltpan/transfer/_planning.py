@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from saltpan._dataset import Dataset
-from saltpan.transfer import _fitting, _gaps, _layout, _overlaps, _placing, _tasks
+from saltpan.transfer import _fitting, _gaps, _layout, _ordering, _overlaps, _tasks
 from saltpan.transfer._appending import Append, changed_paths
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._formats import Reader
@@ -45,7 +45,7 @@ def check(
     if not any(axis.is_tiled for axis in arrangement.axes.values()):
         sources[-1].tile.warn_if_a_tile(sources[-1].source)
     for axis in arrangement.axes.values():
-        _placing.warn_of_order(sources, axis)
+        _ordering.warn_of_order(sources, axis)
 
 
 def warn_of_new_dims(sources: Sequence[Summary], along: Sequence[str]) -> None:

@@ -16,7 +16,7 @@ from saltpan import _staging
 from saltpan._revision import Revision
 from saltpan.errors import Error
 from saltpan.pool import Pool
-from saltpan.transfer import _labels
+from saltpan.transfer import _labels, _ranking
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._placing import lead_dim
 from saltpan.transfer._rules import Rules
@@ -117,7 +117,7 @@ def _may_hold(old: Summary, files: Arrangement, dim: str, start: int) -> bool:
     if start + axis.length > old.sizes[dim] or not old.forms.keys() >= files.dims.keys():
         return False
     return all(
-        own.values[start + a : start + b] == labels[path].values[offset : offset + b - a]
+        _ranking.are_equal(own[start + a : start + b], labels[path][offset : offset + b - a])
         for file, runs in zip(files.sources, axis.runs, strict=True)
         for path, own in old.labels[dim].items()
         if path in (labels := file.labels[dim])

@@ -1,31 +1,59 @@
-"""HDF5's virtual datasets, whose values lie in other files. HDF5 reads a missing one as zeros."""
+"""HDF5 datasets whose values lie in other files. HDF5 reads what those lack as zeros."""
 
-import contextlib
-import ctypes
 import os
-from collections.abc import Iterator
+import posixpath
+from collections.abc import Iterable, Iterator
+from itertools import groupby
 from pathlib import Path
-from typing import Any
 
-from saltpan.transfer._libnetcdf import _C
+from saltpan.transfer._hdf5 import File, Id
 
-_Id = ctypes.c_int64
-_DEFAULT, _READ_ONLY, _VIRTUAL = _Id(0), 0, 3
 _DEEPEST = 16
+_RENAMED = "_nc4_non_coord_"
+"""netCDF puts this before the name of a variable that is named like another dimension."""
 
 
-def problem(path: Path, name: str, depth: int = 0) -> str | None:
-    """Why the HDF5 dataset of this name would not give all its values, if it would not."""
-    if depth > _DEEPEST or (sources := _sources(path, name)) is None:
-        return f"takes values from {name!r} of {str(path)!r}, which cannot be opened"
-    for file, inner in sources:
-        if "%b" in (file + inner).replace("%%", ""):
-            return f"takes values from the pattern {file!r}, where a missing file would not show"
-        file, inner = (each.replace("%%", "%") for each in (file, inner))
-        if (found := next(filter(Path.is_file, _places(path, file)), None)) is None:
-            return f"takes values from the file {file!r}, which is missing"
-        if why := problem(found, inner, depth + 1):
-            return why
+def stored_elsewhere(path: Path, variables: Iterable[str]) -> dict[str, str]:
+    """Those that are virtual or have external storage, each with its name in HDF5."""
+    found = {}
+    with File(path) as file:
+        if not file.is_open:
+            raise OSError(f"{str(path)!r} cannot be opened again; has it been moved?")
+        for variable in variables:
+            group, last = posixpath.split(variable)
+            for name in (variable, posixpath.join(group, _RENAMED + last)):
+                dataset = file.dataset(name)
+                if dataset and (file.mappings(dataset) or file.raw_files(dataset)):
+                    found[variable] = name
+    return found
+
+
+def problem(
+    path: Path, name: str, needs: Iterable[tuple[Id, int]] = (), depth: int = 0
+) -> str | None:
+    """Why the HDF5 dataset of this name would not give all its values, if it would not.
+
+    `needs` has selections of it, each with the number of values that it must give.
+    """
+    with File(path) as file:
+        if depth > _DEEPEST or (dataset := file.dataset(name)) is None:
+            return f"takes values from {name!r} of {str(path)!r}, which cannot be opened"
+        shape = file.shape(dataset)
+        if any(file.selected(space, shape) < count for space, count in needs):
+            return f"takes values from {name!r} of {str(path)!r}, which is too short"
+        for raw, size in file.raw_files(dataset):
+            if not raw.is_file() or raw.stat().st_size < size:
+                return f"takes values from the file {str(raw)!r}, which is missing or too short"
+        for names, parts in groupby(file.mappings(dataset), lambda it: (it.file, it.dataset)):
+            if "%b" in "".join(names).replace("%%", ""):
+                why = "where a missing file would not show"
+                return f"takes values from the pattern {names[0]!r}, {why}"
+            source, inner = (each.replace("%%", "%") for each in names)
+            if (found := next(filter(Path.is_file, _places(path, source)), None)) is None:
+                return f"takes values from the file {source!r}, which is missing"
+            wanted = [(part.source, file.selected(part.own, shape)) for part in parts]
+            if deeper := problem(found, inner, wanted, depth + 1):
+                return deeper
     return None
 
 
@@ -39,35 +67,3 @@ def _places(parent: Path, file: str) -> Iterator[Path]:
     for prefix in filter(None, os.environ.get("HDF5_VDS_PREFIX", "").split(":")):
         yield Path(prefix.replace("${ORIGIN}", f"{parent.parent}/"), file)
     yield from (parent.parent / file, Path(file), parent.resolve().parent / file)
-
-
-def _sources(path: Path, name: str) -> list[tuple[str, str]] | None:
-    """The files and datasets that a dataset maps. `None` if it cannot be opened."""
-    with contextlib.ExitStack() as stack:
-
-        def opened(function: str, closer: str, *arguments: Any) -> ctypes.c_int64:
-            call = _C[function]
-            call.restype = _Id
-            if (handle := _Id(call(*arguments))).value >= 0:
-                stack.callback(_C[closer], handle)
-            return handle
-
-        file = opened("H5Fopen", "H5Fclose", os.fsencode(path), _READ_ONLY, _DEFAULT)
-        dataset = opened("H5Dopen2", "H5Dclose", file, os.fsencode(name), _DEFAULT)
-        if (settings := opened("H5Dget_create_plist", "H5Pclose", dataset)).value < 0:
-            return None
-        count = ctypes.c_size_t()
-        if _C.H5Pget_layout(settings) == _VIRTUAL:
-            _C.H5Pget_virtual_count(settings, ctypes.byref(count))
-        pairs = (
-            (_text("filename", settings, number), _text("dsetname", settings, number))
-            for number in range(count.value)
-        )
-        return [*dict.fromkeys(pairs)]
-
-
-def _text(kind: str, settings: ctypes.c_int64, number: int) -> str:
-    get, index = _C[f"H5Pget_virtual_{kind}"], ctypes.c_size_t(number)
-    text = ctypes.create_string_buffer(get(settings, index, None, ctypes.c_size_t(0)) + 1)
-    get(settings, index, text, ctypes.c_size_t(len(text)))
-    return os.fsdecode(text.value)

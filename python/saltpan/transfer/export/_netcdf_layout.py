@@ -98,8 +98,7 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
                 problem = "has two marks for missing text, and netCDF can keep only one"
                 raise ValueError(f"{variable.path!r} {problem}; export to *.zarr")
             fill = None
-    # Filling first would write everything twice. But netCDF4 masks a byte's default fill only then.
-    (group.set_fill_on if variable.storage.get("is_prefilled") else group.set_fill_off)()
+    (group.set_fill_on if _needs_filling(group, variable, dims) else group.set_fill_off)()
     created = group.createVariable(
         name,
         datatype,
@@ -110,6 +109,16 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     )
     _set_attrs(created, attrs, variable.storage)
     return created
+
+
+def _needs_filling(group: Any, variable: Variable, dims: tuple[str, ...]) -> bool:
+    """Filling would write a fixed variable twice, but one that can grow may get unwritten cells."""
+    if variable.storage.get("is_prefilled"):
+        return True
+    if variable.dtype.itemsize == 1 and "_FillValue" not in variable.attrs:
+        return False  # netCDF4 would mask a byte that equals the default fill.
+    homes = ((next(it for it in _outwards(group) if dim in it.dimensions), dim) for dim in dims)
+    return any(home.dimensions[dim].isunlimited() for home, dim in homes)
 
 
 def _time_attrs(variable: Variable) -> dict[str, Any]:

@@ -1,0 +1,109 @@
+"""Where an HDF5 dataset keeps its values, as told by the HDF5 library that netCDF4 has loaded."""
+
+import contextlib
+import ctypes
+import math
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from saltpan.transfer._libnetcdf import _C
+
+Id = ctypes.c_int64
+_DEFAULT, _READ_ONLY, _VIRTUAL = Id(0), 0, 3
+_ALL, _AND = 3, 2
+_MOST_AXES, _LONGEST_PATH = 32, 4096
+_Lengths = ctypes.c_uint64 * _MOST_AXES
+
+
+@dataclass(frozen=True)
+class Mapping:
+    """A selection of a virtual dataset, and the selection of a source that gives its values."""
+
+    file: str
+    dataset: str
+    own: Id
+    source: Id
+
+
+class File(contextlib.ExitStack):
+    """An open file. All that is opened through it is closed with it."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__()
+        self._id = self._open("H5Fopen", "H5Fclose", os.fsencode(path), _READ_ONLY, _DEFAULT)
+        self.is_open = self._id.value >= 0
+
+    def dataset(self, name: str) -> Id | None:
+        """The dataset of this name, if it can be opened."""
+        found = self._open("H5Dopen2", "H5Dclose", self._id, os.fsencode(name), _DEFAULT)
+        return found if found.value >= 0 else None
+
+    def shape(self, dataset: Id) -> list[int]:
+        """Its lengths."""
+        space, lengths = self._open("H5Dget_space", "H5Sclose", dataset), _Lengths()
+        axes = _C.H5Sget_simple_extent_dims(space, lengths, None)
+        return [*lengths[:axes]]
+
+    def mappings(self, dataset: Id) -> list[Mapping]:
+        """The parts of a virtual dataset. Other datasets have none."""
+        settings, count = self._settings(dataset), ctypes.c_size_t()
+        if _C.H5Pget_layout(settings) == _VIRTUAL:
+            _C.H5Pget_virtual_count(settings, ctypes.byref(count))
+        return [
+            Mapping(
+                _text("H5Pget_virtual_filename", settings, index),
+                _text("H5Pget_virtual_dsetname", settings, index),
+                self._open("H5Pget_virtual_vspace", "H5Sclose", settings, index),
+                self._open("H5Pget_virtual_srcspace", "H5Sclose", settings, index),
+            )
+            for index in map(ctypes.c_size_t, range(count.value))
+        ]
+
+    def raw_files(self, dataset: Id) -> list[tuple[Path, int]]:
+        """The files of a dataset with external storage, each with the size that it must have."""
+        settings, found = self._settings(dataset), []
+        if (count := _C.H5Pget_external_count(settings)) <= 0:
+            return []
+        item = self._open("H5Dget_type", "H5Tclose", dataset)
+        left = math.prod(self.shape(dataset)) * _number("H5Tget_size", item)
+        access = self._open("H5Dget_access_plist", "H5Pclose", dataset)
+        for index in range(count):
+            name, start, size = ctypes.create_string_buffer(_LONGEST_PATH), Id(), ctypes.c_uint64()
+            room = ctypes.c_size_t(len(name))
+            _C.H5Pget_external(settings, index, room, name, ctypes.byref(start), ctypes.byref(size))
+            if used := min(left, size.value):
+                path = Path(_text("H5Pget_efile_prefix", access), os.fsdecode(name.value))
+                found.append((path, start.value + used))
+                left -= used
+        return found
+
+    def selected(self, space: Id, shape: list[int]) -> int:
+        """How many elements of an array of this shape a selection takes."""
+        if _C.H5Sget_select_type(space) == _ALL or not all(shape):
+            return math.prod(shape)
+        cut, ones = self._open("H5Scopy", "H5Sclose", space), _Lengths(*[1] * _MOST_AXES)
+        _C.H5Sselect_hyperslab(cut, _AND, _Lengths(), None, ones, _Lengths(*shape))
+        return _number("H5Sget_select_npoints", cut)
+
+    def _settings(self, dataset: Id) -> Id:
+        return self._open("H5Dget_create_plist", "H5Pclose", dataset)
+
+    def _open(self, function: str, closer: str, *arguments: Any) -> Id:
+        if (handle := Id(_number(function, *arguments))).value >= 0:
+            self.callback(_C[closer], handle)
+        return handle
+
+
+def _number(function: str, *arguments: Any) -> int:
+    call = _C[function]
+    call.restype = ctypes.c_int64
+    return int(call(*arguments))
+
+
+def _text(function: str, *arguments: Any) -> str:
+    length = _number(function, *arguments, None, ctypes.c_size_t(0))
+    text = ctypes.create_string_buffer(length + 1)
+    _number(function, *arguments, text, ctypes.c_size_t(len(text)))
+    return os.fsdecode(text.value)
