@@ -16,6 +16,7 @@ from saltpan.batch import Batch
 from saltpan.doubt import Doubt
 from saltpan.errors import (
     AlreadyExists,
+    Conflict,
     Deadlock,
     Error,
     InDoubt,
@@ -42,6 +43,7 @@ __all__ = [
     "Array",
     "Attributes",
     "Batch",
+    "Conflict",
     "Deadlock",
     "Doubt",
     "Error",

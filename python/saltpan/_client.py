@@ -4,7 +4,8 @@ import json
 import os
 
 from saltpan import _forecast, _mpi, _native
-from saltpan.errors import Error, Unavailable
+from saltpan._failover import Route, note_route
+from saltpan.errors import Unavailable
 
 
 class Client:
@@ -16,8 +17,10 @@ class Client:
 
     def __init__(self, dir: str | None, node: int | None) -> None:
         self._dir, self._node = dir, node
+        note_route(Route(None, dir, node))
         self._native, self._pid = _native.Connection(dir, node), os.getpid()
         self.id = self._native.pool_id
+        self._route = Route(self.id, dir, node)
         _forecast.install()
         _mpi.look_up_again()
 
@@ -27,6 +30,7 @@ class Client:
         return self._native.node
 
     def _connection(self) -> _native.Connection:
+        note_route(self._route)
         if self._pid != os.getpid():
             try:
                 fresh = _native.Connection(self._dir, self._node)
@@ -37,12 +41,6 @@ class Client:
                 raise Unavailable(f"pool {self.id} was replaced by another; connect again")
             self._native, self._pid = fresh, os.getpid()
         return self._native
-
-    def _is_reachable(self) -> bool:
-        try:
-            return _native.Connection(self._dir, self._node).pool_id == self.id
-        except Error:
-            return False
 
     def _change(self, kind: str, **fields: object) -> str:
         """Make a `CatalogChange`, and return its id."""

@@ -1,4 +1,4 @@
-"""Letting a Dask computation outlive the node of one of its workers, and wait for locks."""
+"""What a Dask task asks of its scheduler, and how it waits for locks."""
 
 import contextlib
 import os
@@ -7,87 +7,23 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
-from saltpan import _native
-from saltpan._client import Client
-from saltpan.errors import OutcomeUnknown, Refused, Unavailable
+from saltpan.errors import Unavailable
 
 Begun = TypeVar("Begun")
 
 _HOLD_THREAD_S = 1
-_RESTART_WAIT_S = 2
-"""How long a task waits for its node. After that it is quicker to run it on another."""
 _TRIES = 3
-_UNFINISHED = ("waiting", "queued", "no-worker", "processing")
-_LEAVING: weakref.WeakSet[Any] = weakref.WeakSet()
-"""The workers of this process that have decided to close."""
+UNFINISHED = ("waiting", "queued", "no-worker", "processing")
+_HANDLERS: weakref.WeakKeyDictionary[Any, set[str]] = weakref.WeakKeyDictionary()
+"""Those that each worker has given its scheduler."""
 _SCHEDULER_IDS: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 _GIVEN_UP = "this Dask worker has lost its scheduler, so its task has written no more"
 _forking = threading.local()
 """Its `worker` was responsible for this thread when it last forked."""
-
-
-@contextlib.contextmanager
-def moving_off_a_dead_node(pool: Client) -> Iterator[None]:
-    """In a task whose worker has lost its node, retire the worker and run the task elsewhere.
-
-    The error is raised as it is if no other worker reaches the pool: with no workers left, the
-    computation would wait for ever.
-    """
-    if (worker := _current_worker()) is None:
-        yield
-        return
-    limit_s = _native.limit_restart_wait(_RESTART_WAIT_S)
-    try:
-        yield
-    except (OutcomeUnknown, Refused, Unavailable) as error:
-        if pool._is_reachable():
-            raise
-        distributed = sys.modules["distributed"]
-        answers = distributed.get_client().run(_will_serve, pool, on_error="ignore")
-        answers.pop(worker.address, None)
-        # If nodes have come back meanwhile, two workers could each close on the other's word.
-        if not any(answers.values()) or pool._is_reachable():
-            raise
-        _LEAVING.add(worker)
-        print(f"saltpan: closing this Dask worker: {error}", file=sys.stderr)
-        worker.loop.add_callback(worker.close, executor_wait=False, reason="saltpan-node-gone")
-        raise distributed.Reschedule from error
-    finally:
-        _native.limit_restart_wait(limit_s)
-
-
-def _will_serve(pool: Client, dask_worker: Any) -> bool:
-    return pool._is_reachable() and dask_worker not in _LEAVING
-
-
-def keep_while_submitted(kept: object) -> None:
-    """If a client is pickling this for its scheduler, keep it until those futures have ended.
-
-    After `persist`, nothing else may refer to it. Dask has no hook, so they come from its frame.
-    """
-    if "distributed" not in sys.modules:
-        return
-    frame: Any = sys._getframe()
-    while frame and frame.f_code.co_qualname != "Client._graph_to_futures":
-        frame = frame.f_back
-    with contextlib.suppress(AttributeError, KeyError):
-        names = frame.f_locals
-        if "saltpan_kept" not in names:  # One wait serves all that is kept for the graph.
-            # Not the futures themselves, since dropping them must still cancel their tasks.
-            states = [future._state for future in names["futures"].values()]
-            names["saltpan_kept"] = []
-            names["self"].loop.add_callback(_keep_until_done, names["saltpan_kept"], states)
-        names["saltpan_kept"].append(kept)
-
-
-async def _keep_until_done(_kept: object, states: Sequence[Any]) -> None:
-    while pending := [state for state in states if not state.done()]:
-        for state in pending:
-            await state.wait()
 
 
 def has_a_worker() -> bool:
@@ -100,7 +36,7 @@ def has_a_worker() -> bool:
 
 def is_in_a_task() -> bool:
     """Whether this thread runs a task that Dask may give up, and run again elsewhere."""
-    worker = _current_worker()
+    worker = current_worker()
     if worker is None or worker.monitor.proc.pid != os.getpid():  # A task may have forked.
         return False
     with contextlib.suppress(RuntimeError):
@@ -136,17 +72,48 @@ def workers_of_cluster() -> list[str]:
     return [*_call(_responsible_worker(), "ncores")]
 
 
+def running_tasks() -> list[tuple[Any, str]]:
+    """The key of this thread's task, and a name for this run of it.
+
+    A thread that a task has started does not know which, so it gets all that are running.
+    """
+    if (worker := _responsible_worker()) is None:
+        return []
+    own = worker.active_threads.get(threading.get_ident())
+    tasks = map(worker.state.tasks.get, [*worker.active_keys] if own is None else [own])
+    return [(each.key, f"{worker.address} {each.start_time}") for each in tasks if each]
+
+
+def call_scheduler(function: Callable[..., Any], **arguments: object) -> Any:
+    """Have this thread's scheduler run `function(scheduler, worker, **arguments)`.
+
+    It becomes one of the scheduler's handlers, since Dask logs each use of `run_on_scheduler`.
+    """
+    worker, name = _responsible_worker(), f"saltpan_{function.__name__}"
+
+    def install(dask_scheduler: Any) -> None:
+        dask_scheduler.handlers[name] = lambda **given: function(dask_scheduler, **given)
+
+    if name not in _HANDLERS.setdefault(worker, set()):
+        if (own := _own_scheduler(worker)) is not None:
+            install(own)
+        else:
+            _call(worker, "run_function", function=sys.modules["cloudpickle"].dumps(install))
+        _HANDLERS[worker].add(name)
+    return _call(worker, name, worker=worker.address, **arguments)
+
+
 def is_released() -> bool:
     """Whether this is a task whose result nobody wants any more, as after a failure of another."""
-    worker = _current_worker()
+    worker = current_worker()
     # The threads of a computation inside a task know its worker, but not its key.
     if not is_in_a_task() or (key := worker.active_threads.get(threading.get_ident())) is None:
         return False
     states = _call(worker, "get_task_status", keys=[key])
-    return not any(each in (*_UNFINISHED, "memory") for each in states.values())
+    return not any(each in (*UNFINISHED, "memory") for each in states.values())
 
 
-def _call(worker: Any, method: str, **arguments: object) -> Any:
+def _call(worker: Any, method: str, /, **arguments: object) -> Any:
     answer = (_call_in_loop if is_in_a_task() else _call_apart)(worker, method, **arguments)
     if answer is None:
         raise Unavailable(_GIVEN_UP)
@@ -162,35 +129,51 @@ def _ask_apart(worker: Any) -> bool:
     return bool(_call_apart(worker, "ncores", workers=[worker.address]))
 
 
-def _call_in_loop(worker: Any, method: str, **arguments: object) -> Any:
+def _call_in_loop(worker: Any, method: str, /, **arguments: object) -> Any:
     """The scheduler's answer, if it gives one, by the worker's own connections."""
-    import asyncio
 
-    async def call() -> Any:
+    async def call(worker: Any) -> Any:
         for _ in range(_TRIES):  # An idle connection may have been closed.
             with contextlib.suppress(OSError):
                 return await getattr(worker.scheduler, method)(**arguments)
         return None
 
-    def is_closing() -> bool:
-        return worker.status.name in ("closing", "closed", "failed")
+    return in_loop(worker, call)
 
-    if is_closing():
+
+def in_loop(worker: Any, coroutine: Callable[..., Any], *arguments: object) -> Any:
+    """Run `coroutine(worker, *arguments)` in its event loop. Gives `None` if it closes."""
+    import asyncio
+
+    if is_closing(worker):
         return None
-    answer = asyncio.run_coroutine_threadsafe(call(), worker.loop.asyncio_loop)
-    while not (wait([answer], _HOLD_THREAD_S).done or is_closing()):
+    running = coroutine(worker, *arguments)
+    answer = asyncio.run_coroutine_threadsafe(running, worker.loop.asyncio_loop)
+    while not (wait([answer], _HOLD_THREAD_S).done or is_closing(worker)):
         pass
     return answer.result() if answer.done() and not answer.cancelled() else None
 
 
-def _call_apart(worker: Any, method: str, **arguments: object) -> Any:
+def is_closing(worker: Any) -> bool:
+    """Whether a worker has stopped reporting its tasks' results."""
+    return worker.status.name in ("closing", "closed", "failed")
+
+
+def _own_scheduler(worker: Any) -> Any:
+    """A worker's scheduler, if that runs in this process."""
+    for scheduler in list(sys.modules["distributed"].Scheduler._instances):
+        if scheduler.status.name == "running" and scheduler.address == worker.scheduler.address:
+            return scheduler
+    return None
+
+
+def _call_apart(worker: Any, method: str, /, **arguments: object) -> Any:
     """The same without the worker's event loop, which a child lacks and the caller may hold up."""
     import asyncio
 
     distributed, address = sys.modules["distributed"], worker.scheduler.address
-    for scheduler in list(distributed.Scheduler._instances):  # It may share that loop.
-        if scheduler.status.name == "running" and scheduler.address == address:
-            return scheduler.handlers[method](**arguments)
+    if (own := _own_scheduler(worker)) is not None:  # It may share that loop.
+        return own.handlers[method](**arguments)
 
     class Loop(asyncio.SelectorEventLoop):
         async def getaddrinfo(self, *args: Any, **options: Any) -> Any:
@@ -218,7 +201,7 @@ def without_holding_a_thread(
 
     The holder of those locks may be waiting for tasks of its own, which need a thread.
     """
-    if _current_worker() is None or (timeout is not None and timeout <= _HOLD_THREAD_S):
+    if current_worker() is None or (timeout is not None and timeout <= _HOLD_THREAD_S):
         return begin(timeout)
     with contextlib.suppress(Unavailable):
         return begin(_HOLD_THREAD_S)
@@ -232,25 +215,26 @@ def once_a_batch_is_free(begin: Callable[[], Begun]) -> Begun:
         try:
             return begin()
         except Unavailable as error:
-            if error.reason != "too_many_batches" or _current_worker() is None:
+            if error.reason != "too_many_batches" or current_worker() is None:
                 raise
         _secede()
         time.sleep(_HOLD_THREAD_S)
 
 
+def submitted(keys: Sequence[str], states: Container[str] = (*UNFINISHED, "erred")) -> list[str]:
+    """In a task, those of these other tasks that its scheduler has, and that have not succeeded."""
+    if not (keys and is_in_a_task()):
+        return []
+    found = _call(current_worker(), "get_task_status", keys=keys)
+    return [key for key in keys if found[key] in states]
+
+
 def wait_for_submitted(keys: Sequence[str]) -> None:
     """In a task, wait for those of these other tasks that its scheduler has yet to finish."""
-    if not (keys and is_in_a_task()):
-        return
-    client, pause_s = sys.modules["distributed"].get_client(), 0.02
-
-    def unfinished(keys: Sequence[str]) -> list[str]:
-        states = client.sync(client.scheduler.get_task_status, keys=keys)
-        return [key for key in keys if states[key] in _UNFINISHED]
-
-    while keys := unfinished(keys):
+    pause_s = 0.02
+    while keys := submitted(keys, UNFINISHED):
         _secede()
-        while unfinished(keys[-1:]):
+        while submitted(keys[-1:], UNFINISHED):
             time.sleep(pause_s := min(2 * pause_s, _HOLD_THREAD_S))
 
 
@@ -261,7 +245,7 @@ def _secede() -> None:
 
 def _responsible_worker() -> Any:
     """A thread does not know who started it. In a worker's own process, a running task may have."""
-    if (worker := _current_worker()) is not None or "distributed" not in sys.modules:
+    if (worker := current_worker()) is not None or "distributed" not in sys.modules:
         return worker
     main = threading.main_thread().ident
     with contextlib.suppress(AttributeError):
@@ -295,7 +279,7 @@ _inherited_worker = _worker_of_an_earlier_fork()
 os.register_at_fork(before=_note_worker, after_in_child=_inherit_worker)
 
 
-def _current_worker() -> Any:
+def current_worker() -> Any:
     # Another thread may be half way through importing it.
     with contextlib.suppress(AttributeError, KeyError, ValueError):
         return sys.modules["distributed"].get_worker()

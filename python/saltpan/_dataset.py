@@ -23,6 +23,9 @@ from saltpan.errors import NotFound, PermissionDenied
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 
+ORIGIN_KEY = "rewritten"
+"""In the storage of an array that an append has rewritten: its id, and that of the first one."""
+
 
 @dataclass
 class GroupMetadata:
@@ -261,6 +264,7 @@ def _variable(path: str, array: Array, info: _native.ArrayInfo) -> Variable:
         None if info.dims is None else (*info.dims,),
         _encoding.decode_attrs(info.storage),
     )
+    storage.pop(ORIGIN_KEY, None)
     return Variable(
         path,
         dims,

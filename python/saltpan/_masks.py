@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan._cf import MARKS
-from saltpan._encoding import missing_element
+from saltpan._encoding import encode_element, missing_element
 
 _SCALARS = (int, float, complex, str, bytes, np.generic)
 
@@ -58,10 +58,17 @@ def _filled(values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, 
 
 def _mark(dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> Any:
     mark = attrs.get("_FillValue", missing_element(dtype, attrs))
+    if mark is not None and dtype.kind in "iuf":
+        try:
+            encode_element(mark, dtype)
+        except ValueError:  # It was meant for another type, and a cast would make a number of it.
+            mark = np.nan if dtype.kind == "f" else None
+    elif dtype.kind == "b":
+        mark = None  # Readers take neither value for missing.
     mark = {"c": np.nan, "m": "NaT", "M": "NaT"}.get(dtype.kind) if mark is None else mark
     if mark is None:
         raise ValueError(
             f"some values are masked, and an array of {dtype} has no mark for those; set its "
-            "`attrs['_FillValue']`, or assign `values.filled(...)`"
+            "`attrs['_FillValue']` to a number of that type, or assign `values.filled(...)`"
         )
     return mark

@@ -13,8 +13,8 @@ from typing import Any, ClassVar, Generic, TypeVar, cast
 from saltpan import _encoding, _native
 from saltpan._access import checked_mode
 from saltpan._client import Client
-from saltpan._dask import keep_while_submitted
 from saltpan._revision import Revision
+from saltpan._submitted import keep_while_submitted
 from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Conflict, NotFound
 

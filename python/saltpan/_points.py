@@ -12,6 +12,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from saltpan._chained import check_copy_is_kept
+
 Offsets = NDArray[np.int64]
 Part = range | Offsets | None
 """Positions along an axis, or a new axis."""
@@ -24,6 +26,7 @@ class VectorIndexer:
         self._read = read
 
     def __getitem__(self, index: Any) -> Any:
+        check_copy_is_kept()
         return self._read(index)
 
 
@@ -48,6 +51,23 @@ class Points:
     def arrange(self, runs: NDArray[Any]) -> Any:
         """The result, given the runs by row and column."""
         return runs[self._row, self._column].reshape(self.shape)[()]
+
+
+class Box:
+    """The smallest range round some runs of `Points`, which are given by their numbers."""
+
+    def __init__(self, points: Points, shape: Sequence[int], numbers: Offsets) -> None:
+        rows, columns = np.divmod(numbers, len(points.columns))
+        offsets = points.rows[rows] + points.columns[columns]
+        order = np.argsort(offsets)
+        self.numbers = numbers[order]
+        """In the order in which they lie."""
+        firsts = np.array(np.unravel_index(offsets[order], shape))
+        starts = firsts.min(1)
+        stops = np.max(np.unravel_index(offsets + points.run - 1, shape), 1) + 1
+        self.index = tuple(map(slice, starts, stops))
+        self.offsets: Any = np.ravel_multi_index([*(firsts - starts[:, None])], stops - starts)
+        """Where the runs start in the range."""
 
 
 def _resolve(index: Any, shape: Sequence[int]) -> tuple[list[Part], bool]:

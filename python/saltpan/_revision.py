@@ -17,6 +17,7 @@ from saltpan._client import Client
 from saltpan._fencing import unless_given_up
 from saltpan._hidden import STAGING_PREFIX as STAGING_PREFIX
 from saltpan._hidden import marker
+from saltpan._reruns import at_most_once
 from saltpan.batch import Batch
 from saltpan.errors import Error, OutcomeUnknown, Unavailable
 from saltpan.transaction import Transaction
@@ -42,6 +43,8 @@ class Revision:
         self._fields: dict[str, Any] = {}
         self._carrier: Transaction[Any] | Batch | None = None
         self._is_sent = False
+        self.is_repeat_harmless = True
+        """If not, a Dask task that is run again is refused it."""
 
     def __enter__(self) -> Self:
         return self
@@ -134,10 +137,11 @@ class Revision:
     def attempt(self) -> Iterator[None]:
         """If the block raises, forget what it added, so that another try can follow."""
         before = {field: [*items] for field, items in self._fields.items()}
+        carrier = self._carrier
         try:
             yield
         except Error as error:
-            self._fields = before
+            self._fields, self._carrier = before, carrier
             self._is_sent &= isinstance(error, OutcomeUnknown)
             raise
 
@@ -167,7 +171,8 @@ class Revision:
             raise ValueError("a length cannot be negative, or 2**63 or more")
         send = partial(self._send, cuts)
         if self.is_carried or not all(map(_is_hidden, self._edited_names(cuts))):
-            with self._gate():
+            once = at_most_once(self._pool, self._carrier.id if self._carrier else None)
+            with self._gate(), contextlib.nullcontext() if self.is_repeat_harmless else once:
                 unless_given_up(self._pool, send, may_repeat=not self.is_carried)
         else:  # A write that was given up still clears its hidden arrays away.
             send(None)

@@ -15,7 +15,7 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from saltpan import _access, _dataset, _locks, _native
+from saltpan import _access, _dataset, _encoding, _locks, _native
 from saltpan._dataset import Dataset, Variable, lineage, reopen
 from saltpan._hidden import RESUMABLE_PREFIX as RESUMABLE_PREFIX
 from saltpan._indexing import slabs
@@ -189,6 +189,10 @@ class Stage:
                     index = (*slab, *map(slice, old.shape[len(slab) :]))
                     new._assign(fence.attach(new.write(index)), convert(old, source[index]))
                 self.revision.expect(new._id, new.name)
+                storage = _encoding.decode_attrs(new._describe().storage)
+                storage[_dataset.ORIGIN_KEY] = [new._id, origin_of(old)]
+                text = _encoding.encode_attrs(storage)
+                self.revision.edit("SetStorage", name=new.name, storage=text)
             names = {new.name: old.name for old, new in pairs}
             self.revision.rename(names, replace=True, inherit=True)
             yield
@@ -247,6 +251,15 @@ def stage(
             if not is_kept:
                 with contextlib.suppress(Error):  # What is left is removed as abandoned.
                     _remove(pool, held)
+
+
+def origin_of(array: Array) -> int:
+    """The id that a variable had before any append rewrote it.
+
+    A restore copies the note of that too, so it counts only in the array that it names.
+    """
+    own, origin = _encoding.decode_attrs(array._describe().storage).get(_dataset.ORIGIN_KEY, (0, 0))
+    return int(origin) if own == array._id else array._id
 
 
 def resumable_home(pool: Pool, key: str) -> str:

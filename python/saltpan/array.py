@@ -15,17 +15,16 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from saltpan import _encoding, _html, _indexing, _masks, _memory, _native
+from saltpan._chained import check_copy_is_kept
 from saltpan._client import Client
-from saltpan._dask import (
-    may_be_given_up,
-    moving_off_a_dead_node,
-)
+from saltpan._dask import may_be_given_up
+from saltpan._failover import outliving_its_node
 from saltpan._node import Node, Pin
-from saltpan._points import VectorIndexer
+from saltpan._points import Box, Points, VectorIndexer
 from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Edit
-from saltpan.errors import Error, NoSpace, Refused, Unavailable
+from saltpan.errors import Error, NoSpace, RangeLost, Refused, Unavailable
 from saltpan.transaction import Intent, Range, Transaction
 
 # "random" is off by default, since a sweep needs blocks fetched ahead and the pager finds most
@@ -227,7 +226,8 @@ class Array(Node[_native.ArrayInfo]):
 
     def __getitem__(self, index: Any) -> Any:
         """A copy of a range, made in a transaction of its own."""
-        with moving_off_a_dead_node(self._client), self.read(index).copying() as transaction:
+        check_copy_is_kept()
+        with outliving_its_node(), self.read(index).copying() as transaction:
             copy = _memory.empty_copy(transaction.shapes[0], self.dtype)
             transaction.read_into(copy)
         return copy[()] if transaction._ranges[0].index.is_element else copy
@@ -238,7 +238,7 @@ class Array(Node[_native.ArrayInfo]):
         Masked values become its `_FillValue` or `missing_value`, as in netCDF4, or else NaN.
         """
         write = self.write(index)
-        values = _masks.plain(values, self.dtype, self._attrs_in_a_task)
+        values = _masks.plain(values, self.dtype, lambda: self.attrs)
         if values.nbytes <= _SMALL_WRITE_BYTES and not may_be_given_up():
             # Nobody sees this transaction open, so its commit may take the lock: one log entry.
             # That is refused if the lock is held for long, and may use a shape that is out of date.
@@ -317,13 +317,39 @@ class Array(Node[_native.ArrayInfo]):
         declared = Range(self, intent, parsed, sweeps=sweeps, random=pattern == "random")
         return Transaction(self._client, [declared], timeout, single=True)
 
-    def _attrs_in_a_task(self) -> Mapping[str, Any]:
-        with moving_off_a_dead_node(self._client):
-            return self.attrs
-
     def _gather(self, index: Any) -> Any:
-        with moving_off_a_dead_node(self._client), self.read().copying() as transaction:
-            return transaction._gather(index)
+        with outliving_its_node():
+            try:
+                with self.read().copying() as transaction:
+                    return transaction._gather(index)
+            except RangeLost:
+                if not self.ndim:
+                    raise
+            return self._gather_beside_losses(index)
+
+    def _gather_beside_losses(self, index: Any) -> Any:
+        """Any loss in a range fails its begin, so the points are split until theirs have none."""
+        points = Points(index, shape := self.shape)
+        runs = _memory.empty_copy((len(points.rows), len(points.columns), points.run), self.dtype)
+        boxes, untried = [], [np.arange(runs.size // points.run)] if runs.size else []
+        while untried:
+            box = Box(points, shape, untried.pop())
+            try:
+                with self.read(box.index).copying():
+                    boxes.append(box)
+            except RangeLost:
+                if len(box.numbers) == 1:
+                    raise
+                untried += np.array_split(box.numbers, 2)
+        if boxes:
+            with self.pool.transaction(*(self.read(it.index) for it in boxes)).copying() as reader:
+                if self.shape != shape:
+                    raise Unavailable(f"array {self.name!r} was resized meanwhile; try again")
+                for number, box in enumerate(boxes):
+                    part = np.empty((len(box.numbers), 1, points.run), self.dtype)
+                    reader._gather_into(part, box.offsets, np.zeros(1, np.int64), number)
+                    runs.reshape(-1, 1, points.run)[box.numbers] = part
+        return points.arrange(runs)
 
     def _assign_beside_appends(self, write: Transaction[Any], values: Any) -> None:
         """An append refuses a write of `[-1]` or `[:]`, so repeat that while the length changes."""
@@ -346,7 +372,7 @@ class Array(Node[_native.ArrayInfo]):
         self, write: Transaction[Any], values: Any, once_locked: Callable[[], object] = lambda: None
     ) -> None:
         source = values if isinstance(values, np.ndarray) else np.asarray(values, self.dtype)
-        with moving_off_a_dead_node(self._client), write.copying() as transaction:
+        with outliving_its_node(), write.copying() as transaction:
             once_locked()
             source = _broadcast(source, transaction.shapes[0])
             if source.dtype == self.dtype and source.flags.c_contiguous:

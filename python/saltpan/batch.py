@@ -7,6 +7,7 @@ from typing import Any, Self
 
 from saltpan import _native
 from saltpan._client import Client
+from saltpan._reruns import at_most_once
 from saltpan.errors import Unavailable
 from saltpan.transaction import CommitResult
 
@@ -28,7 +29,7 @@ class Batch(_native.Scope):
     The end call of a part only stages its writes. They are then safe from two node losses and still
     locked, but invisible outside the batch. Every part sees its `read` ranges at the batch's
     `version`, and its `update` ranges with the newest bytes, the batch's own included. A later part
-    may overwrite an earlier one, so a task can be run again.
+    may overwrite an earlier one, so a task that uses `write` can be run again.
 
     It can be pickled. A copy adds parts, and cannot end the batch.
     """
@@ -39,6 +40,7 @@ class Batch(_native.Scope):
         self._revision: str | None = None
         self._open: tuple[_native.Transaction, int] | None = None
         self._result = CommitResult()
+        self._has_copies = False
 
     @property
     def committed_version(self) -> int | None:
@@ -78,6 +80,7 @@ class Batch(_native.Scope):
         return self
 
     def __reduce__(self) -> tuple[Any, ...]:
+        self._has_copies = True
         return Batch, (self._pool, self._id_and_version())
 
     def __repr__(self) -> str:
@@ -97,8 +100,10 @@ class Batch(_native.Scope):
             if commit:
                 raise Unavailable("a forked child cannot commit its parent's batch")
         elif commit:
+            # Parts in other tasks may have appended or updated.
+            once = at_most_once(self._pool, self.id) if self._has_copies else None
             # Its parts may have got their locks long after this process was given up.
-            self._result.commit(native, self._revision, must_ask=True, pool=self._pool)
+            self._result.commit(native, self._revision, must_ask=True, pool=self._pool, once=once)
         else:
             native.abort()
         self._open = None

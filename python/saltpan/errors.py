@@ -99,4 +99,7 @@ class TeamBroken(Error):
 
 
 class NotRepeatable(Error):
-    """A restart of the job would change its answer. The message names the cause and the remedy."""
+    """A restart of the job, or a repeat of a Dask task, would change its answer.
+
+    The message names the cause and the remedy.
+    """

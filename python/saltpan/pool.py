@@ -308,7 +308,7 @@ class Pool(Client):
 
     def snapshot(self, prefix: str = "") -> Snapshot:
         """Fix all that is at `prefix` at its newest version, while the result is kept."""
-        return self._snapshot(prefix, lambda _: True)
+        return self._pin(prefix, _all_arrays)
 
     def _snapshot(self, prefix: str, is_wanted: Callable[[_native.ArrayInfo], bool]) -> Snapshot:
         """It has all the groups, but only the wanted arrays. The others need not be readable."""
@@ -323,12 +323,14 @@ class Pool(Client):
         called more than once. It must not go by lengths, which are exact only in the result.
         """
 
-        def positions(listing: _native.Listing) -> builtins.list[int]:
+        def positions(choose: _Choose, listing: _native.Listing) -> builtins.list[int]:
             chosen = {each.id for each in choose(listing)}
             return [at for at, each in enumerate(listing.arrays) if each.id in chosen]
 
         name = name.rstrip("/")
-        listing, held = self._connection().pin_tree(name, reach == "around", positions)
+        # Without a chooser, nothing between the listing and the pin waits for the GIL.
+        chooser = None if choose is _all_arrays else partial(positions, choose)
+        listing, held = self._connection().pin_tree(name, reach == "around", chooser)
         if not (listing.arrays or listing.groups):
             raise NotFound(f"there are no arrays under {name!r}; see `saltpan ls`")
         return Snapshot(self, None, Pin(listing.version, held), listing)
@@ -399,14 +401,12 @@ class _Unattached(Pool):
     def _connection(self) -> _native.Connection:
         return _reach(self.id, self._dir)._connection()
 
-    def _is_reachable(self) -> bool:
-        try:
-            return _reach(self.id, self._dir)._is_reachable()
-        except Error:
-            return False
-
     def __repr__(self) -> str:
         return f"<saltpan.Pool {self.id}>"
+
+
+def _all_arrays(listing: _native.Listing) -> list[_native.ArrayInfo]:
+    return listing.arrays
 
 
 def _attach(id: str, dir: str | None) -> Pool:

@@ -8,7 +8,7 @@ import random
 import threading
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from dataclasses import dataclass, field
 from typing import Any, Generic, Literal, Protocol, TypeVar, cast
 
@@ -18,8 +18,10 @@ from numpy.typing import NDArray
 from saltpan import _masks, _memory, _native
 from saltpan._client import Client
 from saltpan._dask import check_not_given_up, without_holding_a_thread
+from saltpan._failover import watch_views
 from saltpan._indexing import Axis, Index
-from saltpan._points import Points
+from saltpan._points import Offsets, Points
+from saltpan._reruns import at_most_once
 from saltpan._worker_tokens import worker_condition
 from saltpan.errors import Unavailable
 
@@ -111,20 +113,26 @@ class CommitResult:
         *,
         must_ask: bool,
         pool: Client | None,
+        once: AbstractContextManager[None] | None,
     ) -> None:
         """Make the call. If it `must_ask`, it aborts instead in a Dask task that was given up.
 
         Given its `pool`, it is also refused if that happens later, and another worker takes over.
+        The call is made within `once`, and it aborts if entering that raises.
         """
-        if must_ask and revision is None:  # A `Revision` has just asked.
+        with ExitStack() as stack:
             try:
-                revision = None if pool is None else worker_condition(pool)
-                check_not_given_up()
+                if revision is None:  # A `Revision` has just done both.
+                    if once is not None:
+                        stack.enter_context(once)
+                    if must_ask:
+                        revision = None if pool is None else worker_condition(pool)
+                        check_not_given_up()
             except BaseException:
                 native.abort()
                 raise
-        # Signal handlers run between bytecodes, and none comes before the store.
-        self._answers.extend(map(native.commit, [revision]))
+            # Signal handlers run between bytecodes, and none comes before the store.
+            self._answers.extend(map(native.commit, [revision]))
 
     @property
     def version(self) -> int | None:
@@ -206,6 +214,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self._check_closed()
         try:
             opened = self._begin()
+            watch_views(opened)
             arrays = tuple(self._view(opened, *numbered) for numbered in enumerate(self.shapes))
             return cast(Views_co, arrays[0] if self._single else arrays)
         except BaseException:
@@ -238,11 +247,17 @@ class Transaction(_native.Scope, Generic[Views_co]):
         """A copy of what an advanced index picks from the first range."""
         points, dtype = Points(index, self.shapes[0]), self._ranges[0].array.dtype
         runs = _memory.empty_copy((len(points.rows), len(points.columns), points.run), dtype)
-        if runs.size:
-            rows, columns = (it.view("u8") * dtype.itemsize for it in (points.rows, points.columns))
-            lattice = rows, columns, points.run * dtype.itemsize
-            self._opened().native.gather(0, lattice, _as_bytes(runs))
+        self._gather_into(runs, points.rows, points.columns)
         return points.arrange(runs)
+
+    def _gather_into(
+        self, runs: NDArray[Any], rows: Offsets, columns: Offsets, range: int = 0
+    ) -> None:
+        """Fill each `runs[row, column]` from where the sum of the two offsets points."""
+        if runs.size:
+            row_bytes, column_bytes = (it.view("u8") * runs.itemsize for it in (rows, columns))
+            lattice = row_bytes, column_bytes, runs.shape[2] * runs.itemsize
+            self._opened().native.gather(range, lattice, _as_bytes(runs))
 
     def write_from(self, values: Any, *, start: int = 0, range: int = 0) -> None:
         """Copy `values` into a range, beginning at its element `start`, counted in C order."""
@@ -356,7 +371,12 @@ class Transaction(_native.Scope, Generic[Views_co]):
             # An append holds no lock, so the scheduler is asked as late as it can be.
             is_append = any(declared.intent == "append" for declared in self._ranges)
             pool = None if self._batch else self._pool  # A part is fenced by its batch's end.
-            self._result.commit(opened.native, self._revision, must_ask=is_append, pool=pool)
+            once = None
+            if is_append or any(declared.intent == "update" for declared in self._ranges):
+                once = at_most_once(self._pool, self._batch or self.id, is_part=bool(self._batch))
+            self._result.commit(
+                opened.native, self._revision, must_ask=is_append, pool=pool, once=once
+            )
         else:
             opened.native.abort()
 

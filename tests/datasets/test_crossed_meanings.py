@@ -1,5 +1,9 @@
 """All that a write's plan has read is a condition of its commit."""
 
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -138,6 +142,42 @@ def test_a_delayed_append_needs_the_rows_that_its_call_found(pool, change):
     with pytest.raises(saltpan.Refused):
         later.compute()
     assert opened(pool).identical(before)
+
+
+@pytest.mark.parametrize("dims", [("t", "x"), ("x", "t")], ids=["in place", "rewritten"])
+@pytest.mark.parametrize("change", ["restored", "replaced", "control"])
+def test_a_delayed_append_with_no_index_follows_only_its_own_dataset(pool, dims, change):
+    def rows(*values):
+        return xr.Dataset({"v": (("t", "x"), np.array(values)[:, None])}).transpose(*dims)
+
+    write_dataset(rows(1), "d", pool=pool)
+    write_dataset(rows(2), "d", append_dim="t", pool=pool)
+    pool.create_snapshot("s")
+    pool.open("d/v")[:] = 7
+    later = write_dataset(rows(9).chunk(), "d", append_dim="t", compute=False, pool=pool)
+    if change == "restored":
+        housekeeping.restore_snapshot(pool, "s")
+    elif change == "replaced":
+        write_dataset(rows(1, 2), "d", mode="w", pool=pool)
+    for value in 3, 4:
+        stranger = ThreadPoolExecutor(1)  # Its appends are not ordered with this thread's.
+        stranger.submit(write_dataset, rows(value), "d", append_dim="t", pool=pool).result()
+    with contextlib.nullcontext() if change == "control" else pytest.raises(saltpan.Refused):
+        later.compute()
+    assert opened(pool).identical(rows(7, 7, 3, 4, 9) if change == "control" else rows(1, 2, 3, 4))
+
+
+@pytest.mark.parametrize("key", ["history", "units"])
+def test_an_append_is_refused_only_by_a_last_moment_attribute_that_has_a_meaning(
+    pool, monkeypatch, key
+):
+    write_dataset(xr.Dataset({"v": ("t", [1.0], {key: "m"})}), "d", pool=pool)
+    change = partial(pool.open("d/v").attrs.update, {key: "km"})
+    cross(monkeypatch, change, _labels.Labels, "check", is_after=True)
+    with pytest.raises(saltpan.Refused) if key == "units" else contextlib.nullcontext():
+        write_dataset(xr.Dataset({"v": ("t", [2.0])}), "d", append_dim="t", pool=pool)
+    assert pool.open("d/v")[:].tolist() == ([1] if key == "units" else [1, 2])
+    assert pool.open("d/v").attrs[key] == "km"
 
 
 def test_a_write_sets_the_global_attributes_that_it_found_as_given(pool, monkeypatch):

@@ -16,7 +16,6 @@ from history.network import Network, isolating_command
 from saltpan.xarray import write_dataset
 
 
-@pytest.mark.open_bug("CNX12")
 @pytest.mark.skipif(not isolating_command(), reason="needs network namespaces and nftables")
 @pytest.mark.parametrize("fault", ["cut", "kill"], ids=["cut", "control"])
 def test_tasks_leave_a_node_that_is_cut_off(public_dir, fault):

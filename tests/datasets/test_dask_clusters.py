@@ -20,7 +20,6 @@ from standins import wait_until
 ONES = xr.Dataset({"v": (("t", "x"), np.ones((4, 3)))})
 
 
-@pytest.mark.open_bug("DS122", cases=["view"], raises=saltpan.Unavailable)
 @pytest.mark.parametrize("case", ["region", "append", "masked", "view"])
 def test_a_task_moves_off_a_worker_whose_node_has_died(start_pool, case):
     stand_ins = start_pool(5)
@@ -46,6 +45,19 @@ def test_a_task_moves_off_a_worker_whose_node_has_died(start_pool, case):
         else:
             client.submit(assign if case == "masked" else fill, **first).result(120)
     assert np.nansum(array[:]) == 12
+
+
+@pytest.mark.waits
+def test_a_worker_stays_whose_task_waits_for_a_lock_or_names_no_pool(stand_ins, pool, tmp_path):
+    def wait():
+        with array.write(timeout=5):
+            pass
+
+    array = pool.create("v", 2)
+    with two_workers(stand_ins, threads=1) as client, array.write():
+        for future in client.submit(wait), client.submit(saltpan.connect, tmp_path):
+            assert isinstance(future.exception(120), saltpan.Unavailable)
+        assert len(client.nthreads()) == 2
 
 
 @pytest.fixture
@@ -99,11 +111,11 @@ def test_the_versions_of_one_graph_share_one_wait(pool, idle_client, monkeypatch
     """With one each, their number times that of the futures held the client's event loop up."""
     waits = []
 
-    def wait(kept, states, real=saltpan._dask._keep_until_done):
+    def wait(kept, states, real=saltpan._submitted._keep_until_done):
         waits.append(len(states))
         return real(kept, states)
 
-    monkeypatch.setattr(saltpan._dask, "_keep_until_done", wait)
+    monkeypatch.setattr(saltpan._submitted, "_keep_until_done", wait)
     for day in range(5):
         write_dataset(ONES, f"day/{day}", pool=pool)
     snapshots = [pool.snapshot(f"day/{day}") for day in range(5)]
@@ -122,12 +134,22 @@ def test_the_versions_of_one_graph_share_one_wait(pool, idle_client, monkeypatch
     assert waits == [10]
 
 
-@pytest.mark.open_bug("DS123", raises=pytest.fail.Exception)
 def test_a_dataset_that_is_persisted_twice_keeps_its_version(pool, idle_client):
     dataset, is_kept = _persisted(pool)
     dataset = (dataset * 2).persist()
     with pytest.raises(AssertionError, match="the version to go"):
         wait_until(lambda: not is_kept(), "the version to go", seconds=5)
+
+
+@pytest.mark.open_bug("DS123")
+def test_a_persisted_chunk_that_is_lost_has_its_version_for_the_repeat(pool, idle_client):
+    dataset, is_kept = _persisted(pool)
+    idle_client.cluster.scale(1)
+    futures = distributed.wait(dataset).done
+    scheduler = idle_client.cluster.scheduler
+    idle_client.sync(scheduler.remove_worker, *scheduler.workers, stimulus_id="lost")
+    wait_until(lambda: not any(each.done() for each in futures), "the chunks to be lost")
+    assert is_kept()
 
 
 @pytest.mark.parametrize(

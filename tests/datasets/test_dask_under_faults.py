@@ -12,7 +12,6 @@ from pathlib import Path
 
 import dask
 import dask.array as da
-import distributed
 import numpy as np
 import pytest
 import xarray as xr
@@ -52,7 +51,6 @@ def _write_beside_a_busy_worker(stand_ins: StandIns, fault: Callable[[], None]) 
     assert pool.open("out/temp").shape == values.shape
 
 
-@pytest.mark.open_bug("XR8", raises=(saltpan.Unavailable, TimeoutError), shows="often")
 @pytest.mark.parametrize("case", ["restarted", "control"])
 def test_a_write_outlives_the_quick_restart_of_a_workers_node(
     start_pool, usual_restart_wait: None, case: str
@@ -68,7 +66,6 @@ def test_a_write_outlives_the_quick_restart_of_a_workers_node(
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("XR14", raises=TimeoutError, shows="often")
 def test_a_write_does_not_wait_a_minute_for_a_dead_node(
     start_pool, usual_restart_wait: None
 ) -> None:
@@ -76,7 +73,6 @@ def test_a_write_does_not_wait_a_minute_for_a_dead_node(
     _write_beside_a_busy_worker(stand_ins, lambda: stand_ins.kill(4))
 
 
-@pytest.mark.open_bug("XR9", raises=saltpan.Unavailable)
 @pytest.mark.parametrize("case", ["drained", "control"])
 def test_a_write_moves_off_a_worker_whose_node_is_drained(start_pool, case: str) -> None:
     stand_ins = start_pool(7)
@@ -90,7 +86,6 @@ def test_a_write_moves_off_a_worker_whose_node_is_drained(start_pool, case: str)
 
 
 @pytest.mark.slow
-@pytest.mark.open_bug("XR10", raises=distributed.CancelledError, shows="often")
 @pytest.mark.parametrize("case", ["dropped", "control"])
 def test_a_delayed_write_keeps_the_persisted_dataset_that_it_needs(
     stand_ins: StandIns, pool: saltpan.Pool, case: str
@@ -110,7 +105,6 @@ def test_a_delayed_write_keeps_the_persisted_dataset_that_it_needs(
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("XR11", shows="often")
 @pytest.mark.parametrize("case", ["creation first", "control"])
 def test_no_append_overtakes_one_that_failed_in_its_computation(
     stand_ins: StandIns, pool: saltpan.Pool, tmp_path: Path, case: str

@@ -1281,7 +1281,6 @@ def test_a_restart_of_every_workers_node_leaves_a_worker(start_pool):
             client.submit(array.__getitem__, at, workers=[address])
             for at, address in enumerate(list(scheduler.workers))
         ]
-        for read in reads:
-            with pytest.raises(saltpan.Unavailable):
-                read.result(30)
+        assert [read.result(30) for read in reads] == [1, 1]
+        assert restarts
         assert len(client.nthreads()) == 2

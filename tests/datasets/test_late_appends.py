@@ -16,6 +16,7 @@ import xarray as xr
 import saltpan
 from datasets.test_crossed_labels import cross
 from datasets.test_dask_clusters import give_up, two_workers
+from saltpan._revision import Revision
 from saltpan.xarray import _labels, write_dataset
 from standins import wait_until
 
@@ -35,6 +36,17 @@ def threads():
 
 
 @contextlib.contextmanager
+def threads_beside_others():
+    """Dask hides its callbacks from a computation that starts while another runs."""
+
+    def get(*graph_and_keys, **options):
+        return dask.threaded.get(*graph_and_keys, **options, callbacks=[])
+
+    with threads() as waits, dask.config.set(scheduler=get):
+        yield waits
+
+
+@contextlib.contextmanager
 def cluster():
     options = {"processes": False, "n_workers": 1, "threads_per_worker": 4}
     with distributed.Client(dashboard_address=":0", **options) as client:
@@ -42,7 +54,7 @@ def cluster():
         yield lambda: "plot" not in tasks, lambda: not worker.active_threads
 
 
-@pytest.mark.parametrize("scheduler", [threads, cluster])
+@pytest.mark.parametrize("scheduler", [threads, threads_beside_others, cluster])
 @pytest.mark.parametrize("way", WAYS)
 def test_a_delayed_write_does_not_land_after_its_computation_has_failed(
     pool, tmp_path, way, scheduler
@@ -73,6 +85,76 @@ def test_a_delayed_write_does_not_land_after_its_computation_has_failed(
             assert pool.open("d/v")[:].tolist() == [0]
         later.compute()
     assert pool.open("d/v")[:].tolist() == written
+
+
+def day(number, *, has_index=True):
+    return xr.Dataset({"v": ("t", [float(number)])}, {"t": [number]} if has_index else {})
+
+
+def fail_during_the_commit(monkeypatch, tmp_path, later):
+    """`compute` raises while the append's commit is on its way. Returns once that has ended."""
+    send, sending, go = Revision._send, tmp_path / "sending", tmp_path / "go"
+
+    def send_slowly(*arguments):
+        if arguments[0].is_carried:
+            sending.touch()
+            wait_until(go.exists, "the failure")
+        send(*arguments)
+
+    def plot():
+        wait_until(sending.exists, "the commit")
+        raise OSError("no plot")
+
+    monkeypatch.setattr(Revision, "_send", send_slowly)
+    with cluster() as (_, has_ended):
+        with pytest.raises(OSError, match="no plot"):
+            dask.compute(later, dask.delayed(plot)())
+        go.touch()
+        wait_until(has_ended, "the task's end")
+
+
+@pytest.mark.open_bug("KN5")
+def test_a_commit_that_is_on_its_way_does_not_land_once_a_cluster_has_raised(
+    pool, monkeypatch, tmp_path
+):
+    write_dataset(day(0), "d", pool=pool)
+    later = write_dataset(day(1).chunk(), "d", append_dim="t", compute=False, pool=pool)
+    fail_during_the_commit(monkeypatch, tmp_path, later)
+    assert pool.open("d/v")[:].tolist() == [0]
+
+
+@pytest.mark.parametrize("has_index", [True, False], ids=["index", "no index"])
+@pytest.mark.parametrize("remedy", ["append anew", "delay anew", "compute again"])
+def test_rows_that_landed_as_their_computation_failed_are_not_appended_anew(
+    pool, monkeypatch, tmp_path, remedy, has_index
+):
+    def append(number, **how):
+        rows = day(number, has_index=has_index).chunk()
+        return write_dataset(rows, "d", append_dim="t", pool=pool, **how)
+
+    write_dataset(day(0, has_index=has_index), "d", pool=pool)
+    fail_during_the_commit(monkeypatch, tmp_path, later := append(1, compute=False))
+    if remedy == "compute again":
+        later.compute()
+    else:
+        with pytest.raises(saltpan.Error, match="has landed although its computation failed"):
+            dask.compute(append(1, compute=remedy == "append anew"))
+    append(2)
+    assert pool.open("d/v")[:].tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("remedy", ["go on", "start again"])
+def test_rows_that_landed_as_their_computation_failed_refuse_no_others(
+    pool, monkeypatch, tmp_path, remedy
+):
+    write_dataset(day(0), "d", pool=pool)
+    later = write_dataset(day(1).chunk(), "d", append_dim="t", compute=False, pool=pool)
+    fail_during_the_commit(monkeypatch, tmp_path, later)
+    if remedy == "start again":
+        write_dataset(day(0), "d", mode="w", pool=pool)
+        write_dataset(day(1), "d", append_dim="t", pool=pool)
+    write_dataset(day(2), "d", append_dim="t", pool=pool)
+    assert pool.open("d/v")[:].tolist() == [0, 1, 2]
 
 
 @pytest.mark.parametrize("is_given_up", [True, False], ids=["given up", "control"])

@@ -42,6 +42,7 @@ class Worker:
             monkeypatch.setattr(_dask, "_responsible_worker", lambda: self._is_task() or None)
             monkeypatch.setattr(_dask, "_ask_apart", self._answer)
             monkeypatch.setattr(_dask, "cluster_of_task", lambda: ("scheduler", "worker"))
+            monkeypatch.setattr(_dask, "running_tasks", list)
 
     def _is_task(self):
         return threading.get_ident() == self._thread

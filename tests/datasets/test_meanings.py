@@ -217,3 +217,79 @@ def test_a_label_that_was_written_as_its_fill_value_is_no_gap(pool, write, tmp_p
     housekeeping.restore_backup(pool, tmp_path / "backup", overwrite=True)
     with refused(pool, f"'{label}'"):
         write(step(1).assign(b=("z", [0, int(label == "b")])), append_dim="time")
+
+
+def drifters(ids, counts):
+    row_size = ("drifter", counts, {"sample_dimension": "obs"})
+    return xr.Dataset(
+        {"row_size": row_size, "of": ("obs", np.repeat(ids, counts))}, {"drifter": ids}
+    )
+
+
+@pytest.mark.parametrize("counts", [[1, 2], [2, 1]], ids=["same counts", "others"])
+def test_a_contiguous_ragged_array_grows_by_one_dimension_at_a_time(pool, counts):
+    write_dataset(drifters([10, 20], [1, 2]), "d", pool=pool)
+    for ids, dim in ([10, 20], "obs"), ([30, 40], "drifter"):
+        with refused(pool, "'row_size' counts the rows"):
+            write_dataset(drifters(ids, counts), "d", append_dim=dim, pool=pool)
+    for name, dim in ("of", "obs"), ("row_size", "drifter"):
+        write_dataset(drifters([30, 40], counts)[[name]], "d", append_dim=dim, pool=pool)
+    xr.testing.assert_identical(opened(pool), drifters([10, 20, 30, 40], [1, 2, *counts]))
+
+
+def test_an_append_to_an_indexed_ragged_array_keeps_its_stations(pool):
+    def reports(*ids):
+        station = ("station", [*ids], {"cf_role": "timeseries_id"})
+        return xr.Dataset({"id": station, "at": ("obs", [0, 1], {"instance_dimension": "station"})})
+
+    write_dataset(reports(10, 20), "d", pool=pool)
+    with refused(pool, "'id' differs"):
+        write_dataset(reports(20, 10), "d", append_dim="obs", pool=pool)
+    write_dataset(reports(10, 20), "d", append_dim="obs", pool=pool)
+    assert opened(pool).sizes["obs"] == 4
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+@pytest.mark.parametrize("newer", ["salt", "deep/salt"])
+def test_an_append_does_not_relabel_a_variable_that_outlasted_a_restore(pool, newer):
+    def days(*labels):
+        return xr.Dataset({"temp": ("time", [*labels])}, {"time": [*labels]})
+
+    write_dataset(days(0, 1), "d", pool=pool)
+    pool.create_snapshot("s", "d")
+    write_dataset(days(2), "d", append_dim="time", pool=pool)
+    salt = pool.create(f"d/{newer}", 3, dims=["time"])
+    housekeeping.restore_snapshot(pool, "s")
+    with refused(pool, "salt' has 3 steps"):
+        write_dataset(days(10), "d", append_dim="time", pool=pool)
+    salt.dims = ["old_time"]
+    write_dataset(days(10), "d", append_dim="time", pool=pool)
+    assert opened(pool).time.values.tolist() == [0, 1, 10]
+
+
+@pytest.mark.parametrize("months", [12, 24], ids=["its own", "control"])
+def test_a_truncation_spares_a_subgroups_axis_of_another_length(pool, months):
+    write_dataset(xr.Dataset({"temp": ("time", np.ones(24))}, {"time": range(24)}), "d", pool=pool)
+    mean = pool.create("d/climate/mean", months, dims=["time"])
+    with refused(pool, "of its own") if months == 12 else contextlib.nullcontext():
+        housekeeping.truncate(pool, "d", 6, along="time")
+    assert len(mean) == (12 if months == 12 else 6)
+
+
+@pytest.mark.parametrize(
+    ("fill", "dtype", "stored"),
+    [
+        pytest.param(np.int16(255), "u1", 255, id="control"),
+        (np.int16(-999), "u1", None),
+        (np.float32(1e20), "u1", None),
+        (np.float32(1e20), "f2", np.nan),
+        (np.float32("nan"), "bool", None),
+        (np.int16(0), "bool", None),
+    ],
+)
+def test_a_fill_value_of_another_type_marks_no_masked_value(pool, fill, dtype, stored):
+    model = pool.create("temp", 2, fill.dtype, attrs={"_FillValue": fill})
+    array = pool.create("is_warm", dtype=dtype, like=model)
+    with pytest.raises(ValueError, match="no mark") if stored is None else contextlib.nullcontext():
+        array[:] = np.ma.masked_array([25, 0], [False, True]) > 20
+    np.testing.assert_equal(array[:], [0, 0] if stored is None else [1, stored])

@@ -19,7 +19,7 @@ libc, done = getattr(ctypes, sys.argv[1])(None), threading.Event()
 pool.snapshot("ocean").close()
 threading.Thread(target=compute).start()
 try:
-    said = [*pool.snapshot("ocean")]
+    said = [*eval(sys.argv[2])]
 except saltpan.Unavailable as error:
     said = [error]
 done.set()
@@ -27,9 +27,11 @@ print(*said)
 """
 
 
-@pytest.mark.open_bug("MNT4", shows="often")
 @pytest.mark.parametrize("loader", ["PyDLL", "CDLL"], ids=["keeps the GIL", "control"])
-def test_a_snapshot_is_taken_beside_a_thread_that_computes(start_pool, loader):
+@pytest.mark.parametrize(
+    "call", ["pool.snapshot('ocean')", "pool._snapshot('ocean', bool)"], ids=["all", "chosen"]
+)
+def test_a_snapshot_is_taken_beside_a_thread_that_computes(start_pool, loader, call):
     stand_ins = start_pool(3)
     stand_ins.start(1, WRITER).hear()
-    assert stand_ins.run(0, READER, loader).strip() == "ocean/sst"
+    assert stand_ins.run(0, READER, loader, call).strip() == "ocean/sst"

@@ -3,6 +3,7 @@
 # ruff: noqa: F811 (`be` is a fixture)
 
 import contextlib
+import json
 
 import pytest
 import xarray as xr
@@ -11,6 +12,7 @@ import saltpan
 from datasets.test_crossed_labels import cross
 from datasets.test_meanings import step
 from saltpan import housekeeping
+from saltpan.housekeeping import _manifest
 from saltpan.xarray import write_dataset
 from security.test_strangers import COLLEAGUE, OWNER, PROJECT, STRANGER, be, opened  # noqa: F401
 from support import editing_manifest
@@ -394,6 +396,25 @@ def test_a_coordinate_that_was_left_out_must_be_unchanged(stand_ins, pool, tmp_p
     lat[:] = pool.open("d/v")[:] = [2, 1]
     with pytest.raises(ValueError, match="'d/lat' was not saved"):
         restore()
+
+
+@pytest.mark.parametrize("case", ["scratch", "older release", "control"])
+def test_a_scratch_coordinate_that_was_replaced_is_not_taken_for_a_new_one(pool, tmp_path, case):
+    pool.create("d/v", 2, dims=["lat"])[:] = [1, 2]
+    if case != "control":
+        pool.create("d/lat", 2, dims=["lat"], scratch=True)[:] = [1, 2]
+    housekeeping.back_up(pool, "d", tmp_path / "b")
+    if case == "older release":
+        contents = json.loads((manifest := tmp_path / "b/manifest.json").read_text())
+        contents = {key: it for key, it in contents.items() if key not in ("checksum", "scratch")}
+        manifest.write_text(json.dumps(contents | {"checksum": _manifest._checksum(contents)}))
+    write_dataset(xr.Dataset({"v": ("lat", [2.0, 1.0])}, {"lat": [2, 1]}), "d", mode="w", pool=pool)
+    refusal = pytest.raises(ValueError, match="'d/lat' was not saved")
+    with contextlib.nullcontext() if case == "control" else refusal:
+        housekeeping.restore_backup(pool, tmp_path / "b", overwrite=True)
+    assert pool.open("d/v")[:].tolist() == ([1, 2] if case == "control" else [2, 1])
+    housekeeping.restore_backup(pool, tmp_path / "b", "d", to="apart")
+    assert pool.open("apart/v")[:].tolist() == [1, 2]
 
 
 @pytest.mark.parametrize(

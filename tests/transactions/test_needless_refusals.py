@@ -41,7 +41,6 @@ def test_rows_can_be_truncated_while_many_tiles_of_others_are_locked(
     assert len(array.pool.open("a")) == 90
 
 
-@pytest.mark.open_bug("STR2", raises=saltpan.RangeLost)
 @pytest.mark.parametrize("victim", [5, 4], ids=["holder", "control"])
 def test_points_beside_lost_bytes_can_be_read(start_pool, victim: int) -> None:
     stand_ins = start_pool(6)
@@ -53,6 +52,21 @@ def test_points_beside_lost_bytes_can_be_read(start_pool, victim: int) -> None:
     wait_until(lambda: stand_ins.counters("state")[victim] == "down", "its lease to end")
     j, i = [3, 150, 77], [190, 8, 41]
     assert np.array_equal(array.vindex[0, j, i], values[0, j, i])
+
+
+def test_points_on_both_sides_of_lost_bytes_can_be_read_and_those_in_them_cannot(start_pool):
+    stand_ins = start_pool(6)
+    values = np.random.default_rng(1).random((10, 200, 200))
+    array = stand_ins.connect().create("temp", values.shape, scratch=True)
+    array[:] = values
+    stand_ins.connect(5).open("temp")[4] = values[4]
+    stand_ins.kill(5)
+    wait_until(lambda: stand_ins.counters("state")[5] == "down", "its lease to end")
+    t, j, i = [-1, 0, 3, 5, 0], [3, 150, 77, 0, 150], [190, 8, 41, 199, 8]
+    for index in np.s_[t, j, i], np.s_[t], np.s_[t, ::7, i], np.s_[t, 5:9], np.s_[1::2, j, 3:8], []:
+        assert np.array_equal(array.vindex[index], values[index])
+    with pytest.raises(saltpan.RangeLost):
+        array.vindex[:, j, i]
 
 
 @pytest.mark.open_bug("LED4", raises=saltpan.Refused, shows="often")

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{Backoff, unexpected, unpack};
 use crate::maintenance::{drain_room, flatten};
-use crate::membership::{Issued, Job, dial_back, keep_lease};
+use crate::membership::{Issued, Job, dial_back, keep_lease, refresh_membership};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
 use crate::shards::{PeerHandler, Sources, peer, rereads};
@@ -130,6 +130,17 @@ impl Engine {
     /// Fails if the node is out of service because the others cannot connect to it.
     pub fn check_diallable(&self) -> Result<()> {
         dial_back::problem(&self.0).map_or(Ok(()), |why| Err(Error::Unavailable(why)))
+    }
+
+    /// For how long the node has had its lease. Fails unless a program could both read and write here.
+    pub async fn check_service(&self, uid: u32, pid: u32) -> Result<Duration> {
+        let (node, id) = (&self.0, self.node());
+        refresh_membership(node).await?;
+        transaction::leaving::check_not_leaving(node, uid, pid).await?;
+        if node.lease.incarnation().is_none() || !node.roster.serves(id) {
+            return Err(Error::Unavailable(format!("node {id} is not in service")));
+        }
+        Ok(node.host.now().saturating_sub(*node.lease.in_service_since.lock()))
     }
 
     /// This node's number.

@@ -313,6 +313,9 @@ pub enum Call {
     /// Keeps a version of some arrays, as a transaction with no ranges. It `renews` one of an earlier process
     /// of this node, if any. Answers `PinnedArrays`.
     PinArrays { txn: Handle, arrays: Vec<ArrayId>, version: Version, renews: Option<TxnId> },
+    /// Answers `InService`, or `Unavailable` if the node has no lease, does not reach the directory, or
+    /// turns this program's writes away for a drain.
+    CheckService,
 }
 
 /// A range that a program had before its node restarted.
@@ -432,5 +435,9 @@ pub enum Reply {
     PinnedArrays {
         id: TxnId,
         arrays: Vec<Option<PinnedArray>>,
+    },
+    /// For how long the node has had its present lease.
+    InService {
+        for_ms: u64,
     },
 }

@@ -1,13 +1,23 @@
 //! Calling into the pool: without the GIL, open to Ctrl-C, and with errors as exceptions.
 
 use std::cell::{Cell, RefCell};
+use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use pyo3::exceptions::{PyIndexError, PyValueError};
 use pyo3::prelude::*;
-use saltpan_proto::{Error, Reason, Result};
+use saltpan_proto::{Error, NodeId, Reason, Result};
+
+/// A call that waits is polled ten times a second, so this many polls are 2 s.
+const POLLS_IN_A_STALL: u32 = 20;
+
+/// See [`watch_trouble`].
+static WATCHER: OnceLock<Py<PyAny>> = OnceLock::new();
 
 thread_local! {
+    /// How often the present call has been polled.
+    static POLLS: Cell<u32> = const { Cell::new(0) };
     /// Whether this thread is inside [`waiting`]. Signal handlers must not run anywhere else.
     static INTERRUPTIBLE: Cell<bool> = const { Cell::new(false) };
     /// What a signal handler raised during the present call.
@@ -16,27 +26,66 @@ thread_local! {
 
 /// Runs a call that a signal handler may cancel by raising.
 pub fn waiting<T: Send>(py: Python<'_>, call: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
+    POLLS.set(0);
     INTERRUPTIBLE.set(true);
     let result = py.detach(call);
     INTERRUPTIBLE.set(false);
     match INTERRUPTION.take() {
         Some(interruption) => Err(interruption),
-        None => result.map_err(|error| exception(py, error)),
+        None => result.map_err(|error| failed(py, error)),
     }
 }
 
 /// Runs a call that ends within a bound, and whose answer must not be lost to a signal.
 pub fn finishing<T: Send>(py: Python<'_>, call: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
-    py.detach(call).map_err(|error| exception(py, error))
+    py.detach(call).map_err(|error| failed(py, error))
 }
 
-/// Polled by the client while a call waits: runs Python's signal handlers.
+/// From now on, a call that fails calls `watcher(error)` first, and one that waits calls `watcher(None)`
+/// every 2 s. Whatever that raises ends the call.
+#[pyfunction]
+pub fn watch_trouble(watcher: Py<PyAny>) {
+    WATCHER.get_or_init(|| watcher);
+}
+
+fn report(py: Python<'_>, error: Option<&PyErr>) -> PyResult<()> {
+    let call = |watcher: &Py<PyAny>| watcher.call1(py, (error.map(|it| it.value(py)),)).map(drop);
+    WATCHER.get().map_or(Ok(()), call)
+}
+
+fn failed(py: Python<'_>, error: Error) -> PyErr {
+    let error = exception(py, error);
+    report(py, Some(&error)).err().unwrap_or(error)
+}
+
+fn poll(py: Python<'_>) -> PyResult<()> {
+    let polls = POLLS.get() % POLLS_IN_A_STALL + 1;
+    py.check_signals()?;
+    POLLS.set(polls);
+    if polls == POLLS_IN_A_STALL { report(py, None) } else { Ok(()) }
+}
+
+/// The pool of the node that a new connection would reach, and the seconds for which it has served.
+#[pyfunction]
+pub fn check_service(
+    py: Python<'_>,
+    dir: Option<PathBuf>,
+    node: Option<u32>,
+    seconds: u64,
+) -> PyResult<(String, f64)> {
+    let within = Duration::from_secs(seconds);
+    py.detach(|| saltpan_client::check_service(dir.as_deref(), node.map(NodeId), within))
+        .map(|(pool, served)| (pool.to_string(), served.as_secs_f64()))
+        .map_err(|error| exception(py, error))
+}
+
+/// Polled by the client while a call waits: runs Python's signal handlers, and reports a stall.
 pub fn interrupted() -> bool {
     // Cleared meanwhile, because a handler may itself call the pool.
     if !INTERRUPTIBLE.replace(false) {
         return false;
     }
-    let raised = Python::try_attach(|py| py.check_signals().err()).flatten();
+    let raised = Python::try_attach(|py| poll(py).err()).flatten();
     let cancel = raised.is_some();
     INTERRUPTIBLE.set(!cancel);
     INTERRUPTION.set(raised);

@@ -124,10 +124,10 @@ impl Connection {
         py: Python<'_>,
         name: &str,
         around: bool,
-        choose: Py<PyAny>,
+        choose: Option<Py<PyAny>>,
     ) -> PyResult<(Listing, Pin)> {
         let reach = if around { Reach::Around } else { Reach::Under };
-        pin_tree(py, &self.pool, (name, reach), &choose)
+        pin_tree(py, &self.pool, (name, reach), choose.as_ref())
     }
 
     fn last_change(&self, py: Python<'_>, array: u64, at: u64) -> PyResult<u64> {

@@ -51,6 +51,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
     module.add_function(wrap_pyfunction!(call::limit_restart_wait, module)?)?;
+    module.add_function(wrap_pyfunction!(call::check_service, module)?)?;
+    module.add_function(wrap_pyfunction!(call::watch_trouble, module)?)?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
     module.add_function(wrap_pyfunction!(export::deflate, module)?)?;
     module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;

@@ -13,15 +13,17 @@ pub struct Pin {
     _inner: saltpan_client::Pin,
 }
 
-/// `choose` is called with a listing, and gives the positions in it of the arrays to pin.
+/// `choose` is called with a listing, and gives the positions in it of the arrays to pin. Without it all
+/// are pinned, and nothing waits for the GIL.
 pub fn pin_tree(
     py: Python<'_>,
     pool: &Pool,
     (name, reach): (&str, Reach),
-    choose: &Py<PyAny>,
+    choose: Option<&Py<PyAny>>,
 ) -> PyResult<(Listing, Pin)> {
     let mut raised = None;
     let choose = |listing: &saltpan_client::Listing| {
+        let Some(choose) = choose else { return Ok(listing.arrays.clone()) };
         let chosen = Python::attach(|py| {
             choose.call1(py, (Listing::new(py, listing.clone())?,))?.extract::<Vec<usize>>(py)
         });

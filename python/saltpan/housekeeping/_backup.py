@@ -56,7 +56,7 @@ def back_up(
     if path.exists():
         raise FileExistsError(f"{str(path)!r} exists; a backup goes into a new folder")
     earlier = None if since is None else EarlierBackup(pool, Path(since), path.parent)
-    closed: set[str] = set()
+    closed: dict[str, bool] = {}
     with (
         _readable(pool, name, closed) if snapshot is None else pool.open_snapshot(snapshot) as fixed
     ):
@@ -77,7 +77,12 @@ def back_up(
             at: SavedGroup.in_snapshot(known[at], fixed).bare()
             for at in sorted(above & known.keys())
         }
-        lacking = dict.fromkeys(sorted(closed - fixed.keys()), "you may not read it")
+        scratch = {it.name for it in fixed.under(name) if it.scratch} | {
+            *filter(closed.get, closed)
+        }
+        lacking = dict.fromkeys(
+            sorted(closed.keys() - scratch - fixed.keys()), "you may not read it"
+        )
         lacking |= dict.fromkeys(fixed._purged_under(name), _PURGED)
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
@@ -87,14 +92,22 @@ def back_up(
                     partial(_save, fixed, crew=crew, earlier=earlier),
                     hidden,
                     manifest_bytes=_manifest.most_bytes(
-                        [*saved.values(), *groups.values(), *ancestors.values()], lacking
+                        [*saved.values(), *groups.values(), *ancestors.values()],
+                        [*lacking, *scratch],
                     ),
                     is_named=bool(name),
                 )
             left_out |= lacking
             saved = {at: each for at, each in saved.items() if at in files}
             manifest = _manifest.Manifest(
-                pool.id, fixed.version, saved, groups, ancestors, files, [*left_out]
+                pool.id,
+                fixed.version,
+                saved,
+                groups,
+                ancestors,
+                files,
+                [*left_out],
+                sorted(scratch),
             )
             _manifest.write(hidden, manifest)
             _crew.mark(hidden, command, fixed.version)
@@ -125,8 +138,8 @@ def _save(
         raise
 
 
-def _readable(pool: Pool, name: str, closed: set[str]) -> Snapshot:
-    """The newest version, less the private arrays of others, whose names are put into `closed`.
+def _readable(pool: Pool, name: str, closed: dict[str, bool]) -> Snapshot:
+    """The newest version, less the private arrays of others. `closed` gets whether each is scratch.
 
     If none of the arrays is the caller's own, it raises `PermissionDenied` for those instead.
     """
@@ -139,7 +152,7 @@ def _readable(pool: Pool, name: str, closed: set[str]) -> Snapshot:
     def is_wanted(info: _native.ArrayInfo) -> bool:
         if info.owner == user.uid or user.has(_access.READ, info):
             return True
-        closed.update(() if info.scratch else [info.name])
+        closed[info.name] = info.scratch
         return False
 
     return pool._snapshot(name, is_wanted)

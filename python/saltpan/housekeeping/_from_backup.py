@@ -80,7 +80,9 @@ class _FromBackup:
 
         self.arrays, self.groups = known(manifest.arrays), known(manifest.groups)
         self.ancestors = known(manifest.ancestors)
-        self.omitted: Collection[str] = {*manifest.left_out}
+        self.omitted: Collection[str] | None = (
+            None if manifest.scratch is None else {*manifest.left_out, *manifest.scratch}
+        )
         self.version = manifest.version if manifest.pool == pool.id else None
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:

@@ -81,7 +81,7 @@ class _FromSnapshot:
         self._pool, self._fixed = pool, fixed
         self.version: int | None = fixed.version
         self.arrays = {name: SavedArray.of(each._describe()) for name, each in fixed.items()}
-        self.omitted: Collection[str] = {*fixed._purged_under("")}
+        self.omitted: Collection[str] | None = {*fixed._purged_under("")}
         self.groups = {at: SavedGroup.in_snapshot(it, fixed) for at, it in fixed.groups.items()}
         self.ancestors = {
             at: SavedGroup.in_snapshot(it, fixed) for at, it in fixed._ancestors.items()

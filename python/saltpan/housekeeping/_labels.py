@@ -205,11 +205,10 @@ class Relabelling:
         home = parent_of(coordinate)
         pairs = zip_longest(ancestors_of(old_name), ancestors_of(name))
         homes = [old for old, new in pairs if old and home in (old, new)]
-        return (
-            any(each is None or each.uncertain for each in map(self._source.groups.get, homes))
-            or any(f"{each}/{leaf_of(coordinate)}" in self._source.omitted for each in homes)
-            or (home in homes and self._live.arrays[coordinate].scratch)  # No backup has those.
-        )
+        omitted = self._source.omitted
+        return any(
+            each is None or each.uncertain for each in map(self._source.groups.get, homes)
+        ) or any(omitted is None or f"{each}/{leaf_of(coordinate)}" in omitted for each in homes)
 
     def _had(self, name: str, coordinate: str) -> bool:
         """Whether a live variable was saved with a coordinate that gets its old name back.

@@ -35,6 +35,8 @@ class Manifest:
     """The groups above what it was taken of, without their attributes."""
     files: dict[str, Stored]
     left_out: list[str]
+    scratch: list[str] | None
+    """The scratch arrays, which no backup has. Older releases did not record them."""
     notes: list[str] = field(default_factory=list)
     """What the conversion of an older format had to decide."""
 
@@ -50,6 +52,7 @@ def write(folder: Path, manifest: Manifest) -> None:
         "ancestors": [_entry(each) for each in manifest.ancestors.values()],
         "arrays": [_entry(each) | asdict(files[name]) for name, each in manifest.arrays.items()],
         "left_out": manifest.left_out,
+        "scratch": manifest.scratch,
     }
     (folder / _NAME).write_text(json.dumps({"checksum": _checksum(contents)} | contents, indent=1))
 
@@ -100,6 +103,7 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
         groups("ancestors"),
         {it.name: _stored(it) for it in arrays},
         contents["left_out"],
+        contents.get("scratch"),
         notes,
     )
 

@@ -98,8 +98,8 @@ class Source(Protocol):
     """Only those that it was taken of as a whole."""
     ancestors: dict[str, SavedGroup]
     """The groups above those, and above its arrays, if it recorded them. Without attributes."""
-    omitted: Collection[str]
-    """The arrays that its groups had, and that it is known to lack."""
+    omitted: Collection[str] | None
+    """The arrays that its groups had, and that it lacks. None if they were not recorded."""
     version: int | None
     """The version of this pool that it shows. None if it was not recorded, or is another pool's."""
     is_trusted: bool

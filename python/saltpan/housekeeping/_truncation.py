@@ -50,6 +50,15 @@ def _indexes_of(dim: str, arrays: Sequence[_native.ArrayInfo], live: Live) -> se
     homes = groups_above(each.name for each in arrays) & live.groups.keys()
     own = {f"{at}/{dim}" for at in homes if dim in decoded(live.group(at).layout).get("dims", ())}
     own |= {each.name for each in arrays if leaf_of(each.name) == dim}
+    lengths: dict[str, set[int]] = {}
+    for each in arrays:
+        lengths.setdefault(parent_of(each.name), set()).add(each.shape[0])
+    # Readers also take a group's axis for another dimension if it has another length.
+    outermost: dict[str, set[int]] = {}
+    for home in sorted(lengths):
+        shared = outermost.setdefault(_dataset.resolve(dim, home, own), lengths[home])
+        if shared.isdisjoint(lengths[home]):
+            own.add(f"{home}/{dim}")
     return {_dataset.resolve(dim, parent_of(each.name), own) for each in arrays}
 
 

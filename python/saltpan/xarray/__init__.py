@@ -10,16 +10,18 @@ import contextlib
 import copy
 import os
 import sys
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import xarray as xr
 
 from saltpan import _locks
-from saltpan._dask import moving_off_a_dead_node
+from saltpan._failover import outliving_its_node
 from saltpan._revision import Gate, Revision
+from saltpan.errors import Conflict
 from saltpan.pool import Pool
+from saltpan.xarray import _stragglers
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
 from saltpan.xarray._store import Mode, Region, SaltpanStore
 from saltpan.xarray._writer import End, Writer
@@ -28,6 +30,8 @@ if TYPE_CHECKING:
     from saltpan.xarray._turns import Turn
 
 __all__ = ["SaltpanBackendEntrypoint", "SaltpanStore", "write_dataset", "write_datatree"]
+
+_APPEND_TRIES = 5
 
 
 def write_dataset(
@@ -92,52 +96,78 @@ def write_dataset(
         store.add(given, encoding, writer, unlimited_dims)
         return writer
 
+    labels = None if append_dim is None else given.indexes.get(append_dim)
+    stragglers = _stragglers.of(connection, name)
+
     def write(
-        revision: Revision,
         *,
         compute: bool,
+        gate: Gate = contextlib.nullcontext,
         turn: Turn | None = None,
         ends: Mapping[str, End] | None = None,
     ) -> Any:
-        with revision, contextlib.ExitStack() as stack:
+        with Revision(connection, gate) as revision, contextlib.ExitStack() as stack:
             if append_dim is not None:
                 stack.enter_context(_locks.append_lock(connection, name, revision))
+                revision.is_repeat_harmless = ends is not None  # A delayed one has its receipt.
             if turn is not None:
                 turn.take()
                 revision.leave_receipt(turn.receipt.name)
-            writer = plan()
-            if ends:
-                writer.follow(ends, revision)
-            rest = writer.commit(revision, compute=compute, template=template)
+            for tries_left in reversed(range(_APPEND_TRIES)):
+                writer = plan()
+                _stragglers.check_not_repeated(connection, stragglers, writer.ends, labels)
+                try:
+                    with revision.attempt():
+                        if ends:
+                            writer.follow(ends, revision)
+                        rest = writer.commit(revision, compute=compute, template=template)
+                    break
+                except Conflict as error:
+                    # The directory cannot tell a new `history` from new `units`, so this does.
+                    grows_in_place = append_dim is not None and not writer.is_rewrite
+                    if not (grows_in_place and error.reason == "changed" and tries_left):
+                        raise
+                    writer.labels.check(Revision(connection), connection, name)
         if turn is not None:
             turn.place.has_landed = True
         return rest
 
-    def append_once(turn: Turn, ends: Mapping[str, End], gate: Gate) -> None:
-        turn.wait()
-        with moving_off_a_dead_node(connection):
+    def append_once(turn: Turn, own: _stragglers.Straggler, _inputs: object, gate: Gate) -> None:
+        @contextlib.contextmanager
+        def in_turn() -> Iterator[None]:
+            with gate():
+                turn.check_is_next()
+                yield
+
+        if isinstance(own, _stragglers.Own):  # A local scheduler is computing it.
+            own.forget()
+        with outliving_its_node():
+            turn.wait()
             turn.receipt.once(
-                lambda: write(Revision(connection, gate), compute=True, turn=turn, ends=ends),
-                lambda: plan().ends() == ends,
+                lambda: write(compute=True, gate=in_turn, turn=turn, ends=own.ends),
+                lambda: plan().ends() == own.ends,
             )
 
     if append_dim is not None and not (compute or template):
-        from saltpan.xarray import _turns
+        from saltpan.xarray import _computation, _turns
 
         turn = _turns.Turn(connection, name, append_dim)
         if turn.is_behind or any(each.chunks for each in given.variables.values()):
             given, encoding = _detached(given), copy.deepcopy(encoding)
             ends = plan().ends()  # Raises now what can be known now.
-            return turn.delay(partial(append_once, turn, ends))
+            _stragglers.check_not_repeated(connection, stragglers, lambda: ends, labels)
+            own = _stragglers.Own((connection.id, name), turn.receipt.name, ends, labels)
+            inputs = _computation.Inputs(it.data for it in given.variables.values() if it.chunks)
+            return turn.delay(partial(append_once, turn, own, inputs))
     elif append_dim is not None and "saltpan.xarray._turns" in sys.modules:
         from saltpan.xarray import _turns  # Another thread may be half way through importing it.
 
         turn = _turns.Turn(connection, name, append_dim)
         if turn.shares_a_dim:  # It goes ahead of delayed appends, which must not land behind it.
             turn.queue_up()
-            write(Revision(connection), compute=not template, turn=turn)
+            write(compute=not template, turn=turn)
             return None
-    rest = write(Revision(connection), compute=compute and not template)
+    rest = write(compute=compute and not template)
     return None if template else rest
 
 

@@ -2,30 +2,49 @@
 
 Dask cannot stop a running task, so one may go on after `dask.compute` has raised for another. A
 cluster's scheduler can be asked about that. The local schedulers tell a callback, which waits for a
-commit that is being sent, so nothing lands once they have raised.
+commit that is being sent, so nothing lands once they have raised. Dask hides its callbacks from a
+local computation that starts while another runs. That one is looked for among the threads.
 """
 
 import contextlib
 import sys
 import threading
-from collections.abc import Hashable, Iterator
+import traceback
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from functools import partial
 from typing import Any
 
 from dask.callbacks import Callback
-from dask.local import execute_task
+from dask.local import execute_task, get_async
 
-from saltpan._dask import is_released
+from saltpan._dask import is_in_a_task, is_released
 from saltpan._revision import Gate
+from saltpan._submitted import keep_while_submitted
 from saltpan.errors import Unavailable
 
 _IN_STATE = "saltpan-runs"
 
 
+class Inputs:
+    """Dask arrays that one task computes inside itself, where its scheduler does not see them.
+
+    The task carries this, so that the client keeps their persisted chunks until it has ended.
+    """
+
+    def __init__(self, arrays: Iterable[Any] = ()) -> None:
+        self._arrays = [*arrays]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        if "distributed" in sys.modules:
+            keep_while_submitted(sys.modules["distributed"].futures_of(self._arrays))
+        return Inputs, ()
+
+
 class _Run:
     """One run of one task."""
 
-    def __init__(self) -> None:
-        self._committing, self._is_wanted = threading.RLock(), True
+    def __init__(self, is_over: Callable[[], bool] = lambda: False) -> None:
+        self._committing, self._is_wanted, self._is_over = threading.RLock(), True, is_over
 
     def give_up(self) -> None:
         self._is_wanted = False  # First, since a second Ctrl-C may cut the wait short.
@@ -35,7 +54,7 @@ class _Run:
     @contextlib.contextmanager
     def gate(self) -> Iterator[None]:
         with self._committing:
-            if not self._is_wanted or is_released():
+            if not self._is_wanted or self._is_over() or is_released():
                 raise Unavailable(
                     "the computation of this delayed write has failed or was cancelled, so nothing "
                     "was changed; compute it again"
@@ -58,10 +77,21 @@ def task() -> Iterator[Gate]:
     frame: Any = sys._getframe()
     while frame and frame.f_code is not execute_task.__code__:  # Dask tells no task its key.
         frame = frame.f_back
+    key = frame and frame.f_locals["key"]
+    # The scheduler of a task in a main thread, or in a cluster, may be in another process.
+    is_local = frame and threading.current_thread() is not threading.main_thread()
+    unreported = _Run(partial(_is_over, key)) if is_local and not is_in_a_task() else _Run()
     try:
-        yield _RUNS.pop(frame and frame.f_locals["key"], _Run()).gate
+        yield _RUNS.pop(key, unreported).gate
     finally:
         watch()  # A nested computation that outlasts the outer one leaves Dask with no callbacks.
+
+
+def _is_over(key: Hashable) -> bool:
+    """Whether no thread is in a local computation that is running this task."""
+    frames = (it for top in sys._current_frames().values() for it, _ in traceback.walk_stack(top))
+    states = (it.f_locals.get("state", {}) for it in frames if it.f_code is get_async.__code__)
+    return not any(key in state.get("running", ()) for state in states)
 
 
 def _submitted(key: Hashable, _graph: object, state: dict[str, Any]) -> None:

@@ -28,7 +28,7 @@ from dask.highlevelgraph import HighLevelGraph
 from numpy.typing import NDArray
 
 from saltpan import _encoding
-from saltpan._dask import moving_off_a_dead_node
+from saltpan._failover import outliving_its_node
 from saltpan._revision import Revision
 from saltpan._staging import RESUMABLE_PREFIX
 from saltpan.array import Array
@@ -64,11 +64,17 @@ def delay(
         sources = [each.source.chunks() for each in published]
         return _Steps(published, receipt, check_labels).graph(sources)
     # A batch ends in the process that opened it, so this is a single task.
-    return delayed(partial(_store_once, published, receipt, check_labels, stripes), pure=False)()
+    inputs = _computation.Inputs(each.source.variable.data for each in published)
+    store = partial(_store_once, published, receipt, check_labels, stripes, inputs)
+    return delayed(store, pure=False)()
 
 
 def _store_once(
-    writes: Sequence[Write], receipt: Receipt, check_labels: CheckLabels, stripes: Sequence[Place]
+    writes: Sequence[Write],
+    receipt: Receipt,
+    check_labels: CheckLabels,
+    stripes: Sequence[Place],
+    _inputs: _computation.Inputs,
 ) -> None:
     if not writes:
         return
@@ -83,7 +89,7 @@ def _store_once(
             revision.leave_receipt(receipt.name)
             revision.commit()
 
-    with _computation.task() as gate, moving_off_a_dead_node(pool):
+    with _computation.task() as gate, outliving_its_node():
         receipt.once(store, lambda: all(each.is_untouched() for each in writes))
         _wait_until_shown(writes[0].array)
 
@@ -237,7 +243,7 @@ class _Steps:
 
     def finish(self, _attempt: object, places: Sequence[Sequence[int | None]]) -> None:
         """The last task. `places` has what each chunk's task gave, by variable."""
-        with _computation.task() as gate, moving_off_a_dead_node(self._pool):
+        with _computation.task() as gate, outliving_its_node():
             with _unless_made(self._receipt), Revision(self._pool, gate) as revision:
                 hidden = self._stages.arrays()
                 if any(id not in hidden for ids in places for id in ids):
@@ -314,7 +320,7 @@ def _gather(variable: _Variable, arrays: Sequence[Array]) -> Array:
 @contextlib.contextmanager
 def _hidden_step(pool: Pool, receipt: Receipt) -> Iterator[None]:
     """Whatever becomes of it, nothing that users see has changed."""
-    with Revision(pool), moving_off_a_dead_node(pool), _unless_made(receipt):
+    with Revision(pool), outliving_its_node(), _unless_made(receipt):
         yield
 
 

@@ -177,6 +177,7 @@ class SaltpanStore(WritableCFDataStore):
     def _without_context(
         self, dataset: xr.Dataset, below: _Variables, labels: Labels
     ) -> xr.Dataset:
+        self._check_counts(dataset)
         self._coords = self._find_labels(dataset)
         self._read_inherited(dataset)
         self._region = self._find_region(dataset)
@@ -187,6 +188,17 @@ class SaltpanStore(WritableCFDataStore):
             dataset = self._naming_coordinates(dataset)
         return dataset.drop_vars(context)
 
+    def _check_counts(self, dataset: xr.Dataset) -> None:
+        """A contiguous ragged array grows along two dimensions, and an append has only one."""
+        for name in dataset.variables.keys() & self._stored.keys():
+            counts = self._stored[name]
+            samples = _cf.named(counts.attrs, ["sample_dimension"])
+            if {*samples} & {*dataset.dims} and self._append_dim in (*samples, *counts.dims):
+                raise ValueError(
+                    f"{name!r} counts the rows along {samples[0]!r}, so both must grow; append the "
+                    f"variables that have {samples[0]!r}, and then those like {name!r}"
+                )
+
     def _find_labels(self, dataset: xr.Dataset) -> set[Hashable]:
         """The names of the variables that say where the values of others lie.
 
@@ -195,8 +207,11 @@ class SaltpanStore(WritableCFDataStore):
         """
         keys = ["coordinates"] if self._append_dim is None else _cf.NAMING_LABELS
         stored = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
+        # These say of themselves what they are, as stations' ids and a ragged array's counts do.
+        own_keys = () if self._append_dim is None else ("cf_role", *_cf.HOLDING_POSITIONS)
         return {
             *dataset.coords,
+            *(name for name, each in self._stored.items() if each.attrs.keys() & own_keys),
             *(name for each in stored for name in _cf.named(each, keys)),
             *(name for it in dataset.variables.values() for name in _cf.named(_meaning.naming(it))),
         }
@@ -518,12 +533,32 @@ class SaltpanStore(WritableCFDataStore):
                 raise ValueError(f"to append along {along!r}, the dataset also needs {absent}")
             if extra := [name for name, each in new.items() if along in each.dims]:
                 raise ValueError(f"{extra} cannot be appended to; write them whole with mode='a'")
+            self._check_none_longer(grown, given[next(iter(grown))].sizes.get(along, 0))
         for name, variable in new.items():
             for dim, length in variable.sizes.items():
                 if sizes.get(dim, length) != length:
                     raise ValueError(
                         f"Unable to update size for existing dimension {dim!r}: it is "
                         f"{sizes[dim]}, and {length} in {name!r}"
+                    )
+
+    def _check_none_longer(self, grown: Mapping[str, int], rows: int) -> None:
+        """A longer variable is read along a dimension of its own, but only until the rest catch up.
+
+        In a subgroup, an axis of another length is usually meant to be another dimension.
+        """
+        length, variables = max(grown.values()), self._layout.variables
+        homes = {each.group for each in variables if each.path in grown}
+        for each in variables:
+            sizes = zip(each.dims or (), self._stored[each.path].sizes.items(), strict=False)
+            for own, (dim, n) in sizes:
+                is_renamed = str(dim).rpartition("/")[2] != own
+                is_reached = n > length and (each.group in homes or n == length + rows)
+                if is_renamed and is_reached and own == str(self._append_dim).rpartition("/")[2]:
+                    raise ValueError(
+                        f"{each.path!r} has {n} steps along {own!r} where others have {length}, "
+                        "so this append would give its values new labels; truncate it, move it, or "
+                        "give its axis another name in `dims`"
                     )
 
     def _create(self, variables: Mapping[str, xr.Variable], asked: Any, plan: Writer) -> None:

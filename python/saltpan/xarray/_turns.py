@@ -3,7 +3,7 @@
 import os
 import secrets
 import threading
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from itertools import groupby, pairwise
 from typing import Any
@@ -12,9 +12,9 @@ from dask.callbacks import Callback
 from dask.delayed import Delayed, optimize
 from dask.task_spec import Task, TaskRef
 
-from saltpan._dask import wait_for_submitted
+from saltpan._dask import submitted, wait_for_submitted
 from saltpan._revision import Gate
-from saltpan.errors import Error
+from saltpan.errors import Error, Unavailable
 from saltpan.pool import STAGING_PREFIX, Pool
 from saltpan.xarray import _computation
 from saltpan.xarray._receipt import Receipt
@@ -67,8 +67,24 @@ class Turn:
         vars(_last_turns)[self._key] = self.place
 
     def wait(self) -> None:
-        """For earlier ones that were given to the same cluster, but in other computations."""
-        wait_for_submitted([self._task(number) for number in range(self.place.number)])
+        """For the earlier ones that its cluster has. Raises unless they land."""
+        wait_for_submitted(earlier := self._submitted_earlier())
+        self._check_landed(earlier)
+
+    def check_is_next(self) -> None:
+        """For the commit. Dask may have given this run to a new computation since it waited."""
+        self._check_landed(self._submitted_earlier())
+
+    def _submitted_earlier(self) -> list[str]:
+        return submitted([self._task(number) for number in range(self.place.number)])
+
+    def _check_landed(self, tasks: Sequence[str]) -> None:
+        """The last of them has made this check of the others."""
+        if tasks and not Receipt(self._pool, tasks[-1].removeprefix(_KEY)).exists():
+            raise Unavailable(
+                "the append of an earlier call has failed or was cancelled, so this one has added "
+                "nothing; compute them again, or drop that one's future to go on without it"
+            )
 
     def take(self) -> None:
         """Raise if a later append has gone first. The caller holds the dataset's append lock."""

@@ -30,6 +30,8 @@ class End:
 
     id: int
     length: int
+    origin: int
+    """See `_staging.origin_of`."""
     seen_at: int = field(compare=False)
     labels: bytes = field(compare=False)
     """The last few, if it is an index."""
@@ -55,10 +57,21 @@ class Writer:
         """Lengthen a stored variable."""
         self._appends.append((stored, source, axis))
 
+    @property
+    def is_rewrite(self) -> bool:
+        """Only axis 0 can grow in place. For another, longer copies replace the stored arrays."""
+        return any(axis for _, _, axis in self._appends)
+
     def ends(self) -> dict[str, End]:
         """Of the stored variables that are to be lengthened, by path."""
         return {
-            old.path: End(old.data._id, (n := old.shape[axis]), old.data.version, _tail(old, n))
+            old.path: End(
+                old.data._id,
+                (n := old.shape[axis]),
+                _staging.origin_of(old.data),
+                old.data.version,
+                _tail(old, n),
+            )
             for old, _, axis in self._appends
         }
 
@@ -70,6 +83,7 @@ class Writer:
         for now, _, axis in self._appends:
             if (
                 (then := ends.get(now.path)) is None
+                or _staging.origin_of(now.data) != then.origin
                 or now.shape[axis] < then.length
                 or (now.data._id != then.id and _tail(now, then.length) != then.labels)
             ):
@@ -78,8 +92,7 @@ class Writer:
 
     def commit(self, revision: Revision, *, compute: bool, template: bool = False) -> Any:
         """Write it all in one commit. If not `compute`, leaves the Dask arrays to the result."""
-        # Only axis 0 can grow in place. For another, longer copies replace the stored arrays.
-        is_rewrite = any(axis for _, _, axis in self._appends)
+        is_rewrite = self.is_rewrite
         # A Dask task cannot write into an append, so its rows are staged, and then copied.
         staged = [
             (old, source, axis)

@@ -3,6 +3,7 @@
 //! A listing is of one version, and that is the version which is pinned. So whatever changes between the
 //! two does not matter, and nothing has to be checked afterwards.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use saltpan_proto::ArrayListing;
@@ -29,6 +30,27 @@ pub struct PinnedTree {
     pub pin: Pin,
 }
 
+/// The arrays that were chosen from a listing.
+struct Choice {
+    stamp: Version,
+    ids: Vec<ArrayId>,
+}
+
+impl Choice {
+    fn of(listing: &Listing, arrays: &[ArrayInfo]) -> Self {
+        Self { stamp: listing.stamp, ids: arrays.iter().map(|it| it.id).collect() }
+    }
+
+    /// The same arrays in a later listing, unless a name, an attribute or a permission has changed.
+    fn within(&self, listing: &Listing) -> Option<Vec<ArrayInfo>> {
+        if listing.stamp != self.stamp {
+            return None;
+        }
+        let by_id = HashMap::<_, _>::from_iter(listing.arrays.iter().map(|it| (it.id, it)));
+        self.ids.iter().map(|id| by_id.get(id).copied().cloned()).collect()
+    }
+}
+
 impl Pool {
     /// Pins the newest version of those arrays near `name` that `choose` takes from their listing. The
     /// others need not be readable.
@@ -42,8 +64,11 @@ impl Pool {
     ) -> Result<PinnedTree> {
         let asked =
             ArrayListing { prefix: name.into(), reach, with_attrs: true, ..Default::default() };
+        // Choosing may take longer than a version is held, so the next attempt must not do it again.
+        let mut last = None;
         for _ in 0..MOST_ATTEMPTS {
-            if let Some(tree) = self.pin_newest(&asked, &mut choose).map_err(guard::report)? {
+            let pinned = self.pin_newest(&asked, &mut choose, &mut last);
+            if let Some(tree) = pinned.map_err(guard::report)? {
                 return Ok(tree);
             }
         }
@@ -77,6 +102,7 @@ impl Pool {
         &self,
         asked: &ArrayListing,
         choose: &mut impl FnMut(&Listing) -> Result<Vec<ArrayInfo>>,
+        last: &mut Option<Choice>,
     ) -> Result<Option<PinnedTree>> {
         let mut _hold = None;
         let before_page = || self.hold_versions().map(|hold| _hold = Some(hold));
@@ -100,13 +126,15 @@ impl Pool {
             }
             listing => (listing?, None),
         };
-        let arrays = choose(&listing)?;
+        let known = last.as_ref().and_then(|it| it.within(&listing));
+        let arrays = known.map_or_else(|| choose(&listing), Ok)?;
+        *last = Some(Choice::of(&listing, &arrays));
         self.pin_listed(listing, arrays)
     }
 
     /// A named snapshot lacks what its maker may not read, where a pin must fail.
     fn check_none_closed(&self, kept: &Listing, wanted: Vec<ArrayInfo>) -> Result<()> {
-        let kept = std::collections::HashSet::<_>::from_iter(kept.arrays.iter().map(|it| it.id));
+        let kept = HashSet::<_>::from_iter(kept.arrays.iter().map(|it| it.id));
         let lacking = wanted.iter().map(|it| it.id).filter(|id| !kept.contains(id));
         Pin::new(self, &Vec::from_iter(lacking), self.version()?).map(drop)
     }

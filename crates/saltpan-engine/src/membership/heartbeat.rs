@@ -91,6 +91,7 @@ async fn enter_service(node: &Arc<Node>, incarnation: Incarnation) {
     futures::join!(audit, dial_back::until_diallable(node));
     retry(|| node.submit(Command::Ready { node: node.config.node, incarnation })).await;
     retry(|| refresh_membership(node)).await;
+    *node.lease.in_service_since.lock() = node.host.now();
     node.lease.set_incarnation(Some(incarnation));
     info!(%incarnation, "in service");
     dial_back::keep_checking(node).await

@@ -16,6 +16,8 @@ const SHORT_OF_FLASH_FOR: Duration = Duration::from_secs(1);
 pub(crate) struct Lease {
     /// Set once the node has reported what it holds, and cleared when it learns that its incarnation ended.
     incarnation: watch::Sender<Option<Incarnation>>,
+    /// When that incarnation entered service.
+    pub in_service_since: parking_lot::Mutex<Duration>,
     /// Its peers cannot open connections to it, so it wants no lease.
     pub is_undiallable: AtomicBool,
     /// As the leader last said.

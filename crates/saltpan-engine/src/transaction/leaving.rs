@@ -6,7 +6,7 @@ use crate::membership::refresh_membership;
 use crate::node::Node;
 
 /// The directory is asked before a program is sent away, since the drain may just have been undone.
-pub(super) async fn check_not_leaving(node: &Node, uid: u32, pid: u32) -> Result<()> {
+pub(crate) async fn check_not_leaving(node: &Node, uid: u32, pid: u32) -> Result<()> {
     let id = node.config.node;
     let as_last_heard =
         || node.roster.membership().turns_writer_away(id, || is_leaving_rank(node, uid, pid));

@@ -179,6 +179,10 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Account => Ok(Reply::Account(session.account.read())),
         Call::AwaitService => session.gateway.restart.joined().map(|()| Ok(Reply::Done)).await,
         Call::CheckDiallable => engine.check_diallable().map(|()| Reply::Done),
+        Call::CheckService => {
+            let served = engine.check_service(user.uid, session.pid).await?;
+            Ok(Reply::InService { for_ms: served.as_millis() as u64 })
+        }
         Call::Status => Ok(Reply::Status(engine.status().await)),
         Call::Locks { from } => engine.locks(from).await.map(Reply::Locks),
         Call::Written { array, index } => {

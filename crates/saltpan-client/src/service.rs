@@ -1,0 +1,32 @@
+//! Asking whether a program would be served, for one that can move its work to another node.
+
+use std::path::Path;
+use std::time::Duration;
+
+use saltpan_proto::local::{Call, Reply};
+
+use crate::interrupt::WaitLimit;
+use crate::session::Session;
+use crate::wire::unpack;
+use crate::{Error, NodeId, PoolId, Result, locate};
+
+/// Asks the node that a new connection would reach: that of the environment, or of the stand-in pool in
+/// `dir`. Gives its pool, and for how long it has had its lease.
+///
+/// Fails if the node is gone, cut off or drained, or is silent for `within`.
+pub fn check_service(
+    dir: Option<&Path>,
+    node: Option<NodeId>,
+    within: Duration,
+) -> Result<(PoolId, Duration)> {
+    let sockets = dir.map_or_else(locate::from_environment, |dir| locate::in_pool(dir, node))?;
+    let wait_limit = WaitLimit::interruptible(Some(within));
+    let mut connected = Err(Error::Unavailable("no node to connect to".into()));
+    for socket in &sockets {
+        connected = connected.or_else(|_| Session::connect(socket, wait_limit));
+    }
+    let session = connected?;
+    let reply = session.link.call(Call::CheckService, wait_limit)?;
+    let served = unpack!(reply, Reply::InService { for_ms } => Duration::from_millis(for_ms))?;
+    Ok((session.link.peer.pool, served))
+}

@@ -1,0 +1,55 @@
+"""Refusing `array[0][1] = 5`, which would change a copy that nothing keeps.
+
+The copy is a plain `ndarray`, and `x = array[0]; x[1] = 5` is ordinary work, so only the caller's
+code tells the two apart. Each instruction has the span of its expression in the source. An index
+whose span is the start of an assignment's target gives what that assignment changes.
+"""
+
+import dis
+import functools
+import sys
+from collections import defaultdict
+from types import CodeType
+
+_INDEXING = ("BINARY_SUBSCR", "BINARY_SLICE", "BINARY_OP")
+_STORING = ("STORE_SUBSCR", "STORE_SLICE", "STORE_ATTR")
+_LOOKING_UP = ("LOAD_METHOD", "LOAD_ATTR")
+_IN_PLACE_METHODS = ("fill", "partition", "put", "setfield", "sort")
+
+
+def check_copy_is_kept() -> None:
+    """For a `__getitem__` that gives a copy. Raises if its caller only means to change that."""
+    caller = sys._getframe(1).f_back
+    if caller is not None and caller.f_lasti in _changed_copies(caller.f_code):
+        raise TypeError(
+            "indexing a saltpan array gives a copy, so this change would be lost; assign with one "
+            "index, as in `array[0, 1] = 5`, or change a view: `with array.update() as x`"
+        )
+
+
+@functools.lru_cache(maxsize=1024)
+def _changed_copies(code: CodeType) -> frozenset[int]:
+    """The offsets of the instructions that index something, only for the result to be changed."""
+    indexes: list[tuple[int, tuple[int, ...], tuple[int, ...]]] = []
+    target_ends = defaultdict(list)
+    for each in dis.get_instructions(code):
+        span = [number for number in each.positions or () if number is not None]
+        if len(span) < 4:
+            continue
+        start, end = (*span[::2],), (*span[1::2],)
+        if each.opname in _INDEXING:
+            indexes.append((each.offset, start, end))
+        elif each.opname in _STORING or (
+            each.opname in _LOOKING_UP and each.argval in _IN_PLACE_METHODS
+        ):
+            target_ends[start].append(end)
+    found = {at for at, start, end in indexes if any(it > end for it in target_ends[start])}
+    return frozenset(each for at in found for each in _with_caches(code, at))
+
+
+def _with_caches(code: CodeType, offset: int) -> range:
+    """Once Python has specialised an instruction, a frame may point at the caches behind it."""
+    raw, end = code.co_code, offset + 2
+    while raw[end] == dis.opmap["CACHE"]:
+        end += 2
+    return range(offset, end, 2)

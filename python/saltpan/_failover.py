@@ -1,0 +1,222 @@
+"""Moving Dask's work off a node that cannot serve it.
+
+Whenever a task's call to the pool fails or stalls, its worker asks its node for service. If that is
+gone, frozen, cut off or drained, and another worker's is not, the worker leaves its cluster. The
+call's error is raised only after that, so it reaches nobody, and Dask runs the task elsewhere.
+
+The last worker stays, and its tasks raise. With none left, the computation would wait for ever.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import pickle
+import random
+import sys
+import threading
+import time
+import weakref
+from collections.abc import Iterator
+from concurrent.futures import Future
+from typing import Any, NamedTuple
+
+from saltpan import _dask, _native
+from saltpan.errors import Error, OutcomeUnknown, Refused, Unavailable
+
+_RESTART_WAIT_S = 2
+"""How long a task waits for its node. After that it is quicker to run it on another."""
+_SILENT_S = 5
+"""A node is asked twice, and has this long each time."""
+_ASKED_WORKERS = 32
+_ANSWER_S = 60
+"""Another worker may be in a long call that keeps the GIL."""
+_HAND_OVER_S = 20
+"""How long the others get to copy the results of a worker that leaves."""
+_OF_A_NODE = (OutcomeUnknown, Refused, Unavailable)
+
+
+class Route(NamedTuple):
+    """How a connection finds its node."""
+
+    pool: str | None
+    """The pool's id, once it has connected."""
+    dir: str | None
+    node: int | None
+
+    def served_s(self) -> float | None:
+        """For how long the node has been in service, if it is."""
+        with contextlib.suppress(Error, ValueError):
+            pool, seconds = _native.check_service(self.dir, self.node, _SILENT_S)
+            return seconds if self.pool in (None, pool) else None
+        return None
+
+
+class _Thread(threading.local):
+    route: Route | None = None
+    """That of its latest call."""
+
+
+_thread = _Thread()
+_routes: dict[str, Route] = {}
+"""The latest that this process has taken to each pool."""
+_leaving: weakref.WeakSet[Any] = weakref.WeakSet()
+_reviews: weakref.WeakKeyDictionary[Any, dict[Route, Future[float | None]]] = (
+    weakref.WeakKeyDictionary()
+)
+"""Each worker's latest, which its tasks share."""
+_reviewed: weakref.WeakKeyDictionary[Error, float | None] = weakref.WeakKeyDictionary()
+_viewers: dict[tuple[Any, Route], weakref.WeakSet[object]] = {}
+"""The transactions with views that each worker's tasks have open."""
+_starting = threading.Lock()
+
+
+def note_route(route: Route) -> None:
+    """This thread's next calls take it."""
+    _thread.route = route
+    if route.pool is not None:
+        _routes[route.pool] = route
+
+
+@contextlib.contextmanager
+def outliving_its_node() -> Iterator[None]:
+    """Wraps work that a task may do twice, so that it runs again if its node restarts meanwhile."""
+    if not _dask.is_in_a_task():
+        yield
+        return
+    worker, started = _dask.current_worker(), time.monotonic()
+    limit_s = _native.limit_restart_wait(_RESTART_WAIT_S)
+    try:
+        yield
+    except _OF_A_NODE as error:
+        since = _in_service_since(worker, error)
+        if worker in _leaving or (since is not None and since > started):
+            raise sys.modules["distributed"].Reschedule from error
+        raise
+    finally:
+        _native.limit_restart_wait(limit_s)
+
+
+def watch_views(transaction: object) -> None:
+    """A load from a view is no call, so the node is asked now and then while this object lives."""
+    if (route := _thread.route) is None or not _dask.is_in_a_task():
+        return
+    with _starting:
+        if (key := (_dask.current_worker(), route)) not in _viewers:
+            threading.Thread(target=_watch, args=key, name="saltpan-views", daemon=True).start()
+        _viewers.setdefault(key, weakref.WeakSet()).add(transaction)
+
+
+def _watch(worker: Any, route: Route) -> None:
+    """Only silence counts, since views outlast a restart and a drain waits for them."""
+    while True:
+        time.sleep(_RESTART_WAIT_S)
+        with _starting:
+            if not _viewers[worker, route] or _dask.is_closing(worker):
+                del _viewers[worker, route]
+                return
+        started = time.monotonic()
+        if route.served_s() is None and time.monotonic() - started >= _SILENT_S:
+            _review(worker, route).result()
+
+
+def _on_trouble(error: Exception | None) -> None:
+    """A call has failed, or with `None` is still waiting."""
+    if not _dask.is_in_a_task() or _thread.route is None:
+        return
+    worker = _dask.current_worker()
+    if error is None:
+        if worker in _leaving and _dask.is_closing(worker):
+            raise Unavailable(
+                "this Dask worker has left its cluster, since its node does not serve"
+            )
+        _review(worker, _thread.route)
+    elif isinstance(error, _OF_A_NODE) and error.reason is None:
+        _in_service_since(worker, error)
+
+
+def _in_service_since(worker: Any, error: Error) -> float | None:
+    """Waits for the review of an error. Gives when the node entered service, if it serves."""
+    if error not in _reviewed and _thread.route is not None:
+        # One that is under way may have had its answer before the fault.
+        if under_way := _reviews.get(worker, {}).get(_thread.route):
+            was_over = under_way.done()
+            if under_way.result() is None and not was_over:
+                return _reviewed.setdefault(error, None)
+        _reviewed[error] = _review(worker, _thread.route).result()
+    return _reviewed.get(error)
+
+
+def _review(worker: Any, route: Route) -> Future[float | None]:
+    """Starts one in the background, unless one is under way."""
+
+    def run() -> None:
+        try:
+            review.set_result(_stay_or_leave(worker, route))
+        except BaseException:
+            review.set_result(None)
+            raise
+
+    with _starting:
+        latest = _reviews.setdefault(worker, {})
+        if route not in latest or latest[route].done():
+            review = latest[route] = Future()
+            threading.Thread(target=run, name="saltpan-failover", daemon=True).start()
+        return latest[route]
+
+
+def _stay_or_leave(worker: Any, route: Route) -> float | None:
+    if _dask.is_closing(worker):
+        return None
+    started = time.monotonic()
+    if (served_s := route.served_s()) is None:
+        has_heir = _dask.in_loop(worker, _has_heir, route)
+        time.sleep(max(started + _RESTART_WAIT_S - time.monotonic(), 0))
+        # If nodes have come back meanwhile, two workers could each leave on the other's word.
+        if (served_s := route.served_s()) is None and has_heir:
+            _leaving.add(worker)
+            print("saltpan: closing this Dask worker, whose node does not serve", file=sys.stderr)
+            _dask.in_loop(worker, _leave)
+    return None if served_s is None else time.monotonic() - served_s
+
+
+async def _has_heir(worker: Any, route: Route) -> bool:
+    """Whether another worker is served. The first to say so is enough."""
+    import asyncio
+
+    async def ask(address: str) -> bool:
+        call = {"op": "run", "function": pickle.dumps(_is_served), "args": pickle.dumps((route,))}
+        with contextlib.suppress(OSError):
+            answers = await worker.scheduler.broadcast(
+                msg=call, workers=[address], on_error="ignore"
+            )
+            return answers.get(address, {}).get("result") is True
+        return False
+
+    with contextlib.suppress(OSError):  # A timeout is one.
+        others = [each for each in await worker.scheduler.ncores() if each != worker.address]
+        # Those on this machine probably share its node.
+        others.sort(key=lambda each: (f"//{worker.ip}:" in each, random.random()))
+        for answer in asyncio.as_completed(map(ask, others[:_ASKED_WORKERS]), timeout=_ANSWER_S):
+            if await answer:
+                return True
+    return False
+
+
+async def _is_served(route: Route, dask_worker: Any) -> bool:
+    import asyncio
+
+    own = _routes.get(route.pool or "", route)
+    return await asyncio.to_thread(own.served_s) is not None and dask_worker not in _leaving
+
+
+async def _leave(worker: Any) -> None:
+    """Dask does not blame the tasks of a worker that retires, and keeps its results."""
+    import asyncio
+
+    retiring = worker.scheduler.retire_workers(workers=[worker.address], close_workers=False)
+    with contextlib.suppress(OSError):
+        await asyncio.wait_for(retiring, _HAND_OVER_S)
+    await worker.close(executor_wait=False, reason="saltpan-node-gone")
+
+
+_native.watch_trouble(_on_trouble)

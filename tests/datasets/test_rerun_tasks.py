@@ -1,0 +1,136 @@
+"""A Dask task that is run again does not append or update twice."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import dask
+import distributed
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from datasets.test_datasets import two_workers
+from saltpan.xarray import write_dataset
+from standins import wait_until
+
+ONE = xr.Dataset({"v": (("t", "x"), np.ones((1, 1)))})
+
+
+def append(pool, batch=None):
+    with pool.transaction(pool.open("d/v").append(1), batch=batch) as (rows,):
+        rows[:] = 1
+
+
+def update(pool, batch=None):
+    with pool.transaction(pool.open("d/v").update(0), batch=batch) as (row,):
+        row += 1
+
+
+def in_a_batch(pool):
+    with pool.batch() as batch:
+        append(pool, batch)
+
+
+def in_another_task(pool):
+    with pool.batch() as batch, distributed.worker_client() as client:
+        client.submit(append, pool, batch, pure=False).result()
+
+
+CHANGES = {
+    "append": append,
+    "update": update,
+    "batch": in_a_batch,
+    "batch of tasks": in_another_task,
+    "dataset": lambda pool: write_dataset(ONE, "d", append_dim="t", pool=pool),
+    "rewritten dataset": lambda pool: write_dataset(ONE, "d", append_dim="x", pool=pool),
+}
+
+
+@pytest.fixture
+def client(pool):
+    write_dataset(ONE * 0, "d", pool=pool)
+    options = {"processes": False, "n_workers": 1, "threads_per_worker": 4}
+    with distributed.Client(dashboard_address=":0", **options) as client:
+        yield client
+
+
+def total(pool):
+    return pool.open("d/v")[:].sum()
+
+
+def fail_once(mark):
+    if not mark.exists():
+        mark.touch()
+        raise OSError("the first run fails")
+
+
+@pytest.mark.parametrize("kind", CHANGES)
+@pytest.mark.parametrize("fails", ["after", "before"], ids=["committed", "control"])
+def test_a_retry_is_refused_if_its_first_run_has_committed(pool, client, tmp_path, kind, fails):
+    def task():
+        if fails == "before":
+            fail_once(tmp_path / "ran")
+        CHANGES[kind](pool)
+        fail_once(tmp_path / "ran")
+
+    error = client.submit(task, retries=1).exception(120)
+    assert isinstance(error, saltpan.NotRepeatable) if fails == "after" else error is None
+    assert total(pool) == 1
+
+
+@pytest.mark.parametrize("change", [append, update])
+def test_a_part_of_the_clients_batch_is_not_staged_twice(pool, client, tmp_path, change):
+    def task(batch):
+        change(pool, batch)
+        fail_once(tmp_path / "ran")
+
+    with pool.batch() as batch, pytest.raises(saltpan.NotRepeatable):
+        client.submit(task, batch, retries=1).result(120)
+    assert total(pool) == 1
+
+
+def test_a_retry_makes_what_its_first_run_aborted_or_only_assigned(pool, client, tmp_path):
+    def task():
+        pool.open("d/v")[0] = 5
+        with pool.batch() as batch:
+            append(pool, batch)
+            fail_once(tmp_path / "ran")
+        append(pool)
+
+    client.submit(task, retries=1).result(120)
+    assert total(pool) == 7
+
+
+def test_a_task_that_is_submitted_anew_appends_again(pool, client):
+    task = dask.delayed(lambda: [append(pool), append(pool)])()
+    for _ in range(3):
+        task.compute()
+        # Until then Dask would give the old result, and run nothing.
+        wait_until(lambda: not client.cluster.scheduler.tasks, "the task to be forgotten")
+    assert total(pool) == 6
+
+
+@pytest.mark.parametrize("place", ["task", "thread"])
+@pytest.mark.parametrize("dies", ["after the commit", "before it is sent"])
+def test_a_worker_that_dies_at_its_commit_leaves_the_rows_once(
+    stand_ins, pool, tmp_path, dies, place
+):
+    def append_and_die():
+        is_first = not (tmp_path / "ran").exists()
+        (tmp_path / "ran").touch()
+        if is_first and dies == "before it is sent":
+            saltpan.transaction.check_not_given_up = lambda: os._exit(1)
+        with array.append(1) as rows:
+            rows[:] = 1
+        if is_first:
+            os._exit(1)
+
+    def in_a_thread():
+        ThreadPoolExecutor(1).submit(append_and_die).result()
+
+    array = pool.create("log", 0)
+    with two_workers(stand_ins, threads=1) as client:
+        error = client.submit(append_and_die if place == "task" else in_a_thread).exception(120)
+    assert isinstance(error, saltpan.NotRepeatable) if dies == "after the commit" else error is None
+    assert array[:].tolist() == [1]
