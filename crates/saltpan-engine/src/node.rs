@@ -3,7 +3,7 @@
 //! Each part is a type that knows nothing of [`Node`], and is imported from its own file. The code that
 //! works on several parts takes a `Node`, and so stands above this file: imports run one way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -88,8 +88,6 @@ pub(crate) struct Node {
     pub cache_policy: Mutex<CachePolicy>,
     /// Series that have arrived, and that the directory has not yet listed or called garbage.
     pub garbage_candidates: GarbageCandidates,
-    /// The series that its flash had when this process started, ascending. Kept only after a rebuild.
-    pub inherited_series: Mutex<Vec<SeriesId>>,
     /// What each user has on this flash that is not committed.
     pub flash_shares: FlashShares,
     pub refusals: Refusals,
@@ -141,9 +139,7 @@ impl Node {
         config: Config,
     ) -> Self {
         let series = Arc::new(SeriesCache::new(config.memory_bytes));
-        let inherited = BTreeSet::from_iter(store.keys().iter().map(|it| it.name.extent.series()));
         Self {
-            inherited_series: Mutex::new(Vec::from_iter(inherited)),
             lease: Lease::default(),
             ids: Ids::default(),
             aborts: Aborts::default(),

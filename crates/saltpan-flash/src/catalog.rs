@@ -1,10 +1,10 @@
 //! Which shard is in which slot, and when a slot may be used again. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use saltpan_proto::{ExtentId, PAGE_BYTES, PoolId, ShardKey, ShardName};
+use saltpan_proto::{ExtentId, PAGE_BYTES, PoolId, SeriesId, ShardKey, ShardName};
 use saltpan_runtime::{Counter, Metrics};
 
 use crate::checksum_cache::SumCache;
@@ -33,6 +33,8 @@ pub struct Catalog {
     pub unread: BTreeMap<SlabId, Backoff>,
     /// Second copies of listed shards, which have yet to be compared with the first.
     pub twins: BTreeMap<SlotId, Backoff>,
+    /// The series of which an earlier process left shards here.
+    pub inherited: BTreeSet<SeriesId>,
     /// Only listed shards are in it.
     pub quarantine: Quarantine,
     pub sums: SumCache,
@@ -58,6 +60,7 @@ impl Catalog {
             slabs: BTreeMap::new(),
             unread: BTreeMap::new(),
             twins: BTreeMap::new(),
+            inherited: BTreeSet::new(),
             quarantine: Quarantine::new(metrics.counter("quarantined_shards")),
             sums: SumCache::new(config.checksum_cache_bytes),
             index: BTreeMap::new(),

@@ -193,6 +193,7 @@ fn adopt(
     found.damaged.iter().for_each(|record| catalog.report_damage(record.key));
     for (slot, record) in found.records {
         let id = SlotId { slab: id, slot };
+        catalog.inherited.insert(record.key.name.extent.series());
         catalog.charge(record.pages().len() as u32);
         catalog.place(id.slab.set.drive, record.pages().len() as u32);
         if catalog.find(record.key).is_some() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use saltpan_proto::{ExtentId, ShardKey, ShardName};
+use saltpan_proto::{ExtentId, SeriesId, ShardKey, ShardName};
 use saltpan_runtime::{Counter, Disk, Host};
 
 use crate::catalog::Catalog;
@@ -116,6 +116,11 @@ impl ShardStore {
     /// Those of them that are of these extents.
     pub fn keys_of(&self, extents: RangeInclusive<ExtentId>) -> Vec<ShardKey> {
         self.0.catalog.lock().keys_of(extents)
+    }
+
+    /// Whether an earlier process left a shard of this series here, even in a file that was read late.
+    pub fn has_inherited(&self, series: SeriesId) -> bool {
+        self.0.catalog.lock().inherited.contains(&series)
     }
 
     /// How many placements are here.

@@ -49,13 +49,9 @@ pub(super) fn held(node: &Node, key: SeriesKey, numbers: Range<u32>) -> Vec<Shar
 /// while, none is deleted that may be from before it. A later audit finds them again.
 pub(super) fn delete(node: &Node, garbage: &[ShardKey]) {
     let first_incarnation = recent_rebuild(node);
-    if first_incarnation.is_none() {
-        *node.inherited_series.lock() = Vec::new();
-    }
     // Two rebuilds from one log use the same incarnations, but a node restarts between them.
     let may_be_older = |key: &ShardKey, first| {
-        key.placed_by.incarnation < first
-            || node.inherited_series.lock().binary_search(&key.name.extent.series()).is_ok()
+        key.placed_by.incarnation < first || node.store.has_inherited(key.name.extent.series())
     };
     let is_held = |key: &ShardKey| {
         !key.placed_by.is_read_only() && first_incarnation.is_some_and(|it| may_be_older(key, it))
